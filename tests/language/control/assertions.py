@@ -1,6 +1,8 @@
 def message():
     print("message built")
     return "why"
+
+
 assert True, message()
 try:
     assert [], message()

@@ -1,6 +1,8 @@
 def note(value):
     print(value, end=" ")
     return value
+
+
 table = {note(1): note(2), note(3): note(4)}
 note(table)[note(1)] = note(5)
 note(table)[note(3)] += note(6)

@@ -1,9 +1,11 @@
 def run():
     x = 1
+
     def bump():
         nonlocal x
         x += 10
         return x
+
     print(x + bump(), x)
     x += bump()
     y = 1
@@ -11,4 +13,6 @@ def run():
     y += (y := 100)
     y = [y, y + 1][y > 0] and y
     print(y)
+
+
 run()

@@ -1,6 +1,8 @@
 def note(value):
     print("saw", repr(value), end="; ")
     return value
+
+
 print(note(0) or note("") or note([]))
 print(note(1) and note(None) and note(2))
 print(note(0) and note(1) or note(3))

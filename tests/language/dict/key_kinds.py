@@ -7,8 +7,12 @@ def attempt(action):
 
 class Token:
     pass
+
+
 def function():
     pass
+
+
 token = Token()
 keys = [None, 0, "", b"", (), 1.5, (1, ("a", 2.0)), 2**80, token, Token, function, len, int, range(3)]
 d = {key: index for index, key in enumerate(keys)}

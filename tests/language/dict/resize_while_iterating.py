@@ -10,6 +10,8 @@ def walk(change):
     for key, value in d.items():
         change(d, key)
     return d
+
+
 attempt(lambda: walk(lambda d, k: d.update({k: 0})))
 attempt(lambda: walk(lambda d, k: d.update({k + 10: 0})))
 attempt(lambda: walk(lambda d, k: d.pop(k)))

@@ -7,6 +7,8 @@ def attempt(action):
 
 class Point:
     x = 3
+
+
 attempt(lambda: "{} {}".format(1, "a"))
 attempt(lambda: "{1}{0}{1}".format("a", "b"))
 attempt(lambda: "{p.x} {d[k]} {0[1]}".format([4, 5], p=Point(), d={"k": 1}))

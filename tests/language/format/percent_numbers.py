@@ -5,7 +5,26 @@ def attempt(action):
         print(type(error).__name__)
 
 
-for spec in ("%d", "%5i", "%-5d|", "%05d", "%+d", "% d", "%.4d", "%x", "%#X", "%#o", "%#06x", "%f", "%.0f", "%8.2f", "%e", "%g", "%#g", "%-08.1f|"):
+for spec in (
+    "%d",
+    "%5i",
+    "%-5d|",
+    "%05d",
+    "%+d",
+    "% d",
+    "%.4d",
+    "%x",
+    "%#X",
+    "%#o",
+    "%#06x",
+    "%f",
+    "%.0f",
+    "%8.2f",
+    "%e",
+    "%g",
+    "%#g",
+    "%-08.1f|",
+):
     print(spec, [spec % n for n in (0, 42, -255)])
 attempt(lambda: "%d" % 3.9)
 attempt(lambda: "%x" % 3.9)

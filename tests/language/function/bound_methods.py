@@ -6,7 +6,10 @@ def attempt(action):
 
 
 class C:
-    def who(self, extra=0): return type(self).__name__, extra
+    def who(self, extra=0):
+        return type(self).__name__, extra
+
+
 c = C()
 method = c.who
 items = []

@@ -5,8 +5,14 @@ def attempt(action):
         print(type(error).__name__)
 
 
-def f(a, b=2, /, c=3, **rest): return a, b, c, rest
-def g(a, /): return a
+def f(a, b=2, /, c=3, **rest):
+    return a, b, c, rest
+
+
+def g(a, /):
+    return a
+
+
 attempt(lambda: f(1))
 attempt(lambda: f(1, 5, c=6))
 attempt(lambda: f(1, a=7, b=8))

@@ -5,7 +5,10 @@ def attempt(action):
         print(type(error).__name__)
 
 
-def f(a, b=2, *, c, d=4): return a, b, c, d
+def f(a, b=2, *, c, d=4):
+    return a, b, c, d
+
+
 attempt(lambda: f(1, c=3))
 attempt(lambda: f(c=3, b=0, a=1))
 attempt(lambda: f(1))

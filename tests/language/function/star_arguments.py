@@ -5,7 +5,10 @@ def attempt(action):
         print(type(error).__name__)
 
 
-def f(first, *args, key=None, **kwargs): return first, args, key, kwargs
+def f(first, *args, key=None, **kwargs):
+    return first, args, key, kwargs
+
+
 attempt(lambda: f(*"ab", 1, *[2], z=1, **{"key": 2, "a b": 3}, y=4))
 attempt(lambda: f(key=1, *(n for n in range(2))))
 attempt(lambda: f(**{"first": 0, "args": 1}))

@@ -5,7 +5,22 @@ def attempt(action):
         print(type(error).__name__)
 
 
-for text in ["12", " -7\n", "+0", "007", "1_000", "1__0", "_1", "1_", "", "-", "- 1", "1.0", "0x10", "9" * 25]:
+for text in [
+    "12",
+    " -7\n",
+    "+0",
+    "007",
+    "1_000",
+    "1__0",
+    "_1",
+    "1_",
+    "",
+    "-",
+    "- 1",
+    "1.0",
+    "0x10",
+    "9" * 25,
+]:
     attempt(lambda: int(text))
 attempt(lambda: int(b"42"))
 attempt(lambda: int(None))

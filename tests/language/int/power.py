@@ -8,7 +8,7 @@ def attempt(action):
 attempt(lambda: 0**0)
 attempt(lambda: 2**-2)
 attempt(lambda: (-2) ** 63)
-attempt(lambda: -2**2)
+attempt(lambda: -(2**2))
 attempt(lambda: 2**3**2)
 attempt(lambda: 0**-1)
 attempt(lambda: (-1) ** (10**20 + 1))

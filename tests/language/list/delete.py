@@ -1,4 +1,14 @@
-for part in (slice(1, 3), slice(None, None, 2), slice(None, None, -3), slice(4, 1), slice(None), -1, 0, 7, "a"):
+for part in (
+    slice(1, 3),
+    slice(None, None, 2),
+    slice(None, None, -3),
+    slice(4, 1),
+    slice(None),
+    -1,
+    0,
+    7,
+    "a",
+):
     items = list(range(7))
     try:
         del items[part]

@@ -9,6 +9,8 @@ def assign(start, stop, step, value):
     items = [0, 1, 2, 3, 4]
     items[start:stop:step] = value
     return items
+
+
 attempt(lambda: assign(1, 3, None, []))
 attempt(lambda: assign(1, 2, 1, "abc"))
 attempt(lambda: assign(4, 1, None, [9]))

@@ -6,9 +6,13 @@ def attempt(action):
 
 
 items = [3, 1, 2]
+
+
 def key(n):
     print("key", n)
     return -n
+
+
 items.sort(key=key)
 print(items)
 attempt(lambda: items.sort(key=lambda n: 1 // (n - 2)))

@@ -15,7 +15,11 @@ def run():
     print(repr(kept))
     attempt(read)
     return error
+
+
 attempt(run)
-try: 1 / 0
-except Exception as problem: pass
+try:
+    1 / 0
+except Exception as problem:
+    pass
 attempt(lambda: problem)

@@ -6,19 +6,30 @@ def attempt(action):
 
 
 x = 1
+
+
 def shadowed():
     y = x
     x = 2
+
+
 def deleted(a):
     del a
     return a
+
+
 def free():
     read = lambda: z
     read()
     z = 1
+
+
 def maybe(flag):
-    for v in range(flag): pass
+    for v in range(flag):
+        pass
     return v
+
+
 attempt(lambda: shadowed())
 attempt(lambda: deleted(1))
 attempt(lambda: free())

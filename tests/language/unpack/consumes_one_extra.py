@@ -2,6 +2,8 @@ def numbers():
     for n in range(9):
         print("yield", n)
         yield n
+
+
 a = b = "unset"
 source = numbers()
 try:

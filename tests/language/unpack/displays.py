@@ -7,6 +7,8 @@ def attempt(action):
 
 def spread():
     return *"ab", 1
+
+
 print([*range(2), 5, *"xy"], (*[], *[1]), spread())
 print(*[1, 2], *(3,), sep="-")
 for n in *[1], *[2]:
