@@ -1,0 +1,99 @@
+//! What the compiler hands to the machine: portable code that refers to nothing outside its module
+//! except by name.
+
+mod op;
+
+use num_bigint::BigInt;
+use serde::{Deserialize, Serialize};
+
+pub use op::{BinaryOp, Comparison, Conversion, Effect, Op, UnaryOp};
+
+/// One compiled source file whose top level has not run yet.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Unit {
+    /// The value of `__name__`.
+    pub name: String,
+    /// The file's name, without a directory, as tracebacks show it.
+    pub file: String,
+    pub source: String,
+    /// Part of Waypoint's own library. Tracebacks leave its frames out, and an attribute that it
+    /// lacks is `Unsupported` rather than an `AttributeError`.
+    pub is_library: bool,
+    /// The names of the modules that [`Op::Import`] refers to.
+    pub imports: Vec<String>,
+    /// The names of the slots that [`Op::LoadGlobal`] refers to.
+    pub globals: Vec<String>,
+    /// The first is the top level.
+    pub codes: Vec<Code>,
+}
+
+/// The body of a function, a class or a module.
+///
+/// Its local slots are, in order: positional parameters, keyword-only parameters, `*args`,
+/// `**kwargs`, other variables, and last one cell for each of `captures`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Code {
+    pub name: String,
+    pub qualified_name: String,
+    pub doc: Option<String>,
+    pub parameters: Parameters,
+    /// A name for each slot. One that the compiler invented starts with a dot.
+    pub locals: Vec<String>,
+    /// The slots of the enclosing frame whose cells [`Op::MakeFunction`] closes over.
+    pub captures: Vec<u32>,
+    pub constants: Vec<Constant>,
+    pub ops: Vec<Op>,
+    /// The source line of each op, from 1.
+    pub lines: Vec<u32>,
+    /// The first that covers an op catches its exceptions, so inner ones come first.
+    pub handlers: Vec<Handler>,
+    /// Inner ones come first.
+    pub handling: Vec<Handling>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Parameters {
+    /// How many of the positional ones stand before a `/`.
+    pub positional_only: u32,
+    pub positional: u32,
+    pub keyword_only: u32,
+    pub has_star_args: bool,
+    pub has_star_keywords: bool,
+}
+
+/// An exception in the ops `start..end` cuts the operands down to `depth`, is pushed, and goes to
+/// `target`. Entering a `try` therefore costs nothing, and leaves nothing to save.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Handler {
+    pub start: u32,
+    pub end: u32,
+    pub target: u32,
+    pub depth: u32,
+}
+
+/// During the ops `start..end`, the operand at index `operand` from the bottom is the exception
+/// being handled: what a bare `raise` raises, and the `__context__` of any new one.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Handling {
+    pub start: u32,
+    pub end: u32,
+    pub operand: u32,
+}
+
+/// Flat, so that decoding hostile bytes cannot recurse.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Constant {
+    None,
+    Ellipsis,
+    Bool(bool),
+    Int(BigInt),
+    /// The bits of an `f64`, which keep `0.0` and `-0.0` apart.
+    Float(u64),
+    Str(String),
+    Bytes(Vec<u8>),
+    /// Indices of earlier constants of the same code.
+    Tuple(Vec<u32>),
+    /// A global of the prelude, a built-in class or a native function: `len`, `int`, `_extend`,
+    /// `math.sqrt`.
+    Builtin(String),
+}

@@ -1,0 +1,219 @@
+//! The insertion-ordered table behind dicts, sets and attributes.
+//!
+//! The entries are the truth. The hash index is only a cache: a small table has none, and an image
+//! holds none, so no hash is ever stored or shipped and a program cannot observe one. Comparing keys
+//! needs the heap, so the operations that do are the heap's.
+
+use std::sync::OnceLock;
+
+use hashbrown::HashTable;
+
+use super::key::{hash_str, is_simple};
+use super::{ENTRY_BYTES, Heap, View};
+use crate::error::Result;
+use crate::value::Value;
+
+/// Up to this many entries, scanning beats hashing.
+const SCAN_ENTRIES_MAX: usize = 8;
+
+#[derive(Clone, Debug, Default)]
+pub struct Dict {
+    /// A removed entry leaves a hole, with an unbound key, so that iterators keep their place.
+    entries: Vec<(Value, Value)>,
+    holes: u32,
+    /// Whether some key may equal a value with other bits, as `1.0` equals `1`.
+    has_complex_keys: bool,
+    index: OnceLock<Box<HashTable<Indexed>>>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Indexed {
+    hash: u32,
+    position: u32,
+}
+
+/// The table looks at both ends of a 64-bit hash.
+#[inline]
+fn widen(hash: u32) -> u64 {
+    u64::from(hash) << 32 | u64::from(hash)
+}
+
+impl Dict {
+    /// From entries whose keys are known to be distinct. There may be holes among them.
+    pub fn from_entries(entries: Vec<(Value, Value)>) -> Dict {
+        let (mut holes, mut has_complex_keys) = (0, false);
+        for (key, _) in &entries {
+            holes += u32::from(key.is_unbound());
+            has_complex_keys |= !key.is_unbound() && !is_simple(*key);
+        }
+        Dict { entries, holes, has_complex_keys, index: OnceLock::new() }
+    }
+
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.entries.len() - self.holes as usize
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// By position, holes included.
+    #[inline]
+    pub fn entries(&self) -> &[(Value, Value)] {
+        &self.entries
+    }
+
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = (Value, Value)> + '_ {
+        self.entries.iter().copied().filter(|(key, _)| !key.is_unbound())
+    }
+
+    pub fn keys(&self) -> impl DoubleEndedIterator<Item = Value> + '_ {
+        self.iter().map(|(key, _)| key)
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.entries.len() * ENTRY_BYTES
+    }
+
+    #[inline]
+    pub fn set_value_at(&mut self, position: usize, value: Value) {
+        self.entries[position].1 = value;
+    }
+
+    fn push(&mut self, key: Value, value: Value, hash: Option<u32>) {
+        if self.holes as usize > self.len().max(SCAN_ENTRIES_MAX / 2) {
+            self.entries.retain(|(key, _)| !key.is_unbound());
+            self.holes = 0;
+            self.index.take();
+        }
+        if let (Some(index), Some(hash)) = (self.index.get_mut(), hash) {
+            let indexed = Indexed { hash, position: self.entries.len() as u32 };
+            index.insert_unique(widen(hash), indexed, |each| widen(each.hash));
+        }
+        self.has_complex_keys |= !is_simple(key);
+        self.entries.push((key, value));
+    }
+
+    fn remove_at(&mut self, position: usize, hash: Option<u32>) -> Value {
+        if let (Some(index), Some(hash)) = (self.index.get_mut(), hash) {
+            let found = index.find_entry(widen(hash), |each| each.position as usize == position);
+            found.map(|entry| entry.remove()).ok();
+        }
+        let (_, value) =
+            std::mem::replace(&mut self.entries[position], (Value::UNBOUND, Value::NONE));
+        self.holes += 1;
+        while self.entries.pop_if(|(key, _)| key.is_unbound()).is_some() {
+            self.holes -= 1;
+        }
+        value
+    }
+}
+
+impl Heap {
+    /// The position of a key. Raises `TypeError` if it is unhashable. Never calls the program.
+    #[inline]
+    pub fn find(&self, dict: &Dict, key: Value) -> Result<Option<usize>> {
+        if is_simple(key) && !dict.has_complex_keys {
+            return self.probe(dict, || self.hash_key(key), |stored| Ok(stored == key));
+        }
+        self.check_hashable(key)?;
+        self.find_nested(dict, key, 0)
+    }
+
+    /// `nesting` counts the frozensets inside which this search happens.
+    pub(super) fn find_nested(
+        &self,
+        dict: &Dict,
+        key: Value,
+        nesting: u32,
+    ) -> Result<Option<usize>> {
+        self.probe(dict, || self.hash_key(key), |stored| self.keys_equal(stored, key, nesting))
+    }
+
+    #[inline]
+    pub fn lookup(&self, dict: &Dict, key: Value) -> Result<Option<Value>> {
+        Ok(self.find(dict, key)?.map(|position| dict.entries[position].1))
+    }
+
+    #[inline]
+    pub fn lookup_str(&self, dict: &Dict, key: &str) -> Result<Option<Value>> {
+        let hash = || Ok(hash_str(key));
+        let position = match Value::short_str(key) {
+            Some(short) => self.probe(dict, hash, |stored| Ok(stored == short))?,
+            None => self.probe(dict, hash, |stored| {
+                Ok(stored.as_object().is_some()
+                    && matches!(self.view(&stored)?, View::Str(text) if text == key))
+            })?,
+        };
+        Ok(position.map(|position| dict.entries[position].1))
+    }
+
+    /// Sets a key of the dict, set or class `table`, and says whether the key is new.
+    #[inline]
+    pub fn insert(&mut self, table: Value, key: Value, value: Value) -> Result<bool> {
+        let dict = self.dict(table)?;
+        if let Some(position) = self.find(dict, key)? {
+            self.dict_mut(table)?.set_value_at(position, value);
+            return Ok(false);
+        }
+        let hash = self.hash_if_indexed(dict, key)?;
+        self.grow(ENTRY_BYTES)?;
+        self.dict_mut(table)?.push(key, value, hash);
+        Ok(true)
+    }
+
+    /// Removes a key of the dict, set or class `table`, and returns its value.
+    pub fn remove(&mut self, table: Value, key: Value) -> Result<Option<Value>> {
+        let dict = self.dict(table)?;
+        let Some(position) = self.find(dict, key)? else { return Ok(None) };
+        let hash = self.hash_if_indexed(dict, key)?;
+        Ok(Some(self.dict_mut(table)?.remove_at(position, hash)))
+    }
+
+    fn hash_if_indexed(&self, dict: &Dict, key: Value) -> Result<Option<u32>> {
+        dict.index.get().map(|_| self.hash_key(key)).transpose()
+    }
+
+    #[inline]
+    fn probe(
+        &self,
+        dict: &Dict,
+        hash: impl FnOnce() -> Result<u32>,
+        matches: impl Fn(Value) -> Result<bool>,
+    ) -> Result<Option<usize>> {
+        if dict.entries.len() <= SCAN_ENTRIES_MAX {
+            for (position, (stored, _)) in dict.entries.iter().enumerate() {
+                if !stored.is_unbound() && matches(*stored)? {
+                    return Ok(Some(position));
+                }
+            }
+            return Ok(None);
+        }
+        let hash = hash()?;
+        let index = match dict.index.get() {
+            Some(index) => index,
+            None => self.build_index(dict)?,
+        };
+        for candidate in index.iter_hash(widen(hash)) {
+            let position = candidate.position as usize;
+            if candidate.hash == hash && matches(dict.entries[position].0)? {
+                return Ok(Some(position));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Free of charge: an agent must not be able to tell from its fuel that it was restored.
+    #[cold]
+    fn build_index<'a>(&self, dict: &'a Dict) -> Result<&'a HashTable<Indexed>> {
+        let mut index = HashTable::with_capacity(dict.len());
+        for (position, (key, _)) in dict.entries.iter().enumerate() {
+            if !key.is_unbound() {
+                let indexed = Indexed { hash: self.hash_key(*key)?, position: position as u32 };
+                index.insert_unique(widen(indexed.hash), indexed, |each| widen(each.hash));
+            }
+        }
+        Ok(dict.index.get_or_init(|| Box::new(index)))
+    }
+}

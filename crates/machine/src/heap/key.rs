@@ -1,0 +1,260 @@
+//! What it means to be a key: which values are hashable, and when two are the same key.
+//!
+//! A program cannot define `__hash__`, so none of this ever calls the program. An instance is a key
+//! by identity; or by its fields, if its class names them in `__hash_fields__` as a frozen dataclass
+//! does; or not at all, if its class defines `__eq__`. Nesting is followed with a list of work.
+
+use std::hash::BuildHasher;
+
+use foldhash::fast::FixedState;
+use num_bigint::BigInt;
+use num_traits::{FromPrimitive, ToPrimitive};
+use smallvec::{SmallVec, smallvec};
+
+use super::{Dict, Heap, INHERITANCE_DEPTH_MAX, Instance, Object, View};
+use crate::error::{Interrupt, Result, fault, raise, type_error};
+use crate::types::Type;
+use crate::value::Value;
+
+/// A hash looks at no more of a nested key than this, which bounds the cost of building an index.
+const HASHED_PARTS_MAX: usize = 1024;
+/// Comparing frozensets looks each member up, and that is the one recursion here.
+const FROZENSET_NESTING_MAX: u32 = 100;
+
+type Parts = SmallVec<[Value; 8]>;
+
+/// A hashable value, reduced to what its equality depends on.
+enum Key<'a> {
+    /// Equal only to a value with the same bits.
+    Bits(Value),
+    BigInt(std::borrow::Cow<'a, BigInt>),
+    Str(&'a str),
+    Bytes(&'a [u8]),
+    /// Equal to one with the same class and equal parts.
+    Compound(Value, Parts),
+    Set(&'a Dict),
+}
+
+/// Whether a value equals another simple one exactly when their bits are equal.
+#[inline]
+pub fn is_simple(value: Value) -> bool {
+    value.is_short_str() || value.as_int().is_some()
+}
+
+#[inline]
+fn hash(item: impl std::hash::Hash) -> u32 {
+    (FixedState::default().hash_one(item) >> 16) as u32
+}
+
+#[inline]
+pub fn hash_str(text: &str) -> u32 {
+    Value::short_str(text).map_or_else(|| hash(text), hash)
+}
+
+impl Heap {
+    pub fn check_hashable(&self, key: Value) -> Result<()> {
+        let mut pending: Parts = smallvec![key];
+        while let Some(part) = pending.pop() {
+            match self.as_key(&part)? {
+                Key::Compound(_, parts) => {
+                    self.charge(1 + parts.len())?;
+                    self.reserve(pending.len() * size_of::<Value>())?;
+                    pending.extend(parts);
+                }
+                Key::Str(text) => self.charge_bytes(text.len())?,
+                Key::Bytes(bytes) => self.charge_bytes(bytes.len())?,
+                Key::BigInt(number) => self.charge_bytes(number.bits() as usize / 8)?,
+                Key::Set(members) => self.charge(members.len())?,
+                Key::Bits(_) => {}
+            }
+        }
+        Ok(())
+    }
+
+    #[inline]
+    pub(super) fn hash_key(&self, key: Value) -> Result<u32> {
+        if is_simple(key) { Ok(hash(key)) } else { self.hash_complex(key, true) }
+    }
+
+    /// Only the outermost frozenset is hashed by its members, so this recurses once at most.
+    fn hash_complex(&self, key: Value, with_members: bool) -> Result<u32> {
+        let mut pending: Parts = smallvec![key];
+        let mut combined = None;
+        for _ in 0..HASHED_PARTS_MAX {
+            let Some(part) = pending.pop() else { break };
+            let own = match self.as_key(&part)? {
+                Key::Bits(bits) => hash(bits),
+                Key::BigInt(number) => hash(&*number),
+                Key::Str(text) => hash(text),
+                Key::Bytes(bytes) => hash(bytes),
+                Key::Set(members) if with_members => self.hash_members(members)?,
+                Key::Set(members) => hash(members.len()),
+                Key::Compound(_, parts) => {
+                    let room = HASHED_PARTS_MAX.saturating_sub(pending.len());
+                    pending.extend(parts.iter().copied().take(room));
+                    hash(parts.len())
+                }
+            };
+            combined = Some(combined.map_or(own, |so_far| hash((so_far, own))));
+        }
+        Ok(combined.unwrap_or(0))
+    }
+
+    fn hash_members(&self, members: &Dict) -> Result<u32> {
+        let mut sum = 0u32;
+        for member in members.keys() {
+            sum = sum.wrapping_add(self.hash_complex(member, false)?);
+        }
+        Ok(sum)
+    }
+
+    pub(super) fn keys_equal(&self, left: Value, right: Value, nesting: u32) -> Result<bool> {
+        let mut pending: SmallVec<[(Value, Value); 8]> = smallvec![(left, right)];
+        while let Some((left, right)) = pending.pop() {
+            if left == right {
+                continue;
+            }
+            if is_simple(left) && is_simple(right) {
+                return Ok(false);
+            }
+            let equal = match (self.as_key(&left)?, self.as_key(&right)?) {
+                (Key::Bits(left), Key::Bits(right)) => left == right,
+                (Key::BigInt(left), Key::BigInt(right)) => left == right,
+                (Key::Str(left), Key::Str(right)) => left == right,
+                (Key::Bytes(left), Key::Bytes(right)) => left == right,
+                (Key::Set(left), Key::Set(right)) => self.same_members(left, right, nesting)?,
+                (Key::Compound(class, left), Key::Compound(other_class, right)) => {
+                    self.charge(1 + left.len())?;
+                    self.reserve(pending.len() * size_of::<(Value, Value)>())?;
+                    pending.extend(left.iter().copied().zip(right.iter().copied()));
+                    class == other_class && left.len() == right.len()
+                }
+                _ => false,
+            };
+            if !equal {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    fn same_members(&self, left: &Dict, right: &Dict, nesting: u32) -> Result<bool> {
+        if nesting >= FROZENSET_NESTING_MAX {
+            return Err(raise(Type::RecursionError, "frozensets are nested too deeply to compare"));
+        }
+        if left.len() != right.len() {
+            return Ok(false);
+        }
+        self.charge(left.len())?;
+        for member in left.keys() {
+            if self.find_nested(right, member, nesting + 1)?.is_none() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    fn as_key<'a>(&'a self, value: &'a Value) -> Result<Key<'a>> {
+        if is_simple(*value) {
+            return Ok(Key::Bits(*value));
+        }
+        // A tombstone among the keys must not spoil lookups of the others.
+        if let Some(id) = value.as_object()
+            && matches!(self.get_or_tombstone(id)?, Object::Moved)
+        {
+            return Ok(Key::Bits(*value));
+        }
+        match self.view(value)? {
+            View::Instance(instance) => self.instance_as_key(*value, instance),
+            view => self.plain_as_key(*value, view),
+        }
+    }
+
+    fn plain_as_key<'a>(&self, value: Value, view: View<'a>) -> Result<Key<'a>> {
+        let compound = |class, parts| Key::Compound(Value::builtin_type(class), parts);
+        Ok(match view {
+            View::Bool(truth) => Key::Bits(Value::int(i64::from(truth))),
+            View::Float(number) => float_as_key(number),
+            View::BigInt(number) => Key::BigInt(std::borrow::Cow::Borrowed(number)),
+            View::Str(text) if !value.is_short_str() => Key::Str(text),
+            View::Bytes(bytes) => Key::Bytes(bytes),
+            View::Tuple(items) => compound(Type::Tuple, items.into()),
+            View::FrozenSet(members) => Key::Set(members),
+            View::Range(range) => compound(Type::Range, range_parts(range)),
+            View::Other(Object::Method { function, receiver }) => {
+                let identity = receiver.as_object().map(|id| Value::int(id.to_bits().into()));
+                compound(Type::Method, smallvec![*function, identity.unwrap_or(*receiver)])
+            }
+            View::List(_) | View::Dict(_) | View::Set(_) => return Err(self.unhashable(value)),
+            View::Other(Object::Slice { .. } | Object::DictView { .. }) => {
+                return Err(self.unhashable(value));
+            }
+            _ => Key::Bits(value),
+        })
+    }
+
+    fn instance_as_key<'a>(&'a self, value: Value, instance: &'a Instance) -> Result<Key<'a>> {
+        let mut class = instance.class;
+        for _ in 0..=INHERITANCE_DEPTH_MAX {
+            let Some(defined) = self.class(class)? else {
+                return self.plain_as_key(self.plain(value)?, self.plain_view_of(instance)?);
+            };
+            if let Some(names) = self.lookup_str(&defined.attributes, "__hash_fields__")? {
+                return Ok(Key::Compound(instance.class, self.fields(instance, names)?));
+            }
+            if self.lookup_str(&defined.attributes, "__eq__")?.is_some() {
+                return Err(self.unhashable(value));
+            }
+            class = defined.base;
+        }
+        Err(fault("a class inherits from itself"))
+    }
+
+    fn plain_view_of<'a>(&'a self, instance: &'a Instance) -> Result<View<'a>> {
+        if instance.payload.is_unbound() {
+            return Ok(View::Instance(instance));
+        }
+        self.view(&instance.payload)
+    }
+
+    /// A plain scan, for a hashed lookup could come back here to build its index.
+    fn fields(&self, instance: &Instance, names: Value) -> Result<Parts> {
+        let attributes = self.dict(instance.attributes)?;
+        let mut fields = Parts::new();
+        for name in self.items(names)? {
+            let name = self.str(name)?;
+            let own = attributes.iter().find(|(key, _)| self.str(key).is_ok_and(|key| key == name));
+            let inherited = || self.class_attribute(instance.class, name);
+            let field = own.map_or_else(inherited, |(_, field)| Ok(Some(field)))?;
+            fields.push(field.unwrap_or(Value::NONE));
+        }
+        Ok(fields)
+    }
+
+    fn unhashable(&self, value: Value) -> Interrupt {
+        type_error(format!("unhashable type: '{}'", self.type_name(value)))
+    }
+}
+
+/// A whole float is the same key as the integer that it equals.
+fn float_as_key(number: f64) -> Key<'static> {
+    let whole = (number.fract() == 0.0).then(|| BigInt::from_f64(number)).flatten();
+    match whole {
+        None => Key::Bits(Value::float(number)),
+        Some(whole) => match whole.to_i64() {
+            Some(small) => Key::Bits(Value::int(small)),
+            None => Key::BigInt(std::borrow::Cow::Owned(whole)),
+        },
+    }
+}
+
+/// Ranges are equal when they give the same numbers.
+fn range_parts(range: super::Range) -> Parts {
+    match range.len() {
+        0 => smallvec![],
+        1 => smallvec![Value::int(range.start)],
+        length => {
+            smallvec![Value::int(range.start), Value::int(range.step), Value::int(length as i64)]
+        }
+    }
+}

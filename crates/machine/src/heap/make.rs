@@ -1,0 +1,92 @@
+//! Making values, each in its one canonical form.
+
+use bytes::Bytes;
+use num_bigint::BigInt;
+use num_traits::ToPrimitive;
+
+use super::{Dict, Heap, Id, OBJECT_BYTES, Object, Region, VALUE_BYTES};
+use crate::error::{Result, fault};
+use crate::value::Value;
+
+/// Below this, copying the left side of a concatenation is cheaper than sharing a buffer.
+const SHARED_BUFFER_BYTES_MIN: usize = 256;
+
+impl Object {
+    /// For text that is too long for [`Value::short_str`].
+    pub fn long_str(text: String) -> Object {
+        Object::Str { chars: text.chars().count(), text }
+    }
+}
+
+impl Heap {
+    #[inline]
+    pub fn new_str(&mut self, text: impl AsRef<str> + Into<String>) -> Result<Value> {
+        match Value::short_str(text.as_ref()) {
+            Some(short) => Ok(short),
+            None => self.allocate(Object::long_str(text.into())),
+        }
+    }
+
+    pub fn new_int(&mut self, number: impl Into<BigInt>) -> Result<Value> {
+        let number = number.into();
+        match number.to_i64() {
+            Some(small) => Ok(Value::int(small)),
+            None => self.allocate(Object::BigInt(number)),
+        }
+    }
+
+    pub fn new_bytes(&mut self, bytes: impl Into<Bytes>) -> Result<Value> {
+        self.allocate(Object::Bytes(bytes.into()))
+    }
+
+    pub fn new_list(&mut self, items: Vec<Value>) -> Result<Value> {
+        self.allocate(Object::List(items))
+    }
+
+    pub fn new_tuple(&mut self, items: impl Into<Box<[Value]>>) -> Result<Value> {
+        self.allocate(Object::Tuple(items.into()))
+    }
+
+    pub fn new_dict(&mut self) -> Result<Value> {
+        self.allocate(Object::Dict(Dict::default()))
+    }
+
+    #[inline]
+    pub fn append(&mut self, list: Value, item: Value) -> Result<()> {
+        self.grow(VALUE_BYTES)?;
+        self.list_mut(list)?.push(item);
+        Ok(())
+    }
+
+    /// `left + right` for two plain strings, in time proportional to `right` when `left` was itself
+    /// the last thing to be appended to.
+    pub fn concatenate(&mut self, left: Value, right: Value) -> Result<Value> {
+        let (head, tail) = (self.str(&left)?, self.str(&right)?);
+        let bytes = head.len() + tail.len();
+        self.reserve(bytes)?;
+        if head.len() < SHARED_BUFFER_BYTES_MIN {
+            return self.new_str([head, tail].concat());
+        }
+        let chars = self.char_count(left)? + self.char_count(right)?;
+        let tail = tail.to_owned();
+        let buffer = self.buffer_that_ends_with(left)?;
+        self.grow(OBJECT_BYTES + tail.len())?;
+        if let Object::Str { text, chars: buffer_chars } = self.get_mut(buffer)? {
+            text.push_str(&tail);
+            *buffer_chars = chars;
+        }
+        Ok(self.store(Object::StrPrefix { buffer, bytes, chars }))
+    }
+
+    /// A hidden buffer that holds exactly this string: its own if it can, or else a new one.
+    fn buffer_that_ends_with(&mut self, string: Value) -> Result<Id> {
+        if let Some(&Object::StrPrefix { buffer, bytes, .. }) = self.object(string)?
+            && buffer.region() == Region::Young
+            && self.str(&Value::object(buffer))?.len() == bytes
+        {
+            return Ok(buffer);
+        }
+        let copy = Object::long_str(self.str(&string)?.to_owned());
+        self.allocate(copy)?.as_object().ok_or_else(|| fault("a buffer is not an object"))
+    }
+}

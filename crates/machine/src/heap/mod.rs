@@ -1,0 +1,211 @@
+//! The store: objects addressed by index, and the budget that pays for them.
+//!
+//! An object is in one of three regions. *Frozen* ones belong to the program, and are shared by all
+//! its agents. *Restored* ones came in an image, and stay as its bytes until they are first touched.
+//! *Young* ones were made since. The rest of the machine sees no difference, except that changing a
+//! frozen object raises `TypeError`.
+//!
+//! Nothing is collected during an instruction, so library code holds values without rooting them.
+
+mod dict;
+mod key;
+mod make;
+mod object;
+mod view;
+
+use std::cell::Cell;
+use std::sync::Arc;
+
+pub use dict::Dict;
+pub use object::*;
+pub use view::{INHERITANCE_DEPTH_MAX, View};
+
+use crate::error::{Cause, Interrupt, Resource, Result, fault, raise, type_error};
+use crate::program::Program;
+use crate::types::Type;
+use crate::value::Value;
+
+/// Copying, scanning or hashing this many bytes costs one unit of fuel, as one instruction does.
+const BYTES_PER_FUEL: usize = 32;
+
+/// The address of an object: its region in the top two bits, and its index there in the rest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Id(u32);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Region {
+    Young = 0,
+    Restored = 1,
+    Frozen = 2,
+}
+
+impl Id {
+    const INDEX_BITS: u32 = 30;
+    pub const INDEX_MAX: usize = (1 << Id::INDEX_BITS) - 1;
+
+    #[inline]
+    pub const fn new(region: Region, index: usize) -> Id {
+        Id((region as u32) << Id::INDEX_BITS | (index & Id::INDEX_MAX) as u32)
+    }
+
+    #[inline]
+    pub const fn region(self) -> Region {
+        match self.0 >> Id::INDEX_BITS {
+            0 => Region::Young,
+            1 => Region::Restored,
+            _ => Region::Frozen,
+        }
+    }
+
+    #[inline]
+    pub const fn index(self) -> usize {
+        self.0 as usize & Id::INDEX_MAX
+    }
+
+    #[inline]
+    pub const fn to_bits(self) -> u32 {
+        self.0
+    }
+
+    #[inline]
+    pub const fn from_bits(bits: u32) -> Id {
+        Id(bits)
+    }
+}
+
+pub struct Heap {
+    program: Arc<Program>,
+    young: Vec<Object>,
+    /// The objects that `move` has marked.
+    pub marked_to_move: foldhash::HashSet<Id>,
+    /// Live bytes at the last collection, plus all that was allocated since.
+    used_bytes: usize,
+    limit_bytes: usize,
+    /// What is left for this step. A cell, because code that only reads the heap pays too.
+    pub fuel: Cell<u64>,
+}
+
+impl Heap {
+    pub fn new(program: Arc<Program>, limit_bytes: usize) -> Heap {
+        Heap {
+            program,
+            young: Vec::new(),
+            marked_to_move: Default::default(),
+            used_bytes: 0,
+            limit_bytes,
+            fuel: Cell::new(0),
+        }
+    }
+
+    #[inline]
+    pub fn program(&self) -> &Arc<Program> {
+        &self.program
+    }
+
+    /// The object, even if it is a tombstone.
+    #[inline]
+    pub fn get_or_tombstone(&self, id: Id) -> Result<&Object> {
+        let object = match id.region() {
+            Region::Young => self.young.get(id.index()),
+            Region::Restored => None,
+            Region::Frozen => self.program.objects.get(id.index()),
+        };
+        object.ok_or_else(|| fault("a reference leads to no object"))
+    }
+
+    /// Every use of an object comes through here, which is why any use of a tombstone raises.
+    #[inline]
+    pub fn get(&self, id: Id) -> Result<&Object> {
+        match self.get_or_tombstone(id)? {
+            Object::Moved => Err(moved()),
+            object => Ok(object),
+        }
+    }
+
+    /// Ask for this only to change the object: it must then be encoded afresh at the next save.
+    #[inline]
+    pub fn get_mut(&mut self, id: Id) -> Result<&mut Object> {
+        let object = match id.region() {
+            Region::Young => self.young.get_mut(id.index()),
+            Region::Restored => None,
+            Region::Frozen => return Err(frozen()),
+        };
+        match object {
+            None => Err(fault("a reference leads to no object")),
+            Some(Object::Moved) => Err(moved()),
+            Some(object) => Ok(object),
+        }
+    }
+
+    /// Stores an object, and charges its memory and the fuel of having filled it.
+    #[inline]
+    pub fn allocate(&mut self, object: Object) -> Result<Value> {
+        self.grow(object.size_bytes())?;
+        Ok(self.store(object))
+    }
+
+    #[inline]
+    fn store(&mut self, object: Object) -> Value {
+        self.young.push(object);
+        Value::object(Id::new(Region::Young, self.young.len() - 1))
+    }
+
+    /// Pays for work that is about to be done, in units of one simple instruction.
+    #[inline]
+    pub fn charge(&self, fuel: usize) -> Result<()> {
+        let left = self.fuel.get().checked_sub(fuel as u64);
+        self.fuel.set(left.unwrap_or(0));
+        left.map(drop).ok_or_else(|| Cause::Exhausted(Resource::Fuel).into())
+    }
+
+    /// Pays for copying, scanning or hashing so many bytes.
+    #[inline]
+    pub fn charge_bytes(&self, bytes: usize) -> Result<()> {
+        self.charge(bytes / BYTES_PER_FUEL)
+    }
+
+    /// Checks that something of this size could be stored. Call it before building anything whose
+    /// size the program controls, with saturating arithmetic.
+    ///
+    /// What is in use includes garbage, which only a collection between instructions can tell from
+    /// live data. So this is a ceiling well above the budget, and the collector judges exactly.
+    #[inline]
+    pub fn reserve(&self, bytes: usize) -> Result<()> {
+        let ceiling_bytes = self.limit_bytes.saturating_mul(5) / 2;
+        if bytes > self.limit_bytes || self.used_bytes.saturating_add(bytes) > ceiling_bytes {
+            return Err(Cause::Exhausted(Resource::Memory).into());
+        }
+        Ok(())
+    }
+
+    /// Pays, in memory and in fuel, for an object that is about to grow in place.
+    #[inline]
+    pub fn grow(&mut self, bytes: usize) -> Result<()> {
+        self.reserve(bytes)?;
+        self.used_bytes += bytes;
+        self.charge_bytes(bytes)
+    }
+
+    #[inline]
+    pub fn wants_collection(&self) -> bool {
+        false
+    }
+
+    /// Frees what the roots do not reach, and fails if the rest is over the budget.
+    pub fn collect(&mut self, _roots: &[&[Value]]) -> Result<()> {
+        Ok(())
+    }
+}
+
+#[cold]
+fn moved() -> Interrupt {
+    raise(Type::Moved, "this object has moved away, and cannot be used here any more")
+}
+
+#[cold]
+pub fn frozen() -> Interrupt {
+    type_error(
+        "this value was made at a module's top level, so it is frozen: \
+         make a copy of it inside a function, and change that",
+    )
+}

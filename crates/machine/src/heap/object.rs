@@ -1,0 +1,241 @@
+//! Everything that lives on the heap.
+
+use bytes::Bytes;
+use num_bigint::BigInt;
+
+use super::{Dict, Id};
+use crate::program::RoutineId;
+use crate::types::Type;
+use crate::value::Value;
+
+/// Memory is counted by these, not by what the host allocates, so that every host agrees.
+pub const OBJECT_BYTES: usize = 56;
+pub const VALUE_BYTES: usize = 16;
+pub const ENTRY_BYTES: usize = 40;
+
+#[derive(Clone, Debug)]
+pub enum Object {
+    /// An unused slot.
+    Free,
+    /// The tombstone of an object that has left by `move` or `ref`.
+    Moved,
+    /// Never one that fits 64 bits.
+    BigInt(BigInt),
+    /// Never one that fits in a value.
+    Str {
+        text: String,
+        chars: usize,
+    },
+    /// A string that is the first `bytes` of a hidden `Str`, which may have grown since. It is what
+    /// makes `text += more` in a loop linear.
+    StrPrefix {
+        buffer: Id,
+        bytes: usize,
+        chars: usize,
+    },
+    Bytes(Bytes),
+    List(Vec<Value>),
+    Tuple(Box<[Value]>),
+    Dict(Dict),
+    /// The members are the keys, and every value is `None`.
+    Set(Dict),
+    FrozenSet(Dict),
+    Range(Range),
+    Slice {
+        start: Value,
+        stop: Value,
+        step: Value,
+    },
+    DictView {
+        dict: Value,
+        part: DictPart,
+    },
+    Iterator(Iter),
+    /// A variable that closures share. It may be unbound.
+    Cell(Value),
+    Function(Box<Function>),
+    Method {
+        function: Value,
+        receiver: Value,
+    },
+    Generator(Box<Generator>),
+    Class(Box<Class>),
+    Instance(Instance),
+    /// The payload of an instance of an exception class.
+    Exception(Box<Exception>),
+    /// Each part is `None` if it is missing.
+    Property {
+        get: Value,
+        set: Value,
+        delete: Value,
+    },
+    StaticMethod(Value),
+    ClassMethod(Value),
+    Super {
+        class: Value,
+        receiver: Value,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Range {
+    pub start: i64,
+    pub stop: i64,
+    /// Never zero.
+    pub step: i64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DictPart {
+    Keys,
+    Values,
+    Items,
+}
+
+/// A built-in iterator. One shape serves every class of them, which keeps the collector and the
+/// image free of their details; the library's `iterate` says what each class keeps in the fields.
+#[derive(Clone, Debug)]
+pub struct Iter {
+    pub class: Type,
+    pub source: Value,
+    pub extra: Value,
+    pub position: i64,
+}
+
+#[derive(Clone, Debug)]
+pub struct Function {
+    pub routine: RoutineId,
+    /// A tuple, or `None`.
+    pub defaults: Value,
+    /// A dict, or `None`.
+    pub keyword_defaults: Value,
+    pub cells: Box<[Value]>,
+    /// A dict, or `None` until the program sets an attribute.
+    pub attributes: Value,
+}
+
+#[derive(Clone, Debug)]
+pub struct Generator {
+    pub routine: RoutineId,
+    pub state: GeneratorState,
+    /// The `MakeGenerator` or `Yield` at which it stopped.
+    pub pc: u32,
+    /// Its locals and operands. Empty while it runs, and once it has finished.
+    pub slots: Vec<Value>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum GeneratorState {
+    Created,
+    Suspended,
+    Running,
+    Finished,
+}
+
+#[derive(Clone, Debug)]
+pub struct Class {
+    pub name: Value,
+    pub qualified_name: Value,
+    /// Another class, or a built-in one.
+    pub base: Value,
+    /// The nearest built-in class among its ancestors.
+    pub builtin: Type,
+    pub attributes: Dict,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Instance {
+    /// A class; or a built-in one, for `object()` and for the built-in exceptions.
+    pub class: Value,
+    /// Its `__dict__`.
+    pub attributes: Value,
+    /// What it inherits from its built-in ancestor: the plain list of a subclass of `list`, the
+    /// [`Exception`] of an exception. Unbound if that ancestor is `object`.
+    pub payload: Value,
+}
+
+#[derive(Clone, Debug)]
+pub struct Exception {
+    /// A tuple.
+    pub arguments: Value,
+    pub cause: Value,
+    pub context: Value,
+    pub suppress_context: bool,
+    /// The frames that it has passed through, innermost first.
+    pub traceback: Vec<Position>,
+}
+
+/// One instruction of a program.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Position {
+    pub routine: RoutineId,
+    pub pc: u32,
+}
+
+impl Object {
+    /// What it counts for against the memory budget.
+    pub fn size_bytes(&self) -> usize {
+        let contents = match self {
+            Object::BigInt(number) => number.bits().div_ceil(8) as usize,
+            Object::Str { text, .. } => text.len(),
+            Object::StrPrefix { bytes, .. } => *bytes,
+            Object::Bytes(bytes) => bytes.len(),
+            Object::List(items) => items.len() * VALUE_BYTES,
+            Object::Tuple(items) => items.len() * VALUE_BYTES,
+            Object::Dict(dict) | Object::Set(dict) | Object::FrozenSet(dict) => dict.size_bytes(),
+            Object::Function(function) => (5 + function.cells.len()) * VALUE_BYTES,
+            Object::Generator(generator) => (3 + generator.slots.len()) * VALUE_BYTES,
+            Object::Class(class) => 7 * VALUE_BYTES + class.attributes.size_bytes(),
+            Object::Exception(exception) => (5 + exception.traceback.len()) * VALUE_BYTES,
+            _ => 0,
+        };
+        OBJECT_BYTES + contents
+    }
+
+    /// Visits every value that it holds.
+    pub fn for_each_value(&self, mut visit: impl FnMut(Value)) {
+        let mut all = |values: &[Value]| values.iter().copied().for_each(&mut visit);
+        match self {
+            Object::Free | Object::Moved | Object::BigInt(_) | Object::Range(_) => {}
+            Object::Str { .. } | Object::Bytes(_) => {}
+            Object::StrPrefix { buffer, .. } => all(&[Value::object(*buffer)]),
+            Object::List(items) => all(items),
+            Object::Tuple(items) => all(items),
+            Object::Dict(dict) | Object::Set(dict) | Object::FrozenSet(dict) => {
+                dict.iter().for_each(|(key, value)| all(&[key, value]));
+            }
+            Object::Slice { start, stop, step } => all(&[*start, *stop, *step]),
+            Object::DictView { dict, .. } => all(&[*dict]),
+            Object::Iterator(iterator) => all(&[iterator.source, iterator.extra]),
+            Object::Cell(value) | Object::StaticMethod(value) | Object::ClassMethod(value) => {
+                all(&[*value]);
+            }
+            Object::Function(function) => {
+                all(&[function.defaults, function.keyword_defaults, function.attributes]);
+                all(&function.cells);
+            }
+            Object::Method { function, receiver } => all(&[*function, *receiver]),
+            Object::Generator(generator) => all(&generator.slots),
+            Object::Class(class) => {
+                all(&[class.name, class.qualified_name, class.base]);
+                class.attributes.iter().for_each(|(name, value)| all(&[name, value]));
+            }
+            Object::Instance(it) => all(&[it.class, it.attributes, it.payload]),
+            Object::Exception(it) => all(&[it.arguments, it.cause, it.context]),
+            Object::Property { get, set, delete } => all(&[*get, *set, *delete]),
+            Object::Super { class, receiver } => all(&[*class, *receiver]),
+        }
+    }
+}
+
+impl Range {
+    pub fn len(self) -> u64 {
+        let is_empty =
+            if self.step > 0 { self.start >= self.stop } else { self.start <= self.stop };
+        if is_empty {
+            0
+        } else {
+            (self.start.abs_diff(self.stop) - 1) / self.step.unsigned_abs() + 1
+        }
+    }
+}

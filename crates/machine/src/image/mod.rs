@@ -1,0 +1,1 @@
+//! Images: a machine, or one value, as bytes.

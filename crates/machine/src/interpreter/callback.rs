@@ -1,0 +1,88 @@
+//! How native code calls the program without being on the host's stack while the program runs.
+//!
+//! An instruction is *restartable*: it keeps its operands until it succeeds. Native code that needs
+//! the program's help **asks**, which abandons the instruction and pushes a frame. When that frame
+//! returns, its value is kept as an answer and the instruction runs again from the start, and this
+//! time the same question gets the answer. So native code follows two rules:
+//!
+//! 1. Change nothing that the program can see before the last question. Allocating is fine.
+//! 2. Ask a bounded number of questions, for each one repeats the work before it. Where there could
+//!    be one per item, or where the program could watch the work half done, **delegate** the whole
+//!    job to a twin in the prelude, written in the agent language.
+
+use crate::error::{Cause, Interrupt, Result, fault};
+use crate::heap::Object;
+use crate::machine::Machine;
+use crate::program::ModuleId;
+use crate::value::Value;
+
+impl Machine {
+    /// The value of calling a function of the prelude.
+    pub(crate) fn ask(&mut self, helper: &str, arguments: &[Value]) -> Result<Value> {
+        match self.next_answer() {
+            Some(answer) => Ok(answer),
+            None => Err(ask(self.helper(helper)?, arguments.to_vec())),
+        }
+    }
+
+    /// The value of a special method, if the program defined it for the receiver's class.
+    pub(crate) fn ask_special(
+        &mut self,
+        receiver: Value,
+        name: &str,
+        arguments: &[Value],
+    ) -> Result<Option<Value>> {
+        let Some(method) = self.heap.special(receiver, name)? else { return Ok(None) };
+        if let Some(answer) = self.next_answer() {
+            return Ok(Some(answer));
+        }
+        let (function, arguments) = self.method_call(method, receiver, arguments)?;
+        Err(ask(function, arguments))
+    }
+
+    /// Hands the rest of this instruction to a function of the prelude. Only for a native function
+    /// or an instruction that would have returned that function's value as its own.
+    pub(crate) fn delegate<T>(&self, helper: &str, arguments: &[Value]) -> Result<T> {
+        Err(Cause::Delegate { function: self.helper(helper)?, arguments: arguments.to_vec() }
+            .into())
+    }
+
+    /// The same for a method that was found in the receiver's class.
+    pub(crate) fn delegate_method<T>(
+        &self,
+        method: Value,
+        receiver: Value,
+        arguments: &[Value],
+    ) -> Result<T> {
+        let (function, arguments) = self.method_call(method, receiver, arguments)?;
+        Err(Cause::Delegate { function, arguments }.into())
+    }
+
+    fn next_answer(&mut self) -> Option<Value> {
+        let answer = self.answers.get(self.answers_used).copied()?;
+        self.answers_used += 1;
+        Some(answer)
+    }
+
+    pub(super) fn helper(&self, name: &str) -> Result<Value> {
+        let helper = self.heap.program().global(ModuleId(0), name);
+        helper.ok_or_else(|| fault(format!("the prelude has no `{name}`")))
+    }
+
+    /// Only a plain function can be entered directly. The prelude binds and calls anything else.
+    fn method_call(
+        &self,
+        method: Value,
+        receiver: Value,
+        arguments: &[Value],
+    ) -> Result<(Value, Vec<Value>)> {
+        if let Some(Object::Function(_)) = self.heap.object(method)? {
+            return Ok((method, [&[receiver], arguments].concat()));
+        }
+        Ok((self.helper("_call_method")?, [&[method, receiver], arguments].concat()))
+    }
+}
+
+fn ask(function: Value, arguments: Vec<Value>) -> Interrupt {
+    Cause::Ask { function, arguments }.into()
+}

@@ -1,0 +1,4 @@
+//! The interpreter.
+
+mod callback;
+mod operator;

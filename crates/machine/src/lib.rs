@@ -1,0 +1,23 @@
+//! Waypoint's abstract machine. Its control, stack, heap and code are plain data, so a running
+//! program can be stopped between any two instructions, turned into bytes, and continued elsewhere.
+//!
+//! The machine does no IO, reads no clock and knows nothing of clusters: [`Machine::run`] returns a
+//! [`Stop`], and the host answers it. The interpreter never re-enters itself, so nothing of a
+//! program is ever on the host's stack.
+#![allow(dead_code, unused_imports)]
+
+pub mod bytecode;
+mod error;
+mod heap;
+mod image;
+mod interpreter;
+mod library;
+mod machine;
+mod program;
+mod stack;
+mod types;
+mod value;
+
+pub use library::{PRELUDE, is_builtin, library_source};
+pub use machine::{Budget, Failure, Machine, Output, Stop};
+pub use program::Program;

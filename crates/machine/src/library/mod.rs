@@ -1,0 +1,36 @@
+//! The built-in types, functions and modules.
+//!
+//! What never calls the program is native. What may is written in the agent language, in the `.py`
+//! file beside its native part, and those files together are the *prelude*: the first module of
+//! every program. Its names that start with an underscore are for the library alone.
+
+mod args;
+pub mod container;
+mod modules;
+mod native;
+pub mod number;
+pub mod text;
+
+pub use args::Args;
+pub use native::{Native, NativeId, NativeKind, builtin, constructor, is_builtin, member};
+
+/// The source of the prelude.
+pub const PRELUDE: &str = concat!(
+    include_str!("../interpreter/prelude.py"),
+    include_str!("number/prelude.py"),
+    include_str!("text/prelude.py"),
+    include_str!("container/prelude.py"),
+);
+
+/// Every table of natives.
+fn tables() -> impl Iterator<Item = &'static [Native]> {
+    [number::NATIVES, text::NATIVES, container::NATIVES, modules::NATIVES]
+        .into_iter()
+        .flatten()
+        .copied()
+}
+
+/// The source of a module of the library, such as `json`.
+pub fn library_source(name: &str) -> Option<&'static str> {
+    modules::source(name)
+}

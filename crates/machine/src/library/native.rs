@@ -1,0 +1,153 @@
+//! Functions written in Rust, and the index that finds them by name.
+
+use std::sync::LazyLock;
+
+use foldhash::HashMap;
+
+use super::Args;
+use crate::error::Result;
+use crate::machine::Machine;
+use crate::types::Type;
+use crate::value::Value;
+
+type Body = fn(&mut Machine, Args<'_>) -> Result<Value>;
+
+pub struct Native {
+    /// `len`; `math.sqrt` or `_helper`, which only the library can name; `list.append`; `list()`.
+    pub name: &'static str,
+    pub kind: NativeKind,
+    pub body: Body,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NativeKind {
+    Function,
+    /// Its first argument is an instance of its class. For a subclass of a data type, it is given
+    /// the plain value inside.
+    Method,
+    /// A method that is called by reading the attribute, as `range.start`.
+    Getter,
+    /// Found on the class and on its instances, and given neither, as `dict.fromkeys`.
+    Static,
+    /// What calling the class does. It returns a plain value, even when it serves a subclass.
+    Constructor,
+}
+
+impl Native {
+    pub const fn function(name: &'static str, body: Body) -> Native {
+        Native { name, kind: NativeKind::Function, body }
+    }
+
+    pub const fn method(name: &'static str, body: Body) -> Native {
+        Native { name, kind: NativeKind::Method, body }
+    }
+
+    pub const fn getter(name: &'static str, body: Body) -> Native {
+        Native { name, kind: NativeKind::Getter, body }
+    }
+
+    pub const fn static_method(name: &'static str, body: Body) -> Native {
+        Native { name, kind: NativeKind::Static, body }
+    }
+
+    pub const fn constructor(name: &'static str, body: Body) -> Native {
+        Native { name, kind: NativeKind::Constructor, body }
+    }
+
+    /// The name without its class or module.
+    pub fn short_name(&self) -> &'static str {
+        self.name.rsplit('.').next().unwrap_or(self.name).trim_end_matches("()")
+    }
+}
+
+/// Good only within this process. Modules and images name a native by its name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct NativeId(pub u16);
+
+impl NativeId {
+    #[inline]
+    pub fn get(self) -> &'static Native {
+        INDEX.all[usize::from(self.0)].0
+    }
+
+    /// The class that it belongs to, unless it is a plain function.
+    #[inline]
+    pub fn owner(self) -> Option<Type> {
+        INDEX.all[usize::from(self.0)].1
+    }
+
+    pub fn named(name: &str) -> Option<NativeId> {
+        INDEX.by_name.get(name).copied()
+    }
+
+    pub fn all() -> impl Iterator<Item = NativeId> {
+        (0..INDEX.all.len() as u16).map(NativeId)
+    }
+}
+
+#[derive(Default)]
+struct Index {
+    all: Vec<(&'static Native, Option<Type>)>,
+    by_name: HashMap<&'static str, NativeId>,
+    /// By the position of the class.
+    members: Vec<HashMap<&'static str, NativeId>>,
+    constructors: HashMap<Type, NativeId>,
+}
+
+static INDEX: LazyLock<Index> = LazyLock::new(|| {
+    let mut index =
+        Index { members: vec![HashMap::default(); Type::ALL.len()], ..Index::default() };
+    super::tables().flatten().for_each(|native| index.add(native));
+    index
+});
+
+impl Index {
+    fn add(&mut self, native: &'static Native) {
+        let id = NativeId(self.all.len() as u16);
+        let earlier = self.by_name.insert(native.name, id);
+        assert!(earlier.is_none(), "two natives are named {}", native.name);
+        let owner = (native.kind != NativeKind::Function).then(|| {
+            let class = native.name.split(['.', '(']).next().and_then(Type::named);
+            class.unwrap_or_else(|| panic!("the native {} names no class", native.name))
+        });
+        self.all.push((native, owner));
+        match (owner, native.kind) {
+            (Some(owner), NativeKind::Constructor) => self.constructors.insert(owner, id),
+            (Some(owner), _) => self.members[owner as usize].insert(native.short_name(), id),
+            (None, _) => None,
+        };
+    }
+}
+
+/// A method or getter of a built-in class or of its bases.
+#[inline]
+pub fn member(class: Type, name: &str) -> Option<NativeId> {
+    std::iter::successors(Some(class), |class| class.base())
+        .find_map(|class| INDEX.members[class as usize].get(name).copied())
+}
+
+pub fn constructor(class: Type) -> Option<NativeId> {
+    INDEX.constructors.get(&class).copied()
+}
+
+/// The native function, built-in class or constant of this name, whether or not it is public.
+pub fn builtin(name: &str) -> Option<Value> {
+    match name {
+        "NotImplemented" => Some(Value::NOT_IMPLEMENTED),
+        "Ellipsis" => Some(Value::ELLIPSIS),
+        "_EXHAUSTED" => Some(Value::EXHAUSTED),
+        "IOError" | "EnvironmentError" => Some(Value::builtin_type(Type::OsError)),
+        _ => {
+            NativeId::named(name).map(Value::native).or(Type::named(name).map(Value::builtin_type))
+        }
+    }
+}
+
+/// Whether code may use this name without defining it, the prelude's own globals aside.
+pub fn is_builtin(name: &str, in_library: bool) -> bool {
+    match builtin(name).map(Value::as_type) {
+        None => false,
+        Some(Some(class)) => class.is_global(),
+        Some(None) => in_library || !name.starts_with('_'),
+    }
+}

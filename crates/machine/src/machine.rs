@@ -1,0 +1,117 @@
+//! The machine's whole state, and how a host drives it.
+
+use std::sync::Arc;
+
+use crate::heap::Heap;
+use crate::program::Program;
+use crate::stack::Frame;
+use crate::value::Value;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Budget {
+    /// For one step, at about one unit an instruction.
+    pub fuel: u64,
+    pub memory_bytes: u64,
+}
+
+impl Default for Budget {
+    fn default() -> Budget {
+        Budget { fuel: 200_000_000, memory_bytes: 256 << 20 }
+    }
+}
+
+pub struct Machine {
+    pub(crate) heap: Heap,
+    pub(crate) frames: Vec<Frame>,
+    pub(crate) stack: Vec<Value>,
+    /// Whether the top frame's instruction has popped its operands, and awaits the host's answer.
+    pub(crate) is_waiting: bool,
+    /// The globals of the module that is being built, which come after the program's. An agent has
+    /// none.
+    pub(crate) unfrozen_globals: Vec<Value>,
+    /// The answers of the instruction that is running, and how many it has used. Empty between
+    /// instructions, so never saved.
+    pub(crate) answers: Vec<Value>,
+    pub(crate) answers_used: usize,
+    pub(crate) output: Vec<Output>,
+}
+
+/// What the machine has produced for a reader. The host takes it away at each stop.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Output {
+    Text(String),
+    /// The top level that is being built imported this module here. If it is the first to, this is
+    /// where that module's own output belongs.
+    Import(String),
+}
+
+/// Why [`Machine::run`] returned.
+#[derive(Debug)]
+pub enum Stop {
+    /// It has run as many instructions as it was asked to.
+    Paused,
+    /// The top level has run to its end.
+    Built,
+    Failed(Failure),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Failure {
+    /// The exception's class, or `Unsupported` or `BudgetExceeded`.
+    pub kind: String,
+    pub message: String,
+    /// As Python would print it.
+    pub traceback: String,
+}
+
+impl Machine {
+    pub(crate) fn new(program: Arc<Program>, budget: Budget) -> Machine {
+        let limit_bytes = usize::try_from(budget.memory_bytes).unwrap_or(usize::MAX);
+        let heap = Heap::new(program, limit_bytes);
+        heap.fuel.set(budget.fuel);
+        Machine {
+            heap,
+            frames: Vec::new(),
+            stack: Vec::new(),
+            is_waiting: false,
+            unfrozen_globals: Vec::new(),
+            answers: Vec::new(),
+            answers_used: 0,
+            output: Vec::new(),
+        }
+    }
+
+    /// A machine about to run the top level of the program's last module, which has no globals yet.
+    pub(crate) fn for_top_level(program: Arc<Program>, budget: Budget) -> Machine {
+        let routine = program.modules.last().expect("a program has a module").top_level;
+        let globals = program.global_names.len() - program.globals.len();
+        let locals = program.routine(routine).code.locals.len();
+        let mut machine = Machine::new(program, budget);
+        machine.unfrozen_globals = vec![Value::UNBOUND; globals];
+        machine.stack.push(Value::NONE);
+        machine.stack.resize(1 + locals, Value::UNBOUND);
+        let role = crate::stack::Role::Boundary;
+        machine.frames.push(Frame { routine, pc: 0, base: 1, answers: 0, role });
+        machine
+    }
+
+    pub fn run(&mut self) -> Stop {
+        Stop::Built
+    }
+
+    /// Runs one instruction, and returns [`Stop::Paused`] unless it stops for another reason.
+    pub fn step(&mut self) -> Stop {
+        Stop::Built
+    }
+
+    pub fn take_output(&mut self) -> Vec<Output> {
+        std::mem::take(&mut self.output)
+    }
+
+    pub(crate) fn write(&mut self, text: &str) {
+        match self.output.last_mut() {
+            Some(Output::Text(earlier)) => earlier.push_str(text),
+            _ => self.output.push(Output::Text(text.to_owned())),
+        }
+    }
+}

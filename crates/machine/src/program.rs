@@ -1,0 +1,142 @@
+//! A linked program: the code and frozen values of all its modules, ready to run and shared by all
+//! its agents.
+
+use foldhash::HashMap;
+
+use crate::bytecode::{Code, Constant, Op, Unit};
+use crate::heap::{Id, Object, Region};
+use crate::library;
+use crate::value::Value;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ModuleId(pub u32);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RoutineId(pub u32);
+
+#[derive(Default)]
+pub struct Program {
+    /// Each comes after those that it imports. The first is the prelude, and the last is the main.
+    pub(crate) modules: Vec<LinkedModule>,
+    pub(crate) routines: Vec<Routine>,
+    pub(crate) globals: Vec<Value>,
+    pub(crate) global_names: Vec<String>,
+    pub(crate) objects: Vec<Object>,
+    /// Long string constants are shared, so that equal names usually have equal bits.
+    interned: HashMap<String, Value>,
+}
+
+pub struct LinkedModule {
+    pub name: String,
+    pub file: String,
+    pub source: String,
+    pub is_library: bool,
+    /// Indices into the program's globals.
+    pub globals: HashMap<String, u32>,
+    pub top_level: RoutineId,
+    pub first_global: u32,
+}
+
+/// A [`Code`] whose globals, imports and functions are numbered across the whole program.
+pub struct Routine {
+    pub module: ModuleId,
+    pub code: Code,
+    pub constants: Vec<Value>,
+}
+
+impl Program {
+    #[inline]
+    pub(crate) fn routine(&self, id: RoutineId) -> &Routine {
+        &self.routines[id.0 as usize]
+    }
+
+    pub(crate) fn module(&self, id: ModuleId) -> &LinkedModule {
+        &self.modules[id.0 as usize]
+    }
+
+    /// A bound global of a module that has been built.
+    pub(crate) fn global(&self, module: ModuleId, name: &str) -> Option<Value> {
+        let slot = *self.modules.get(module.0 as usize)?.globals.get(name)?;
+        self.globals.get(slot as usize).copied().filter(|value| !value.is_unbound())
+    }
+
+    /// A global of the prelude, a built-in class or a native function.
+    pub(crate) fn builtin(&self, name: &str) -> Option<Value> {
+        self.global(ModuleId(0), name).or_else(|| library::builtin(name))
+    }
+
+    /// Adds a unit's code, whose imports must have been added already. It adds no globals' values.
+    pub(crate) fn add_unit(&mut self, unit: Unit) -> Result<ModuleId, String> {
+        let module = ModuleId(self.modules.len() as u32);
+        let first_global = self.global_names.len() as u32;
+        let first_routine = self.routines.len() as u32;
+        let find = |name: &String| self.modules.iter().position(|each| each.name == *name);
+        let imports: Option<Vec<usize>> = unit.imports.iter().map(find).collect();
+        let imports = imports.ok_or("a module that it imports is missing")?;
+        for mut code in unit.codes {
+            for op in &mut code.ops {
+                match op {
+                    Op::LoadGlobal(slot) | Op::StoreGlobal(slot) | Op::DeleteGlobal(slot) => {
+                        *slot += first_global;
+                    }
+                    Op::MakeFunction(routine) => *routine += first_routine,
+                    Op::Import(import) => *import = imports[*import as usize] as u32,
+                    _ => {}
+                }
+            }
+            let constants = self.add_constants(&code.constants)?;
+            self.routines.push(Routine { module, code, constants });
+        }
+        self.modules.push(LinkedModule {
+            name: unit.name,
+            file: unit.file,
+            source: unit.source,
+            is_library: unit.is_library,
+            globals: unit.globals.iter().cloned().zip(first_global..).collect(),
+            top_level: RoutineId(first_routine),
+            first_global,
+        });
+        self.global_names.extend(unit.globals);
+        Ok(module)
+    }
+
+    fn add_constants(&mut self, constants: &[Constant]) -> Result<Vec<Value>, String> {
+        let mut values: Vec<Value> = Vec::with_capacity(constants.len());
+        for constant in constants {
+            values.push(match constant {
+                Constant::None => Value::NONE,
+                Constant::Ellipsis => Value::ELLIPSIS,
+                Constant::Bool(truth) => Value::bool(*truth),
+                Constant::Int(number) => match i64::try_from(number) {
+                    Ok(small) => Value::int(small),
+                    Err(_) => self.add_object(Object::BigInt(number.clone())),
+                },
+                Constant::Float(bits) => Value::float(f64::from_bits(*bits)),
+                Constant::Str(text) => self.intern(text),
+                Constant::Bytes(bytes) => self.add_object(Object::Bytes(bytes.clone().into())),
+                Constant::Tuple(items) => {
+                    let items = items.iter().map(|item| values[*item as usize]).collect();
+                    self.add_object(Object::Tuple(items))
+                }
+                Constant::Builtin(name) => {
+                    self.builtin(name).ok_or_else(|| format!("there is no builtin `{name}`"))?
+                }
+            });
+        }
+        Ok(values)
+    }
+
+    fn intern(&mut self, text: &str) -> Value {
+        if let Some(value) = Value::short_str(text).or_else(|| self.interned.get(text).copied()) {
+            return value;
+        }
+        let value = self.add_object(Object::long_str(text.to_owned()));
+        self.interned.insert(text.to_owned(), value);
+        value
+    }
+
+    fn add_object(&mut self, object: Object) -> Value {
+        self.objects.push(object);
+        Value::object(Id::new(Region::Frozen, self.objects.len() - 1))
+    }
+}

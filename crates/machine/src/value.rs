@@ -1,0 +1,203 @@
+//! A value: two words, copied freely.
+//!
+//! Small integers, floats and strings of up to 15 bytes live in the value itself, so a typical
+//! record is a single heap object. Each has exactly one form (an integer that fits 64 bits is never
+//! a `BigInt`, a short string is never on the heap), so for those equal bits mean equal values.
+//! Rust's `==` on values compares bits: it is the language's `is`.
+
+use bytemuck::{Pod, Zeroable};
+
+use crate::heap::Id;
+use crate::library::NativeId;
+use crate::program::ModuleId;
+use crate::types::Type;
+
+/// The longest string, in bytes, that is stored in the value itself.
+pub const SHORT_STR_BYTES_MAX: usize = 15;
+
+/// The first byte in memory is a tag. A short string fills the other fifteen; everything else has
+/// its payload in the second word.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Pod, Zeroable)]
+#[repr(C)]
+pub struct Value {
+    head: u64,
+    payload: u64,
+}
+
+/// A value taken apart, without looking at the heap.
+#[derive(Clone, Copy, Debug)]
+pub enum Unpacked<'a> {
+    Unbound,
+    Exhausted,
+    None,
+    NotImplemented,
+    Ellipsis,
+    Bool(bool),
+    Int(i64),
+    Float(f64),
+    ShortStr(&'a str),
+    Type(Type),
+    Native(NativeId),
+    Module(ModuleId),
+    Object(Id),
+}
+
+mod tag {
+    pub const UNBOUND: u8 = 0;
+    pub const EXHAUSTED: u8 = 1;
+    pub const NONE: u8 = 2;
+    pub const NOT_IMPLEMENTED: u8 = 3;
+    pub const ELLIPSIS: u8 = 4;
+    pub const BOOL: u8 = 5;
+    pub const INT: u8 = 6;
+    pub const FLOAT: u8 = 7;
+    pub const TYPE: u8 = 8;
+    pub const NATIVE: u8 = 9;
+    pub const MODULE: u8 = 10;
+    pub const OBJECT: u8 = 11;
+    /// Plus the string's length.
+    pub const SHORT_STR: u8 = 16;
+}
+
+impl Value {
+    /// What a variable holds before it is assigned. A program never sees it.
+    pub const UNBOUND: Value = Value::new(tag::UNBOUND, 0);
+    /// How the prelude says that an iterator has ended, without the cost of an exception.
+    pub const EXHAUSTED: Value = Value::new(tag::EXHAUSTED, 0);
+    pub const NONE: Value = Value::new(tag::NONE, 0);
+    pub const NOT_IMPLEMENTED: Value = Value::new(tag::NOT_IMPLEMENTED, 0);
+    pub const ELLIPSIS: Value = Value::new(tag::ELLIPSIS, 0);
+    pub const FALSE: Value = Value::bool(false);
+    pub const TRUE: Value = Value::bool(true);
+
+    #[inline]
+    const fn new(tag: u8, payload: u64) -> Value {
+        Value { head: (tag as u64).to_le(), payload }
+    }
+
+    #[inline]
+    pub const fn bool(value: bool) -> Value {
+        Value::new(tag::BOOL, value as u64)
+    }
+
+    #[inline]
+    pub const fn int(value: i64) -> Value {
+        Value::new(tag::INT, value as u64)
+    }
+
+    /// A length or an index. Budgets keep these far below 2⁶³.
+    #[inline]
+    pub const fn count(value: usize) -> Value {
+        Value::int(value as i64)
+    }
+
+    #[inline]
+    pub const fn float(value: f64) -> Value {
+        Value::new(tag::FLOAT, value.to_bits())
+    }
+
+    #[inline]
+    pub const fn builtin_type(builtin: Type) -> Value {
+        Value::new(tag::TYPE, builtin as u64)
+    }
+
+    pub const fn native(id: NativeId) -> Value {
+        Value::new(tag::NATIVE, id.0 as u64)
+    }
+
+    pub const fn module(id: ModuleId) -> Value {
+        Value::new(tag::MODULE, id.0 as u64)
+    }
+
+    #[inline]
+    pub const fn object(id: Id) -> Value {
+        Value::new(tag::OBJECT, id.to_bits() as u64)
+    }
+
+    /// `None` if the text is too long, and so belongs on the heap.
+    #[inline]
+    pub fn short_str(text: &str) -> Option<Value> {
+        let mut bytes = [0; 16];
+        bytes.get_mut(1..=text.len())?.copy_from_slice(text.as_bytes());
+        bytes[0] = tag::SHORT_STR + text.len() as u8;
+        Some(bytemuck::cast(bytes))
+    }
+
+    #[inline]
+    fn tag(self) -> u8 {
+        u64::from_le(self.head) as u8
+    }
+
+    #[inline]
+    pub fn is_unbound(self) -> bool {
+        self.tag() == tag::UNBOUND
+    }
+
+    #[inline]
+    pub fn is_none(self) -> bool {
+        self.tag() == tag::NONE
+    }
+
+    #[inline]
+    pub fn is_short_str(self) -> bool {
+        self.tag() >= tag::SHORT_STR
+    }
+
+    /// Only for an exact `int` that fits 64 bits: not for a `bool`.
+    #[inline]
+    pub fn as_int(self) -> Option<i64> {
+        (self.tag() == tag::INT).then_some(self.payload as i64)
+    }
+
+    #[inline]
+    pub fn as_float(self) -> Option<f64> {
+        (self.tag() == tag::FLOAT).then_some(f64::from_bits(self.payload))
+    }
+
+    #[inline]
+    pub fn as_object(self) -> Option<Id> {
+        (self.tag() == tag::OBJECT).then_some(Id::from_bits(self.payload as u32))
+    }
+
+    #[inline]
+    pub fn as_type(self) -> Option<Type> {
+        (self.tag() == tag::TYPE).then(|| Type::ALL[self.payload as usize])
+    }
+
+    /// The UTF-8 of a short string.
+    #[inline]
+    pub fn as_short_bytes(&self) -> Option<&[u8]> {
+        let length = self.tag().checked_sub(tag::SHORT_STR)?;
+        bytemuck::bytes_of(self).get(1..=usize::from(length))
+    }
+
+    #[inline]
+    pub fn as_short_str(&self) -> Option<&str> {
+        std::str::from_utf8(self.as_short_bytes()?).ok()
+    }
+
+    #[inline]
+    pub fn unpack(&self) -> Unpacked<'_> {
+        match self.tag() {
+            tag::UNBOUND => Unpacked::Unbound,
+            tag::EXHAUSTED => Unpacked::Exhausted,
+            tag::NONE => Unpacked::None,
+            tag::NOT_IMPLEMENTED => Unpacked::NotImplemented,
+            tag::ELLIPSIS => Unpacked::Ellipsis,
+            tag::BOOL => Unpacked::Bool(self.payload != 0),
+            tag::INT => Unpacked::Int(self.payload as i64),
+            tag::FLOAT => Unpacked::Float(f64::from_bits(self.payload)),
+            tag::TYPE => Unpacked::Type(Type::ALL[self.payload as usize]),
+            tag::NATIVE => Unpacked::Native(NativeId(self.payload as u16)),
+            tag::MODULE => Unpacked::Module(ModuleId(self.payload as u32)),
+            tag::OBJECT => Unpacked::Object(Id::from_bits(self.payload as u32)),
+            _ => Unpacked::ShortStr(self.as_short_str().unwrap_or_default()),
+        }
+    }
+}
+
+impl std::fmt::Debug for Value {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.unpack().fmt(formatter)
+    }
+}
