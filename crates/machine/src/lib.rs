@@ -13,11 +13,14 @@ mod image;
 mod interpreter;
 mod library;
 mod machine;
+mod module;
 mod program;
 mod stack;
 mod types;
 mod value;
 
+pub use image::ImageError;
 pub use library::{PRELUDE, is_builtin, library_source};
 pub use machine::{Budget, Failure, Machine, Output, Stop};
+pub use module::{Manifest, Module, ModuleError, ModuleHash, ProgramHash};
 pub use program::Program;
