@@ -1,6 +1,8 @@
 //! Integers and floats.
 #![allow(unused_variables)]
 
+pub mod spec;
+
 use super::Native;
 use crate::bytecode::{BinaryOp, UnaryOp};
 use crate::error::{Result, fault};
@@ -38,6 +40,16 @@ pub fn repr(machine: &Machine, number: Value) -> Result<String> {
 /// `format(number, spec)` for a plain bool, int or float.
 pub fn format(machine: &Machine, number: Value, spec: &str) -> Result<String> {
     Err(fault("not written yet"))
+}
+
+/// The same with a parsed spec, which is how `%d`, `%f` and `%x` come here.
+pub fn format_with(machine: &Machine, number: Value, spec: &spec::Spec) -> Result<String> {
+    Err(fault("not written yet"))
+}
+
+/// `repr` of a float.
+pub fn float_repr(number: f64) -> String {
+    format!("{number:?}")
 }
 
 impl Machine {
