@@ -3,7 +3,7 @@
 
 use foldhash::HashMap;
 
-use crate::bytecode::{Code, Constant, Op, Unit};
+use crate::bytecode::{Code, Constant, Op, Unit, verify};
 use crate::heap::{Id, Object, Region};
 use crate::library;
 use crate::value::Value;
@@ -42,6 +42,9 @@ pub struct Routine {
     pub module: ModuleId,
     pub code: Code,
     pub constants: Vec<Value>,
+    /// How many operands there are before each op, or `None` if nothing leads to it.
+    pub depths: Vec<Option<u32>>,
+    pub depth_max: u32,
 }
 
 impl Program {
@@ -67,13 +70,14 @@ impl Program {
 
     /// Adds a unit's code, whose imports must have been added already. It adds no globals' values.
     pub(crate) fn add_unit(&mut self, unit: Unit) -> Result<ModuleId, String> {
+        let depths = verify(&unit).map_err(|error| error.to_string())?;
         let module = ModuleId(self.modules.len() as u32);
         let first_global = self.global_names.len() as u32;
         let first_routine = self.routines.len() as u32;
         let find = |name: &String| self.modules.iter().position(|each| each.name == *name);
         let imports: Option<Vec<usize>> = unit.imports.iter().map(find).collect();
         let imports = imports.ok_or("a module that it imports is missing")?;
-        for mut code in unit.codes {
+        for (mut code, depths) in unit.codes.into_iter().zip(depths) {
             for op in &mut code.ops {
                 match op {
                     Op::LoadGlobal(slot) | Op::StoreGlobal(slot) | Op::DeleteGlobal(slot) => {
@@ -85,7 +89,8 @@ impl Program {
                 }
             }
             let constants = self.add_constants(&code.constants)?;
-            self.routines.push(Routine { module, code, constants });
+            let (depths, depth_max) = (depths.before, depths.max);
+            self.routines.push(Routine { module, code, constants, depths, depth_max });
         }
         self.modules.push(LinkedModule {
             name: unit.name,

@@ -2,11 +2,13 @@
 //! except by name.
 
 mod op;
+mod verify;
 
 use num_bigint::BigInt;
 use serde::{Deserialize, Serialize};
 
 pub use op::{BinaryOp, Comparison, Conversion, Effect, Op, UnaryOp};
+pub use verify::{Depths, Flaw, VerifyError, verify};
 
 /// One compiled source file whose top level has not run yet.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
