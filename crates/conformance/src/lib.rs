@@ -1,0 +1,72 @@
+//! What the tests of this crate share: the corpus of programs, and the ways to run one.
+//!
+//! `tests/language.rs` holds the language to CPython's output. `tests/hostile/` feeds it input that
+//! is meant to break it.
+
+use std::path::{Path, PathBuf};
+
+use waypoint_compiler::{BuildError, Sources};
+use waypoint_machine::{Budget, Machine, Output, Stop};
+
+/// A path from the root of the repository.
+pub fn repository_path(path: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(path)
+}
+
+/// Every `tests/language/TOPIC/NAME.py`, in order.
+pub fn corpus() -> Vec<PathBuf> {
+    let topics = entries(&repository_path("tests/language"));
+    topics.iter().filter(|topic| topic.is_dir()).flat_map(|topic| programs_in(topic)).collect()
+}
+
+pub fn programs_in(directory: &Path) -> Vec<PathBuf> {
+    let is_program = |path: &PathBuf| path.extension().is_some_and(|extension| extension == "py");
+    entries(directory).into_iter().filter(is_program).collect()
+}
+
+fn entries(directory: &Path) -> Vec<PathBuf> {
+    let listing = directory.read_dir().expect("the directory can be listed");
+    let mut paths: Vec<_> = listing.map(|entry| entry.expect("it can be read").path()).collect();
+    paths.sort();
+    paths
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mode {
+    Plain,
+    /// After every instruction the machine is saved, thrown away, and restored from the bytes.
+    Restored,
+}
+
+impl Mode {
+    pub const ALL: [Mode; 2] = [Mode::Plain, Mode::Restored];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Mode::Plain => "plain",
+            Mode::Restored => "restored",
+        }
+    }
+
+    /// Builds the program, and gives what its top level printed.
+    pub fn run(self, sources: &Sources) -> Result<String, BuildError> {
+        let budget = Budget::default();
+        let built = waypoint_compiler::build_with(sources, budget, |machine, output| match self {
+            Mode::Plain => machine.run(),
+            Mode::Restored => run_restoring(machine, output),
+        });
+        Ok(built?.output)
+    }
+}
+
+fn run_restoring(machine: &mut Machine, output: &mut Vec<Output>) -> Stop {
+    loop {
+        match machine.step() {
+            Stop::Paused => output.extend(machine.take_output()),
+            stop => return stop,
+        }
+        let image = machine.save().expect("a paused machine can be saved");
+        *machine = Machine::restore(machine.program().clone(), image, Budget::default())
+            .expect("a saved machine can be restored");
+    }
+}

@@ -1,0 +1,101 @@
+//! A program prints what CPython 3.11 prints, and saving and restoring it changes nothing.
+//!
+//! Each program of the corpus is two tests, such as `plain::dict::order` and
+//! `restored::dict::order`. The `oracle::` tests need `python3.11`. Set `WAYPOINT_ORACLE_SEED` and
+//! `WAYPOINT_ORACLE_COUNT` for other or more random programs.
+
+use std::path::Path;
+use std::process::{Command, ExitCode};
+
+use libtest_mimic::{Arguments, Failed, Trial};
+use waypoint_compiler::Sources;
+use waypoint_conformance::{Mode, corpus, programs_in, repository_path};
+
+const PYTHON: &str = "python3.11";
+const RANDOM_PROGRAMS: u64 = 200;
+/// Random programs come in batches, so that they are made and run on every core.
+const BATCHES: u64 = 20;
+
+fn main() -> ExitCode {
+    let mut trials = corpus_trials();
+    trials.extend(oracle_trials());
+    libtest_mimic::run(&Arguments::from_args(), trials).exit_code()
+}
+
+fn corpus_trials() -> Vec<Trial> {
+    let mut trials = Vec::new();
+    for mode in Mode::ALL {
+        for program in corpus() {
+            let topic = stem(program.parent().expect("a program is in a topic"));
+            let name = format!("{}::{topic}::{}", mode.name(), stem(&program));
+            trials.push(Trial::test(name, move || compare(&program, mode)));
+        }
+    }
+    trials
+}
+
+fn stem(path: &Path) -> String {
+    path.file_stem().unwrap_or_default().to_string_lossy().into_owned()
+}
+
+fn oracle_trials() -> Vec<Trial> {
+    let has_python = Command::new(PYTHON).arg("-V").output().is_ok_and(|run| run.status.success());
+    if !has_python {
+        eprintln!("\nWARNING: there is no {PYTHON}, so the tests against CPython are SKIPPED.\n");
+    }
+    let mut trials =
+        vec![Trial::test("oracle::out_files_are_cpythons", || python("expect.py", &[]))];
+    let first_seed = setting("WAYPOINT_ORACLE_SEED", 0) * BATCHES;
+    let count = setting("WAYPOINT_ORACLE_COUNT", RANDOM_PROGRAMS).div_ceil(BATCHES);
+    for seed in first_seed..first_seed + BATCHES {
+        let name = format!("oracle::random_programs::seed_{seed}");
+        trials.push(Trial::test(name, move || compare_random_programs(seed, count)));
+    }
+    trials.into_iter().map(|trial| trial.with_ignored_flag(!has_python)).collect()
+}
+
+fn setting(variable: &str, default: u64) -> u64 {
+    std::env::var(variable).map_or(default, |text| text.parse().expect("the setting is a number"))
+}
+
+fn python(script: &str, arguments: &[String]) -> Result<(), Failed> {
+    let script = repository_path("tests/oracle").join(script);
+    let run = Command::new(PYTHON).arg("-B").arg(script).args(arguments).output()?;
+    if run.status.success() {
+        return Ok(());
+    }
+    Err(String::from_utf8_lossy(&[run.stdout, run.stderr].concat()).into())
+}
+
+fn compare_random_programs(seed: u64, count: u64) -> Result<(), Failed> {
+    let mut folder = tempfile::Builder::new().prefix("waypoint-oracle-").tempdir()?;
+    let out = format!("--out={}", folder.path().display());
+    python("generate.py", &[format!("--seed={seed}"), format!("--count={count}"), out])?;
+    let programs = programs_in(folder.path());
+    assert_eq!(programs.len() as u64, count);
+    // The programs stay on disk unless they all pass.
+    folder.disable_cleanup(true);
+    for program in programs {
+        Mode::ALL.into_iter().try_for_each(|mode| compare(&program, mode))?;
+    }
+    Ok(folder.close()?)
+}
+
+fn compare(program: &Path, mode: Mode) -> Result<(), Failed> {
+    let expected = std::fs::read_to_string(program.with_extension("out"))?;
+    let problem = match mode.run(&Sources::at(program)) {
+        Ok(actual) if actual == expected => return Ok(()),
+        Ok(actual) => first_difference(&expected, &actual),
+        Err(error) => error.to_string(),
+    };
+    Err(format!("{} ({})\n{problem}", program.display(), mode.name()).into())
+}
+
+fn first_difference(expected: &str, actual: &str) -> String {
+    let (expected, actual) = (expected.split_inclusive('\n'), actual.split_inclusive('\n'));
+    let same = expected.clone().zip(actual.clone()).take_while(|(one, other)| one == other).count();
+    let show = |mut lines: std::str::SplitInclusive<char>| {
+        lines.nth(same).map_or("(no more output)".to_owned(), |line| format!("{line:?}"))
+    };
+    format!("line {}\n  CPython:  {}\n  Waypoint: {}", same + 1, show(expected), show(actual))
+}
