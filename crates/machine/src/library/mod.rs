@@ -6,7 +6,7 @@
 
 mod args;
 pub mod container;
-mod modules;
+pub mod modules;
 mod native;
 pub mod number;
 pub mod text;

@@ -1,9 +1,16 @@
 //! The modules that a program can import. Each is written in the agent language, over natives.
 
+mod hashlib;
+pub mod json;
+
 use super::Native;
 
-pub const NATIVES: &[&[Native]] = &[];
+pub const NATIVES: &[&[Native]] = &[hashlib::NATIVES, json::NATIVES];
 
-pub fn source(_name: &str) -> Option<&'static str> {
-    None
+pub fn source(name: &str) -> Option<&'static str> {
+    Some(match name {
+        "hashlib" => include_str!("hashlib.py"),
+        "json" => include_str!("json/json.py"),
+        _ => return None,
+    })
 }

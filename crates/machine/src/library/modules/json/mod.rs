@@ -1,0 +1,110 @@
+//! JSON, for the module `json` and for everything that passes between an agent and a table.
+//!
+//! The writer and the reader are native, keep their own stacks, and never call the program. When a
+//! value needs the program's help the writer gives up, and `json.py` takes that one level apart.
+//! When there are hooks the reader lists the steps that build the value, and `json.py` takes them.
+
+mod read;
+mod scan;
+mod write;
+
+use crate::error::{Result, fault, raise, value_error};
+use crate::library::{Args, Native};
+use crate::machine::Machine;
+use crate::types::Type;
+use crate::value::Value;
+use read::Reader;
+use scan::{Problem, Scanner};
+use write::{Style, Subclasses, Writer};
+
+/// CPython's default recursion limit, which is what stops it.
+const NESTING_MAX: usize = 1000;
+
+pub const NATIVES: &[Native] =
+    &[Native::function("json.write", write), Native::function("json.read", read)];
+
+/// `json.dumps(value, separators=(",", ":"), ensure_ascii=False, allow_nan=False)`, with an
+/// instance of a subclass taken as its plain value. Never asks.
+pub fn encode(machine: &mut Machine, value: Value) -> Result<String> {
+    let text = Writer::new(machine, Style::COMPACT, 0).write(value)?;
+    text.ok_or_else(|| fault("compact JSON needed the program's help"))
+}
+
+/// `json.loads(text)`, except that a syntax error is a plain `ValueError`. Never asks.
+pub fn decode(machine: &mut Machine, text: &str) -> Result<Value> {
+    let mut reader = Reader::building(&mut machine.heap, Scanner::new(text, 0, true));
+    match reader.read_document() {
+        Ok(value) => Ok(value),
+        Err(Problem::Interrupt(interrupt)) => Err(interrupt),
+        Err(Problem::Syntax { message, at }) => Err(value_error(format!("{message}: byte {at}"))),
+    }
+}
+
+/// `write(value, depth, style)`: the text, or `None` if the program must help.
+fn write(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [value, depth, style] = args.exactly()?;
+    let heap = &machine.heap;
+    let style: &[Value; 9] = heap.items(style)?.try_into().map_err(|_| fault("a bad style"))?;
+    let [indent, item_separator, key_separator, flags @ ..] = style;
+    let [skip_keys, ensure_ascii, check_circular, allow_nan, sort_keys, has_default] =
+        flags.map(|flag| flag == Value::TRUE);
+    let style = Style {
+        indent: (!indent.is_none()).then(|| heap.str(indent)).transpose()?,
+        item_separator: heap.str(item_separator)?,
+        key_separator: heap.str(key_separator)?,
+        skip_keys,
+        ensure_ascii,
+        check_circular,
+        allow_nan,
+        sort_keys,
+        has_default,
+        subclasses: Subclasses::MayOverride,
+    };
+    let depth = depth.as_int().map_or(0, |depth| depth.clamp(0, NESTING_MAX as i64) as usize);
+    match Writer::new(machine, style, depth).write(value)? {
+        Some(text) => machine.heap.new_str(text),
+        None => Ok(Value::NONE),
+    }
+}
+
+/// `read(text, start, strict, as_steps)`: `(value or steps, position, error message or None)`.
+/// With `None` for a start, the text must be one value and whitespace.
+fn read(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [text, start, strict, as_steps] = args.exactly()?;
+    let heap = &mut machine.heap;
+    heap.charge_bytes(heap.str(&text)?.len())?;
+    // The reader allocates, so it cannot borrow the text from the heap.
+    let text = heap.str(&text)?.to_owned();
+    let start_chars = usize::try_from(start.as_int().unwrap_or(0)).unwrap_or(usize::MAX);
+    let start_bytes = text.char_indices().nth(start_chars).map_or(text.len(), |(at, _)| at);
+    let scanner = Scanner::new(&text, start_bytes, strict == Value::TRUE);
+    let mut reader = match as_steps {
+        Value::TRUE => Reader::listing_steps(heap, scanner)?,
+        _ => Reader::building(heap, scanner),
+    };
+    let outcome = if start.is_none() { reader.read_document() } else { reader.read_value() };
+    let (steps, end) = (reader.steps(), reader.position());
+    let (value, at, message) = match outcome {
+        Ok(value) => (value, end, Value::NONE),
+        Err(Problem::Syntax { message, at }) => (Value::NONE, at, heap.new_str(message)?),
+        Err(Problem::Interrupt(interrupt)) => return Err(interrupt),
+    };
+    let position = text.get(..at).unwrap_or(&text).chars().count();
+    heap.new_tuple([steps.unwrap_or(value), Value::count(position), message])
+}
+
+fn check_nesting(depth: usize) -> Result<()> {
+    if depth >= NESTING_MAX {
+        return Err(raise(Type::RecursionError, "maximum recursion depth exceeded in JSON"));
+    }
+    Ok(())
+}
+
+/// How many bytes at the start can stand in a JSON string as they are. With `ascii_only`, DEL and
+/// all that follows it cannot.
+#[inline]
+fn verbatim_length(bytes: &[u8], ascii_only: bool) -> usize {
+    let highest = if ascii_only { b'~' } else { u8::MAX };
+    let is_special = |byte: &u8| matches!(*byte, ..b' ' | b'"' | b'\\') || *byte > highest;
+    bytes.iter().position(is_special).unwrap_or(bytes.len())
+}

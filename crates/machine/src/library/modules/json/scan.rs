@@ -1,0 +1,194 @@
+//! The tokens of JSON text. Messages and their positions are those that CPython gives.
+
+use std::borrow::Cow;
+
+use super::verbatim_length;
+use crate::error::{Interrupt, unsupported};
+
+pub enum Problem {
+    /// `at` counts bytes.
+    Syntax {
+        message: &'static str,
+        at: usize,
+    },
+    Interrupt(Interrupt),
+}
+
+impl From<Interrupt> for Problem {
+    fn from(interrupt: Interrupt) -> Problem {
+        Problem::Interrupt(interrupt)
+    }
+}
+
+pub type Scanned<T> = std::result::Result<T, Problem>;
+
+/// The kinds of number, for each of which a program may have a hook.
+#[derive(Clone, Copy)]
+pub enum Number {
+    Int,
+    Float,
+    /// `NaN`, `Infinity` or `-Infinity`.
+    Constant,
+}
+
+pub struct Scanner<'t> {
+    text: &'t str,
+    /// In bytes, and always between two characters.
+    pub position: usize,
+    /// Whether a control character in a string is an error.
+    is_strict: bool,
+}
+
+impl<'t> Scanner<'t> {
+    pub fn new(text: &'t str, position: usize, is_strict: bool) -> Scanner<'t> {
+        Scanner { text, position, is_strict }
+    }
+
+    #[inline]
+    pub fn peek(&self) -> Option<u8> {
+        self.text.as_bytes().get(self.position).copied()
+    }
+
+    #[inline]
+    fn rest(&self) -> &'t [u8] {
+        self.text.as_bytes().get(self.position..).unwrap_or_default()
+    }
+
+    pub fn remaining_bytes(&self) -> usize {
+        self.rest().len()
+    }
+
+    /// Passes this word if it is next, and says whether it was.
+    #[inline]
+    pub fn take(&mut self, word: &str) -> bool {
+        let is_next = self.rest().starts_with(word.as_bytes());
+        self.position += if is_next { word.len() } else { 0 };
+        is_next
+    }
+
+    #[inline]
+    pub fn skip_space(&mut self) {
+        while matches!(self.peek(), Some(b' ' | b'\t' | b'\n' | b'\r')) {
+            self.position += 1;
+        }
+    }
+
+    #[cold]
+    pub fn problem(&self, message: &'static str) -> Problem {
+        Problem::Syntax { message, at: self.position }
+    }
+
+    /// The longest number that starts here.
+    pub fn number(&mut self) -> Scanned<(Number, &'t str)> {
+        let start = self.position;
+        self.take("-");
+        if !self.take("0") && !self.digits() {
+            self.position = start;
+            let constant = ["NaN", "Infinity", "-Infinity"].into_iter().find(|it| self.take(it));
+            let constant = constant.ok_or_else(|| self.problem("Expecting value"))?;
+            return Ok((Number::Constant, constant));
+        }
+        let whole_end = self.position;
+        if !(self.take(".") && self.digits()) {
+            self.position = whole_end;
+        }
+        let fraction_end = self.position;
+        if !self.exponent() {
+            self.position = fraction_end;
+        }
+        let kind = if self.position == whole_end { Number::Int } else { Number::Float };
+        Ok((kind, &self.text[start..self.position]))
+    }
+
+    fn exponent(&mut self) -> bool {
+        if !self.take("e") && !self.take("E") {
+            return false;
+        }
+        if !self.take("-") {
+            self.take("+");
+        }
+        self.digits()
+    }
+
+    #[inline]
+    fn digits(&mut self) -> bool {
+        let count = self.rest().iter().take_while(|byte| byte.is_ascii_digit()).count();
+        self.position += count;
+        count > 0
+    }
+
+    /// The string whose opening quote is next.
+    #[inline]
+    pub fn string(&mut self) -> Scanned<Cow<'t, str>> {
+        let start = self.position;
+        self.position += 1;
+        let verbatim = self.verbatim();
+        if self.take("\"") {
+            return Ok(Cow::Borrowed(verbatim));
+        }
+        self.rest_of_string(start, verbatim.to_owned()).map(Cow::Owned)
+    }
+
+    #[inline]
+    fn verbatim(&mut self) -> &'t str {
+        let start = self.position;
+        self.position += verbatim_length(self.rest(), false);
+        &self.text[start..self.position]
+    }
+
+    fn rest_of_string(&mut self, start: usize, mut text: String) -> Scanned<String> {
+        while !self.take("\"") {
+            match self.rest() {
+                [] | [b'\\'] => {
+                    return Err(Problem::Syntax {
+                        message: "Unterminated string starting at",
+                        at: start,
+                    });
+                }
+                [b'\\', b'u', ..] => text.push(self.unicode_escape()?),
+                [b'\\', letter, ..] => {
+                    text.push(unescape(*letter).ok_or_else(|| self.problem("Invalid \\escape"))?);
+                    self.position += 2;
+                }
+                _ if self.is_strict => return Err(self.problem("Invalid control character at")),
+                [control, ..] => {
+                    text.push(char::from(*control));
+                    self.position += 1;
+                }
+            }
+            text.push_str(self.verbatim());
+        }
+        Ok(text)
+    }
+
+    fn unicode_escape(&mut self) -> Scanned<char> {
+        let first = self.code_unit()?;
+        let has_second = (0xD800..0xDC00).contains(&first) && self.rest().starts_with(b"\\u");
+        let second = has_second.then(|| self.code_unit()).transpose()?;
+        let decoded = char::decode_utf16([first].into_iter().chain(second)).next();
+        Ok(decoded.and_then(Result::ok).ok_or_else(|| unsupported("a lone surrogate in JSON"))?)
+    }
+
+    /// `\uXXXX`, which something must follow.
+    fn code_unit(&mut self) -> Scanned<u16> {
+        self.position += 1;
+        let digits = self.rest().get(1..6).map(|digits| &digits[..4]);
+        let add = |unit: u16, digit: &u8| Some(unit << 4 | char::from(*digit).to_digit(16)? as u16);
+        let unit = digits.and_then(|digits| digits.iter().try_fold(0, add));
+        let unit = unit.ok_or_else(|| self.problem("Invalid \\uXXXX escape"))?;
+        self.position += 5;
+        Ok(unit)
+    }
+}
+
+fn unescape(letter: u8) -> Option<char> {
+    Some(match letter {
+        b'"' | b'\\' | b'/' => char::from(letter),
+        b'b' => '\x08',
+        b'f' => '\x0c',
+        b'n' => '\n',
+        b'r' => '\r',
+        b't' => '\t',
+        _ => return None,
+    })
+}

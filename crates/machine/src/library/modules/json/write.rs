@@ -1,0 +1,314 @@
+//! Values to JSON text.
+
+use std::fmt::Write;
+
+use super::{check_nesting, verbatim_length};
+use crate::error::{Result, type_error, value_error};
+use crate::heap::{Dict, Heap, View};
+use crate::library::number;
+use crate::machine::Machine;
+use crate::value::Value;
+
+/// Writing a value costs about as much as this many instructions.
+const FUEL_PER_VALUE: usize = 4;
+/// `\u001f`.
+const ESCAPE_BYTES: usize = 6;
+
+#[derive(Clone, Copy)]
+pub struct Style<'a> {
+    pub indent: Option<&'a str>,
+    pub item_separator: &'a str,
+    pub key_separator: &'a str,
+    pub skip_keys: bool,
+    pub ensure_ascii: bool,
+    pub check_circular: bool,
+    pub allow_nan: bool,
+    pub sort_keys: bool,
+    /// Whether the program may know what to do with a value that JSON lacks.
+    pub has_default: bool,
+    pub subclasses: Subclasses,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Subclasses {
+    ByPlainValue,
+    /// A container's class may say for itself what its items are.
+    MayOverride,
+}
+
+impl Style<'static> {
+    pub const COMPACT: Style<'static> = Style {
+        indent: None,
+        item_separator: ",",
+        key_separator: ":",
+        skip_keys: false,
+        ensure_ascii: false,
+        check_circular: true,
+        allow_nan: false,
+        sort_keys: false,
+        has_default: false,
+        subclasses: Subclasses::ByPlainValue,
+    };
+}
+
+pub struct Writer<'a> {
+    machine: &'a Machine,
+    heap: &'a Heap,
+    style: Style<'a>,
+    /// How many containers the caller has opened around this value.
+    outer_depth: usize,
+    open: Vec<Open<'a>>,
+    text: String,
+}
+
+/// A container that has been begun.
+struct Open<'a> {
+    container: Value,
+    rest: Rest<'a>,
+    has_items: bool,
+}
+
+enum Rest<'a> {
+    Items(std::slice::Iter<'a, Value>),
+    Entries(std::slice::Iter<'a, (Value, Value)>),
+    Sorted(std::vec::IntoIter<(Value, Value)>),
+}
+
+#[derive(PartialEq, Eq)]
+enum Progress {
+    Written,
+    NeedsProgram,
+}
+
+impl<'a> Writer<'a> {
+    pub fn new(machine: &'a Machine, style: Style<'a>, outer_depth: usize) -> Writer<'a> {
+        let text = String::with_capacity(128);
+        Writer { machine, heap: &machine.heap, style, outer_depth, open: Vec::new(), text }
+    }
+
+    /// `None` if the program must help.
+    pub fn write(mut self, mut value: Value) -> Result<Option<String>> {
+        loop {
+            self.heap.charge(FUEL_PER_VALUE)?;
+            if self.begin(value)? == Progress::NeedsProgram {
+                return Ok(None);
+            }
+            match self.advance()? {
+                Some(next) => value = next,
+                None => return Ok(Some(self.text)),
+            }
+        }
+    }
+
+    /// Writes a scalar, or opens a container.
+    fn begin(&mut self, value: Value) -> Result<Progress> {
+        let plain = self.heap.plain(value)?;
+        match self.heap.view(&plain)? {
+            View::Str(text) => self.string(text)?,
+            View::List(_) | View::Tuple(_) | View::Dict(_) => {
+                return self.open_container(value, plain);
+            }
+            view if is_literal(view) => self.literal(plain, view)?,
+            _ if self.style.has_default => return Ok(Progress::NeedsProgram),
+            _ => {
+                let class = self.heap.type_name(value);
+                return Err(type_error(format!("Object of type {class} is not JSON serializable")));
+            }
+        }
+        Ok(Progress::Written)
+    }
+
+    fn open_container(&mut self, container: Value, plain: Value) -> Result<Progress> {
+        if container != plain && self.overrides_items(container)? {
+            return Ok(Progress::NeedsProgram);
+        }
+        let heap = self.heap;
+        let (rest, is_empty, brackets) = match heap.view(&plain)? {
+            View::Dict(dict) => match self.entries(heap.dict(plain)?)? {
+                Some(rest) => (rest, dict.is_empty(), "{}"),
+                None => return Ok(Progress::NeedsProgram),
+            },
+            _ => {
+                let items = heap.items(plain)?;
+                (Rest::Items(items.iter()), items.is_empty(), "[]")
+            }
+        };
+        if is_empty {
+            self.text.push_str(brackets);
+            return Ok(Progress::Written);
+        }
+        heap.charge_bytes(self.open.len() * size_of::<Value>())?;
+        if self.style.check_circular && self.open.iter().any(|open| open.container == container) {
+            return Err(value_error("Circular reference detected"));
+        }
+        check_nesting(self.outer_depth + self.open.len())?;
+        self.open.push(Open { container, rest, has_items: false });
+        self.text.push_str(&brackets[..1]);
+        self.new_line()?;
+        Ok(Progress::Written)
+    }
+
+    fn overrides_items(&self, container: Value) -> Result<bool> {
+        if self.style.subclasses == Subclasses::MayOverride {
+            for name in ["items", "__iter__", "__len__", "__bool__"] {
+                if self.heap.special(container, name)?.is_some() {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
+    /// `None` if the keys are to be sorted, and are neither all strings nor all small integers.
+    fn entries(&self, dict: &'a Dict) -> Result<Option<Rest<'a>>> {
+        self.heap.charge(dict.entries().len())?;
+        if !self.style.sort_keys || dict.len() < 2 {
+            return Ok(Some(Rest::Entries(dict.entries().iter())));
+        }
+        let rounds = dict.len().ilog2() as usize;
+        self.heap.charge(dict.len() * rounds)?;
+        let mut entries: Vec<(Value, Value)> = dict.iter().collect();
+        if dict.keys().all(|key| key.as_int().is_some()) {
+            entries.sort_unstable_by_key(|(key, _)| key.as_int());
+            return Ok(Some(Rest::Sorted(entries.into_iter())));
+        }
+        let mut by_text = Vec::with_capacity(entries.len());
+        for entry in &entries {
+            let View::Str(text) = self.heap.view(&entry.0)? else { return Ok(None) };
+            self.heap.charge_bytes(text.len() * rounds)?;
+            by_text.push((text, *entry));
+        }
+        by_text.sort_unstable_by_key(|(text, _)| *text);
+        let sorted: Vec<_> = by_text.into_iter().map(|(_, entry)| entry).collect();
+        Ok(Some(Rest::Sorted(sorted.into_iter())))
+    }
+
+    /// Writes all that comes before the next value, and returns that value, if there is one.
+    fn advance(&mut self) -> Result<Option<Value>> {
+        while let Some(open) = self.open.last_mut() {
+            let (next, closer) = match &mut open.rest {
+                Rest::Items(items) => (items.next().map(|item| (None, *item)), ']'),
+                Rest::Entries(entries) => {
+                    let entry = entries.find(|(key, _)| !key.is_unbound());
+                    (entry.map(|(key, value)| (Some(*key), *value)), '}')
+                }
+                Rest::Sorted(entries) => (entries.next().map(|(key, it)| (Some(key), it)), '}'),
+            };
+            let Some((key, value)) = next else {
+                self.open.pop();
+                self.new_line()?;
+                self.text.push(closer);
+                continue;
+            };
+            if let Some(key) = key
+                && self.style.skip_keys
+                && !is_key(self.heap.plain_view(&key)?)
+            {
+                continue;
+            }
+            if std::mem::replace(&mut open.has_items, true) {
+                self.put(self.style.item_separator)?;
+                self.new_line()?;
+            }
+            if let Some(key) = key {
+                self.key(key)?;
+            }
+            return Ok(Some(value));
+        }
+        Ok(None)
+    }
+
+    fn key(&mut self, key: Value) -> Result<()> {
+        let plain = self.heap.plain(key)?;
+        match self.heap.view(&plain)? {
+            View::Str(text) => self.string(text)?,
+            view if is_literal(view) => {
+                self.text.push('"');
+                self.literal(plain, view)?;
+                self.text.push('"');
+            }
+            _ => {
+                let class = self.heap.type_name(key);
+                let message = format!("keys must be str, int, float, bool or None, not {class}");
+                return Err(type_error(message));
+            }
+        }
+        self.put(self.style.key_separator)
+    }
+
+    fn literal(&mut self, value: Value, view: View<'_>) -> Result<()> {
+        match view {
+            View::None => self.put("null"),
+            View::Bool(truth) => self.put(if truth { "true" } else { "false" }),
+            View::Int(number) => self.put(itoa::Buffer::new().format(number)),
+            View::Float(number) if !number.is_finite() => match number {
+                _ if !self.style.allow_nan => {
+                    Err(value_error("Out of range float values are not JSON compliant"))
+                }
+                f64::INFINITY => self.put("Infinity"),
+                f64::NEG_INFINITY => self.put("-Infinity"),
+                _ => self.put("NaN"),
+            },
+            _ => self.put(&number::repr(self.machine, value)?),
+        }
+    }
+
+    fn string(&mut self, mut rest: &str) -> Result<()> {
+        self.text.push('"');
+        loop {
+            let length = verbatim_length(rest.as_bytes(), self.style.ensure_ascii);
+            let (verbatim, special) = rest.split_at(length);
+            self.put(verbatim)?;
+            let mut special = special.chars();
+            let Some(character) = special.next() else { break };
+            self.escape(character)?;
+            rest = special.as_str();
+        }
+        self.text.push('"');
+        Ok(())
+    }
+
+    fn escape(&mut self, character: char) -> Result<()> {
+        self.heap.charge(ESCAPE_BYTES)?;
+        match character {
+            '"' => self.text.push_str("\\\""),
+            '\\' => self.text.push_str("\\\\"),
+            '\n' => self.text.push_str("\\n"),
+            '\r' => self.text.push_str("\\r"),
+            '\t' => self.text.push_str("\\t"),
+            '\x08' => self.text.push_str("\\b"),
+            '\x0c' => self.text.push_str("\\f"),
+            _ => {
+                for unit in character.encode_utf16(&mut [0; 2]) {
+                    write!(self.text, "\\u{unit:04x}").ok();
+                }
+            }
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn new_line(&mut self) -> Result<()> {
+        let Some(indent) = self.style.indent else { return Ok(()) };
+        let depth = self.outer_depth + self.open.len();
+        self.heap.charge(depth)?;
+        self.text.push('\n');
+        (0..depth).try_for_each(|_| self.put(indent))
+    }
+
+    #[inline]
+    fn put(&mut self, piece: &str) -> Result<()> {
+        self.heap.charge_bytes(piece.len())?;
+        self.heap.reserve(self.text.len() + piece.len())?;
+        self.text.push_str(piece);
+        Ok(())
+    }
+}
+
+fn is_literal(view: View<'_>) -> bool {
+    matches!(view, View::None | View::Bool(_) | View::Int(_) | View::BigInt(_) | View::Float(_))
+}
+
+fn is_key(view: View<'_>) -> bool {
+    is_literal(view) || matches!(view, View::Str(_))
+}
