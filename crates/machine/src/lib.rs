@@ -20,7 +20,7 @@ mod types;
 mod value;
 
 pub use image::ImageError;
-pub use library::{PRELUDE, is_builtin, library_source};
+pub use library::{PRELUDE, is_builtin, library_source, native_names};
 pub use machine::{Budget, Failure, Machine, Output, Stop};
 pub use module::{Manifest, Module, ModuleError, ModuleHash, ProgramHash};
 pub use program::Program;

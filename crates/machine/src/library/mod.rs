@@ -34,3 +34,8 @@ fn tables() -> impl Iterator<Item = &'static [Native]> {
 pub fn library_source(name: &str) -> Option<&'static str> {
     modules::source(name)
 }
+
+/// The name of every native, the private ones too, so that a fuzzer misses none.
+pub fn native_names() -> impl Iterator<Item = &'static str> {
+    NativeId::all().map(|native| native.get().name)
+}
