@@ -11,6 +11,7 @@ pub fn source(name: &str) -> Option<&'static str> {
     Some(match name {
         "hashlib" => include_str!("hashlib.py"),
         "json" => include_str!("json/json.py"),
+        "math" => super::number::math::SOURCE,
         _ => return None,
     })
 }

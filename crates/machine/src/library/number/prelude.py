@@ -1,1 +1,24 @@
+# Numbers: the parts that may call the program once for each item.
+
+
+def _number_bytes(source):
+    # Unlike bytes(), int.from_bytes() does not take an index to be a length.
+    if _special(source, "__bytes__") is not None:
+        return bytes(source)
+    return bytes(iter(source))
+
+
+def _number_indices(items):
+    return [_number_index(item) for item in items]
+
+
+def _number_reals(items):
+    return [_number_real(item) for item in items]
+
+
+def _number_product(items, product):
+    for item in items:
+        product = product * item
+    return product
+
 
