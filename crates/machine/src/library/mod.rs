@@ -20,6 +20,8 @@ pub const PRELUDE: &str = concat!(
     include_str!("number/prelude.py"),
     include_str!("text/prelude.py"),
     include_str!("container/prelude.py"),
+    include_str!("container/reduce.py"),
+    include_str!("container/sort.py"),
 );
 
 /// Every table of natives.

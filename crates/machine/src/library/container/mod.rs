@@ -1,15 +1,45 @@
-//! Lists, tuples, dicts, sets, ranges and slices, and iterating over anything.
-#![allow(unused_variables)]
+//! Lists, tuples, dicts, sets, ranges and slices; comparing, sorting and iterating over anything.
+//!
+//! Almost every operation here may meet a generator or an item with the program's own `__eq__`. So
+//! each comes twice: a native that works for as long as the data is plain, and a twin in
+//! `prelude.py` that it hands over to. A native that only reads gives up, and its twin starts
+//! afresh. One that consumes an iterator passes on the iterator and the item that stopped it.
 
+mod adapter;
+mod advance;
+mod compare;
+mod dict;
+mod item;
+mod iterate;
+mod list;
+mod range;
+mod reduce;
+mod set;
 pub mod slice;
+mod sort;
+
+pub use advance::{Step, advance};
+pub use compare::compare;
+pub use item::{contains, delete_item, get_item, length, set_item};
+pub use iterate::builtin_iter;
 
 use super::Native;
-use crate::bytecode::{BinaryOp, Comparison};
-use crate::error::{Result, fault};
+use crate::bytecode::BinaryOp;
+use crate::error::Result;
+use crate::heap::{DictPart, Object, View};
 use crate::machine::Machine;
 use crate::value::Value;
 
-pub const NATIVES: &[&[Native]] = &[];
+pub const NATIVES: &[&[Native]] = &[
+    adapter::NATIVES,
+    dict::NATIVES,
+    iterate::NATIVES,
+    list::NATIVES,
+    range::NATIVES,
+    reduce::NATIVES,
+    set::NATIVES,
+    sort::NATIVES,
+];
 
 /// An operator with a plain list, tuple, dict, set or view on either side, or `None`. May ask.
 pub fn binary(
@@ -18,77 +48,42 @@ pub fn binary(
     left: Value,
     right: Value,
 ) -> Result<Option<Value>> {
-    Err(fault("not written yet"))
+    use View::{Dict, FrozenSet, List, Set, Tuple};
+    match (op, machine.heap.view(&left)?, machine.heap.view(&right)?) {
+        (BinaryOp::Add, List(_), List(_)) | (BinaryOp::Add, Tuple(_), Tuple(_)) => {
+            list::concatenate(&mut machine.heap, left, right).map(Some)
+        }
+        (BinaryOp::Multiply, List(_) | Tuple(_), _) => list::repeat(machine, left, right),
+        (BinaryOp::Multiply, _, List(_) | Tuple(_)) => list::repeat(machine, right, left),
+        (BinaryOp::Or, Dict(_), Dict(_)) => dict::union(&mut machine.heap, left, right).map(Some),
+        (_, Set(_) | FrozenSet(_), Set(_) | FrozenSet(_)) => {
+            set::binary(&mut machine.heap, op, left, right)
+        }
+        (_, one, other) if is_set_view(one) || is_set_view(other) => {
+            dict::view_operator(machine, op, left, right)
+        }
+        _ => Ok(None),
+    }
 }
 
-/// `left += right` and the rest where it changes the plain `left`, which it returns; or `None`. May delegate.
+/// `left += right` and the rest where it changes the plain `left`, which it returns; or `None`.
+/// May delegate.
 pub fn in_place(
     machine: &mut Machine,
     op: BinaryOp,
     left: Value,
     right: Value,
 ) -> Result<Option<Value>> {
-    Err(fault("not written yet"))
-}
-
-/// A comparison of two plain values of any built-in types, or `None` if they have none. May ask.
-pub fn compare(
-    machine: &mut Machine,
-    op: Comparison,
-    left: Value,
-    right: Value,
-) -> Result<Option<Value>> {
-    Err(fault("not written yet"))
-}
-
-/// `container[key]` for any plain value. May ask.
-pub fn get_item(machine: &mut Machine, container: Value, key: Value) -> Result<Value> {
-    Err(fault("not written yet"))
-}
-
-/// `container[key] = value` for any plain value. May ask.
-pub fn set_item(machine: &mut Machine, container: Value, key: Value, value: Value) -> Result<()> {
-    Err(fault("not written yet"))
-}
-
-/// `del container[key]` for any plain value. May ask.
-pub fn delete_item(machine: &mut Machine, container: Value, key: Value) -> Result<()> {
-    Err(fault("not written yet"))
-}
-
-/// `item in container` for anything without a `__contains__` of the program's. May ask.
-pub fn contains(machine: &mut Machine, container: Value, item: Value) -> Result<bool> {
-    Err(fault("not written yet"))
-}
-
-/// The length of a plain value, if it has one.
-pub fn length(machine: &Machine, value: Value) -> Result<Option<u64>> {
-    Err(fault("not written yet"))
-}
-
-/// An iterator over a plain value, if it is iterable. An iterator or a generator is its own.
-pub fn builtin_iter(machine: &mut Machine, value: Value) -> Result<Option<Value>> {
-    Err(fault("not written yet"))
-}
-
-impl Machine {
-    /// `len(value)`. May ask.
-    pub(crate) fn length(&mut self, value: Value) -> Result<u64> {
-        Err(fault("not written yet"))
+    match (op, machine.heap.view(&left)?) {
+        (BinaryOp::Add, View::List(_)) => list::extend(machine, left, right, left).map(Some),
+        (BinaryOp::Multiply, View::List(_)) => list::repeat_in_place(machine, left, right),
+        (BinaryOp::Or, View::Dict(_)) => dict::update(machine, left, right, &[], left).map(Some),
+        (_, View::Set(_)) => set::in_place(&mut machine.heap, op, left, right),
+        _ => Ok(None),
     }
+}
 
-    /// `iter(value)`. May ask.
-    pub(crate) fn iterate(&mut self, value: Value) -> Result<Value> {
-        Err(fault("not written yet"))
-    }
-
-    /// The next item of any iterator. It may ask, and it advances the iterator, so nothing may ask after it.
-    pub(crate) fn next(&mut self, iterator: Value) -> Result<Option<Value>> {
-        Err(fault("not written yet"))
-    }
-
-    /// All the items of any iterable. It asks once for all but a plain container, so more questions may follow.
-    pub(crate) fn collect(&mut self, iterable: Value) -> Result<Vec<Value>> {
-        Err(fault("not written yet"))
-    }
+/// Whether it is a view of a dict that behaves as a set, which that of the values does not.
+fn is_set_view(view: View<'_>) -> bool {
+    matches!(view, View::Other(Object::DictView { part: DictPart::Keys | DictPart::Items, .. }))
 }

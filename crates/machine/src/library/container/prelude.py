@@ -1,1 +1,363 @@
+# The twins of the natives in this folder, which take over wherever the program must be called.
+
+# Advancing iterators. A helper named `_next_of_…` or `_next_by_…` gives `_EXHAUSTED` at the end.
+# A `StopIteration` from a function that an iterator calls ends that iterator, as in CPython.
+
+
+def _next_sent(generator):
+    return generator.__next__()
+
+
+def _next_or(iterator, default):
+    for item in iterator:
+        return item
+    return default
+
+
+def _next_by_function(function, iterator):
+    try:
+        return function(iterator)
+    except StopIteration:
+        return _EXHAUSTED
+
+
+def _next_by_special(iterator):
+    try:
+        return _special(iterator, "__next__")()
+    except StopIteration:
+        return _EXHAUSTED
+
+
+def _next_by_index(sequence, index):
+    if index < 0:
+        return _EXHAUSTED
+    try:
+        return sequence[index]
+    except (IndexError, StopIteration):
+        return _EXHAUSTED
+
+
+def _check_iter_function(function):
+    if not callable(function):
+        raise TypeError("iter(v, w): v must be callable")
+
+
+def _next_of_calls(function, sentinel):
+    try:
+        item = function()
+        if sentinel is item or sentinel == item:
+            return _EXHAUSTED
+        return item
+    except StopIteration:
+        return _EXHAUSTED
+
+
+def _next_of_map(function, source):
+    try:
+        for item in source:
+            return function(item)
+    except StopIteration:
+        pass
+    return _EXHAUSTED
+
+
+def _next_of_wide_map(function, sources):
+    row = _next_of_zip(sources, False)
+    if row is _EXHAUSTED:
+        return row
+    try:
+        return function(*row)
+    except StopIteration:
+        return _EXHAUSTED
+
+
+def _next_of_filter(function, source):
+    try:
+        for item in source:
+            if item if function is None else function(item):
+                return item
+    except StopIteration:
+        pass
+    return _EXHAUSTED
+
+
+def _next_of_zip(sources, strict):
+    row = []
+    for source in sources:
+        for item in source:
+            row.append(item)
+            break
+        else:
+            if strict:
+                _check_zip_ended(sources, len(row))
+            return _EXHAUSTED
+    return tuple(row)
+
+
+def _check_zip_ended(sources, ended):
+    if ended > 0:
+        raise _uneven_zip(ended, "shorter")
+    for column in range(1, len(sources)):
+        for _ in sources[column]:
+            raise _uneven_zip(column, "longer")
+
+
+def _uneven_zip(column, how):
+    earlier = "argument 1" if column == 1 else f"arguments 1-{column}"
+    return ValueError(f"zip() argument {column + 1} is {how} than {earlier}")
+
+
+# Comparing.
+
+
+def _comparison_holds(symbol, left, right):
+    if symbol == "==":
+        return left == right
+    if symbol == "!=":
+        return left != right
+    if symbol == "<":
+        return left < right
+    if symbol == "<=":
+        return left <= right
+    if symbol == ">":
+        return left > right
+    return left >= right
+
+
+def _compare_sequences(symbol, left, right):
+    for one, other in zip(left, right):
+        if one is other or one == other:
+            continue
+        if symbol == "==" or symbol == "!=":
+            return symbol == "!="
+        return _comparison_holds(symbol, one, other)
+    return _comparison_holds(symbol, len(left), len(right))
+
+
+def _compare_dicts(symbol, left, right):
+    for key, one in list(left.items()):
+        if key not in right:
+            return symbol == "!="
+        other = right[key]
+        if not (one is other or one == other):
+            return symbol == "!="
+    return symbol == "=="
+
+
+def _compare_slices(symbol, left, right):
+    one = (left.start, left.stop, left.step)
+    other = (right.start, right.stop, right.step)
+    return _comparison_holds(symbol, one, other)
+
+
+def _compare_as_sets(symbol, left, right):
+    if symbol == "!=":
+        return not _compare_as_sets("==", left, right)
+    if not _comparison_holds(symbol, len(left), len(right)):
+        return False
+    if symbol == ">" or symbol == ">=":
+        left, right = right, left
+    for member in left:
+        if member not in right:
+            return False
+    return True
+
+
+# Lists, tuples and slices.
+
+
+def _list_of(iterable):
+    items = []
+    for item in iterable:
+        items.append(item)
+    return items
+
+
+def _list_of_iterator(iterator):
+    return list(iterator)
+
+
+def _list_extend(items, iterable, result):
+    for item in iterable:
+        items.append(item)
+    return result
+
+
+def _list_remove(items, wanted):
+    for index, item in enumerate(items):
+        if item is wanted or item == wanted:
+            del items[index : index + 1]
+            return
+    raise ValueError("list.remove(x): x not in list")
+
+
+def _is_among(iterable, wanted):
+    for item in iterable:
+        if item is wanted or item == wanted:
+            return True
+    return False
+
+
+def _count_among(sequence, wanted):
+    count = 0
+    for item in sequence:
+        if item is wanted or item == wanted:
+            count += 1
+    return count
+
+
+def _index_among(sequence, wanted, index, stop):
+    while index < stop and index < len(sequence):
+        item = sequence[index]
+        if item is wanted or item == wanted:
+            return index
+        index += 1
+    if type(sequence) is list:
+        raise ValueError(f"{wanted!r} is not in list")
+    name = type(sequence).__name__
+    raise ValueError(f"{name}.index(x): x not in {name}")
+
+
+def _slice_indices(start, stop, step, length):
+    if length < 0:
+        raise ValueError("length should not be negative")
+    if step is None:
+        step = 1
+    if step == 0:
+        raise ValueError("slice step cannot be zero")
+    lowest, highest = (0, length) if step > 0 else (-1, length - 1)
+
+    def clamped(bound, default):
+        if bound is None:
+            return default
+        return max(bound + length, lowest) if bound < 0 else min(bound, highest)
+
+    if step > 0:
+        return clamped(start, lowest), clamped(stop, highest), step
+    return clamped(start, highest), clamped(stop, lowest), step
+
+
+# Dicts and their views.
+
+
+def _dict_from_keys(keys, value):
+    entries = {}
+    for key in keys:
+        entries[key] = value
+    return entries
+
+
+def _dict_update_from_instance(target, source, keywords, result):
+    if not hasattr(source, "keys"):
+        return _dict_update_from_pairs(target, source, keywords, result)
+    for key in list(source.keys()):
+        target[key] = source[key]
+    target.update(keywords)
+    return result
+
+
+def _dict_update_from_pairs(target, pairs, keywords, result):
+    for pair in pairs:
+        pair = tuple(pair)
+        if len(pair) != 2:
+            problem = f"has length {len(pair)}; 2 is required"
+            raise ValueError(f"dictionary update sequence element {problem}")
+        target[pair[0]] = pair[1]
+    target.update(keywords)
+    return result
+
+
+def _dict_update_resume(target, rest, keywords, result):
+    pair, iterator = rest
+    _dict_update_from_pairs(target, (pair,), {}, None)
+    return _dict_update_from_pairs(target, iterator, keywords, result)
+
+
+def _view_union(left, right):
+    return set(left).union(right)
+
+
+def _view_difference(left, right):
+    return set(left).difference(right)
+
+
+def _is_set_view(value):
+    return type(value) is type({}.keys()) or type(value) is type({}.items())
+
+
+def _view_intersection(left, right):
+    if not (_is_set_view(right) or isinstance(right, (set, frozenset))):
+        left, right = right, left
+    elif not _is_set_view(right) and type(left) is type({}.items()):
+        # The items need not be hashable, so they cannot be looked up in a set.
+        left, right = right, left
+    return {member for member in left if member in right}
+
+
+def _view_symmetric_difference(left, right):
+    if type(left) is type(right) is type({}.items()):
+        # Items that the two share need not be hashable.
+        members = {item for item in left if item not in right}
+        return members | {item for item in right if item not in left}
+    return set(left).symmetric_difference(right)
+
+
+# Sets.
+
+
+def _set_of(iterable):
+    members = set()
+    for item in iterable:
+        members.add(item)
+    return members
+
+
+def _set_update(target, others, result):
+    for other in others:
+        for item in other:
+            target.add(item)
+    return result
+
+
+def _set_difference_update(target, others, result):
+    for other in others:
+        for item in other:
+            target -= {item}
+    return result
+
+
+def _set_intersection_update(target, others, result):
+    for other in others:
+        common = set()
+        for item in other:
+            if {item} <= target:
+                common.add(item)
+                if len(common) >= len(target):
+                    break
+        target &= common
+    return result
+
+
+def _set_symmetric_difference_update(target, others, result):
+    target ^= set(others[0])
+    return result
+
+
+def _frozenset_method(name, receiver, others):
+    return frozenset(getattr(set(receiver), name)(*others))
+
+
+def _set_is_superset(members, other):
+    for item in other:
+        if not {item} <= members:
+            return False
+    return True
+
+
+def _is_disjoint(members, other):
+    for item in other:
+        if item in members:
+            return False
+    return True
+
 

@@ -1,0 +1,222 @@
+//! Dicts and their views.
+
+use super::advance::next_native;
+use super::iterate::{native_iterator, plain_iterable};
+use crate::bytecode::BinaryOp;
+use crate::error::{Result, key_error, raise};
+use crate::heap::{Dict, DictPart, Heap, Object, View};
+use crate::library::{Args, Native};
+use crate::machine::Machine;
+use crate::types::Type;
+use crate::value::Value;
+
+pub const NATIVES: &[Native] = &[
+    Native::constructor("dict()", dict),
+    Native::method("dict.__init__", update_method),
+    Native::method("dict.clear", clear),
+    Native::method("dict.copy", copy),
+    Native::static_method("dict.fromkeys", from_keys),
+    Native::method("dict.get", get),
+    Native::method("dict.items", |machine, args| view(machine, args, DictPart::Items)),
+    Native::method("dict.keys", |machine, args| view(machine, args, DictPart::Keys)),
+    Native::method("dict.pop", pop),
+    Native::method("dict.popitem", pop_item),
+    Native::method("dict.setdefault", set_default),
+    Native::method("dict.update", update_method),
+    Native::method("dict.values", |machine, args| view(machine, args, DictPart::Values)),
+    Native::method("dict_items.isdisjoint", view_is_disjoint),
+    Native::method("dict_keys.isdisjoint", view_is_disjoint),
+];
+
+/// The entries of a dict or a set, in a table of their own.
+pub fn copy_of_table(heap: &Heap, table: Value) -> Result<Dict> {
+    let table = heap.dict(table)?;
+    heap.reserve(table.size_bytes())?;
+    if table.len() == table.entries().len() {
+        return Ok(table.clone());
+    }
+    heap.charge_bytes(table.size_bytes())?;
+    Ok(Dict::from_entries(table.iter().collect()))
+}
+
+pub fn union(heap: &mut Heap, left: Value, right: Value) -> Result<Value> {
+    let union = heap.allocate(Object::Dict(copy_of_table(heap, left)?))?;
+    merge(heap, union, right)?;
+    Ok(union)
+}
+
+fn merge(heap: &mut Heap, target: Value, source: Value) -> Result<()> {
+    if heap.dict(target)?.is_empty() {
+        let copy = copy_of_table(heap, source)?;
+        heap.grow(copy.size_bytes())?;
+        *heap.dict_mut(target)? = copy;
+        return Ok(());
+    }
+    let mut position = 0;
+    while let Some(&(key, value)) = heap.dict(source)?.entries().get(position) {
+        heap.charge(2)?;
+        if !key.is_unbound() {
+            heap.insert(target, key, value)?;
+        }
+        position += 1;
+    }
+    Ok(())
+}
+
+/// Adds a mapping's entries or an iterable's pairs, then the keywords, and gives `result`. May
+/// delegate.
+pub fn update(
+    machine: &mut Machine,
+    target: Value,
+    source: Value,
+    keywords: &[(Value, Value)],
+    result: Value,
+) -> Result<Value> {
+    if let Some((twin, rest)) = update_natively(machine, target, source)? {
+        let keywords =
+            machine.heap.allocate(Object::Dict(Dict::from_entries(keywords.to_vec())))?;
+        return machine.delegate(twin, &[target, rest, keywords, result]);
+    }
+    insert_all(&mut machine.heap, target, keywords)?;
+    Ok(result)
+}
+
+/// If some of the work needs the program, gives the twin that does it and what is left for it.
+fn update_natively(
+    machine: &mut Machine,
+    target: Value,
+    source: Value,
+) -> Result<Option<(&'static str, Value)>> {
+    if let Some(plain) = plain_iterable(&machine.heap, source)?
+        && let View::Dict(_) = machine.heap.view(&plain)?
+    {
+        return merge(&mut machine.heap, target, plain).map(|()| None);
+    }
+    if machine.heap.instance(source)?.is_some() {
+        return Ok(Some(("_dict_update_from_instance", source)));
+    }
+    let Some(iterator) = native_iterator(machine, source)? else {
+        return Ok(Some(("_dict_update_from_pairs", source)));
+    };
+    let heap = &mut machine.heap;
+    while let Some(pair) = next_native(heap, iterator)? {
+        match heap.view(&pair)? {
+            View::Tuple(&[key, value]) | View::List(&[key, value]) => {
+                heap.insert(target, key, value)?;
+            }
+            _ => return Ok(Some(("_dict_update_resume", heap.new_tuple([pair, iterator])?))),
+        }
+    }
+    Ok(None)
+}
+
+fn insert_all(heap: &mut Heap, target: Value, entries: &[(Value, Value)]) -> Result<()> {
+    heap.charge(entries.len())?;
+    entries.iter().try_for_each(|(key, value)| heap.insert(target, *key, *value).map(drop))
+}
+
+/// A set operator with a view on one side, and any iterable on the other. Asks.
+pub fn view_operator(
+    machine: &mut Machine,
+    op: BinaryOp,
+    left: Value,
+    right: Value,
+) -> Result<Option<Value>> {
+    let twin = match op {
+        BinaryOp::Or => "_view_union",
+        BinaryOp::And => "_view_intersection",
+        BinaryOp::Subtract => "_view_difference",
+        BinaryOp::Xor => "_view_symmetric_difference",
+        _ => return Ok(None),
+    };
+    machine.ask(twin, &[left, right]).map(Some)
+}
+
+fn dict(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let dict = machine.heap.new_dict()?;
+    match *args.positional {
+        [] => insert_all(&mut machine.heap, dict, args.keywords).map(|()| dict),
+        [source] => update(machine, dict, source, args.keywords, dict),
+        _ => Err(args.error("takes at most one positional argument")),
+    }
+}
+
+fn update_method(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    match *args.positional {
+        [dict] => insert_all(&mut machine.heap, dict, args.keywords).map(|()| Value::NONE),
+        [dict, source] => update(machine, dict, source, args.keywords, Value::NONE),
+        _ => Err(args.error("takes at most one positional argument")),
+    }
+}
+
+pub fn clear(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [table] = args.exactly()?;
+    *machine.heap.dict_mut(table)? = Dict::default();
+    Ok(Value::NONE)
+}
+
+fn copy(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [dict] = args.exactly()?;
+    machine.heap.allocate(Object::Dict(copy_of_table(&machine.heap, dict)?))
+}
+
+fn from_keys(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let ([keys], [value]) = args.bind([""], [""])?;
+    let value = value.unwrap_or(Value::NONE);
+    let Some(iterator) = native_iterator(machine, keys)? else {
+        return machine.delegate("_dict_from_keys", &[keys, value]);
+    };
+    let dict = machine.heap.new_dict()?;
+    while let Some(key) = next_native(&mut machine.heap, iterator)? {
+        machine.heap.insert(dict, key, value)?;
+    }
+    Ok(dict)
+}
+
+/// The receiver, a key, and a default that is `None` if it is left out.
+#[inline]
+fn key_and_default(args: Args<'_>) -> Result<[Value; 3]> {
+    match *args.any_number()? {
+        [dict, key] => Ok([dict, key, Value::NONE]),
+        _ => args.exactly(),
+    }
+}
+
+fn get(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [dict, key, default] = key_and_default(args)?;
+    Ok(machine.heap.lookup(machine.heap.dict(dict)?, key)?.unwrap_or(default))
+}
+
+fn set_default(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [dict, key, default] = key_and_default(args)?;
+    match machine.heap.lookup(machine.heap.dict(dict)?, key)? {
+        Some(value) => Ok(value),
+        None => machine.heap.insert(dict, key, default).map(|_| default),
+    }
+}
+
+fn pop(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let ([dict, key], [default]) = args.bind(["", ""], [""])?;
+    // CPython does not hash the key for an empty dict, so an unhashable one passes.
+    let is_empty = machine.heap.dict(dict)?.is_empty();
+    let value = if is_empty { None } else { machine.heap.remove(dict, key)? };
+    value.or(default).ok_or_else(|| key_error(key))
+}
+
+fn pop_item(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [dict] = args.exactly()?;
+    let Some((key, value)) = machine.heap.dict(dict)?.iter().next_back() else {
+        return Err(raise(Type::KeyError, "popitem(): dictionary is empty"));
+    };
+    machine.heap.remove(dict, key)?;
+    machine.heap.new_tuple([key, value])
+}
+
+fn view(machine: &mut Machine, args: Args<'_>, part: DictPart) -> Result<Value> {
+    let [dict] = args.exactly()?;
+    machine.heap.allocate(Object::DictView { dict, part })
+}
+
+fn view_is_disjoint(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    machine.delegate("_is_disjoint", &args.exactly::<2>()?)
+}

@@ -1,0 +1,230 @@
+//! Making iterators, and taking items from any of them.
+//!
+//! Every built-in iterator is one [`Iter`], which its class reads as follows. The iterator of a
+//! container, a range aside, has `None` for its `source` once it has ended, and so stays ended.
+//!
+//! | class | `source` | `extra` | `position` |
+//! |---|---|---|---|
+//! | list, tuple, bytes | the sequence | | the next index |
+//! | str | the string | | the next offset in bytes |
+//! | reversed, of a list too | the sequence | | the index or offset just past the next item |
+//! | range | the stop | the step | the next value |
+//! | dict, set | the table | its size at the start | items given × 2³² + the next entry |
+//! | dict, reversed | the table | its size at the start | the same, just past the next entry |
+//! | `iterator` | an instance with `__getitem__` | | the next index |
+//! | `iterator`, as a wrapper | an instance with `__next__` | `True` | |
+//! | callable | the function | the sentinel | |
+//! | enumerate | an iterator | the next count | |
+//! | zip | a tuple of iterators | whether it is strict | |
+//! | map | an iterator, or a tuple of them | the function | |
+//! | filter | an iterator | the function | |
+//!
+//! An iterator is *native* if advancing it never calls the program. That never changes, so an
+//! instruction that runs again takes the same path. The others ask a helper in the prelude, which
+//! gives the item or `_EXHAUSTED`. The helpers advance their sources with `for`, which would call
+//! `__iter__` once more on an iterator of the program's: hence the wrapper.
+
+use super::advance::{Step, advance, is_native, next_native};
+use crate::error::{Cause, Interrupt, Result, type_error};
+use crate::heap::{DictPart, Heap, Iter, Object, Range, VALUE_BYTES, View};
+use crate::library::{Args, Native};
+use crate::machine::Machine;
+use crate::types::Type;
+use crate::value::Value;
+
+pub const NATIVES: &[Native] = &[Native::function("iter", iter), Native::function("next", next)];
+
+pub fn new_iterator(
+    heap: &mut Heap,
+    class: Type,
+    source: Value,
+    extra: Value,
+    position: i64,
+) -> Result<Value> {
+    heap.allocate(Object::Iterator(Iter { class, source, extra, position }))
+}
+
+pub fn range_iterator(heap: &mut Heap, range: Range) -> Result<Value> {
+    let (stop, step) = (Value::int(range.stop), Value::int(range.step));
+    new_iterator(heap, Type::RangeIterator, stop, step, range.start)
+}
+
+/// An iterator over a plain value, if it is iterable. An iterator or a generator is its own.
+pub fn builtin_iter(machine: &mut Machine, value: Value) -> Result<Option<Value>> {
+    let heap = &mut machine.heap;
+    let class = match heap.view(&value)? {
+        View::List(_) => Type::ListIterator,
+        View::Tuple(_) => Type::TupleIterator,
+        View::Str(text) if heap.char_count(value)? == text.len() => Type::StrAsciiIterator,
+        View::Str(_) => Type::StrIterator,
+        View::Bytes(_) => Type::BytesIterator,
+        View::Range(range) => return range_iterator(heap, range).map(Some),
+        View::Dict(_) => return table_iterator(heap, Type::DictKeyIterator, value),
+        View::Set(_) | View::FrozenSet(_) => return table_iterator(heap, Type::SetIterator, value),
+        View::Other(&Object::DictView { dict, part }) => {
+            let class = match part {
+                DictPart::Keys => Type::DictKeyIterator,
+                DictPart::Values => Type::DictValueIterator,
+                DictPart::Items => Type::DictItemIterator,
+            };
+            return table_iterator(heap, class, dict);
+        }
+        View::Other(Object::Iterator(_) | Object::Generator(_)) => return Ok(Some(value)),
+        _ => return Ok(None),
+    };
+    new_iterator(heap, class, value, Value::NONE, 0).map(Some)
+}
+
+fn table_iterator(heap: &mut Heap, class: Type, table: Value) -> Result<Option<Value>> {
+    let size = Value::count(heap.dict(table)?.len());
+    new_iterator(heap, class, table, size, 0).map(Some)
+}
+
+/// The plain value that iterating over this one comes down to, unless the program has a say.
+pub fn plain_iterable(heap: &Heap, value: Value) -> Result<Option<Value>> {
+    match heap.object(value)? {
+        Some(Object::Generator(_)) => Ok(None),
+        Some(Object::Instance(_)) => {
+            let plain = heap.plain(value)?;
+            Ok((plain != value && heap.special(value, "__iter__")?.is_none()).then_some(plain))
+        }
+        _ => Ok(Some(value)),
+    }
+}
+
+/// A native iterator over the value, or `None` if only the program can iterate over it.
+pub fn native_iterator(machine: &mut Machine, iterable: Value) -> Result<Option<Value>> {
+    let Some(plain) = plain_iterable(&machine.heap, iterable)? else { return Ok(None) };
+    let iterator = builtin_iter(machine, plain)?;
+    let iterator = iterator.ok_or_else(|| not_iterable(&machine.heap, iterable))?;
+    Ok(is_native(&machine.heap, iterator)?.then_some(iterator))
+}
+
+/// All the items, if they can be had without the program. It uses an iterator up, so if it gives
+/// them, nothing may ask after it.
+pub fn drain(machine: &mut Machine, iterable: Value) -> Result<Option<Vec<Value>>> {
+    if let Some(items) = copy_of_items(&machine.heap, iterable)? {
+        return Ok(Some(items));
+    }
+    let Some(iterator) = native_iterator(machine, iterable)? else { return Ok(None) };
+    let mut items = Vec::new();
+    while let Some(item) = next_native(&mut machine.heap, iterator)? {
+        machine.heap.reserve((items.len() + 1) * VALUE_BYTES)?;
+        items.push(item);
+    }
+    Ok(Some(items))
+}
+
+/// The containers whose items can be copied in bulk.
+fn copy_of_items(heap: &Heap, container: Value) -> Result<Option<Vec<Value>>> {
+    let pay = |count: usize| {
+        heap.reserve(count.saturating_mul(VALUE_BYTES))?;
+        heap.charge_bytes(count * VALUE_BYTES)
+    };
+    Ok(Some(match heap.view(&container)? {
+        View::List(items) | View::Tuple(items) => {
+            pay(items.len())?;
+            items.to_vec()
+        }
+        View::Dict(table) | View::Set(table) | View::FrozenSet(table) => {
+            pay(table.entries().len())?;
+            table.keys().collect()
+        }
+        View::Range(range) => {
+            pay(usize::try_from(range.len()).unwrap_or(usize::MAX))?;
+            (0..range.len()).map(|index| Value::int(super::range::nth(range, index))).collect()
+        }
+        _ => return Ok(None),
+    }))
+}
+
+impl Machine {
+    /// `iter(value)`. May ask.
+    pub(crate) fn iterate(&mut self, value: Value) -> Result<Value> {
+        if let Some(iterator) = self.ask_special(value, "__iter__", &[])? {
+            if !is_iterator(&self.heap, iterator)? {
+                let class = self.heap.type_name(iterator);
+                return Err(type_error(format!("iter() returned non-iterator of type '{class}'")));
+            }
+            return Ok(iterator);
+        }
+        if let Some(iterator) = builtin_iter(self, self.heap.plain(value)?)? {
+            return Ok(iterator);
+        }
+        if self.heap.special(value, "__getitem__")?.is_none() {
+            return Err(not_iterable(&self.heap, value));
+        }
+        new_iterator(&mut self.heap, Type::SequenceIterator, value, Value::NONE, 0)
+    }
+
+    /// The next item of any iterator. It may ask, and it advances the iterator, so nothing may ask
+    /// after it.
+    #[inline]
+    pub(crate) fn next(&mut self, iterator: Value) -> Result<Option<Value>> {
+        match advance(&mut self.heap, iterator)? {
+            Step::Item(item) => Ok(Some(item)),
+            Step::End => Ok(None),
+            Step::NeedsProgram => super::adapter::next_by_program(self, iterator),
+        }
+    }
+
+    /// All the items of any iterable. It asks once for all but a plain container, so more questions
+    /// may follow.
+    pub(crate) fn collect(&mut self, iterable: Value) -> Result<Vec<Value>> {
+        let is_iterator = matches!(self.heap.object(iterable)?, Some(Object::Iterator(_)));
+        if !is_iterator && let Some(items) = drain(self, iterable)? {
+            return Ok(items);
+        }
+        let helper = if is_iterator { "_list_of_iterator" } else { "_list_of" };
+        let list = self.ask(helper, &[iterable])?;
+        copy_of_items(&self.heap, list)?.ok_or_else(|| self.heap.expected("a list", list))
+    }
+
+    /// The same, and faster, for a caller that asks nothing afterwards.
+    pub(crate) fn collect_last(&mut self, iterable: Value) -> Result<Vec<Value>> {
+        match drain(self, iterable)? {
+            Some(items) => Ok(items),
+            None => self.collect(iterable),
+        }
+    }
+}
+
+fn is_iterator(heap: &Heap, value: Value) -> Result<bool> {
+    let is_builtin =
+        matches!(heap.object(value)?, Some(Object::Iterator(_) | Object::Generator(_)));
+    Ok(is_builtin || heap.special(value, "__next__")?.is_some())
+}
+
+#[cold]
+fn not_iterable(heap: &Heap, value: Value) -> Interrupt {
+    type_error(format!("'{}' object is not iterable", heap.type_name(value)))
+}
+
+fn iter(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    match args.bind([""], [""])? {
+        ([iterable], [None]) => machine.iterate(iterable),
+        ([function], [Some(sentinel)]) => {
+            machine.ask("_check_iter_function", &[function])?;
+            new_iterator(&mut machine.heap, Type::CallableIterator, function, sentinel, 0)
+        }
+    }
+}
+
+fn next(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let ([iterator], [default]) = args.bind([""], [""])?;
+    // Without a default the caller must see the iterator's own `StopIteration`, and its value.
+    match (machine.heap.object(iterator)?, default) {
+        (Some(Object::Generator(_)), None) => return machine.delegate("_next_sent", &[iterator]),
+        (Some(Object::Generator(_)), Some(default)) => {
+            return machine.delegate("_next_or", &[iterator, default]);
+        }
+        (Some(Object::Instance(_)), None) => {
+            if let Some(method) = machine.heap.special(iterator, "__next__")? {
+                return machine.delegate_method(method, iterator, &[]);
+            }
+        }
+        _ => {}
+    }
+    let item = machine.next(iterator)?.or(default);
+    item.ok_or_else(|| Cause::RaiseWith(Type::StopIteration, Vec::new()).into())
+}
