@@ -6,6 +6,7 @@ use foldhash::HashMap;
 use crate::bytecode::{Code, Constant, Op, Unit, verify};
 use crate::heap::{Id, Object, Region};
 use crate::library;
+use crate::module::Provenance;
 use crate::value::Value;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,6 +25,7 @@ pub struct Program {
     pub(crate) objects: Vec<Object>,
     /// Long string constants are shared, so that equal names usually have equal bits.
     interned: HashMap<String, Value>,
+    pub(crate) provenance: Provenance,
 }
 
 pub struct LinkedModule {
@@ -45,6 +47,15 @@ pub struct Routine {
     /// How many operands there are before each op, or `None` if nothing leads to it.
     pub depths: Vec<Option<u32>>,
     pub depth_max: u32,
+}
+
+impl Routine {
+    /// The op at `pc`, and how many locals and operands a frame has before it; or `None` if no frame
+    /// can be there.
+    pub(crate) fn slots_before(&self, pc: u32) -> Option<(Op, usize)> {
+        let depth = (*self.depths.get(pc as usize)?)?;
+        Some((*self.code.ops.get(pc as usize)?, self.code.locals.len() + depth as usize))
+    }
 }
 
 impl Program {
@@ -131,13 +142,19 @@ impl Program {
         Ok(values)
     }
 
-    fn intern(&mut self, text: &str) -> Value {
+    pub(crate) fn intern(&mut self, text: &str) -> Value {
         if let Some(value) = Value::short_str(text).or_else(|| self.interned.get(text).copied()) {
             return value;
         }
         let value = self.add_object(Object::long_str(text.to_owned()));
         self.interned.insert(text.to_owned(), value);
         value
+    }
+
+    /// The text of a frozen object that is a string constant, which no one module owns.
+    pub(crate) fn interned_text(&self, id: Id) -> Option<&str> {
+        let Object::Str { text, .. } = self.objects.get(id.index())? else { return None };
+        (self.interned.get(text) == Some(&Value::object(id))).then_some(text)
     }
 
     fn add_object(&mut self, object: Object) -> Value {

@@ -123,6 +123,19 @@ impl Value {
         Some(bytemuck::cast(bytes))
     }
 
+    /// The first `length` of these bytes, if they are few enough and all ASCII. It is
+    /// [`Value::short_str`] without a copy of variable length.
+    #[inline]
+    pub fn short_ascii(bytes: [u8; 16], length: usize) -> Option<Value> {
+        if length > SHORT_STR_BYTES_MAX {
+            return None;
+        }
+        let text = u128::from_le_bytes(bytes) & ((1 << (8 * length)) - 1);
+        let whole = text << 8 | u128::from(tag::SHORT_STR + length as u8);
+        let is_ascii = text & u128::from_le_bytes([0x80; 16]) == 0;
+        is_ascii.then(|| bytemuck::cast(whole.to_le_bytes()))
+    }
+
     #[inline]
     fn tag(self) -> u8 {
         u64::from_le(self.head) as u8

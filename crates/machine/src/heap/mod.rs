@@ -7,10 +7,12 @@
 //!
 //! Nothing is collected during an instruction, so library code holds values without rooting them.
 
+mod collect;
 mod dict;
 mod key;
 mod make;
 mod object;
+mod restored;
 mod view;
 
 use std::cell::Cell;
@@ -18,6 +20,7 @@ use std::sync::Arc;
 
 pub use dict::Dict;
 pub use object::*;
+pub use restored::{Restored, Stored};
 pub use view::{INHERITANCE_DEPTH_MAX, View};
 
 use crate::error::{Cause, Interrupt, Resource, Result, fault, raise, type_error};
@@ -49,6 +52,16 @@ impl Id {
     }
 
     #[inline]
+    pub const fn restored(index: usize) -> Id {
+        Id::new(Region::Restored, index)
+    }
+
+    #[inline]
+    pub const fn frozen(index: usize) -> Id {
+        Id::new(Region::Frozen, index)
+    }
+
+    #[inline]
     pub const fn region(self) -> Region {
         match self.0 >> Id::INDEX_BITS {
             0 => Region::Young,
@@ -76,10 +89,15 @@ impl Id {
 pub struct Heap {
     program: Arc<Program>,
     young: Vec<Object>,
+    /// The slots of `young` that the collector has emptied, the lowest last.
+    free: Vec<Id>,
+    restored: Restored,
     /// The objects that `move` has marked.
     pub marked_to_move: foldhash::HashSet<Id>,
     /// Live bytes at the last collection, plus all that was allocated since.
     used_bytes: usize,
+    /// How much may be in use before the next collection.
+    threshold_bytes: usize,
     limit_bytes: usize,
     /// What is left for this step. A cell, because code that only reads the heap pays too.
     pub fuel: Cell<u64>,
@@ -90,8 +108,11 @@ impl Heap {
         Heap {
             program,
             young: Vec::new(),
+            free: Vec::new(),
+            restored: Restored::default(),
             marked_to_move: Default::default(),
             used_bytes: 0,
+            threshold_bytes: collect::threshold_bytes(0, 0, limit_bytes),
             limit_bytes,
             fuel: Cell::new(0),
         }
@@ -107,7 +128,7 @@ impl Heap {
     pub fn get_or_tombstone(&self, id: Id) -> Result<&Object> {
         let object = match id.region() {
             Region::Young => self.young.get(id.index()),
-            Region::Restored => None,
+            Region::Restored => return self.restored.get(id.index(), &self.program),
             Region::Frozen => self.program.objects.get(id.index()),
         };
         object.ok_or_else(|| fault("a reference leads to no object"))
@@ -127,7 +148,7 @@ impl Heap {
     pub fn get_mut(&mut self, id: Id) -> Result<&mut Object> {
         let object = match id.region() {
             Region::Young => self.young.get_mut(id.index()),
-            Region::Restored => None,
+            Region::Restored => Some(self.restored.get_mut(id.index(), &self.program)?),
             Region::Frozen => return Err(frozen()),
         };
         match object {
@@ -146,8 +167,23 @@ impl Heap {
 
     #[inline]
     fn store(&mut self, object: Object) -> Value {
+        if let Some(id) = self.free.pop() {
+            self.young[id.index()] = object;
+            return Value::object(id);
+        }
         self.young.push(object);
         Value::object(Id::new(Region::Young, self.young.len() - 1))
+    }
+
+    /// Leaves tombstones in place of objects that have been captured, and have left.
+    pub fn entomb(&mut self, moved: &[Id]) {
+        for id in moved {
+            self.marked_to_move.remove(id);
+            // One that cannot be changed is a tombstone already, or is frozen and so never leaves.
+            if let Ok(object) = self.get_mut(*id) {
+                *object = Object::Moved;
+            }
+        }
     }
 
     /// Pays for work that is about to be done, in units of one simple instruction.
@@ -184,16 +220,6 @@ impl Heap {
         self.reserve(bytes)?;
         self.used_bytes += bytes;
         self.charge_bytes(bytes)
-    }
-
-    #[inline]
-    pub fn wants_collection(&self) -> bool {
-        false
-    }
-
-    /// Frees what the roots do not reach, and fails if the rest is over the budget.
-    pub fn collect(&mut self, _roots: &[&[Value]]) -> Result<()> {
-        Ok(())
     }
 }
 

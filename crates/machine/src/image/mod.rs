@@ -1,78 +1,59 @@
-//! Images: stubs until the codec lands.
-#![allow(unused_variables)]
+//! Images: a machine, or a part of one, as bytes.
+//!
+//! An image is a [`header`] and an arena of objects, whose roots are the machine's frames and stack.
+//! A *parcel* is the same with one value for its root. Restoring reads only the roots; the objects
+//! become the heap's restored region, and are decoded and checked one by one as they are touched.
+//! Saving again copies those that have not changed as they are. So a hop that touches a few of many
+//! records costs about one copy and two checksums of the image.
+//!
+//! - `codec` is the encoding of values and objects, which modules use too.
+//! - `save` and `restore` handle whole machines, and `capture` parts of them.
+//! - `frames` writes, reads and checks a continuation.
 
-use std::sync::Arc;
+mod capture;
+mod codec;
+mod frames;
+mod header;
+mod restore;
+mod save;
+#[cfg(test)]
+mod tests;
 
-use bytes::Bytes;
+pub use capture::Captured;
+pub use codec::{Arena, Context, Encoder, Externals, Locals, Names};
+pub use save::History;
 
-use crate::error::{self, fault};
-use crate::heap::{Heap, Id};
-use crate::machine::{Budget, Machine};
+use crate::error::{Cause, Interrupt};
 use crate::module::ProgramHash;
-use crate::program::Program;
-use crate::value::Value;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ImageError {
+    /// The bytes do not begin as an image does.
+    #[error("these bytes are not an image")]
+    NotAnImage,
+    /// Another version of Waypoint wrote it.
+    #[error("the image has format version {0}, which this build cannot read")]
+    Version(u8),
+    /// The checksum does not match.
+    #[error("the image has been damaged")]
+    Damaged,
+    /// It is to be restored with the program that it names.
+    #[error("the image belongs to another program, {0}")]
+    OtherProgram(ProgramHash),
+    /// The live data does not fit the memory budget.
+    #[error("the agent's state is over its memory budget")]
+    OverBudget,
+    /// No machine could have written it.
     #[error("the image is malformed: {0}")]
     Malformed(String),
 }
 
-pub struct Captured {
-    pub bytes: Bytes,
-    pub moved: Vec<Id>,
-}
-
-fn unfinished<T>() -> Result<T, ImageError> {
-    Err(ImageError::Malformed("images are not written yet".into()))
-}
-
-impl Machine {
-    pub fn program(&self) -> &Arc<Program> {
-        self.heap.program()
+impl From<Interrupt> for ImageError {
+    fn from(interrupt: Interrupt) -> ImageError {
+        match *interrupt.0 {
+            Cause::Exhausted(_) => ImageError::OverBudget,
+            Cause::Fault(message) => ImageError::Malformed(message),
+            other => ImageError::Malformed(format!("{other:?}")),
+        }
     }
-
-    pub fn save(&self) -> Result<Bytes, ImageError> {
-        unfinished()
-    }
-
-    pub fn save_exact(&self) -> Result<Bytes, ImageError> {
-        unfinished()
-    }
-
-    pub fn restore(
-        program: Arc<Program>,
-        image: Bytes,
-        budget: Budget,
-    ) -> Result<Machine, ImageError> {
-        unfinished()
-    }
-
-    pub fn image_program(image: &[u8]) -> Result<ProgramHash, ImageError> {
-        unfinished()
-    }
-
-    pub fn verify_image(
-        program: Arc<Program>,
-        image: Bytes,
-        budget: Budget,
-    ) -> Result<(), ImageError> {
-        unfinished()
-    }
-
-    pub(crate) fn capture_frames(&self, first_frame: usize) -> error::Result<Captured> {
-        Err(fault("capture is not written yet"))
-    }
-
-    pub(crate) fn capture_value(&self, value: Value) -> error::Result<Captured> {
-        Err(fault("capture is not written yet"))
-    }
-
-    pub(crate) fn unpack(&mut self, parcel: &Bytes) -> error::Result<Value> {
-        Err(fault("capture is not written yet"))
-    }
-}
-
-impl Heap {
-    pub fn entomb(&mut self, moved: &[Id]) {}
 }

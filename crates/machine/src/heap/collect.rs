@@ -1,0 +1,166 @@
+//! The collector: mark and sweep, between instructions, with a list of work and no recursion.
+//!
+//! Objects never move, so nothing that holds an address has to be told. A *minor* collection takes
+//! every restored object for live: the dirty ones are roots, and the clean ones are not looked at.
+//! That can only overestimate. If the estimate is over the budget, a *major* collection follows
+//! references through the restored region too, so an agent is never failed for its garbage.
+
+use foldhash::HashMap;
+
+use super::{Heap, Id, OBJECT_BYTES, Object, Region, Stored, VALUE_BYTES};
+use crate::error::{Cause, Resource, Result};
+use crate::value::Value;
+
+/// Allocating less than this is not worth a collection.
+const GROWTH_BYTES_MIN: usize = 1 << 20;
+
+/// The heap may double between collections, so their cost stays in proportion to allocation. Near
+/// the limit it stops at a quarter above it: that much is allocated between any two collections, so
+/// there is no thrashing, and [`Heap::reserve`] still has room for the largest honest object.
+pub(super) fn threshold_bytes(live_bytes: usize, slots: usize, limit_bytes: usize) -> usize {
+    let sweep_bytes = slots * OBJECT_BYTES / 2;
+    let growth_bytes = live_bytes.max(sweep_bytes).max(GROWTH_BYTES_MIN);
+    live_bytes.saturating_add(growth_bytes).min(limit_bytes.saturating_add(limit_bytes / 4))
+}
+
+#[derive(Default)]
+struct Marks {
+    young: Vec<bool>,
+    /// Empty in a minor collection.
+    restored: Vec<bool>,
+    pending: Vec<Id>,
+    young_bytes: usize,
+    restored_bytes: usize,
+    /// The longest live prefix of each hidden string buffer, in bytes and in characters.
+    buffers: HashMap<Id, (usize, usize)>,
+}
+
+impl Marks {
+    #[inline]
+    fn reach(&mut self, value: Value) {
+        let Some(id) = value.as_object() else { return };
+        let mark = match id.region() {
+            Region::Young => self.young.get_mut(id.index()),
+            Region::Restored => self.restored.get_mut(id.index()),
+            Region::Frozen => None,
+        };
+        if mark.is_some_and(|mark| !std::mem::replace(mark, true)) {
+            self.pending.push(id);
+        }
+    }
+
+    #[inline]
+    fn scan(&mut self, object: &Object) {
+        // The prefixes count for their own lengths, as separate strings would. So their buffer does
+        // not count, and is cut down to what they use.
+        if let Object::StrPrefix { buffer, bytes, chars } = *object {
+            let longest = self.buffers.entry(buffer).or_default();
+            *longest = (bytes, chars).max(*longest);
+        } else {
+            object.for_each_value(|value| self.reach(value));
+        }
+    }
+
+    fn live_bytes(&self) -> usize {
+        self.young_bytes.saturating_add(self.restored_bytes)
+    }
+}
+
+impl Heap {
+    #[inline]
+    pub fn wants_collection(&self) -> bool {
+        self.used_bytes > self.threshold_bytes
+    }
+
+    /// What was live at the last collection or restore, and all that has been allocated since.
+    pub fn used_bytes(&self) -> usize {
+        self.used_bytes
+    }
+
+    /// Fails if this much live data is over the budget.
+    #[inline]
+    pub fn check_live(&self, live_bytes: usize) -> Result<()> {
+        if live_bytes > self.limit_bytes {
+            return Err(Cause::Exhausted(Resource::Memory).into());
+        }
+        Ok(())
+    }
+
+    /// Frees what the roots do not reach, and fails if the rest is over the budget.
+    pub fn collect(&mut self, roots: &[&[Value]]) -> Result<()> {
+        let roots_bytes = roots.iter().map(|values| values.len() * VALUE_BYTES).sum::<usize>();
+        let mut marks = self.mark_minor(roots)?;
+        if self.check_live(marks.live_bytes() + roots_bytes).is_err() && self.has_restored() {
+            marks = self.mark_major(roots)?;
+            self.restored.sweep(&marks.restored, marks.restored_bytes);
+        }
+        self.sweep(&mut marks);
+        self.used_bytes = marks.live_bytes();
+        self.threshold_bytes = threshold_bytes(self.used_bytes, self.young.len(), self.limit_bytes);
+        self.check_live(self.used_bytes + roots_bytes)
+    }
+
+    fn has_restored(&self) -> bool {
+        self.restored.arena().count() > 0
+    }
+
+    fn mark_minor(&self, roots: &[&[Value]]) -> Result<Marks> {
+        let pending = self.restored.dirty().collect();
+        let restored_bytes = self.restored.clean_bytes();
+        self.mark(roots, Marks { pending, restored_bytes, ..Marks::default() })
+    }
+
+    fn mark_major(&self, roots: &[&[Value]]) -> Result<Marks> {
+        let restored = vec![false; self.restored.arena().count()];
+        self.mark(roots, Marks { restored, ..Marks::default() })
+    }
+
+    fn mark(&self, roots: &[&[Value]], mut marks: Marks) -> Result<Marks> {
+        let is_major = !marks.restored.is_empty();
+        marks.young = vec![false; self.young.len()];
+        roots.iter().copied().flatten().for_each(|root| marks.reach(*root));
+        while let Some(id) = marks.pending.pop() {
+            let size_bytes = match self.stored(id)? {
+                Stored::Leaf { size_bytes, .. } => size_bytes,
+                Stored::Object(object) => {
+                    marks.scan(&object);
+                    object.size_bytes()
+                }
+            };
+            if id.region() == Region::Young {
+                marks.young_bytes = marks.young_bytes.saturating_add(size_bytes);
+                continue;
+            }
+            marks.restored_bytes += size_bytes;
+            if is_major {
+                // Stopping here bounds the work that a hostile image can cause.
+                self.check_live(marks.restored_bytes)?;
+            }
+        }
+        Ok(marks)
+    }
+
+    fn sweep(&mut self, marks: &mut Marks) {
+        for (buffer, (bytes, used_chars)) in marks.buffers.drain() {
+            if let Some(Object::Str { text, chars }) = self.young.get_mut(buffer.index()) {
+                marks.young[buffer.index()] = true;
+                text.truncate(bytes);
+                text.shrink_to(2 * bytes);
+                *chars = used_chars;
+            }
+        }
+        self.marked_to_move.retain(|id| match id.region() {
+            Region::Young => marks.young.get(id.index()) == Some(&true),
+            _ => marks.restored.get(id.index()) != Some(&false),
+        });
+        let count = marks.young.iter().rposition(|is_live| *is_live).map_or(0, |last| last + 1);
+        self.young.truncate(count);
+        self.free.clear();
+        for (index, object) in self.young.iter_mut().enumerate().rev() {
+            if !marks.young[index] {
+                *object = Object::Free;
+                self.free.push(Id::new(Region::Young, index));
+            }
+        }
+    }
+}

@@ -1,0 +1,204 @@
+//! Reading objects, and checking all that the rest of the machine assumes of them.
+
+use bytes::Bytes;
+use num_bigint::{BigInt, Sign};
+use num_traits::ToPrimitive;
+
+use super::{Decoder, kind};
+use crate::bytecode::Op;
+use crate::error::{Result, fault};
+use crate::heap::{
+    Class, Dict, DictPart, Exception, Function, Generator, GeneratorState, Instance, Iter, Object,
+    Position, Range,
+};
+use crate::types::Type;
+use crate::value::{SHORT_STR_BYTES_MAX, Value};
+
+/// From this size a `bytes` object shares the arena's buffer. A smaller one is not worth keeping
+/// the whole buffer alive for.
+const SHARED_BYTES_MIN: usize = 1024;
+
+/// The order of these is part of the format.
+pub const DICT_PARTS: [DictPart; 3] = [DictPart::Keys, DictPart::Values, DictPart::Items];
+pub const GENERATOR_STATES: [GeneratorState; 4] = [
+    GeneratorState::Created,
+    GeneratorState::Suspended,
+    GeneratorState::Running,
+    GeneratorState::Finished,
+];
+
+impl<'a> Decoder<'a> {
+    pub(super) fn object(&mut self) -> Result<Object> {
+        Ok(match self.input.byte()? {
+            kind::STR => self.long_str()?,
+            kind::BYTES => Object::Bytes(self.bytes()),
+            kind::POSITIVE_INT => self.big_int(Sign::Plus)?,
+            kind::NEGATIVE_INT => self.big_int(Sign::Minus)?,
+            kind::MOVED => Object::Moved,
+            kind::LIST => Object::List(self.sequence()?),
+            kind::TUPLE => Object::Tuple(self.sequence()?.into()),
+            kind::DICT => Object::Dict(self.dict()?),
+            kind::SET => Object::Set(self.set()?),
+            kind::FROZEN_SET => Object::FrozenSet(self.set()?),
+            kind::RANGE => Object::Range(self.range()?),
+            kind::SLICE => {
+                Object::Slice { start: self.value()?, stop: self.value()?, step: self.value()? }
+            }
+            kind::DICT_VIEW => {
+                Object::DictView { dict: self.value()?, part: self.input.choice(&DICT_PARTS)? }
+            }
+            kind::ITERATOR => Object::Iterator(self.iterator()?),
+            kind::CELL => Object::Cell(self.value()?),
+            kind::FUNCTION => Object::Function(Box::new(self.function()?)),
+            kind::METHOD => Object::Method { function: self.value()?, receiver: self.value()? },
+            kind::GENERATOR => Object::Generator(Box::new(self.generator()?)),
+            kind::CLASS => Object::Class(Box::new(self.class()?)),
+            kind::INSTANCE => Object::Instance(self.instance()?),
+            kind::EXCEPTION => Object::Exception(Box::new(self.exception()?)),
+            kind::PROPERTY => {
+                Object::Property { get: self.value()?, set: self.value()?, delete: self.value()? }
+            }
+            kind::STATIC_METHOD => Object::StaticMethod(self.value()?),
+            kind::CLASS_METHOD => Object::ClassMethod(self.value()?),
+            kind::SUPER => Object::Super { class: self.value()?, receiver: self.value()? },
+            _ => return Err(fault("an object is of an unknown kind")),
+        })
+    }
+
+    fn contents(&mut self) -> &'a [u8] {
+        std::mem::take(&mut self.input.rest)
+    }
+
+    fn long_str(&mut self) -> Result<Object> {
+        match str::from_utf8(self.contents()) {
+            Ok(text) if text.len() > SHORT_STR_BYTES_MAX => Ok(Object::long_str(text.to_owned())),
+            _ => Err(fault("a long string is short, or is not UTF-8")),
+        }
+    }
+
+    fn bytes(&mut self) -> Bytes {
+        let contents = self.contents();
+        if contents.len() < SHARED_BYTES_MIN {
+            return Bytes::copy_from_slice(contents);
+        }
+        self.arena.share(contents)
+    }
+
+    fn big_int(&mut self, sign: Sign) -> Result<Object> {
+        let magnitude = self.contents();
+        let number = BigInt::from_bytes_le(sign, magnitude);
+        if number.to_i64().is_some() || magnitude.last() == Some(&0) {
+            return Err(fault("a big integer is not in its one form"));
+        }
+        Ok(Object::BigInt(number))
+    }
+
+    fn dict(&mut self) -> Result<Dict> {
+        let Some(shape) = self.input.index()?.checked_sub(1) else {
+            return self.entries(Decoder::value);
+        };
+        let keys = self.arena.shapes(self.context)?.get(shape as usize);
+        let keys = keys.ok_or_else(|| fault("a dict has an unknown shape"))?;
+        let mut entries = Vec::with_capacity(keys.len());
+        for key in keys {
+            entries.push((*key, self.value()?));
+        }
+        Ok(Dict::from_entries(entries))
+    }
+
+    fn set(&mut self) -> Result<Dict> {
+        self.entries(|_| Ok(Value::NONE))
+    }
+
+    fn entries(&mut self, value: impl Fn(&mut Self) -> Result<Value>) -> Result<Dict> {
+        let count = self.input.count()?;
+        let mut entries = Vec::with_capacity(count);
+        for _ in 0..count {
+            let key = self.value()?;
+            entries.push((key, if key.is_unbound() { Value::NONE } else { value(self)? }));
+        }
+        Ok(Dict::from_entries(entries))
+    }
+
+    fn range(&mut self) -> Result<Range> {
+        let input = &mut self.input;
+        let range = Range { start: input.signed()?, stop: input.signed()?, step: input.signed()? };
+        if range.step == 0 { Err(fault("a range has no step")) } else { Ok(range) }
+    }
+
+    fn iterator(&mut self) -> Result<Iter> {
+        Ok(Iter {
+            class: self.input.choice(Type::ALL)?,
+            source: self.value()?,
+            extra: self.value()?,
+            position: self.input.signed()?,
+        })
+    }
+
+    fn function(&mut self) -> Result<Function> {
+        let function = Function {
+            routine: self.routine()?,
+            defaults: self.value()?,
+            keyword_defaults: self.value()?,
+            attributes: self.value()?,
+            cells: self.sequence()?.into(),
+        };
+        let code = &self.context.program.routine(function.routine).code;
+        if function.cells.len() != code.captures.len() {
+            return Err(fault("a function has the wrong number of cells"));
+        }
+        Ok(function)
+    }
+
+    fn generator(&mut self) -> Result<Generator> {
+        let generator = Generator {
+            routine: self.routine()?,
+            state: self.input.choice(&GENERATOR_STATES)?,
+            pc: self.input.index()?,
+            slots: self.sequence()?,
+        };
+        let routine = self.context.program.routine(generator.routine);
+        let expected_slots = match (generator.state, routine.slots_before(generator.pc)) {
+            (GeneratorState::Created, Some((Op::MakeGenerator, slots))) => Some(slots),
+            (GeneratorState::Suspended, Some((Op::Yield, slots))) => slots.checked_sub(1),
+            (GeneratorState::Running | GeneratorState::Finished, Some(_)) => Some(0),
+            _ => None,
+        };
+        if expected_slots != Some(generator.slots.len()) {
+            return Err(fault("a generator could not have stopped like this"));
+        }
+        Ok(generator)
+    }
+
+    fn class(&mut self) -> Result<Class> {
+        Ok(Class {
+            name: self.value()?,
+            qualified_name: self.value()?,
+            base: self.value()?,
+            builtin: self.input.choice(Type::ALL)?,
+            attributes: self.dict()?,
+        })
+    }
+
+    fn instance(&mut self) -> Result<Instance> {
+        Ok(Instance { class: self.value()?, attributes: self.value()?, payload: self.value()? })
+    }
+
+    fn exception(&mut self) -> Result<Exception> {
+        Ok(Exception {
+            arguments: self.value()?,
+            cause: self.value()?,
+            context: self.value()?,
+            suppress_context: self.input.flag()?,
+            traceback: (0..self.input.count()?).map(|_| self.position()).collect::<Result<_>>()?,
+        })
+    }
+
+    fn position(&mut self) -> Result<Position> {
+        let (routine, pc) = (self.routine()?, self.input.index()?);
+        if pc as usize >= self.context.program.routine(routine).code.ops.len() {
+            return Err(fault("a traceback names an instruction that does not exist"));
+        }
+        Ok(Position { routine, pc })
+    }
+}

@@ -1,0 +1,280 @@
+//! Writing an arena: first its roots, then the objects that they reach.
+//!
+//! Writing a reference gives its object a number, and so queues it. The trace is therefore
+//! breadth-first, never recurses, and gives the items of a list consecutive numbers.
+
+use std::ops::Range;
+
+use super::arena::End;
+use super::externals::stable_id;
+use super::shapes::ShapeTable;
+use super::wire::Writer;
+use super::{Externals, Names, Numbering, tag};
+use crate::error::{Cause, Resource, Result};
+use crate::heap::{GeneratorState, Heap, Id, Region, Stored};
+use crate::program::RoutineId;
+use crate::value::{Unpacked, Value};
+
+/// A shorter run saves too little to be worth its tag.
+const RUN_LENGTH_MIN: usize = 3;
+
+pub struct Encoder<'a> {
+    /// The roots, except while [`Encoder::trace`] is writing objects.
+    pub output: Writer,
+    pub numbering: Numbering,
+    /// Only for a module.
+    pub externals: Option<Externals>,
+    /// Every generator that was written.
+    pub generators: Vec<(Id, GeneratorState)>,
+    pub(super) heap: &'a Heap,
+    pub(super) shapes: ShapeTable,
+    /// The caller's header, then the objects.
+    objects: Writer,
+    header_bytes: usize,
+    ends: Vec<End>,
+    size_bytes: usize,
+    keeps_restored: bool,
+}
+
+impl<'a> Encoder<'a> {
+    /// Writes exactly what the roots reach, after whatever `header` holds.
+    pub fn exact(heap: &'a Heap, header: Vec<u8>) -> Encoder<'a> {
+        Encoder {
+            output: Writer::default(),
+            numbering: Numbering::default(),
+            externals: None,
+            generators: Vec::new(),
+            heap,
+            shapes: ShapeTable::default(),
+            header_bytes: header.len(),
+            objects: Writer { bytes: header },
+            ends: Vec::new(),
+            size_bytes: 0,
+            keeps_restored: false,
+        }
+    }
+
+    /// Keeps every restored object, reachable or not, under its old number, so that those that have
+    /// not changed can be copied without a look.
+    pub fn incremental(heap: &'a Heap, header: Vec<u8>) -> Result<Encoder<'a>> {
+        let arena = heap.restored().arena();
+        Ok(Encoder {
+            numbering: Numbering::keeping(arena.count()),
+            shapes: ShapeTable::inheriting(arena.shapes(heap.restored_context())?),
+            ends: Vec::with_capacity(arena.count() + arena.count() / 16 + 16),
+            keeps_restored: true,
+            ..Encoder::exact(heap, header)
+        })
+    }
+
+    /// What the objects written so far count for against the memory budget.
+    pub fn size_bytes(&self) -> usize {
+        self.size_bytes
+    }
+
+    /// Writes the objects, once every root that refers to one has been written.
+    pub fn trace(&mut self) -> Result<()> {
+        std::mem::swap(&mut self.output, &mut self.objects);
+        if self.keeps_restored {
+            self.keep_restored()?;
+        }
+        let mut written = 0;
+        while let Some(&id) = self.numbering.queue().get(written) {
+            self.stored(id)?;
+            written += 1;
+        }
+        std::mem::swap(&mut self.output, &mut self.objects);
+        Ok(())
+    }
+
+    fn keep_restored(&mut self) -> Result<()> {
+        let restored = self.heap.restored();
+        self.size_bytes = restored.clean_bytes();
+        let mut dirty: Vec<Id> = restored.dirty().collect();
+        dirty.sort_unstable();
+        let mut next = 0;
+        for id in dirty {
+            self.copy(next..id.index())?;
+            self.stored(id)?;
+            next = id.index() + 1;
+        }
+        self.copy(next..restored.arena().count())
+    }
+
+    fn copy(&mut self, indices: Range<usize>) -> Result<()> {
+        let run = self.heap.restored().arena().run(indices)?;
+        let shift = self.offset()?.wrapping_sub(run.start);
+        let shifted = |end: &End| u32::from_le_bytes(*end).wrapping_add(shift).to_le_bytes();
+        self.ends.extend(run.ends.iter().map(shifted));
+        self.output.slice(run.bytes);
+        self.offset().map(drop)
+    }
+
+    #[inline]
+    fn stored(&mut self, id: Id) -> Result<()> {
+        match self.heap.stored(id)? {
+            Stored::Leaf { encoding, size_bytes } => {
+                self.account(size_bytes)?;
+                self.output.slice(encoding);
+            }
+            Stored::Object(object) => {
+                self.account(object.size_bytes())?;
+                self.object(id, &object)?;
+            }
+        }
+        let end = self.offset()?;
+        self.ends.push(end.to_le_bytes());
+        Ok(())
+    }
+
+    /// No encoding is longer than its object's size, so this bounds the output too.
+    #[inline]
+    fn account(&mut self, size_bytes: usize) -> Result<()> {
+        self.size_bytes = self.size_bytes.saturating_add(size_bytes);
+        self.heap.check_live(self.size_bytes)
+    }
+
+    #[inline]
+    fn offset(&self) -> Result<u32> {
+        u32::try_from(self.output.bytes.len() - self.header_bytes)
+            .map_err(|_| Cause::Exhausted(Resource::Memory).into())
+    }
+
+    /// The header and the whole arena, and the outside things that a module mentions.
+    pub fn finish(mut self) -> (Vec<u8>, Option<Externals>) {
+        let roots = std::mem::replace(&mut self.output, std::mem::take(&mut self.objects));
+        let objects_bytes = self.output.bytes.len() - self.header_bytes;
+        self.output.slice(self.ends.as_flattened());
+        let shapes_start = self.output.bytes.len();
+        for shape in std::mem::take(&mut self.shapes).into_shapes() {
+            self.output.count(shape.len());
+            self.values(&shape);
+        }
+        let shapes_bytes = self.output.bytes.len() - shapes_start;
+        self.output.slice(&roots.bytes);
+        let directory_start = self.output.bytes.len();
+        for field in [objects_bytes, self.ends.len(), shapes_bytes, self.size_bytes] {
+            self.output.count(field);
+        }
+        self.output.byte((self.output.bytes.len() - directory_start) as u8);
+        (self.output.bytes, self.externals)
+    }
+
+    #[inline]
+    pub fn value(&mut self, value: Value) {
+        if let Some(text) = value.as_short_bytes() {
+            // Copying all sixteen bytes and taking some back beats a copy of variable length.
+            let end = self.output.bytes.len() + 1 + text.len();
+            let mut whole: [u8; 16] = bytemuck::cast(value);
+            whole[0] = tag::SHORT_STR + text.len() as u8;
+            self.output.slice(&whole);
+            self.output.bytes.truncate(end);
+        } else if let Some(number) = value.as_int() {
+            self.int(number);
+        } else if let Some(id) = local_id(value) {
+            let number = self.numbering.number(id);
+            self.tagged(tag::LOCAL, number);
+        } else {
+            self.rare_value(value);
+        }
+    }
+
+    fn rare_value(&mut self, value: Value) {
+        match value.unpack() {
+            Unpacked::Unbound => self.output.byte(tag::UNBOUND),
+            Unpacked::Exhausted => self.output.byte(tag::EXHAUSTED),
+            Unpacked::None => self.output.byte(tag::NONE),
+            Unpacked::NotImplemented => self.output.byte(tag::NOT_IMPLEMENTED),
+            Unpacked::Ellipsis => self.output.byte(tag::ELLIPSIS),
+            Unpacked::Bool(truth) => self.output.byte(if truth { tag::TRUE } else { tag::FALSE }),
+            Unpacked::Float(number) => {
+                self.output.byte(tag::FLOAT);
+                self.output.slice(&number.to_le_bytes());
+            }
+            Unpacked::Type(builtin) => self.tagged(tag::TYPE, builtin as u32),
+            Unpacked::Native(native) => {
+                self.output.byte(tag::NATIVE);
+                self.output.slice(&stable_id(native).to_le_bytes());
+            }
+            Unpacked::Module(module) => {
+                let number = self.external(|all| &mut all.modules, module.0);
+                self.tagged(tag::MODULE, number);
+            }
+            Unpacked::Object(frozen) => {
+                let number = self.external(|all| &mut all.objects, frozen.index() as u32);
+                self.tagged(tag::FROZEN, number);
+            }
+            Unpacked::Int(_) | Unpacked::ShortStr(_) => unreachable!("`value` writes these"),
+        }
+    }
+
+    #[inline]
+    fn int(&mut self, number: i64) {
+        match u8::try_from(number).ok().and_then(|small| small.checked_add(tag::SMALL_INT)) {
+            Some(tag) => self.output.byte(tag),
+            None => {
+                self.output.byte(tag::INT);
+                self.output.signed(number);
+            }
+        }
+    }
+
+    #[inline]
+    fn tagged(&mut self, tag: u8, number: u32) {
+        self.output.byte(tag);
+        self.output.unsigned(number.into());
+    }
+
+    pub fn routine(&mut self, routine: RoutineId) {
+        let number = self.external(|all| &mut all.routines, routine.0);
+        self.output.unsigned(number.into());
+    }
+
+    fn external(&mut self, names: fn(&mut Externals) -> &mut Names, number: u32) -> u32 {
+        self.externals.as_mut().map_or(number, |externals| names(externals).position(number))
+    }
+
+    /// Values whose count the reader knows.
+    pub(super) fn values(&mut self, values: &[Value]) {
+        values.iter().for_each(|value| self.value(*value));
+    }
+
+    /// A count, then the values. A module has no runs, so that its bytes bound its size.
+    pub fn sequence(&mut self, mut values: &[Value]) {
+        self.output.count(values.len());
+        if self.externals.is_some() {
+            return self.values(values);
+        }
+        while let Some(first) = values.first() {
+            let (number, length) = self.run_at_start(values);
+            if length >= RUN_LENGTH_MIN {
+                self.tagged(tag::RUN, number);
+                self.output.count(length);
+                values = &values[length..];
+            } else {
+                self.value(*first);
+                values = &values[1..];
+            }
+        }
+    }
+
+    /// The number of the first value, and how many have the numbers from there up.
+    #[inline]
+    fn run_at_start(&mut self, values: &[Value]) -> (u32, usize) {
+        let Some(id) = local_id(values[0]) else { return (0, 0) };
+        let first = self.numbering.number(id);
+        let mut length = self.numbering.kept_run(values).max(1);
+        while let Some(id) = values.get(length).copied().and_then(local_id)
+            && self.numbering.number(id) as usize == first as usize + length
+        {
+            length += 1;
+        }
+        (first, length)
+    }
+}
+
+/// The address of an object that goes into the arena, as a frozen one does not.
+#[inline]
+fn local_id(value: Value) -> Option<Id> {
+    value.as_object().filter(|id| id.region() != Region::Frozen)
+}

@@ -1,0 +1,143 @@
+//! Writing objects. Each is the mirror of its reader in `decode_object`.
+
+use num_bigint::{BigInt, Sign};
+
+use super::decode_object::{DICT_PARTS, GENERATOR_STATES};
+use super::{Encoder, kind};
+use crate::error::{Result, fault};
+use crate::heap::{Class, Dict, Exception, Function, Generator, Id, Iter, Object, Range};
+use crate::value::Value;
+
+impl Encoder<'_> {
+    pub(super) fn object(&mut self, id: Id, object: &Object) -> Result<()> {
+        match object {
+            Object::Free => return Err(fault("a reference leads to no object")),
+            Object::Moved => self.leaf(kind::MOVED, &[]),
+            Object::BigInt(number) => self.big_int(number),
+            Object::Str { text, .. } => self.leaf(kind::STR, text.as_bytes()),
+            Object::StrPrefix { .. } => {
+                let (heap, string) = (self.heap, Value::object(id));
+                self.leaf(kind::STR, heap.str(&string)?.as_bytes());
+            }
+            Object::Bytes(bytes) => self.leaf(kind::BYTES, bytes),
+            Object::List(items) => self.kind(kind::LIST).sequence(items),
+            Object::Tuple(items) => self.kind(kind::TUPLE).sequence(items),
+            Object::Dict(dict) => self.kind(kind::DICT).dict(dict),
+            Object::Set(members) => self.kind(kind::SET).set(members),
+            Object::FrozenSet(members) => self.kind(kind::FROZEN_SET).set(members),
+            Object::Range(range) => self.kind(kind::RANGE).range(*range),
+            Object::Slice { start, stop, step } => {
+                self.kind(kind::SLICE).values(&[*start, *stop, *step]);
+            }
+            Object::DictView { dict, part } => {
+                self.kind(kind::DICT_VIEW).value(*dict);
+                self.choice(&DICT_PARTS, *part);
+            }
+            Object::Iterator(iterator) => self.kind(kind::ITERATOR).iterator(iterator),
+            Object::Cell(value) => self.kind(kind::CELL).value(*value),
+            Object::Function(function) => self.kind(kind::FUNCTION).function(function),
+            Object::Method { function, receiver } => {
+                self.kind(kind::METHOD).values(&[*function, *receiver]);
+            }
+            Object::Generator(generator) => self.kind(kind::GENERATOR).generator(id, generator),
+            Object::Class(class) => self.kind(kind::CLASS).class(class),
+            Object::Instance(it) => {
+                self.kind(kind::INSTANCE).values(&[it.class, it.attributes, it.payload]);
+            }
+            Object::Exception(exception) => self.kind(kind::EXCEPTION).exception(exception),
+            Object::Property { get, set, delete } => {
+                self.kind(kind::PROPERTY).values(&[*get, *set, *delete]);
+            }
+            Object::StaticMethod(function) => self.kind(kind::STATIC_METHOD).value(*function),
+            Object::ClassMethod(function) => self.kind(kind::CLASS_METHOD).value(*function),
+            Object::Super { class, receiver } => {
+                self.kind(kind::SUPER).values(&[*class, *receiver])
+            }
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn kind(&mut self, kind: u8) -> &mut Self {
+        self.output.byte(kind);
+        self
+    }
+
+    #[inline]
+    fn leaf(&mut self, kind: u8, contents: &[u8]) {
+        self.kind(kind).output.slice(contents);
+    }
+
+    /// One of a few things, by its position among them.
+    pub fn choice<T: PartialEq>(&mut self, choices: &[T], chosen: T) {
+        self.output.count(choices.iter().take_while(|choice| **choice != chosen).count());
+    }
+
+    fn big_int(&mut self, number: &BigInt) {
+        let (sign, magnitude) = number.to_bytes_le();
+        let kind = if sign == Sign::Minus { kind::NEGATIVE_INT } else { kind::POSITIVE_INT };
+        self.leaf(kind, &magnitude);
+    }
+
+    /// Holes are written too, because an iterator's position counts them.
+    fn dict(&mut self, dict: &Dict) {
+        let entries = dict.entries();
+        if let Some(shape) = self.shapes.shape_of(entries) {
+            self.output.count(1 + shape);
+            return entries.iter().for_each(|(_, value)| self.value(*value));
+        }
+        self.output.count(0);
+        self.output.count(entries.len());
+        for (key, value) in entries {
+            self.value(*key);
+            if !key.is_unbound() {
+                self.value(*value);
+            }
+        }
+    }
+
+    fn set(&mut self, members: &Dict) {
+        self.output.count(members.entries().len());
+        members.entries().iter().for_each(|(member, _)| self.value(*member));
+    }
+
+    fn range(&mut self, range: Range) {
+        [range.start, range.stop, range.step].into_iter().for_each(|it| self.output.signed(it));
+    }
+
+    fn iterator(&mut self, iterator: &Iter) {
+        self.output.count(iterator.class as usize);
+        self.values(&[iterator.source, iterator.extra]);
+        self.output.signed(iterator.position);
+    }
+
+    fn function(&mut self, function: &Function) {
+        self.routine(function.routine);
+        self.values(&[function.defaults, function.keyword_defaults, function.attributes]);
+        self.sequence(&function.cells);
+    }
+
+    fn generator(&mut self, id: Id, generator: &Generator) {
+        self.generators.push((id, generator.state));
+        self.routine(generator.routine);
+        self.choice(&GENERATOR_STATES, generator.state);
+        self.output.unsigned(generator.pc.into());
+        self.sequence(&generator.slots);
+    }
+
+    fn class(&mut self, class: &Class) {
+        self.values(&[class.name, class.qualified_name, class.base]);
+        self.output.count(class.builtin as usize);
+        self.dict(&class.attributes);
+    }
+
+    fn exception(&mut self, exception: &Exception) {
+        self.values(&[exception.arguments, exception.cause, exception.context]);
+        self.output.byte(exception.suppress_context.into());
+        self.output.count(exception.traceback.len());
+        for position in &exception.traceback {
+            self.routine(position.routine);
+            self.output.unsigned(position.pc.into());
+        }
+    }
+}

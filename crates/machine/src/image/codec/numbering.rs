@@ -1,0 +1,68 @@
+//! Gives objects their numbers in a new arena, in the order in which they are first referred to.
+//! That order is also the queue of what remains to be written, so tracing needs nothing else.
+
+use crate::heap::{Id, Region};
+use crate::value::Value;
+
+const PAGE_IDS: usize = 256;
+
+#[derive(Default)]
+pub struct Numbering {
+    /// Restored objects below this index keep it as their number.
+    kept: u32,
+    /// The object that has each number from `kept` up.
+    queue: Vec<Id>,
+    /// By region, then by index: one more than the number, or zero. It is in pages so that a small
+    /// parcel from a large heap costs little.
+    pages: [Vec<Option<Box<[u32; PAGE_IDS]>>>; 2],
+}
+
+impl Numbering {
+    /// For an arena that begins with all the restored objects, in their places.
+    pub fn keeping(restored_count: usize) -> Numbering {
+        Numbering { kept: restored_count as u32, ..Numbering::default() }
+    }
+
+    /// The objects that were given new numbers, in order.
+    pub fn queue(&self) -> &[Id] {
+        &self.queue
+    }
+
+    #[inline]
+    pub fn get(&self, id: Id) -> Option<u32> {
+        if id.region() == Region::Restored && (id.index() as u32) < self.kept {
+            return Some(id.index() as u32);
+        }
+        let page = self.pages.get(id.region() as usize)?.get(id.index() / PAGE_IDS)?;
+        page.as_ref()?[id.index() % PAGE_IDS].checked_sub(1)
+    }
+
+    /// The number of an object that is not frozen.
+    #[inline]
+    pub fn number(&mut self, id: Id) -> u32 {
+        self.get(id).unwrap_or_else(|| self.add(id))
+    }
+
+    /// How many of these values, from the first, are consecutive objects that keep their numbers.
+    /// It only compares bits, which is what makes a long restored list cheap to write again.
+    #[inline]
+    pub fn kept_run(&self, values: &[Value]) -> usize {
+        let first = values.first().and_then(|value| value.as_object());
+        let Some(first) = first.filter(|id| id.region() == Region::Restored) else { return 0 };
+        let expected = (first.index()..self.kept as usize).map(Id::restored).map(Value::object);
+        values.iter().zip(expected).take_while(|(value, expected)| *value == expected).count()
+    }
+
+    fn add(&mut self, id: Id) -> u32 {
+        let number = self.kept + self.queue.len() as u32;
+        self.queue.push(id);
+        let pages = &mut self.pages[id.region() as usize];
+        let page = id.index() / PAGE_IDS;
+        if pages.len() <= page {
+            pages.resize(page + 1, None);
+        }
+        let page = pages[page].get_or_insert_with(|| Box::new([0; PAGE_IDS]));
+        page[id.index() % PAGE_IDS] = number + 1;
+        number
+    }
+}

@@ -1,0 +1,74 @@
+//! Restoring a machine. The header, the frames and the stack are checked now; each object is checked
+//! when it is first touched, and a bad one then fails the agent with a fault.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+use super::codec::Decoder;
+use super::header::{self, Magic};
+use super::{History, ImageError, frames};
+use crate::error::{self, fault};
+use crate::heap::Id;
+use crate::machine::{Budget, Machine};
+use crate::module::ProgramHash;
+use crate::program::Program;
+
+impl Machine {
+    pub fn program(&self) -> &Arc<Program> {
+        self.heap.program()
+    }
+
+    /// The program that an image needs. It reads only the header.
+    pub fn image_program(image: &[u8]) -> Result<ProgramHash, ImageError> {
+        header::program_hash(Magic::Image, image)
+    }
+
+    /// The machine that was saved, with a full tank of fuel. It keeps the image's buffer.
+    pub fn restore(
+        program: Arc<Program>,
+        image: Bytes,
+        budget: Budget,
+    ) -> Result<Machine, ImageError> {
+        let arena = header::open(Magic::Image, &program, &image)?;
+        let mut machine = Machine::new(program, budget);
+        machine.heap.check_live(arena.size_bytes())?;
+        let room_bytes = usize::try_from(budget.memory_bytes).unwrap_or(usize::MAX);
+        let mut roots = arena.roots(machine.heap.restored_context(), room_bytes);
+        machine.is_waiting = roots.input.flag()?;
+        machine.frames = frames::read(&mut roots)?;
+        machine.stack = roots.sequence()?;
+        machine.unfrozen_globals = roots.sequence()?;
+        machine.pinned = roots.sequence()?;
+        let marks = read_marks(&mut roots)?;
+        let history = History { traced_bytes: roots.input.size()?, credit: roots.input.size()? };
+        roots.input.finish()?;
+        machine.heap.marked_to_move.extend(marks);
+        machine.heap.restore(arena, history);
+        machine.check_globals()?;
+        machine.check_frames()?;
+        Ok(machine)
+    }
+
+    /// Makes at once every check that [`Machine::restore`] leaves until an object is touched.
+    pub fn verify_image(
+        program: Arc<Program>,
+        image: Bytes,
+        budget: Budget,
+    ) -> Result<(), ImageError> {
+        let heap = Machine::restore(program, image, budget)?.heap;
+        Ok(heap.restored().arena().decode_all(heap.restored_context(), drop)?)
+    }
+
+    fn check_globals(&self) -> error::Result<()> {
+        let program = self.program();
+        if program.globals.len() + self.unfrozen_globals.len() != program.global_names.len() {
+            return Err(fault("there are not as many globals as the program has"));
+        }
+        Ok(())
+    }
+}
+
+pub(super) fn read_marks(roots: &mut Decoder) -> error::Result<Vec<Id>> {
+    (0..roots.input.count()?).map(|_| roots.local()).collect()
+}

@@ -1,0 +1,123 @@
+//! Saving a machine.
+//!
+//! An *incremental* save is a minor collection: it copies the restored objects, dead or alive,
+//! encoding only the dirty ones afresh, and adds the young ones that are reachable. An *exact* save
+//! traces everything and renumbers it, and so sheds garbage. It is due when its cost has been paid
+//! for: by allocation since the last one, or by a credit that each save earns from the bytes that
+//! it copies. An image of a few large objects therefore sheds its garbage at every save, and one of
+//! many small ones every few dozen saves.
+
+use bytes::Bytes;
+
+use super::header::{self, Magic};
+use super::{Encoder, ImageError, frames};
+use crate::error::{Cause, Result};
+use crate::heap::VALUE_BYTES;
+use crate::machine::Machine;
+use crate::stack::Frame;
+use crate::value::Value;
+
+/// Each save earns the tracing of one object for every so many bytes of the image, and a few more.
+const BYTES_PER_CREDIT: usize = 2048;
+const CREDIT_PER_SAVE: usize = 8;
+
+/// A guess that spares a first save most regrowths of its buffer. Records shrink about this much.
+const SIZE_PER_ENCODED_BYTE: usize = 4;
+const ARENA_BYTES_GUESS_MIN: usize = 256;
+
+/// What an image remembers of the time since its objects were last traced.
+#[derive(Clone, Copy, Debug)]
+pub struct History {
+    /// Their size then.
+    pub traced_bytes: usize,
+    /// How many objects' tracing has been earned since.
+    pub credit: usize,
+}
+
+/// The roots of an image.
+pub(super) struct Continuation<'a> {
+    pub frames: &'a [Frame],
+    /// Where `stack` begins in the machine's.
+    pub stack_start: u32,
+    pub stack: &'a [Value],
+    pub globals: &'a [Value],
+    pub pinned: &'a [Value],
+}
+
+impl Machine {
+    /// The machine as bytes. It may only be between instructions, and its output is not included.
+    pub fn save(&self) -> std::result::Result<Bytes, ImageError> {
+        let Some(history) = self.history_if_incremental() else { return self.save_exact() };
+        let encoded_bytes = self.heap.restored().arena().encoded_bytes();
+        let room_bytes = encoded_bytes + encoded_bytes / 16 + ARENA_BYTES_GUESS_MIN;
+        let header = header::begin(Magic::Image, self.program(), room_bytes);
+        let mut encoder = Encoder::incremental(&self.heap, header)?;
+        match self.write_image(&mut encoder, &self.whole(), Some(history)) {
+            Ok(()) => Ok(header::seal(encoder.finish().0)),
+            Err(error) if matches!(*error.0, Cause::Exhausted(_)) => self.save_exact(),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// The smallest image: one with no garbage. It costs a trace of every live object.
+    pub fn save_exact(&self) -> std::result::Result<Bytes, ImageError> {
+        let restored = self.heap.restored();
+        let changed_bytes = self.heap.used_bytes().saturating_sub(restored.clean_bytes());
+        let guess_bytes = restored.arena().encoded_bytes()
+            + changed_bytes / SIZE_PER_ENCODED_BYTE
+            + ARENA_BYTES_GUESS_MIN;
+        let header = header::begin(Magic::Image, self.program(), guess_bytes);
+        let mut encoder = Encoder::exact(&self.heap, header);
+        self.write_image(&mut encoder, &self.whole(), None)?;
+        Ok(header::seal(encoder.finish().0))
+    }
+
+    /// The history of the next image, unless an exact save is due.
+    fn history_if_incremental(&self) -> Option<History> {
+        let History { traced_bytes, credit } = self.heap.restored().history()?;
+        let arena = self.heap.restored().arena();
+        let earned = arena.encoded_bytes() / BYTES_PER_CREDIT + CREDIT_PER_SAVE;
+        let credit = credit.saturating_add(earned);
+        let has_grown = self.heap.used_bytes() > traced_bytes.saturating_add(traced_bytes / 2);
+        (credit < arena.count() && !has_grown).then_some(History { traced_bytes, credit })
+    }
+
+    fn whole(&self) -> Continuation<'_> {
+        Continuation {
+            frames: &self.frames,
+            stack_start: 0,
+            stack: &self.stack,
+            globals: &self.unfrozen_globals,
+            pinned: &self.pinned,
+        }
+    }
+
+    pub(super) fn write_image(
+        &self,
+        encoder: &mut Encoder,
+        roots: &Continuation,
+        history: Option<History>,
+    ) -> Result<()> {
+        encoder.output.byte(self.is_waiting.into());
+        frames::write(encoder, roots.frames, roots.stack_start);
+        let sequences = [roots.stack, roots.globals, roots.pinned];
+        sequences.into_iter().for_each(|values| encoder.sequence(values));
+        encoder.trace()?;
+        let roots_bytes = sequences.iter().map(|values| values.len() * VALUE_BYTES).sum::<usize>();
+        self.heap.check_live(encoder.size_bytes() + roots_bytes)?;
+        self.write_marks(encoder);
+        let history = history.unwrap_or(History { traced_bytes: encoder.size_bytes(), credit: 0 });
+        encoder.output.count(history.traced_bytes);
+        encoder.output.count(history.credit);
+        Ok(())
+    }
+
+    /// The objects that `move` has marked, of those that were written.
+    pub(super) fn write_marks(&self, encoder: &mut Encoder) {
+        let marked = self.heap.marked_to_move.iter();
+        let mut numbers: Vec<u32> = marked.filter_map(|id| encoder.numbering.get(*id)).collect();
+        numbers.sort_unstable();
+        encoder.output.count(numbers.len());
+        numbers.into_iter().for_each(|number| encoder.output.unsigned(number.into()));
+    }
+}
