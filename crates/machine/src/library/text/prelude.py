@@ -1,1 +1,69 @@
+# Text: the twins of the natives, for when the program's own methods take part.
+
+
+def _print_each(values, separator, end):
+    for position, value in enumerate(values):
+        if position:
+            _print_text(separator)
+        _print_text(str(value))
+    _print_text(end)
+
+
+def _repr_items(container, items, opening, closing, cycle):
+    if cycle is not None and _is_active(_repr_items, container):
+        return cycle
+    # A list is watched as it changes, and the rest are not.
+    if type(items) is not list:
+        items = list(items)
+    parts = []
+    for item in items:
+        parts.append(repr(item))
+    return opening + ", ".join(parts) + closing
+
+
+def _repr_entries(entries):
+    if _is_active(_repr_entries, entries):
+        return "{...}"
+    parts = []
+    for key, value in list(entries.items()):
+        parts.append(repr(key) + ": " + repr(value))
+    return "{" + ", ".join(parts) + "}"
+
+
+def _str_of_os_error(error):
+    parts = error.args
+    text = f"[Errno {parts[0]!s}] {parts[1]!s}"
+    if len(parts) > 2 and parts[2] is not None:
+        text += f": {parts[2]!r}"
+        if len(parts) > 4 and parts[4] is not None:
+            text += f" -> {parts[4]!r}"
+    return text
+
+
+def _format_attribute(value, name):
+    return getattr(value, name)
+
+
+def _format_item(value, key):
+    return value[key]
+
+
+def _percent_truncate(number):
+    return int(number)
+
+
+def _translate_by_mapping(text, table):
+    parts = []
+    for character in text:
+        try:
+            replacement = table[ord(character)]
+        except LookupError:
+            replacement = character
+        parts.append(_translated(replacement))
+    return "".join(parts)
+
+
+def _bytes_from_items(items):
+    return bytes([_byte(item) for item in items])
+
 

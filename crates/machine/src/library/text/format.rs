@@ -1,0 +1,89 @@
+//! `format`, which is also one field of an f-string.
+
+use crate::bytecode::Conversion;
+use crate::error::{Result, type_error, value_error};
+use crate::heap::{Heap, View};
+use crate::library::number::spec::{Align, Spec};
+use crate::library::{Native, number};
+use crate::machine::Machine;
+use crate::value::Value;
+
+pub const NATIVES: &[Native] = &[Native::function("format", |machine, args| {
+    let ([value], [spec]) = args.bind([""], [""])?;
+    let spec = spec.map_or_else(|| machine.heap.new_str(""), Ok)?;
+    machine.heap.str(&spec)?;
+    machine.format(value, Conversion::None, spec)
+})];
+
+impl Machine {
+    /// One field of an f-string. May ask.
+    #[inline]
+    pub(crate) fn format(
+        &mut self,
+        value: Value,
+        conversion: Conversion,
+        spec: Value,
+    ) -> Result<Value> {
+        let value = self.convert(value, conversion)?;
+        match self.ask_special(value, "__format__", &[spec])? {
+            Some(text) => self.expect_text(text, "__format__"),
+            None => builtin_format(self, value, spec),
+        }
+    }
+
+    /// What a field's `!s`, `!r` or `!a` does. May ask.
+    #[inline]
+    pub(super) fn convert(&mut self, value: Value, conversion: Conversion) -> Result<Value> {
+        match conversion {
+            Conversion::None => Ok(value),
+            Conversion::Str => self.str(value),
+            Conversion::Repr => self.repr(value),
+            Conversion::Ascii => self.ascii(value),
+        }
+    }
+}
+
+/// `format(value, spec)` as its built-in ancestor gives it, ignoring its own `__format__`. May ask.
+pub fn builtin_format(machine: &mut Machine, value: Value, spec: Value) -> Result<Value> {
+    let heap = &machine.heap;
+    if super::kind::raw::<str>(heap, &spec)?.is_empty() {
+        return machine.str(value);
+    }
+    let spec = heap.str(&spec)?;
+    heap.charge(spec.len())?;
+    let text = match heap.plain_view(&value)? {
+        View::Str(text) => format_str(heap, text, Spec::parse(spec)?)?,
+        View::Bool(_) | View::Int(_) | View::BigInt(_) | View::Float(_) => {
+            number::format(machine, heap.plain(value)?, spec)?
+        }
+        _ => {
+            let class = heap.type_name(value);
+            return Err(type_error(format!(
+                "unsupported format string passed to {class}.__format__"
+            )));
+        }
+    };
+    machine.heap.new_str(text)
+}
+
+fn format_str(heap: &Heap, text: &str, spec: Spec) -> Result<String> {
+    let problem = match spec {
+        Spec { kind: Some(kind), .. } if kind != 's' => {
+            return Err(value_error(format!(
+                "Unknown format code '{kind}' for object of type 'str'"
+            )));
+        }
+        Spec { grouping: Some(grouping), .. } => {
+            return Err(value_error(format!("Cannot specify '{grouping}' with 's'.")));
+        }
+        Spec { sign: Some(_), .. } => "Sign",
+        Spec { no_negative_zero: true, .. } => "Negative zero coercion (z)",
+        Spec { alternate: true, .. } => "Alternate form (#)",
+        Spec { align: Some(Align::AfterSign), .. } => "'=' alignment",
+        _ => {
+            let cut = spec.precision.and_then(|precision| text.char_indices().nth(precision));
+            return spec.pad(heap, Align::Left, "", cut.map_or(text, |(end, _)| &text[..end]));
+        }
+    };
+    Err(value_error(format!("{problem} not allowed in string format specifier")))
+}

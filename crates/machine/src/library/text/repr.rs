@@ -1,0 +1,256 @@
+//! `repr`, by a walk with a stack of its own.
+//!
+//! The walk cannot call the program. When it meets an instance whose class defines `__repr__` it
+//! gives up, and the outermost container goes to a twin in the prelude, which calls `repr` on each
+//! item. The parts that hold no such instance are then still written natively.
+
+use std::fmt::Write;
+
+use super::layout::{Contents, Layout, class_path, label, layout};
+use super::quote;
+use crate::error::{Interrupt, Result, raise};
+use crate::heap::{DictPart, View};
+use crate::library::number;
+use crate::machine::Machine;
+use crate::types::Type;
+use crate::value::Value;
+
+/// CPython's default limit on recursion.
+pub const NESTING_MAX: usize = 1000;
+/// About what writing one value costs, in instructions.
+const FUEL_PER_VALUE: usize = 4;
+
+/// A container that is partly written.
+struct Open {
+    container: Value,
+    contents: Contents,
+    closing: &'static str,
+    /// In a dict, each entry has two positions: its key's and its value's.
+    position: usize,
+    is_started: bool,
+}
+
+struct Writer<'a> {
+    machine: &'a Machine,
+    out: &'a mut String,
+    open: Vec<Open>,
+    /// Only for a report, which ignores the program's `__repr__` and shows attributes instead.
+    bytes_max: Option<usize>,
+}
+
+/// Appends `repr(value)`, ignoring its own `__repr__`. Returns false, having appended only a part,
+/// if something inside it has one.
+pub fn write_repr(machine: &Machine, value: Value, out: &mut String) -> Result<bool> {
+    Writer { machine, out, open: Vec::new(), bytes_max: None }.walk(value)
+}
+
+/// `repr(value)` as its built-in ancestor gives it, ignoring its own `__repr__`. May ask once.
+pub fn builtin_repr(machine: &mut Machine, value: Value) -> Result<Value> {
+    let mut text = String::new();
+    if write_repr(machine, value, &mut text)? {
+        return machine.heap.new_str(text);
+    }
+    match layout(&machine.heap, value)? {
+        Some(layout) => ask_twin(machine, layout),
+        None => Err(machine.heap.expected("a container", value)),
+    }
+}
+
+/// A `repr` for a report, cut off at about `bytes_max`. It uses no fuel, and never calls the program.
+pub fn describe(machine: &Machine, value: Value, bytes_max: usize) -> Result<String> {
+    let mut text = String::new();
+    let fuel = machine.heap.fuel.replace(u64::MAX);
+    let walked = Writer { machine, out: &mut text, open: Vec::new(), bytes_max: Some(bytes_max) }
+        .walk(value);
+    machine.heap.fuel.set(fuel);
+    if text.len() > bytes_max || walked.is_err() {
+        text.truncate(text.floor_char_boundary(bytes_max));
+        text.push_str("...");
+    }
+    Ok(text)
+}
+
+#[cold]
+pub fn too_deep() -> Interrupt {
+    raise(
+        Type::RecursionError,
+        "maximum recursion depth exceeded while getting the repr of an object",
+    )
+}
+
+fn ask_twin(machine: &mut Machine, layout: Layout) -> Result<Value> {
+    let heap = &mut machine.heap;
+    let items = match layout.contents {
+        Contents::Entries(dict) => {
+            let text = machine.ask("_repr_entries", &[dict])?;
+            return machine.expect_text(text, "__repr__");
+        }
+        Contents::Items(items) => items,
+        Contents::Part(..) => layout.container,
+        Contents::One(item) => heap.new_tuple([item])?,
+        Contents::Three(items) => heap.new_tuple(items)?,
+    };
+    let (opening, closing) = (heap.new_str(layout.opening)?, heap.new_str(layout.closing)?);
+    let cycle = layout.cycle.map_or(Ok(Value::NONE), |cycle| heap.new_str(cycle))?;
+    let text = machine.ask("_repr_items", &[layout.container, items, opening, closing, cycle])?;
+    machine.expect_text(text, "__repr__")
+}
+
+impl Writer<'_> {
+    fn walk(mut self, root: Value) -> Result<bool> {
+        let heap = &self.machine.heap;
+        let mut value = root;
+        loop {
+            let written_bytes = self.out.len();
+            match self.bytes_max {
+                Some(bytes_max) if written_bytes > bytes_max => return Ok(true),
+                Some(bytes_max) => self.begin_for_report(value, bytes_max),
+                None => {
+                    self.begin(value)?;
+                    heap.reserve(self.out.len())?;
+                }
+            }
+            heap.charge(FUEL_PER_VALUE)?;
+            heap.charge_bytes(self.out.len() - written_bytes)?;
+            let Some(next) = self.advance()? else { return Ok(true) };
+            if self.bytes_max.is_none() && heap.special(next, "__repr__")?.is_some() {
+                return Ok(false);
+            }
+            value = next;
+        }
+    }
+
+    /// Writes a simple value, or opens a container.
+    fn begin(&mut self, value: Value) -> Result<()> {
+        let heap = &self.machine.heap;
+        match heap.plain_view(&value)? {
+            View::Int(number) => drop(write!(self.out, "{number}")),
+            View::Bool(_) | View::BigInt(_) | View::Float(_) => {
+                self.out.push_str(&number::repr(self.machine, heap.plain(value)?)?);
+            }
+            View::Str(text) => {
+                self.pay_for_quoting(text.len())?;
+                quote::quote_str(self.out, text);
+            }
+            View::Bytes(bytes) => {
+                self.pay_for_quoting(bytes.len())?;
+                quote::quote_bytes(self.out, bytes);
+            }
+            _ => match layout(heap, value)? {
+                Some(layout) => self.enter(layout)?,
+                None => self.out.push_str(&label(heap, value)?),
+            },
+        }
+        Ok(())
+    }
+
+    fn pay_for_quoting(&self, bytes: usize) -> Result<()> {
+        if self.bytes_max.is_none() {
+            self.machine.heap.reserve(self.out.len() + bytes)?;
+        }
+        self.machine.heap.charge_bytes(bytes.saturating_mul(quote::GROWTH_MAX))
+    }
+
+    fn begin_for_report(&mut self, value: Value, bytes_max: usize) {
+        let heap = &self.machine.heap;
+        let begun = match heap.plain_view(&value) {
+            Err(_) if value.as_object().is_some() => return self.out.push_str("<moved>"),
+            Ok(View::Str(text)) => {
+                return quote::quote_str(self.out, &text[..text.floor_char_boundary(bytes_max)]);
+            }
+            Ok(View::Bytes(bytes)) => {
+                return quote::quote_bytes(self.out, &bytes[..bytes.len().min(bytes_max)]);
+            }
+            Ok(View::Instance(it)) if it.payload.is_unbound() => {
+                self.enter_attributes(value, it.class, it.attributes)
+            }
+            _ => self.begin(value),
+        };
+        if begun.is_err() {
+            self.out.extend(["<", heap.type_name(value), ">"]);
+        }
+    }
+
+    fn enter_attributes(&mut self, instance: Value, class: Value, attributes: Value) -> Result<()> {
+        let heap = &self.machine.heap;
+        if heap.dict(attributes).map_or(true, |attributes| attributes.is_empty()) {
+            return self.begin(instance);
+        }
+        self.enter(Layout {
+            container: instance,
+            opening: format!("<{} object {{", class_path(heap, class)?).into(),
+            contents: Contents::Entries(attributes),
+            closing: "}>",
+            cycle: Some("...".into()),
+        })
+    }
+
+    fn enter(&mut self, layout: Layout) -> Result<()> {
+        let Layout { container, opening, contents, closing, cycle } = layout;
+        self.machine.heap.charge_bytes(self.open.len() * size_of::<Value>())?;
+        if let Some(cycle) = cycle
+            && self.open.iter().any(|open| open.container == container)
+        {
+            self.out.push_str(&cycle);
+            return Ok(());
+        }
+        if self.open.len() >= NESTING_MAX {
+            return Err(too_deep());
+        }
+        self.out.push_str(&opening);
+        self.open.push(Open { container, contents, closing, position: 0, is_started: false });
+        Ok(())
+    }
+
+    /// Closes the containers that are complete, and writes what comes before the next value.
+    fn advance(&mut self) -> Result<Option<Value>> {
+        while let Some(open) = self.open.last_mut() {
+            let is_pairs = matches!(open.contents, Contents::Part(_, DictPart::Items));
+            let Some(next) = open.next(self.machine)? else {
+                self.out.extend([if is_pairs && open.is_started { ")" } else { "" }, open.closing]);
+                self.open.pop();
+                continue;
+            };
+            let is_second = open.position % 2 == 0;
+            self.out.push_str(match (open.contents, open.is_started) {
+                (_, false) if is_pairs => "(",
+                (_, false) => "",
+                (Contents::Entries(_), _) if is_second => ": ",
+                _ if is_pairs && !is_second => "), (",
+                _ => ", ",
+            });
+            open.is_started = true;
+            return Ok(Some(next));
+        }
+        Ok(None)
+    }
+}
+
+impl Open {
+    fn next(&mut self, machine: &Machine) -> Result<Option<Value>> {
+        let (dict, part) = match self.contents {
+            Contents::Items(items) => return Ok(self.next_of(machine.heap.items(items)?)),
+            Contents::One(item) => return Ok(self.next_of(&[item])),
+            Contents::Three(items) => return Ok(self.next_of(&items)),
+            Contents::Entries(dict) => (dict, DictPart::Items),
+            Contents::Part(dict, part) => (dict, part),
+        };
+        let entries = machine.heap.dict(dict)?.entries();
+        while let Some(&(key, value)) = entries.get(self.position / 2) {
+            let is_key = self.position.is_multiple_of(2);
+            self.position += 1;
+            match part {
+                _ if key.is_unbound() => machine.heap.charge(1)?,
+                DictPart::Keys | DictPart::Items if is_key => return Ok(Some(key)),
+                DictPart::Values | DictPart::Items if !is_key => return Ok(Some(value)),
+                _ => {}
+            }
+        }
+        Ok(None)
+    }
+
+    fn next_of(&mut self, items: &[Value]) -> Option<Value> {
+        self.position += 1;
+        items.get(self.position - 1).copied()
+    }
+}
