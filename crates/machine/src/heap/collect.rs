@@ -95,6 +95,7 @@ impl Heap {
             self.restored.sweep(&marks.restored, marks.restored_bytes);
         }
         self.sweep(&mut marks);
+        self.milestones.get_mut().clear();
         self.used_bytes = marks.live_bytes();
         self.threshold_bytes = threshold_bytes(self.used_bytes, self.young.len(), self.limit_bytes);
         self.check_live(self.used_bytes + roots_bytes)

@@ -101,6 +101,8 @@ pub struct Heap {
     limit_bytes: usize,
     /// What is left for this step. A cell, because code that only reads the heap pays too.
     pub fuel: Cell<u64>,
+    /// Offsets into long strings that are not ASCII. Only a cache, which each collection empties.
+    pub milestones: std::cell::RefCell<foldhash::HashMap<Id, Vec<usize>>>,
 }
 
 impl Heap {
@@ -115,6 +117,7 @@ impl Heap {
             threshold_bytes: collect::threshold_bytes(0, 0, limit_bytes),
             limit_bytes,
             fuel: Cell::new(0),
+            milestones: Default::default(),
         }
     }
 

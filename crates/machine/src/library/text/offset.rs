@@ -1,6 +1,9 @@
 //! From the position of a code point to its offset in UTF-8.
 //!
-//! In ASCII they are the same. In other text, a position near either end is found by counting.
+//! In ASCII they are the same. In other text, a position near either end is found by counting. For
+//! the rest, the heap remembers *milestones*: the offset of every 64th code point. They are only a
+//! cache, which no image holds, so laying them is free of charge and a restored agent uses the same
+//! fuel as one that never moved.
 
 use super::kind::{Text, raw};
 use crate::error::Result;
@@ -42,8 +45,21 @@ fn counted_offset(heap: &Heap, string: Value, length: usize, position: usize) ->
     if length - position <= MILESTONE_CHARS {
         return Ok(text.char_indices().nth_back(length - position - 1).map_or(0, |(at, _)| at));
     }
-    heap.charge_bytes(position)?;
-    Ok(skip(text, 0, position))
+    // A buffer only grows, so its milestones serve every string that is a prefix of it.
+    let owner = match heap.object(string)? {
+        Some(Object::StrPrefix { buffer, .. }) => Some(*buffer),
+        _ => string.as_object(),
+    };
+    let Some(owner) = owner.filter(|_| position >= MILESTONE_CHARS) else {
+        return Ok(skip(text, 0, position));
+    };
+    let mut known = heap.milestones.borrow_mut();
+    let milestones = known.entry(owner).or_insert_with(|| vec![0]);
+    let nearest = position / MILESTONE_CHARS;
+    while milestones.len() <= nearest {
+        milestones.push(skip(text, milestones[milestones.len() - 1], MILESTONE_CHARS));
+    }
+    Ok(skip(text, milestones[nearest], position % MILESTONE_CHARS))
 }
 
 /// The offset that is `count` code points after `start`.
