@@ -35,6 +35,12 @@ fn product_operations(left_words: u64, right_words: u64) -> u64 {
     long.saturating_mul(short.min(short.saturating_mul(SCHOOLBOOK_WORDS_MAX).isqrt()))
 }
 
+/// A long division is done by halves, and costs a few products. Even a short one makes copies.
+pub fn division_operations(quotient_words: u64, divisor_words: u64) -> u64 {
+    let products = product_operations(quotient_words + 4, divisor_words + 1).saturating_mul(2);
+    products.saturating_add(3 * TEMPORARY_OPERATIONS)
+}
+
 pub fn multiply(heap: &Heap, left: &BigInt, right: &BigInt) -> Result<BigInt> {
     reserve_bits(heap, left.bits() + right.bits())?;
     charge(heap, product_operations(words(left), words(right)))?;
@@ -44,8 +50,7 @@ pub fn multiply(heap: &Heap, left: &BigInt, right: &BigInt) -> Result<BigInt> {
 /// The floor of the quotient, and the remainder. The divisor must not be zero.
 pub fn divide(heap: &Heap, dividend: &BigInt, divisor: &BigInt) -> Result<(BigInt, BigInt)> {
     let quotient_words = words(dividend).saturating_sub(words(divisor)) + 1;
-    // Each word of the quotient also needs a hardware division, which is worth several products.
-    charge(heap, quotient_words.saturating_mul(words(divisor) + 4))?;
+    charge(heap, division_operations(quotient_words, words(divisor)))?;
     Ok(dividend.div_mod_floor(divisor))
 }
 
@@ -102,15 +107,18 @@ pub fn power_modulo(
     Ok(base.modpow(&exponent.abs(), modulus))
 }
 
-/// Euclid's algorithm, which can pay step by step.
+/// One division brings the two to the same size. The binary method then removes a bit at a time.
 pub fn gcd(heap: &Heap, left: &BigInt, right: &BigInt) -> Result<BigInt> {
-    charge(heap, words(left) + words(right))?;
-    let (mut left, mut right) = (left.abs(), right.abs());
-    while !right.is_zero() {
-        let (_, remainder) = divide(heap, &left, &right)?;
-        left = std::mem::replace(&mut right, remainder);
+    let (short, long) = if left.bits() < right.bits() { (left, right) } else { (right, left) };
+    if short.is_zero() {
+        return Ok(long.abs());
     }
-    Ok(left)
+    let (_, remainder) = divide(heap, long, short)?;
+    if remainder.is_zero() {
+        return Ok(short.abs());
+    }
+    charge(heap, short.bits().saturating_mul(words(short) + TEMPORARY_OPERATIONS))?;
+    Ok(short.gcd(&remainder))
 }
 
 /// The multiple of ten to the `places` that is nearest to `number`, or on a tie the even one.

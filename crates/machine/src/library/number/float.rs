@@ -6,9 +6,8 @@ use num_traits::FromPrimitive;
 use super::convert::scaled_to_float;
 use super::{big, overflow, zero_division};
 use crate::bytecode::BinaryOp;
-use crate::error::{Cause, Result, fault, unsupported};
+use crate::error::{Result, fault, unsupported};
 use crate::heap::Heap;
-use crate::types::Type;
 use crate::value::Value;
 
 /// Rounding to more decimal places than this changes no float.
@@ -65,8 +64,7 @@ pub fn power(base: f64, exponent: f64) -> Result<f64> {
     } else if result.is_nan() {
         Err(unsupported("a complex number (a negative number to a fractional power)"))
     } else {
-        Err(Cause::Raise(Type::OverflowError, "(34, 'Numerical result out of range')".into())
-            .into())
+        Err(overflow("(34, 'Numerical result out of range')"))
     }
 }
 

@@ -6,7 +6,7 @@ use crate::heap::Heap;
 /// No float has a digit other than zero this far along, and Rust bounds a precision.
 const EXACT_DIGITS_MAX: usize = 1100;
 /// What it costs to find one digit exactly.
-const FUEL_PER_DIGIT: usize = 4;
+const FUEL_PER_DIGIT: usize = 8;
 
 /// `repr` of a float.
 pub fn float_repr(number: f64) -> String {

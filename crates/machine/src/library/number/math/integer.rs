@@ -88,9 +88,12 @@ fn isqrt(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
         Int::Small(small @ 0..) => return Ok(Value::int(small.isqrt())),
         Int::Big(big) if big.is_positive() => {
             // Each of Newton's steps is a full division, and doubles the correct bits.
-            let words = big::words(big);
+            let words = big::words(big).div_ceil(2);
             let steps = u64::from(words.ilog2()) + 2;
-            big::charge(&machine.heap, (words / 2 + 4).saturating_pow(2).saturating_mul(steps))?;
+            big::charge(
+                &machine.heap,
+                big::division_operations(words, words).saturating_mul(steps),
+            )?;
             big.sqrt()
         }
         _ => return Err(value_error("isqrt() argument must be nonnegative")),
