@@ -95,6 +95,7 @@ impl Heap {
             self.restored.sweep(&marks.restored, marks.restored_bytes);
         }
         self.sweep(&mut marks);
+        self.restored.release_spare_room();
         self.milestones.get_mut().clear();
         self.used_bytes = marks.live_bytes();
         self.threshold_bytes = threshold_bytes(self.used_bytes, self.young.len(), self.limit_bytes);
@@ -158,10 +159,34 @@ impl Heap {
         self.young.truncate(count);
         self.free.clear();
         for (index, object) in self.young.iter_mut().enumerate().rev() {
-            if !marks.young[index] {
+            if marks.young[index] {
+                object.release_spare_room();
+            } else {
                 *object = Object::Free;
                 self.free.push(Id::new(Region::Young, index));
             }
         }
     }
+}
+
+impl Object {
+    /// The budget counts contents, so a container that was emptied must not keep the host's memory.
+    #[inline]
+    pub(super) fn release_spare_room(&mut self) {
+        match self {
+            Object::List(items) => _ = release_spare_room(items),
+            Object::Dict(dict) | Object::Set(dict) => dict.release_spare_room(),
+            _ => {}
+        }
+    }
+}
+
+/// Says whether there was any worth releasing.
+#[inline]
+pub(super) fn release_spare_room<T>(items: &mut Vec<T>) -> bool {
+    let is_sparse = items.capacity() > 4 * items.len() + 8;
+    if is_sparse {
+        items.shrink_to(2 * items.len());
+    }
+    is_sparse
 }

@@ -81,6 +81,12 @@ impl Dict {
         self.entries[position].1 = value;
     }
 
+    pub(super) fn release_spare_room(&mut self) {
+        if super::collect::release_spare_room(&mut self.entries) {
+            self.index.take();
+        }
+    }
+
     fn push(&mut self, key: Value, value: Value, hash: Option<u32>) {
         if self.holes as usize > self.len().max(SCAN_ENTRIES_MAX / 2) {
             self.entries.retain(|(key, _)| !key.is_unbound());

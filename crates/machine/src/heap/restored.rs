@@ -105,6 +105,14 @@ impl Restored {
         Ok(object)
     }
 
+    pub(super) fn release_spare_room(&mut self) {
+        for id in &self.dirty {
+            let page = self.pages[id.index() / PAGE_OBJECTS].get_mut();
+            let object = page.and_then(|page| page.slots[id.index() % PAGE_OBJECTS].get_mut());
+            object.into_iter().for_each(Object::release_spare_room);
+        }
+    }
+
     /// Drops the objects that a trace of everything did not reach. The bytes of dead clean ones may
     /// still name dead dirty ones, so the next save must trace everything too.
     pub(super) fn sweep(&mut self, is_live: &[bool], live_bytes: usize) {
