@@ -203,7 +203,12 @@ impl Heap {
         };
         for candidate in index.iter_hash(widen(hash)) {
             let position = candidate.position as usize;
-            if candidate.hash == hash && matches(dict.entries[position].0)? {
+            // A dataclass whose fields changed while it was a key leaves a stale position behind.
+            if candidate.hash == hash
+                && let Some((stored, _)) = dict.entries.get(position)
+                && !stored.is_unbound()
+                && matches(*stored)?
+            {
                 return Ok(Some(position));
             }
         }

@@ -12,7 +12,7 @@ use num_traits::{FromPrimitive, ToPrimitive};
 use smallvec::{SmallVec, smallvec};
 
 use super::{Dict, Heap, INHERITANCE_DEPTH_MAX, Instance, Object, View};
-use crate::error::{Interrupt, Result, fault, raise, type_error};
+use crate::error::{Interrupt, Result, fault, raise, type_error, unsupported};
 use crate::types::Type;
 use crate::value::Value;
 
@@ -200,6 +200,9 @@ impl Heap {
                 return self.plain_as_key(self.plain(value)?, self.plain_view_of(instance)?);
             };
             if let Some(names) = self.lookup_str(&defined.attributes, "__hash_fields__")? {
+                if names.is_none() {
+                    return Err(unsupported("a key whose hash and equality use different fields"));
+                }
                 return Ok(Key::Compound(instance.class, self.fields(instance, names)?));
             }
             if self.lookup_str(&defined.attributes, "__eq__")?.is_some() {

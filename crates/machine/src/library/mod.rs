@@ -22,6 +22,7 @@ pub const PRELUDE: &str = concat!(
     include_str!("container/prelude.py"),
     include_str!("container/reduce.py"),
     include_str!("container/sort.py"),
+    include_str!("modules/prelude.py"),
 );
 
 /// Every table of natives.

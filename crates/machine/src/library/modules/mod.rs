@@ -1,17 +1,41 @@
 //! The modules that a program can import. Each is written in the agent language, over natives.
 
+mod collections;
 mod hashlib;
 pub mod json;
+mod records;
 
 use super::Native;
 
-pub const NATIVES: &[&[Native]] = &[hashlib::NATIVES, json::NATIVES];
+pub const NATIVES: &[&[Native]] = &[
+    hashlib::NATIVES,
+    json::NATIVES,
+    records::NATIVES,
+    collections::NATIVES,
+    collections::ring::NATIVES,
+];
 
 pub fn source(name: &str) -> Option<&'static str> {
     Some(match name {
+        "_collections_abc" | "collections.abc" => include_str!("collections/abc.py"),
+        "_records" => include_str!("records.py"),
+        "collections" => concat!(
+            include_str!("collections/mappings.py"),
+            include_str!("collections/deque.py"),
+            include_str!("collections/ordered.py")
+        ),
+        "copy" => include_str!("copy.py"),
+        "dataclasses" => include_str!("dataclasses.py"),
+        "typing" => concat!(include_str!("typing/hints.py"), include_str!("typing/classes.py")),
         "hashlib" => include_str!("hashlib.py"),
         "json" => include_str!("json/json.py"),
         "math" => super::number::math::SOURCE,
+        "bisect" => include_str!("bisect.py"),
+        "functools" => include_str!("functools.py"),
+        "heapq" => include_str!("heapq.py"),
+        "itertools" => include_str!("itertools.py"),
+        "operator" => include_str!("operator.py"),
+        "string" => include_str!("string.py"),
         _ => return None,
     })
 }

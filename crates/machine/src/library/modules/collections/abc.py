@@ -1,0 +1,91 @@
+"""`collections.abc`, for annotations and `isinstance`. Without metaclasses these are not classes."""
+
+
+def _has(value, method):
+    return _special(value, method) is not None
+
+
+def _is_from_collections(value, *names):
+    return any(each.__module__ in ("collections", "builtins") and each.__name__ in names
+               for each in type(value).__mro__)
+
+
+class _Abstract:
+    _is_abstract_class = True
+
+    def __init__(self, name, test):
+        self.__name__ = name
+        self._test = test
+
+    def __repr__(self):
+        return f"<class 'collections.abc.{self.__name__}'>"
+
+    def __instancecheck__(self, value):
+        return self._test(value)
+
+    def __subclasscheck__(self, cls):
+        _unsupported(f"issubclass with collections.abc.{self.__name__}")
+
+    def __mro_entries__(self, bases):
+        _unsupported(f"inheriting from collections.abc.{self.__name__}")
+
+    def __getattr__(self, name):
+        if name.startswith("_"):
+            raise AttributeError(name)
+        _unsupported(f"collections.abc.{self.__name__}.{name}")
+
+    def __getitem__(self, key):
+        return _generic_alias(self, key)
+
+    def __or__(self, other):
+        return _union_or_not_implemented(self, other)
+
+    def __ror__(self, other):
+        return _union_or_not_implemented(other, self)
+
+
+def _by_methods(name, *methods):
+    return _Abstract(name, lambda value: all(_has(value, method) for method in methods))
+
+
+def _by_classes(name, *classes):
+    return _Abstract(name, lambda value: _is_from_collections(value, *classes))
+
+
+def _is_hashable(value):
+    if isinstance(value, tuple) or hasattr(type(value), "__hash_fields__"):
+        _unsupported("asking whether a compound value is Hashable")
+    try:
+        {value}
+    except TypeError:
+        return False
+    return True
+
+
+_KEYS = ("dict_keys", "odict_keys")
+_ITEMS = ("dict_items", "odict_items")
+_VALUES = ("dict_values", "odict_values")
+
+Callable = _Abstract("Callable", callable)
+Hashable = _Abstract("Hashable", _is_hashable)
+Sized = _by_methods("Sized", "__len__")
+Container = _by_methods("Container", "__contains__")
+Iterable = _by_methods("Iterable", "__iter__")
+Iterator = _by_methods("Iterator", "__iter__", "__next__")
+Generator = _by_methods("Generator", "__iter__", "__next__", "send", "throw", "close")
+Collection = _Abstract("Collection", lambda value: _is_from_collections(value, *_VALUES) or all(
+    _has(value, method) for method in ("__len__", "__iter__", "__contains__")))
+Sequence = _by_classes("Sequence", "list", "tuple", "str", "bytes", "range", "deque")
+Reversible = _Abstract("Reversible", lambda value: isinstance(value, Sequence) or (
+    _has(value, "__iter__") and _has(value, "__reversed__")))
+MutableSequence = _by_classes("MutableSequence", "list", "deque")
+ByteString = _by_classes("ByteString", "bytes")
+Mapping = _by_classes("Mapping", "dict")
+MutableMapping = _by_classes("MutableMapping", "dict")
+Set = _by_classes("Set", "set", "frozenset", *_KEYS, *_ITEMS)
+MutableSet = _by_classes("MutableSet", "set")
+KeysView = _by_classes("KeysView", *_KEYS)
+ItemsView = _by_classes("ItemsView", *_ITEMS)
+ValuesView = _by_classes("ValuesView", *_VALUES)
+MappingView = _by_classes("MappingView", *_KEYS, *_ITEMS, *_VALUES)
+Awaitable = _by_methods("Awaitable", "__await__")

@@ -1,0 +1,140 @@
+# `OrderedDict`. Every dict keeps its order, so this adds only what a dict lacks or prints otherwise.
+
+_stored_key = _native("collections.stored_key")
+
+_ABSENT = object()
+
+
+def _unwrapped(view):
+    return view._view if isinstance(view, _View) else view
+
+
+class _View:
+    def __init__(self, view):
+        self._view = view
+
+    def __iter__(self):
+        return iter(self._view)
+
+    def __reversed__(self):
+        return reversed(self._view)
+
+    def __len__(self):
+        return len(self._view)
+
+    def __contains__(self, item):
+        return item in self._view
+
+    def __repr__(self):
+        return f"{type(self).__name__}({list(self._view)!r})"
+
+
+def _passed_on(name):
+    def method(self, other):
+        return getattr(self._view, name)(_unwrapped(other))
+
+    return method
+
+
+def _view_class(name, operators):
+    namespace = {operator: _passed_on(operator) for operator in operators}
+    return type(name, (_View,), {**namespace, "__module__": "builtins"})
+
+
+_SET_OPERATORS = ("isdisjoint __eq__ __ne__ __lt__ __le__ __gt__ __ge__ __and__ __rand__ __or__ __ror__ "
+                  "__sub__ __rsub__ __xor__ __rxor__").split()
+_Keys = _view_class("odict_keys", _SET_OPERATORS)
+_Items = _view_class("odict_items", _SET_OPERATORS)
+_Values = _view_class("odict_values", ())
+
+
+class OrderedDict(dict):
+    def __init__(self, other=(), /, **kwargs):
+        OrderedDict.update(self, other, **kwargs)
+
+    @classmethod
+    def fromkeys(cls, iterable, value=None):
+        self = cls()
+        for key in iterable:
+            self[key] = value
+        return self
+
+    def update(self, other=(), /, **kwargs):
+        if hasattr(other, "keys"):
+            for key in other.keys():
+                self[key] = other[key]
+        else:
+            for key, value in other.items() if hasattr(other, "items") else other:
+                self[key] = value
+        for key, value in kwargs.items():
+            self[key] = value
+
+    def setdefault(self, key, default=None):
+        if key in self:
+            return self[key]
+        self[key] = default
+        return default
+
+    def pop(self, key, default=_ABSENT):
+        return dict.pop(self, key) if default is _ABSENT else dict.pop(self, key, default)
+
+    def popitem(self, last=True):
+        entries = _plain(self)
+        if not entries:
+            raise KeyError("dictionary is empty")
+        if last:
+            return entries.popitem()
+        key = next(iter(entries))
+        return key, entries.pop(key)
+
+    def move_to_end(self, key, last=True):
+        entries = _plain(self)
+        # The stored key may differ from an equal one that was given, as 1 does from 1.0.
+        key = _stored_key(entries, key)
+        value = entries.pop(key)
+        if last:
+            entries[key] = value
+        else:
+            rest = entries.copy()
+            entries.clear()
+            entries[key] = value
+            entries.update(rest)
+
+    def keys(self):
+        return _Keys(dict.keys(self))
+
+    def values(self):
+        return _Values(dict.values(self))
+
+    def items(self):
+        return _Items(dict.items(self))
+
+    def copy(self):
+        duplicate = type(self)()
+        for key in _plain(self):
+            duplicate[key] = self[key]
+        return duplicate
+
+    def __eq__(self, other):
+        if not isinstance(other, dict):
+            return NotImplemented
+        mine, theirs = _plain(self), _plain(other)
+        return mine == theirs and (not isinstance(other, OrderedDict) or list(mine) == list(theirs))
+
+    def __ne__(self, other):
+        return not OrderedDict.__eq__(self, other) if isinstance(other, dict) else NotImplemented
+
+    def __or__(self, other):
+        return OrderedDict.__ior__(type(self)(self), other) if isinstance(other, dict) else NotImplemented
+
+    def __ror__(self, other):
+        return OrderedDict.__ior__(type(self)(other), self) if isinstance(other, dict) else NotImplemented
+
+    def __ior__(self, other):
+        OrderedDict.update(self, other)
+        return self
+
+    def __repr__(self):
+        if _is_active(OrderedDict.__repr__, self):
+            return "..."
+        return f"{type(self).__name__}({list(self.items())!r})" if self else f"{type(self).__name__}()"

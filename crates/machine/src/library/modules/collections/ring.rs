@@ -1,0 +1,195 @@
+//! The ring buffer inside a `deque`.
+//!
+//! It is an ordinary list, so the collector and the image need know nothing of it: a header of
+//! `[length, version, maxlen, head]`, and then the slots. The version counts changes, for iterators.
+
+use crate::error::{Result, fault, raise};
+use crate::heap::{Heap, VALUE_BYTES};
+use crate::library::{Args, Native};
+use crate::machine::Machine;
+use crate::types::Type;
+use crate::value::Value;
+
+const HEADER_VALUES: usize = 4;
+const CAPACITY_MIN: usize = 4;
+
+pub const NATIVES: &[Native] = &[
+    Native::function("ring.push", |machine, args| push(machine, args, End::Right)),
+    Native::function("ring.push_left", |machine, args| push(machine, args, End::Left)),
+    Native::function("ring.pop", |machine, args| pop(machine, args, End::Right)),
+    Native::function("ring.pop_left", |machine, args| pop(machine, args, End::Left)),
+    Native::function("ring.slot", slot),
+    Native::function("ring.items", items),
+    Native::function("ring.rotate", rotate),
+];
+
+#[derive(Clone, Copy)]
+enum End {
+    Left,
+    Right,
+}
+
+/// A header that has been checked.
+struct Ring {
+    list: Value,
+    length: usize,
+    maxlen: Option<i64>,
+    head: usize,
+    capacity: usize,
+}
+
+fn push(machine: &mut Machine, args: Args<'_>, end: End) -> Result<Value> {
+    let [list, item] = args.exactly()?;
+    let heap = &mut machine.heap;
+    let mut ring = Ring::of(heap, list)?;
+    if ring.length == ring.capacity {
+        ring.resize(heap)?;
+    }
+    let values = heap.list_mut(list)?;
+    ring.put(values, end, item);
+    if ring.maxlen.is_some_and(|maxlen| ring.length as i64 > maxlen) {
+        ring.take(values, end.opposite());
+    }
+    ring.write_header(values);
+    Ok(Value::NONE)
+}
+
+fn pop(machine: &mut Machine, args: Args<'_>, end: End) -> Result<Value> {
+    let [list] = args.exactly()?;
+    let heap = &mut machine.heap;
+    let mut ring = Ring::of(heap, list)?;
+    if ring.length == 0 {
+        return Err(raise(Type::IndexError, "pop from an empty deque"));
+    }
+    // Empty slots would be shipped on every hop.
+    if ring.capacity > 4 * ring.length.max(CAPACITY_MIN) {
+        ring.resize(heap)?;
+    }
+    let values = heap.list_mut(list)?;
+    let item = ring.take(values, end);
+    ring.write_header(values);
+    Ok(item)
+}
+
+/// `slot(ring, index)`: where in the list that item is.
+fn slot(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [list, index] = args.exactly()?;
+    let index = machine.clamped_index(index)?;
+    let ring = Ring::of(&machine.heap, list)?;
+    let index = if index < 0 { index + ring.length as i64 } else { index };
+    if !(0..ring.length as i64).contains(&index) {
+        return Err(raise(Type::IndexError, "deque index out of range"));
+    }
+    Ok(Value::count(ring.slot(index as usize)))
+}
+
+/// `items(ring)`: a new list of them.
+fn items(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [list] = args.exactly()?;
+    let heap = &mut machine.heap;
+    let items = Ring::of(heap, list)?.items(heap.items(list)?).collect();
+    heap.new_list(items)
+}
+
+/// `rotate(ring, steps)`, to the right, by the shorter way round.
+fn rotate(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [list, steps] = args.exactly()?;
+    let steps = machine.index_i64(steps)?;
+    let heap = &mut machine.heap;
+    let mut ring = Ring::of(heap, list)?;
+    if ring.length > 1 {
+        let right = steps.rem_euclid(ring.length as i64) as usize;
+        let left = ring.length - right;
+        let (steps, from) = if right <= left { (right, End::Right) } else { (left, End::Left) };
+        heap.charge(steps)?;
+        let values = heap.list_mut(list)?;
+        for _ in 0..steps {
+            let item = ring.take(values, from);
+            ring.put(values, from.opposite(), item);
+        }
+        ring.write_header(values);
+    }
+    Ok(Value::NONE)
+}
+
+impl End {
+    fn opposite(self) -> End {
+        match self {
+            End::Left => End::Right,
+            End::Right => End::Left,
+        }
+    }
+}
+
+impl Ring {
+    #[inline]
+    fn of(heap: &Heap, list: Value) -> Result<Ring> {
+        let parse = |values: &[Value]| {
+            let ([length, _, maxlen, head], slots) = values.split_first_chunk()?;
+            let within = |it: &Value| Some(it.as_int()? as usize).filter(|it| *it <= slots.len());
+            let (length, head) = (within(length)?, within(head)?);
+            Some(Ring { list, length, maxlen: maxlen.as_int(), head, capacity: slots.len() })
+        };
+        parse(heap.items(list)?).ok_or_else(|| fault("a deque was damaged"))
+    }
+
+    #[inline]
+    fn slot(&self, index: usize) -> usize {
+        let unwrapped = self.head + index;
+        HEADER_VALUES + unwrapped.checked_sub(self.capacity).unwrap_or(unwrapped)
+    }
+
+    fn items(&self, values: &[Value]) -> impl Iterator<Item = Value> {
+        (0..self.length).map(|index| values[self.slot(index)])
+    }
+
+    /// There must be a free slot.
+    #[inline]
+    fn put(&mut self, values: &mut [Value], end: End, item: Value) {
+        let index = match end {
+            End::Right => self.length,
+            End::Left => {
+                self.head = self.slot(self.capacity - 1) - HEADER_VALUES;
+                0
+            }
+        };
+        values[self.slot(index)] = item;
+        self.length += 1;
+    }
+
+    /// There must be an item.
+    #[inline]
+    fn take(&mut self, values: &mut [Value], end: End) -> Value {
+        self.length -= 1;
+        let slot = match end {
+            End::Right => self.slot(self.length),
+            End::Left => {
+                let slot = self.slot(0);
+                self.head = slot - HEADER_VALUES + 1;
+                slot
+            }
+        };
+        std::mem::replace(&mut values[slot], Value::NONE)
+    }
+
+    #[inline]
+    fn write_header(&self, values: &mut [Value]) {
+        values[0] = Value::count(self.length);
+        values[1] = Value::int(values[1].as_int().unwrap_or(0).wrapping_add(1));
+        values[3] = Value::count(self.head);
+    }
+
+    /// Leaves it half full.
+    #[cold]
+    fn resize(&mut self, heap: &mut Heap) -> Result<()> {
+        let capacity = (2 * self.length).max(CAPACITY_MIN);
+        heap.grow(capacity * VALUE_BYTES)?;
+        let values = heap.list_mut(self.list)?;
+        let mut resized = Vec::with_capacity(HEADER_VALUES + capacity);
+        resized.extend(values[..HEADER_VALUES].iter().copied().chain(self.items(values)));
+        resized.resize(HEADER_VALUES + capacity, Value::NONE);
+        *values = resized;
+        (self.head, self.capacity) = (0, capacity);
+        Ok(())
+    }
+}

@@ -1,0 +1,382 @@
+"""Dataclasses, whose methods are closures over a description of the fields: see records.rs.
+
+Annotations are never evaluated, so `ClassVar`, `InitVar` and `KW_ONLY` are known by their spelling.
+"""
+
+from copy import deepcopy as _deepcopy
+
+_bind = _native("records.bind")
+_store = _native("records.store")
+_values = _native("records.values")
+_namespace = _native("records.namespace")
+
+
+class FrozenInstanceError(AttributeError):
+    pass
+
+
+class _MISSING_TYPE:
+    pass
+
+
+class _KW_ONLY_TYPE:
+    pass
+
+
+MISSING = _MISSING_TYPE()
+KW_ONLY = _KW_ONLY_TYPE()
+# Stands for the value of a field whose factory has yet to be called.
+_FROM_FACTORY = object()
+
+
+class InitVar:
+    def __init__(self, type):
+        self.type = type
+
+    def __class_getitem__(cls, type):
+        return InitVar(type)
+
+    def __repr__(self):
+        return f"dataclasses.InitVar[{self.type.__name__ if isinstance(self.type, type) else repr(self.type)}]"
+
+
+class Field:
+    def __init__(self, default, default_factory, init, repr, hash, compare, metadata, kw_only):
+        self.name = None
+        self.default = default
+        self.default_factory = default_factory
+        self.init = init
+        self.repr = repr
+        self.hash = hash
+        self.compare = compare
+        self.metadata = _Metadata({} if metadata is None else metadata)
+        self.kw_only = kw_only
+        self._kind = "field"
+
+    @property
+    def type(self):
+        _unsupported("the type of a dataclass's field")
+
+    def __repr__(self):
+        _unsupported("printing a dataclass's Field")
+
+    def __class_getitem__(cls, key):
+        return _generic_alias(cls, key)
+
+
+class _Metadata:
+    """A mapping that cannot be changed."""
+
+    def __init__(self, mapping):
+        if not hasattr(mapping, "keys"):
+            raise TypeError("mappingproxy() argument must be a mapping")
+        self._mapping = mapping
+
+    def __getattr__(self, name):
+        if name not in ("get", "keys", "values", "items", "copy"):
+            raise AttributeError(f"'mappingproxy' object has no attribute {name!r}")
+        return getattr(self._mapping, name)
+
+    def __getitem__(self, key):
+        return self._mapping[key]
+
+    def __iter__(self):
+        return iter(self._mapping)
+
+    def __len__(self):
+        return len(self._mapping)
+
+    def __eq__(self, other):
+        return self._mapping == other
+
+    def __str__(self):
+        return str(self._mapping)
+
+    def __repr__(self):
+        return f"mappingproxy({self._mapping!r})"
+
+
+class _DataclassParams:
+    def __init__(self, **options):
+        for name, value in options.items():
+            setattr(self, name, value)
+
+    def __repr__(self):
+        return f"_DataclassParams({','.join([f'{name}={value!r}' for name, value in _namespace(self).items()])})"
+
+
+def field(*, default=MISSING, default_factory=MISSING, init=True, repr=True, hash=None, compare=True,
+          metadata=None, kw_only=MISSING):
+    if default is not MISSING and default_factory is not MISSING:
+        raise ValueError("cannot specify both default and default_factory")
+    return Field(default, default_factory, init, repr, hash, compare, metadata, kw_only)
+
+
+def dataclass(cls=None, /, *, init=True, repr=True, eq=True, order=False, unsafe_hash=False, frozen=False,
+              match_args=True, kw_only=False, slots=False, weakref_slot=False):
+    def decorate(cls):
+        options = _DataclassParams(init=init, repr=repr, eq=eq, order=order, unsafe_hash=unsafe_hash, frozen=frozen)
+        if weakref_slot and not slots:
+            raise TypeError("weakref_slot is True but slots is False")
+        _complete(cls, options, match_args, kw_only, slots)
+        return _with_slots(cls) if slots else cls
+
+    return decorate if cls is None else decorate(cls)
+
+
+def _kind_of(annotation):
+    head = annotation.strip("\"' ").partition("[")[0].rpartition(".")[2].strip() if type(annotation) is str else ""
+    return head if head in ("ClassVar", "InitVar", "KW_ONLY") else "field"
+
+
+def _is_mutable(default):
+    if isinstance(default, (tuple, type)) or hasattr(type(default), "__hash_fields__"):
+        return False
+    try:
+        {default}
+    except TypeError:
+        return True
+    return False
+
+
+def _declare(cls, name, kind, kw_only):
+    default = getattr(cls, name, MISSING)
+    declared = default if isinstance(default, Field) else field(default=default)
+    declared.name = name
+    declared._kind = kind
+    if kind != "field" and declared.default_factory is not MISSING:
+        raise TypeError(f"field {name} cannot have a default factory")
+    if kind == "ClassVar":
+        if declared.kw_only is not MISSING:
+            raise TypeError(f"field {name} is a ClassVar but specifies kw_only")
+    elif declared.kw_only is MISSING:
+        declared.kw_only = kw_only
+    if kind == "field" and _is_mutable(declared.default):
+        raise ValueError(f"mutable default {type(declared.default)} for field {name} is not allowed: "
+                         "use default_factory")
+    if declared is default:
+        if declared.default is MISSING:
+            delattr(cls, name)
+        else:
+            setattr(cls, name, declared.default)
+    return declared
+
+
+def _gather(cls, own, kw_only):
+    gathered = dict(getattr(cls, "__dataclass_fields__", {}))
+    annotations = own.get("__annotations__", {})
+    has_marker = False
+    for name, annotation in annotations.items():
+        kind = _kind_of(annotation)
+        if kind != "KW_ONLY":
+            gathered[name] = _declare(cls, name, kind, kw_only)
+        elif has_marker:
+            raise TypeError(f"{name!r} is KW_ONLY, but KW_ONLY has already been specified")
+        else:
+            has_marker = kw_only = True
+    for name, value in own.items():
+        if isinstance(value, Field) and name not in annotations:
+            raise TypeError(f"{name!r} is a field but has no type annotation")
+    return gathered
+
+
+def _complete(cls, options, match_args, kw_only, slots):
+    own = _namespace(cls)
+    gathered = _gather(cls, own, kw_only)
+    inherited = getattr(cls, "__dataclass_params__", options)
+    if bool(inherited.frozen) != bool(options.frozen):
+        raise TypeError("frozen and non-frozen dataclasses cannot inherit from each other")
+    if options.order and not options.eq:
+        raise ValueError("eq must be true if order is true")
+    cls.__dataclass_params__ = options
+    cls.__dataclass_fields__ = gathered
+    stored = [each for each in gathered.values() if each._kind == "field"]
+    compared = tuple([each.name for each in stored if each.compare])
+    entries = [each for each in gathered.values() if each._kind != "ClassVar"]
+
+    # The class's own definition wins over one of these, and is an error beside one of those.
+    optional, exclusive = {}, {}
+    if options.init:
+        optional["__init__"] = _initializer(cls, entries, bool(options.frozen), slots)
+    if options.repr:
+        optional["__repr__"] = _printer(tuple([each.name for each in stored if each.repr]))
+    if options.eq:
+        optional["__eq__"] = _equality(compared)
+    if match_args:
+        optional["__match_args__"] = tuple([each.name for each in entries if each.init and not each.kw_only])
+    if options.unsafe_hash or options.eq and options.frozen:
+        # A key is hashed and compared by one list of fields, without calling the program.
+        is_usual = all(each.hash is None or bool(each.hash) == bool(each.compare) for each in stored)
+        optional["__hash_fields__"] = compared if is_usual and options.eq and "__eq__" not in own else None
+    if options.order:
+        exclusive.update({name: _ordering(compared, test) for name, test in _ORDERINGS.items()})
+    if options.frozen:
+        exclusive.update(_freezing(cls, [each.name for each in stored]))
+    for name, member in (optional | exclusive).items():
+        if name not in own:
+            if callable(member):
+                member.__name__, member.__qualname__ = name, f"{cls.__qualname__}.{name}"
+            setattr(cls, name, member)
+        elif name in exclusive:
+            raise TypeError(f"Cannot overwrite attribute {name} in class {cls.__name__}")
+
+
+def _signature(cls, entries):
+    positional, keywords, defaults = [], {}, []
+    for index, entry in enumerate(entries):
+        default = entry.default if entry.default_factory is MISSING else _FROM_FACTORY
+        if entry.init and not entry.kw_only:
+            if default is MISSING and positional and defaults[positional[-1]] is not MISSING:
+                raise TypeError(f"non-default argument {entry.name!r} follows default argument")
+            positional.append(index)
+        if entry.init:
+            keywords[entry.name] = index
+        defaults.append(None if default is MISSING and not entry.init else default)
+    return f"{cls.__qualname__}.__init__", tuple(positional), keywords, tuple(defaults), MISSING
+
+
+def _initializer(cls, entries, is_frozen, has_slots):
+    def is_stored(entry):
+        # Without slots, a default that is no parameter is found in the class.
+        has_value = entry.init or entry.default_factory is not MISSING or has_slots and entry.default is not MISSING
+        return entry._kind == "field" and has_value
+
+    signature = _signature(cls, entries)
+    names = tuple([entry.name if is_stored(entry) else None for entry in entries])
+    factories = [entry.default_factory for entry in entries]
+    passed_on = [index for index, entry in enumerate(entries) if entry._kind == "InitVar"]
+    has_post_init = hasattr(cls, "__post_init__")
+    assign = object.__setattr__ if is_frozen else setattr
+
+    def __init__(self, /, *args, **kwargs):
+        values = _bind(signature, args, kwargs)
+        index = _store(self, names, values, 0, _FROM_FACTORY, is_frozen)
+        while index is not None:
+            value = values[index]
+            assign(self, names[index], factories[index]() if value is _FROM_FACTORY else value)
+            index = _store(self, names, values, index + 1, _FROM_FACTORY, is_frozen)
+        if has_post_init:
+            self.__post_init__(*[values[each] for each in passed_on])
+
+    return __init__
+
+
+def _printer(names):
+    def __repr__(self):
+        if _is_active(__repr__, self):
+            return "..."
+        shown = []
+        for name in names:
+            shown.append(f"{name}={getattr(self, name)!r}")
+        return f"{type(self).__qualname__}({', '.join(shown)})"
+
+    return __repr__
+
+
+def _read(record, names):
+    return tuple([getattr(record, name) for name in names])
+
+
+def _equality(names):
+    def __eq__(self, other):
+        if type(other) is not type(self):
+            return NotImplemented
+        return (_values(self, names) or _read(self, names)) == (_values(other, names) or _read(other, names))
+
+    return __eq__
+
+
+_ORDERINGS = {"__lt__": tuple.__lt__, "__le__": tuple.__le__, "__gt__": tuple.__gt__, "__ge__": tuple.__ge__}
+
+
+def _ordering(names, test):
+    def compare(self, other):
+        if type(other) is not type(self):
+            return NotImplemented
+        return test(_values(self, names) or _read(self, names), _values(other, names) or _read(other, names))
+
+    return compare
+
+
+def _freezing(cls, names):
+    def __setattr__(self, name, value):
+        if type(self) is cls or name in names:
+            raise FrozenInstanceError(f"cannot assign to field {name!r}")
+        super(cls, self).__setattr__(name, value)
+
+    def __delattr__(self, name):
+        if type(self) is cls or name in names:
+            raise FrozenInstanceError(f"cannot delete field {name!r}")
+        super(cls, self).__delattr__(name)
+
+    return {"__setattr__": __setattr__, "__delattr__": __delattr__}
+
+
+def _with_slots(cls):
+    namespace = _namespace(cls)
+    if "__slots__" in namespace:
+        raise TypeError(f"{cls.__name__} already specifies __slots__")
+    base = cls.__bases__[0]
+    inherited = [name for ancestor in base.__mro__ for name in _namespace(ancestor).get("__slots__", ())]
+    names = [each.name for each in fields(cls)]
+    namespace = {name: value for name, value in namespace.items() if name not in names}
+    namespace["__slots__"] = tuple([name for name in names if name not in inherited])
+    slotted = type(cls.__name__, (base,), namespace)
+    slotted.__qualname__ = cls.__qualname__
+    return slotted
+
+
+def is_dataclass(obj):
+    return hasattr(obj if isinstance(obj, type) else type(obj), "__dataclass_fields__")
+
+
+def fields(class_or_instance):
+    gathered = getattr(class_or_instance, "__dataclass_fields__", None)
+    if gathered is None:
+        raise TypeError("must be called with a dataclass type or instance")
+    return tuple([each for each in gathered.values() if each._kind == "field"])
+
+
+def _require_instance(obj, function):
+    if not hasattr(type(obj), "__dataclass_fields__"):
+        raise TypeError(f"{function}() should be called on dataclass instances")
+
+
+def _convert(value, make_record):
+    """A deep copy in which `make_record` turns each dataclass's (name, value) pairs into something else."""
+    cls = type(value)
+    if cls is str or cls is int or cls is float or cls is bool or value is None:
+        return value
+    if hasattr(cls, "__dataclass_fields__"):
+        return make_record([(each.name, _convert(getattr(value, each.name), make_record)) for each in fields(value)])
+    if isinstance(value, (list, tuple)):
+        items = (_convert(item, make_record) for item in value)
+        return cls(*items) if isinstance(value, tuple) and hasattr(value, "_fields") else cls(items)
+    if isinstance(value, dict):
+        return cls((_convert(key, make_record), _convert(item, make_record)) for key, item in value.items())
+    return _deepcopy(value)
+
+
+def asdict(obj, *, dict_factory=dict):
+    _require_instance(obj, "asdict")
+    return _convert(obj, dict_factory)
+
+
+def astuple(obj, *, tuple_factory=tuple):
+    _require_instance(obj, "astuple")
+    return _convert(obj, lambda pairs: tuple_factory([value for _, value in pairs]))
+
+
+def replace(obj, /, **changes):
+    _require_instance(obj, "replace")
+    for name, entry in obj.__dataclass_fields__.items():
+        if entry._kind == "ClassVar":
+            continue
+        if name in changes:
+            if not entry.init:
+                raise ValueError(f"field {name} is declared with init=False, it cannot be specified with replace()")
+        elif entry.init:
+            if entry._kind == "InitVar" and entry.default is MISSING:
+                raise ValueError(f"InitVar {name!r} must be specified with replace()")
+            changes[name] = getattr(obj, name)
+    return type(obj)(**changes)

@@ -1,0 +1,74 @@
+"""Binary heaps. A program can see the list, so items must end up just where CPython puts them."""
+
+
+def _list(heap):
+    if type(heap) is list:
+        return heap
+    if not isinstance(heap, list):
+        raise TypeError(f"the heap must be a list, not {type(heap).__name__}")
+    return _plain(heap)
+
+
+def _rise(heap, index, top):
+    item = heap[index]
+    while index > top:
+        parent = (index - 1) >> 1
+        above = heap[parent]
+        if not item < above:
+            return
+        heap[parent] = item
+        heap[index] = above
+        index = parent
+
+
+def _settle(heap, top):
+    """Bottom-up: the item sinks all the way along the smaller children, and then rises to its place."""
+    length = len(heap)
+    item = heap[top]
+    index = top
+    while (child := 2 * index + 1) < length:
+        if child + 1 < length and not heap[child] < heap[child + 1]:
+            child += 1
+        heap[index] = heap[child]
+        heap[child] = item
+        index = child
+    _rise(heap, index, top)
+
+
+def heappush(heap, item, /):
+    heap = _list(heap)
+    heap.append(item)
+    _rise(heap, len(heap) - 1, 0)
+
+
+def heappop(heap, /):
+    heap = _list(heap)
+    last = heap.pop()
+    return heapreplace(heap, last) if heap else last
+
+
+def heapreplace(heap, item, /):
+    heap = _list(heap)
+    smallest = heap[0]
+    heap[0] = item
+    _settle(heap, 0)
+    return smallest
+
+
+def heappushpop(heap, item, /):
+    heap = _list(heap)
+    return heapreplace(heap, item) if heap and heap[0] < item else item
+
+
+def heapify(heap, /):
+    heap = _list(heap)
+    for top in range(len(heap) // 2 - 1, -1, -1):
+        _settle(heap, top)
+
+
+def nsmallest(n, iterable, key=None):
+    return sorted(iterable, key=key)[:n] if n > 0 else []
+
+
+def nlargest(n, iterable, key=None):
+    return sorted(iterable, key=key, reverse=True)[:n] if n > 0 else []

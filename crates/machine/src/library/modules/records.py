@@ -1,0 +1,84 @@
+"""Named tuples, which both `collections` and `typing` offer."""
+
+_bind = _native("records.bind")
+_calling_module = _native("records.calling_module")
+
+_REQUIRED = object()
+_KEYWORDS = """False None True and as assert async await break class continue def del elif else except finally
+for from global if import in is lambda nonlocal not or pass raise return try while with yield""".split()
+
+
+def _check_name(name):
+    if not name.isidentifier():
+        raise ValueError(f"Type names and field names must be valid identifiers: {name!r}")
+    if name in _KEYWORDS:
+        raise ValueError(f"Type names and field names cannot be a keyword: {name!r}")
+
+
+def _field_names(given, rename):
+    names = []
+    for name in given.replace(",", " ").split() if isinstance(given, str) else map(str, given):
+        try:
+            _check_name(name)
+            if name.startswith("_") or name in names:
+                raise ValueError(f"Field names must be distinct, and cannot start with an underscore: {name!r}")
+        except ValueError:
+            if not rename:
+                raise
+            name = f"_{len(names)}"
+        names.append(name)
+    return tuple(names)
+
+
+def _field(index):
+    return property(lambda self: _plain(self)[index])
+
+
+def namedtuple(typename, field_names, *, rename=False, defaults=None, module=None):
+    typename = str(typename)
+    names = _field_names(field_names, rename)
+    _check_name(typename)
+    defaults = () if defaults is None else tuple(defaults)
+    required = len(names) - len(defaults)
+    if required < 0:
+        raise TypeError("Got more default values than field names")
+    positions = tuple(range(len(names)))
+    signature = (f"{typename}.__new__", positions, dict(zip(names, positions)),
+                 (_REQUIRED,) * required + defaults, _REQUIRED)
+
+    def __new__(cls, /, *args, **kwargs):
+        return tuple.__new__(cls, _bind(signature, args, kwargs))
+
+    def _make(cls, iterable):
+        record = tuple.__new__(cls, iterable)
+        if len(record) != len(names):
+            raise TypeError(f"Expected {len(names)} arguments, got {len(record)}")
+        return record
+
+    def _replace(self, /, **changes):
+        record = self._make([changes.pop(name, value) for name, value in zip(names, self)])
+        if changes:
+            raise ValueError(f"Got unexpected field names: {list(changes)!r}")
+        return record
+
+    def _asdict(self):
+        return dict(zip(self._fields, self))
+
+    def __repr__(self):
+        fields = ", ".join([f"{name}={value!r}" for name, value in zip(names, _plain(self))])
+        return f"{type(self).__name__}({fields})"
+
+    return type(typename, (tuple,), {
+        "__module__": _calling_module() if module is None else module,
+        "__doc__": f"{typename}({', '.join(names)}{',' if len(names) == 1 else ''})",
+        "__slots__": (),
+        "__match_args__": names,
+        "_fields": names,
+        "_field_defaults": dict(zip(names[required:], defaults)),
+        "__new__": staticmethod(__new__),
+        "_make": classmethod(_make),
+        "_replace": _replace,
+        "_asdict": _asdict,
+        "__repr__": __repr__,
+        **{name: _field(index) for index, name in enumerate(names)},
+    })

@@ -1,0 +1,163 @@
+//! What dataclasses and named tuples get from generated code in CPython. We have no `exec`, so one
+//! method serves every class, and these natives do its work on each field from a description.
+
+use smallvec::{SmallVec, smallvec};
+
+use crate::error::{Result, fault, type_error};
+use crate::heap::{Heap, Object};
+use crate::library::{Args, Native};
+use crate::machine::Machine;
+use crate::value::Value;
+
+/// Each field takes a few lookups.
+const FUEL_PER_FIELD: usize = 2;
+
+pub const NATIVES: &[Native] = &[
+    Native::function("records.bind", bind),
+    Native::function("records.store", store),
+    Native::function("records.values", values),
+    Native::function("records.namespace", namespace),
+    Native::function("records.identity", identity),
+    Native::function("records.defines", defines),
+    Native::function("records.calling_module", calling_module),
+];
+
+/// `bind(signature, args, kwargs)`: a tuple with a value for each field.
+///
+/// A signature is the function's name; the field of each positional parameter; a dict of the field
+/// of each keyword; each field's default; and the marker that stands for having none.
+fn bind(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [signature, positional, keywords] = args.exactly()?;
+    let heap = &machine.heap;
+    let &[name, by_position, by_keyword, defaults, required] = heap.items(signature)? else {
+        return Err(fault("a bad signature"));
+    };
+    let error =
+        |problem: &str| type_error(format!("{}() {problem}", heap.str(&name).unwrap_or("")));
+    let (positional, by_position) = (heap.items(positional)?, heap.items(by_position)?);
+    if positional.len() > by_position.len() {
+        let (takes, given) = (by_position.len() + 1, positional.len() + 1);
+        return Err(error(&format!("takes {takes} positional arguments but {given} were given")));
+    }
+    let (defaults, by_keyword) = (heap.items(defaults)?, heap.dict(by_keyword)?);
+    heap.charge((defaults.len() + positional.len()) * FUEL_PER_FIELD)?;
+    let mut values: SmallVec<[Value; 8]> = smallvec![Value::UNBOUND; defaults.len()];
+    for (field, value) in by_position.iter().zip(positional) {
+        *slot(&mut values, *field)? = *value;
+    }
+    for (keyword, value) in heap.dict(keywords)?.iter() {
+        let problem = match heap.lookup(by_keyword, keyword)? {
+            None => "got an unexpected keyword argument",
+            Some(field) if std::mem::replace(slot(&mut values, field)?, value).is_unbound() => {
+                continue;
+            }
+            Some(_) => "got multiple values for argument",
+        };
+        return Err(error(&format!("{problem} '{}'", heap.str(&keyword)?)));
+    }
+    for (field, (value, default)) in values.iter_mut().zip(defaults).enumerate() {
+        if value.is_unbound() && *default == required {
+            let keyword = by_keyword.iter().find(|(_, each)| *each == Value::count(field));
+            let keyword = keyword.map_or(name, |(keyword, _)| keyword);
+            return Err(error(&format!("missing a required argument: '{}'", heap.str(&keyword)?)));
+        }
+        *value = if value.is_unbound() { *default } else { *value };
+    }
+    machine.heap.new_tuple(&values[..])
+}
+
+fn slot(values: &mut [Value], field: Value) -> Result<&mut Value> {
+    let slot = field.as_int().and_then(|field| values.get_mut(field as usize));
+    slot.ok_or_else(|| fault("a signature names a field that it lacks"))
+}
+
+/// `store(object, names, values, first, marker, is_frozen)` sets attributes in order, from `first`,
+/// except those named `None`. It returns the index of the first that needs the program, because
+/// its value is the marker or because the class would see it set; or `None` if it set them all.
+fn store(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [object, names, values, first, marker, is_frozen] = args.exactly()?;
+    let heap = &mut machine.heap;
+    let is_watched = is_frozen != Value::TRUE && heap.special(object, "__setattr__")?.is_some();
+    let instance = heap.instance(object)?.copied().filter(|_| !is_watched);
+    let count = heap.items(names)?.len().min(heap.items(values)?.len());
+    for field in first.as_int().unwrap_or(0) as usize..count {
+        heap.charge(FUEL_PER_FIELD)?;
+        let (name, value) = (heap.items(names)?[field], heap.items(values)?[field]);
+        match instance {
+            _ if name.is_none() => {}
+            Some(instance) if value != marker && !has_descriptor(heap, instance.class, name)? => {
+                heap.insert(instance.attributes, name, value)?;
+            }
+            _ => return Ok(Value::count(field)),
+        }
+    }
+    Ok(Value::NONE)
+}
+
+/// `values(object, names)`: a tuple of these attributes, or `None` unless all are the object's own.
+fn values(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [object, names] = args.exactly()?;
+    let heap = &machine.heap;
+    let Some(instance) = heap.instance(object)? else { return Ok(Value::NONE) };
+    if heap.class_attribute(instance.class, "__getattribute__")?.is_some() {
+        return Ok(Value::NONE);
+    }
+    let (names, attributes) = (heap.items(names)?, heap.dict(instance.attributes)?);
+    heap.charge(names.len() * FUEL_PER_FIELD)?;
+    let mut values = Vec::with_capacity(names.len());
+    for name in names {
+        match heap.lookup(attributes, *name)? {
+            Some(value) if !has_descriptor(heap, instance.class, *name)? => values.push(value),
+            _ => return Ok(Value::NONE),
+        }
+    }
+    machine.heap.new_tuple(values)
+}
+
+/// Whether the class may take charge of this attribute of its instances.
+fn has_descriptor(heap: &Heap, class: Value, name: Value) -> Result<bool> {
+    let Some(found) = heap.class_attribute(class, heap.str(&name)?)? else { return Ok(false) };
+    Ok(matches!(heap.object(found)?, Some(Object::Property { .. }))
+        || heap.special(found, "__set__")?.is_some()
+        || heap.special(found, "__delete__")?.is_some())
+}
+
+/// `namespace(value)`: a new dict of the attributes that a class, instance or function itself holds.
+fn namespace(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [value] = args.exactly()?;
+    let heap = &mut machine.heap;
+    let attributes = match heap.object(value)? {
+        Some(Object::Class(class)) => class.attributes.clone(),
+        Some(Object::Instance(instance)) => heap.dict(instance.attributes)?.clone(),
+        Some(Object::Function(function)) if !function.attributes.is_none() => {
+            heap.dict(function.attributes)?.clone()
+        }
+        _ => Default::default(),
+    };
+    heap.allocate(Object::Dict(attributes))
+}
+
+/// `identity(value)`: a key that equals only another made from the same object, in place of `id`.
+/// A bound method is such a key, and unlike a number it stays right when the object is shipped.
+fn identity(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [receiver] = args.exactly()?;
+    let function = crate::library::builtin("records.identity").unwrap_or(Value::NONE);
+    machine.heap.allocate(Object::Method { function, receiver })
+}
+
+/// The name of the program's module that called the library, for a new class's `__module__`.
+fn calling_module(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [] = args.exactly()?;
+    machine.heap.charge_bytes(machine.frames.len())?;
+    let program = machine.heap.program();
+    let mut modules =
+        machine.frames.iter().map(|it| program.module(program.routine(it.routine).module));
+    let name = modules.rfind(|module| !module.is_library).map(|module| module.name.clone());
+    machine.heap.new_str(name.unwrap_or_default())
+}
+
+/// `defines(value, name)`: whether the value's class has this attribute from other than a built-in.
+fn defines(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [value, name] = args.exactly()?;
+    Ok(Value::bool(machine.heap.special(value, machine.heap.str(&name)?)?.is_some()))
+}
