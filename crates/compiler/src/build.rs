@@ -1,12 +1,23 @@
 //! Builds a program: runs the top level of each of its modules once, and freezes what it leaves.
-#![allow(dead_code, unused_variables)]
+//!
+//! A module is built after those that it imports, and sees only those and the prelude, so its hash
+//! does not depend on the program that it is part of. That is not the order in which Python runs
+//! top levels, but frozen modules cannot affect each other: only the order of their output could
+//! show it, and that is put right afterwards.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
+use std::sync::{Mutex, PoisonError};
 
 use waypoint_machine::bytecode::Unit;
 use waypoint_machine::{Budget, Failure, Machine, Module, ModuleError, Output, Stop};
 
+use crate::load::load;
+use crate::unit::Compiled;
 use crate::{Diagnostics, Sources};
+
+/// The library is the same for every program, so a process builds each of its modules once.
+static LIBRARY: Mutex<BTreeMap<String, Module>> = Mutex::new(BTreeMap::new());
 
 pub struct Built {
     /// In the order that `Program::link` wants: the prelude first and the main module last.
@@ -34,16 +45,16 @@ pub enum BuildError {
 
 /// Compiles one file that imports only the library, and runs nothing.
 pub fn compile(file: &str, source: &str) -> Result<Unit, BuildError> {
-    Ok(Unit::default())
+    Ok(load(&Sources::single(file, source))?.main.unit)
 }
 
 /// Compiles every file of a program, and runs nothing.
 pub fn check(sources: &Sources) -> Result<(), BuildError> {
-    Ok(())
+    load(sources).map(drop)
 }
 
 pub fn build(sources: &Sources, budget: Budget) -> Result<Built, BuildError> {
-    build_with(sources, budget, |machine, _| machine.run())
+    build_with(sources, budget, run)
 }
 
 /// Like [`build`], but `drive` runs the main module's top level to its end. It may replace the
@@ -53,5 +64,123 @@ pub fn build_with(
     budget: Budget,
     drive: impl FnOnce(&mut Machine, &mut Vec<Output>) -> Stop,
 ) -> Result<Built, BuildError> {
-    Ok(Built { modules: Vec::new(), output: String::new() })
+    let loaded = load(sources)?;
+    let prelude = library(&loaded.prelude, &[])?;
+    let mut builder = Builder { prelude, built: BTreeMap::new(), unheard: Vec::new() };
+    for compiled in dependencies(&loaded.main) {
+        builder.add(compiled, budget)?;
+    }
+    let mut modules = builder.modules_before(&loaded.main);
+    let (main, mut printed) = builder.top_level(&loaded.main, budget, drive)?;
+    modules.push(main);
+    // A file that only a function imports has run all the same.
+    printed.extend(builder.unheard.iter().rev().map(|(name, _)| Output::Import(name.clone())));
+    Ok(Built { modules, output: builder.splice(printed) })
+}
+
+fn run(machine: &mut Machine, _: &mut Vec<Output>) -> Stop {
+    machine.run()
+}
+
+struct Builder {
+    prelude: Module,
+    built: BTreeMap<String, Module>,
+    /// The output of each sibling that no import has yet claimed.
+    unheard: Vec<(String, Vec<Output>)>,
+}
+
+impl Builder {
+    fn add(&mut self, compiled: &Compiled, budget: Budget) -> Result<(), BuildError> {
+        let name = compiled.unit.name.clone();
+        let module = if compiled.unit.is_library {
+            library(compiled, &self.modules_before(compiled))?
+        } else {
+            let (module, printed) = self.top_level(compiled, budget, run)?;
+            self.unheard.push((name.clone(), printed));
+            module
+        };
+        self.built.insert(name, module);
+        Ok(())
+    }
+
+    fn modules_before(&self, compiled: &Compiled) -> Vec<Module> {
+        let imported = dependencies(compiled).into_iter().map(|each| &self.built[&each.unit.name]);
+        std::iter::once(&self.prelude).chain(imported).cloned().collect()
+    }
+
+    fn top_level(
+        &mut self,
+        compiled: &Compiled,
+        budget: Budget,
+        drive: impl FnOnce(&mut Machine, &mut Vec<Output>) -> Stop,
+    ) -> Result<(Module, Vec<Output>), BuildError> {
+        let earlier = self.modules_before(compiled);
+        let mut machine = Machine::top_level(&earlier, compiled.unit.clone(), budget)?;
+        let mut printed = Vec::new();
+        let stop = drive(&mut machine, &mut printed);
+        printed.extend(machine.take_output());
+        match failure(stop) {
+            None => Ok((machine.freeze()?, printed)),
+            Some(failure) => Err(BuildError::Failed { output: self.splice(printed), failure }),
+        }
+    }
+
+    /// Puts each sibling's output where it was first imported.
+    fn splice(&mut self, printed: Vec<Output>) -> String {
+        let mut text = String::new();
+        for output in printed {
+            match output {
+                Output::Text(piece) => text.push_str(&piece),
+                Output::Import(module) => {
+                    if let Some(at) = self.unheard.iter().position(|(name, _)| *name == module) {
+                        let (_, printed) = self.unheard.remove(at);
+                        text.push_str(&self.splice(printed));
+                    }
+                }
+            }
+        }
+        text
+    }
+}
+
+/// The library runs on a budget of its own, so that a program's small one cannot break it.
+fn library(compiled: &Compiled, earlier: &[Module]) -> Result<Module, BuildError> {
+    let mut cache = LIBRARY.lock().unwrap_or_else(PoisonError::into_inner);
+    if let Some(module) = cache.get(&compiled.unit.name) {
+        return Ok(module.clone());
+    }
+    let mut machine = Machine::top_level(earlier, compiled.unit.clone(), Budget::default())?;
+    if let Some(failure) = failure(machine.run()) {
+        return Err(BuildError::Failed { output: String::new(), failure });
+    }
+    let module = machine.freeze()?;
+    cache.insert(compiled.unit.name.clone(), module.clone());
+    Ok(module)
+}
+
+fn failure(stop: Stop) -> Option<Failure> {
+    match stop {
+        Stop::Built => None,
+        Stop::Failed(failure) => Some(failure),
+        _ => {
+            let message = "the top level stopped before its end";
+            let traceback = format!("RuntimeError: {message}\n");
+            Some(Failure { kind: "RuntimeError".into(), message: message.into(), traceback })
+        }
+    }
+}
+
+/// All that a module imports, directly or not, each after its own imports.
+fn dependencies(compiled: &Compiled) -> Vec<&Compiled> {
+    fn visit<'a>(compiled: &'a Compiled, order: &mut Vec<&'a Compiled>) {
+        for import in &compiled.imports {
+            if !order.iter().any(|earlier| earlier.unit.name == import.unit.name) {
+                visit(import, order);
+                order.push(import);
+            }
+        }
+    }
+    let mut order = Vec::new();
+    visit(compiled, &mut order);
+    order
 }

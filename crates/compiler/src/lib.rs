@@ -1,10 +1,26 @@
 //! From source files to a program: a compiler for the agent language, and the builder that runs
 //! each module's top level once and freezes it.
+//!
+//! One file goes through four passes, which [`unit`] strings together:
+//!
+//! 1. [`parse`] turns text into Ruff's syntax tree, as Python 3.11 reads it, and bounds its depth.
+//! 2. [`subset`] rejects what is Python but not the agent language.
+//! 3. [`scope`] decides which variable each name means, and lays out every frame.
+//! 4. [`generate`] writes the bytecode.
+//!
+//! Each pass after the first reports what it finds and goes on, so a user sees all of a file's
+//! errors at once. [`load`] follows the imports, and [`build`](mod@build) runs the top levels.
 
-#![allow(dead_code)]
 mod build;
+mod builtins;
 mod diagnostic;
+mod generate;
+mod load;
+mod parse;
+mod scope;
 mod sources;
+mod subset;
+mod unit;
 
 pub use build::{BuildError, Built, build, build_with, check, compile};
 pub use diagnostic::{Diagnostic, Diagnostics, Kind};

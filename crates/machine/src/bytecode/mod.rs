@@ -83,7 +83,7 @@ pub struct Handling {
 }
 
 /// Flat, so that decoding hostile bytes cannot recurse.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Constant {
     None,
     Ellipsis,

@@ -1,0 +1,44 @@
+//! The names that CPython defines for every module. One that Waypoint lacks must be `Unsupported`:
+//! a `NameError` could be caught, and the program would silently do something else.
+
+const CPYTHON: &str = "\
+    ArithmeticError AssertionError AttributeError BaseException BaseExceptionGroup \
+    BlockingIOError BrokenPipeError BufferError BytesWarning ChildProcessError \
+    ConnectionAbortedError ConnectionError ConnectionRefusedError ConnectionResetError \
+    DeprecationWarning EOFError Ellipsis EncodingWarning EnvironmentError Exception \
+    ExceptionGroup FileExistsError FileNotFoundError FloatingPointError FutureWarning \
+    GeneratorExit IOError ImportError ImportWarning IndentationError IndexError InterruptedError \
+    IsADirectoryError KeyError KeyboardInterrupt LookupError MemoryError ModuleNotFoundError \
+    NameError NotADirectoryError NotImplemented NotImplementedError OSError OverflowError \
+    PendingDeprecationWarning PermissionError ProcessLookupError RecursionError ReferenceError \
+    ResourceWarning RuntimeError RuntimeWarning StopAsyncIteration StopIteration SyntaxError \
+    SyntaxWarning SystemError SystemExit TabError TimeoutError TypeError UnboundLocalError \
+    UnicodeDecodeError UnicodeEncodeError UnicodeError UnicodeTranslateError UnicodeWarning \
+    UserWarning ValueError Warning ZeroDivisionError __annotations__ __build_class__ \
+    __builtins__ __cached__ __file__ __import__ __loader__ __package__ __spec__ abs aiter all \
+    anext any ascii bin bool breakpoint bytearray bytes callable chr classmethod compile complex \
+    copyright credits delattr dict dir divmod enumerate eval exec exit filter float format \
+    frozenset getattr globals hasattr hash help hex id input int isinstance issubclass iter len \
+    license list locals map max memoryview min next object oct open ord pow print property quit \
+    range repr reversed round set setattr slice sorted staticmethod str sum super tuple type \
+    vars zip";
+
+/// If CPython has this builtin, what to do without it.
+pub fn remedy_for_missing(name: &str) -> Option<&'static str> {
+    CPYTHON.split(' ').any(|builtin| builtin == name).then_some(match name {
+        "id" => "objects have no address, because they move: compare them with `is`",
+        "hash" => "use `hashlib.sha256` for a hash that is the same at every place",
+        "eval" | "exec" | "compile" | "__import__" => {
+            "all of a program's code is fixed when it is built: write a function, or use `json.loads`"
+        }
+        "open" | "input" | "__file__" => {
+            "an agent cannot reach its host: pass data as arguments, or keep it in a table"
+        }
+        "globals" | "locals" => "keep the values in a dict of your own",
+        "dir" => "use `vars` or `hasattr`",
+        "complex" => "use a pair of floats",
+        "bytearray" | "memoryview" => "use `bytes`, or a list of integers",
+        "exit" | "quit" => "return from `main`",
+        _ => "the language reference lists the builtins that there are",
+    })
+}

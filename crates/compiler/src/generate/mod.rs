@@ -1,0 +1,180 @@
+//! Writes the bytecode of one file, in a single walk of its tree.
+//!
+//! All state that a statement needs while it runs (an iterator, an `__exit__`, an exception, a
+//! value about to be returned) is an operand, and is popped when the statement is left. Whatever
+//! an agent can still reach when it moves is therefore just what its source says. Rare constructs
+//! are not ops, but calls of helpers in the prelude, whose names start with an underscore.
+
+mod assembler;
+mod block;
+mod call;
+mod comprehension;
+mod condition;
+mod definition;
+mod display;
+mod expression;
+mod import;
+mod literal;
+mod name;
+mod pattern;
+mod statement;
+mod target;
+
+use std::collections::HashMap;
+
+use ruff_python_ast::Stmt;
+use ruff_text_size::Ranged;
+use waypoint_machine::bytecode::{Code, Constant, Op, Unit};
+
+use crate::diagnostic::Reporter;
+use crate::scope::{self, Scope, ScopeId, Scopes, Variable};
+use crate::unit::{File, Imports};
+use assembler::{Assembler, Label};
+use block::Block;
+
+/// Bounds a file's code, which nested `finally` blocks can make grow exponentially.
+const OPS_MAX: usize = 1 << 20;
+
+pub fn unit<'a>(
+    body: &'a [Stmt],
+    file: &'a File,
+    scopes: &'a Scopes,
+    imports: &'a Imports,
+    reporter: &mut Reporter<'a>,
+) -> Unit {
+    let unit = Unit {
+        name: file.module.to_owned(),
+        file: file.name.to_owned(),
+        source: reporter.source.to_owned(),
+        is_library: file.is_library,
+        codes: vec![Code::default()],
+        ..Unit::default()
+    };
+    let mut generator = Generator {
+        file,
+        scopes,
+        imports,
+        reporter,
+        unit,
+        global_slots: HashMap::new(),
+        code_indices: HashMap::new(),
+        work: 0,
+        is_too_large: false,
+        frame: Frame::new(scopes, scope::MODULE, 1),
+    };
+    generator.top_level(body);
+    generator.unit.codes[0] = generator.frame.finish(scopes);
+    generator.unit
+}
+
+struct Generator<'a, 'r> {
+    file: &'a File<'a>,
+    scopes: &'a Scopes,
+    imports: &'a Imports,
+    reporter: &'r mut Reporter<'a>,
+    unit: Unit,
+    global_slots: HashMap<String, u32>,
+    /// A function in a `finally` block is compiled once, however often the block is.
+    code_indices: HashMap<ScopeId, u32>,
+    /// Ops and statements so far, the unreachable included.
+    work: usize,
+    is_too_large: bool,
+    frame: Frame<'a>,
+}
+
+/// The code that is being written.
+struct Frame<'a> {
+    code: Assembler,
+    /// The frame's own scope, or that of a comprehension in it.
+    scope: ScopeId,
+    slots: HashMap<Variable, u32>,
+    has_positional_parameter: bool,
+    blocks: Vec<Block<'a>>,
+}
+
+impl Frame<'_> {
+    fn new(scopes: &Scopes, scope: ScopeId, line: u32) -> Self {
+        let mut code = Assembler::default();
+        code.line = line;
+        let slots = scopes.slots(scope).into_iter().zip(0..).collect();
+        Frame { code, scope, slots, has_positional_parameter: false, blocks: Vec::new() }
+    }
+
+    fn finish(self, scopes: &Scopes) -> Code {
+        let scope = &scopes[self.scope];
+        Code {
+            name: scope.name.clone(),
+            qualified_name: scope.qualified_name.clone(),
+            locals: scopes.slots(self.scope).into_iter().map(|variable| variable.name).collect(),
+            ..self.code.finish()
+        }
+    }
+}
+
+impl<'a> Generator<'a, '_> {
+    fn top_level(&mut self, body: &'a [Stmt]) {
+        self.push_str(self.file.module);
+        self.store("__name__");
+        self.push(definition::docstring(body).map_or(Constant::None, Constant::Str));
+        self.store("__doc__");
+        self.body(body);
+        self.return_none();
+    }
+
+    fn scope(&self) -> &'a Scope {
+        &self.scopes[self.frame.scope]
+    }
+
+    fn emit(&mut self, op: Op) {
+        self.work += 1;
+        self.frame.code.emit(op);
+    }
+
+    fn emit_all<const N: usize>(&mut self, ops: [Op; N]) {
+        ops.into_iter().for_each(|op| self.emit(op));
+    }
+
+    fn label(&mut self) -> Label {
+        self.frame.code.label()
+    }
+
+    fn jump(&mut self, kind: fn(u32) -> Op, label: Label) {
+        self.frame.code.jump(kind, label);
+    }
+
+    fn bind(&mut self, label: Label) {
+        self.frame.code.bind(label);
+    }
+
+    fn depth(&self) -> u32 {
+        self.frame.code.depth
+    }
+
+    fn push(&mut self, constant: Constant) {
+        let index = self.frame.code.constant(constant);
+        self.emit(Op::Const(index));
+    }
+
+    fn push_str(&mut self, text: &str) {
+        self.push(Constant::Str(text.to_owned()));
+    }
+
+    /// Pushes a tuple of names.
+    fn push_names<'n>(&mut self, names: impl Iterator<Item = &'n str>) {
+        let names = names.map(|name| self.frame.code.constant(Constant::Str(name.to_owned())));
+        let tuple = Constant::Tuple(names.collect());
+        self.push(tuple);
+    }
+
+    fn return_none(&mut self) {
+        self.push(Constant::None);
+        self.emit(Op::Return);
+    }
+
+    /// Credits the ops that `generate` emits to the line on which `node` starts.
+    fn at(&mut self, node: impl Ranged, generate: impl FnOnce(&mut Self)) {
+        let outer = std::mem::replace(&mut self.frame.code.line, self.reporter.line(node.start()));
+        generate(self);
+        self.frame.code.line = outer;
+    }
+}

@@ -1,0 +1,156 @@
+//! Loading, storing and deleting names, wherever they live.
+
+use ruff_python_ast::ExprName;
+use waypoint_machine::bytecode::{Constant, Op};
+use waypoint_machine::is_builtin;
+
+use super::Generator;
+use crate::builtins;
+use crate::scope::{self, Home, ScopeKind, Variable};
+
+/// The slot of a class body's frame that holds its namespace.
+const NAMESPACE: u32 = 0;
+
+impl Generator<'_, '_> {
+    pub fn load(&mut self, node: &ExprName) {
+        let name = self.scope().mangle(&node.id);
+        match self.scopes.home(self.frame.scope, &name) {
+            Home::Variable(variable) => self.variable(&variable, Op::LoadLocal, Op::LoadCell),
+            Home::Namespace => {
+                let (absent, done) = (self.label(), self.label());
+                self.is_in_namespace(&name);
+                self.jump(Op::JumpIfFalse, absent);
+                self.namespace_item(&name, Op::GetItem);
+                self.jump(Op::Jump, done);
+                self.bind(absent);
+                self.load_global(&name);
+                self.bind(done);
+            }
+            Home::Global if name == "__qualname__" && self.scope().kind == ScopeKind::Class => {
+                self.push_str(&self.scope().qualified_name);
+            }
+            Home::Global => {
+                self.refuse_missing_builtin(node);
+                self.load_global(&name);
+            }
+        }
+    }
+
+    pub fn store(&mut self, name: &str) {
+        let name = self.scope().mangle(name);
+        match self.scopes.home(self.frame.scope, &name) {
+            Home::Variable(variable) => self.variable(&variable, Op::StoreLocal, Op::StoreCell),
+            Home::Namespace => self.namespace_item(&name, Op::SetItem),
+            Home::Global => self.global(&name, Op::StoreGlobal),
+        }
+    }
+
+    pub fn delete(&mut self, name: &str) {
+        let name = self.scope().mangle(name);
+        match self.scopes.home(self.frame.scope, &name) {
+            Home::Variable(variable) => {
+                self.variable(&variable, Op::LoadLocal, Op::LoadCell);
+                self.emit(Op::Pop);
+                self.variable(&variable, Op::ClearLocal, Op::ClearCell);
+            }
+            Home::Namespace => {
+                let present = self.label();
+                self.is_in_namespace(&name);
+                self.jump(Op::JumpIfTrue, present);
+                self.builtin("_name_error");
+                self.push_str(&name);
+                self.emit_all([Op::Call(1), Op::Pop]);
+                self.bind(present);
+                self.namespace_item(&name, Op::DeleteItem);
+            }
+            Home::Global => self.global(&name, Op::DeleteGlobal),
+        }
+    }
+
+    /// Deletes a name that may be unbound already.
+    pub fn unbind(&mut self, name: &str) {
+        match self.scopes.home(self.frame.scope, &self.scope().mangle(name)) {
+            Home::Variable(variable) => self.variable(&variable, Op::ClearLocal, Op::ClearCell),
+            Home::Namespace | Home::Global => {
+                self.push(Constant::None);
+                self.store(name);
+                self.delete(name);
+            }
+        }
+    }
+
+    pub fn variable(&mut self, variable: &Variable, plain: fn(u32) -> Op, cell: fn(u32) -> Op) {
+        let op = if self.scopes.is_cell(variable) { cell } else { plain };
+        self.emit(op(self.frame.slots[variable]));
+    }
+
+    /// Pushes a builtin, whatever the program has given its name to.
+    pub fn builtin(&mut self, name: &str) {
+        if self.file.prelude.is_none() && self.defines(name) {
+            // The prelude's own globals do not exist until it has run.
+            self.global(name, Op::LoadGlobal);
+        } else {
+            self.push(Constant::Builtin(name.to_owned()));
+        }
+    }
+
+    /// Whether nothing in the file can give this name a meaning of its own here.
+    pub fn is_unshadowed(&self, name: &str) -> bool {
+        matches!(self.scopes.home(self.frame.scope, name), Home::Global) && !self.defines(name)
+    }
+
+    /// The constant that names an attribute.
+    pub fn attribute_name(&mut self, name: &str) -> u32 {
+        let name = self.scope().mangle(name).into_owned();
+        self.frame.code.constant(Constant::Str(name))
+    }
+
+    pub fn namespace_item(&mut self, name: &str, op: Op) {
+        self.emit(Op::LoadLocal(NAMESPACE));
+        self.push_str(name);
+        self.emit(op);
+    }
+
+    fn is_in_namespace(&mut self, name: &str) {
+        self.push_str(name);
+        self.emit_all([Op::LoadLocal(NAMESPACE), Op::Contains(false)]);
+    }
+
+    fn load_global(&mut self, name: &str) {
+        if name == "__debug__" {
+            self.push(Constant::Bool(true));
+        } else if !self.defines(name) && self.is_builtin(name) {
+            self.push(Constant::Builtin(name.to_owned()));
+        } else {
+            self.global(name, Op::LoadGlobal);
+        }
+    }
+
+    fn global(&mut self, name: &str, op: fn(u32) -> Op) {
+        let slot = *self.global_slots.entry(name.to_owned()).or_insert_with(|| {
+            self.unit.globals.push(name.to_owned());
+            self.unit.globals.len() as u32 - 1
+        });
+        self.emit(op(slot));
+    }
+
+    fn defines(&self, name: &str) -> bool {
+        self.scopes[scope::MODULE].bound.contains_key(name)
+    }
+
+    fn is_builtin(&self, name: &str) -> bool {
+        let is_visible = self.file.is_library || !name.starts_with('_');
+        let in_prelude = self.file.prelude.is_some_and(|prelude| prelude.defines.contains(name));
+        (is_visible && in_prelude) || is_builtin(name, self.file.is_library)
+    }
+
+    fn refuse_missing_builtin(&mut self, node: &ExprName) {
+        let name = node.id.as_str();
+        if self.file.is_library || self.defines(name) || self.is_builtin(name) {
+            return;
+        }
+        if let Some(remedy) = builtins::remedy_for_missing(name) {
+            self.reporter.unsupported(node, format!("the builtin `{name}`"), remedy);
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! Rejects the constructs that are Python but not the agent language, where syntax alone shows it.
+
+use ruff_python_ast::visitor::{self, Visitor};
+use ruff_python_ast::{self as ast, Expr, Number, Stmt};
+use ruff_text_size::{Ranged, TextRange};
+
+use crate::diagnostic::Reporter;
+
+const INSTEAD_OF_ASYNC: &str = "write plain code: any call may wait, and `spawn` runs work beside it";
+
+pub fn check(body: &[Stmt], reporter: &mut Reporter) {
+    Subset { reporter }.visit_body(body);
+}
+
+/// What to do instead of defining a special attribute that the machine would never use.
+pub fn forbidden_in_class(name: &str) -> Option<&'static str> {
+    match name {
+        "__hash__" => Some("use a tuple, a string or a frozen dataclass as the key"),
+        "__del__" => Some("release it explicitly, or in a `with` block"),
+        "__getattribute__" => Some("use `__getattr__` or a property"),
+        _ => None,
+    }
+}
+
+struct Subset<'r, 'a> {
+    reporter: &'r mut Reporter<'a>,
+}
+
+impl Subset<'_, '_> {
+    fn class(&mut self, arguments: &ast::Arguments) {
+        let keep_one = "keep one base class, and hold the others as attributes";
+        if let Some(second) = arguments.args.get(1) {
+            self.reporter.unsupported(second, "multiple inheritance", keep_one);
+        }
+        if let Some(starred) = arguments.args.iter().find(|base| base.is_starred_expr()) {
+            self.reporter.unsupported(starred, "`*` among base classes", keep_one);
+        }
+        if let Some(keyword) = arguments.find_keyword("metaclass") {
+            let remedy = "use a class decorator or `__init_subclass__`";
+            self.reporter.unsupported(keyword, "a metaclass", remedy);
+        }
+    }
+
+    /// The parser turns an escaped surrogate into U+FFFD, so only the source can tell.
+    fn text(&mut self, value: &str, at: TextRange) {
+        if !value.contains(char::REPLACEMENT_CHARACTER) {
+            return;
+        }
+        let is_surrogate = |escape: &str| {
+            let digits = escape.strip_prefix('u').or(escape.strip_prefix("U0000"));
+            let code = digits.and_then(|digits| u32::from_str_radix(digits.get(..4)?, 16).ok());
+            matches!(code, Some(0xD800..=0xDFFF))
+        };
+        if self.reporter.source[at].split('\\').skip(1).any(is_surrogate) {
+            let remedy = "write the whole character, as `\\U0001F600`";
+            self.reporter.unsupported(at, "a lone surrogate in a string", remedy);
+        }
+    }
+}
+
+impl<'t> Visitor<'t> for Subset<'_, '_> {
+    fn visit_stmt(&mut self, statement: &'t Stmt) {
+        match statement {
+            Stmt::FunctionDef(function) if function.is_async => {
+                self.reporter.unsupported(&function.name, "`async def`", INSTEAD_OF_ASYNC);
+            }
+            Stmt::For(ast::StmtFor { is_async: true, .. }) => {
+                self.reporter.unsupported(statement, "`async for`", INSTEAD_OF_ASYNC);
+            }
+            Stmt::With(ast::StmtWith { is_async: true, .. }) => {
+                self.reporter.unsupported(statement, "`async with`", INSTEAD_OF_ASYNC);
+            }
+            Stmt::Global(_) => {
+                let remedy = "a module's values are frozen once it is built: \
+                              pass the state as an argument, or keep it in an object or a table";
+                self.reporter.unsupported(statement, "`global`", remedy);
+            }
+            Stmt::Try(ast::StmtTry { is_star: true, handlers, .. }) => {
+                let at = handlers.first().map_or(statement.range(), Ranged::range);
+                self.reporter.unsupported(at, "`except*`", "use a plain `except`");
+            }
+            Stmt::ClassDef(ast::StmtClassDef { arguments: Some(arguments), .. }) => {
+                self.class(arguments);
+            }
+            _ => {}
+        }
+        visitor::walk_stmt(self, statement);
+    }
+
+    fn visit_expr(&mut self, expression: &'t Expr) {
+        match expression {
+            Expr::Await(_) => self.reporter.unsupported(expression, "`await`", INSTEAD_OF_ASYNC),
+            Expr::NumberLiteral(literal) if matches!(literal.value, Number::Complex { .. }) => {
+                self.reporter.unsupported(expression, "a complex number", "use a pair of floats");
+            }
+            _ => {}
+        }
+        visitor::walk_expr(self, expression);
+    }
+
+    fn visit_annotation(&mut self, _never_evaluated: &'t Expr) {}
+
+    fn visit_comprehension(&mut self, clause: &'t ast::Comprehension) {
+        if clause.is_async {
+            self.reporter.unsupported(clause, "`async for`", INSTEAD_OF_ASYNC);
+        }
+        visitor::walk_comprehension(self, clause);
+    }
+
+    fn visit_string_literal(&mut self, literal: &'t ast::StringLiteral) {
+        self.text(&literal.value, literal.range());
+    }
+
+    fn visit_interpolated_string_element(&mut self, element: &'t ast::InterpolatedStringElement) {
+        if let ast::InterpolatedStringElement::Literal(literal) = element {
+            self.text(&literal.value, literal.range());
+        }
+        visitor::walk_interpolated_string_element(self, element);
+    }
+}
