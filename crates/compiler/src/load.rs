@@ -87,7 +87,9 @@ impl Loader<'_> {
                 construct: format!("the file `{file}`, which hides a module of the library"),
                 remedy: "rename the file",
             }),
-            Some(source) => library(module, source, Some(self.prelude)).map_err(ImportError::Broken),
+            Some(source) => {
+                library(module, source, Some(self.prelude)).map_err(ImportError::Broken)
+            }
             None if is_sibling => self.sibling(module, &file),
             None => Err(unknown(module)),
         }

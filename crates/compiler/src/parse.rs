@@ -166,7 +166,8 @@ impl SemanticSyntaxContext for Context<'_> {
 
     fn report_semantic_error(&self, error: SemanticSyntaxError) {
         use ruff_python_parser::semantic_errors::SemanticSyntaxErrorKind as Kind;
-        if !matches!(error.kind, Kind::NonModuleImportStar(_) | Kind::AwaitOutsideAsyncFunction(_)) {
+        if !matches!(error.kind, Kind::NonModuleImportStar(_) | Kind::AwaitOutsideAsyncFunction(_))
+        {
             self.errors.borrow_mut().push(error);
         }
     }

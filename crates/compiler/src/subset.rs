@@ -6,7 +6,8 @@ use ruff_text_size::{Ranged, TextRange};
 
 use crate::diagnostic::Reporter;
 
-const INSTEAD_OF_ASYNC: &str = "write plain code: any call may wait, and `spawn` runs work beside it";
+const INSTEAD_OF_ASYNC: &str =
+    "write plain code: any call may wait, and `spawn` runs work beside it";
 
 pub fn check(body: &[Stmt], reporter: &mut Reporter) {
     Subset { reporter }.visit_body(body);

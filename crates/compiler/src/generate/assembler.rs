@@ -120,7 +120,9 @@ impl Assembler {
         let handling = self.runs(|guard| guard.handling);
         Code {
             handlers: handlers.collect(),
-            handling: handling.map(|(start, end, operand)| Handling { start, end, operand }).collect(),
+            handling: handling
+                .map(|(start, end, operand)| Handling { start, end, operand })
+                .collect(),
             constants: self.constants,
             ops: self.ops,
             lines: self.lines,
@@ -129,7 +131,10 @@ impl Assembler {
     }
 
     /// The start, end and tag of each run of ops that have the same tag.
-    fn runs<T: PartialEq>(&self, tag: fn(&Guard) -> Option<T>) -> impl Iterator<Item = (u32, u32, T)> {
+    fn runs<T: PartialEq>(
+        &self,
+        tag: fn(&Guard) -> Option<T>,
+    ) -> impl Iterator<Item = (u32, u32, T)> {
         let mut end = 0;
         self.guards.chunk_by(move |a, b| tag(a) == tag(b)).filter_map(move |run| {
             let start = end;

@@ -28,7 +28,9 @@ pub enum BlockKind<'a> {
     /// All that this `finally` body protects.
     Finally(&'a [Stmt]),
     /// The body of the `with` on this line, above its `__exit__`.
-    With { line: u32 },
+    With {
+        line: u32,
+    },
     /// Code that runs above the exception that it is handling.
     Handling,
     /// The body of an `except … as name`.
@@ -94,10 +96,15 @@ impl<'a> Generator<'a, '_> {
         self.body(&attempt.orelse);
         self.jump(Op::Jump, done);
         self.bind(raised);
-        for (index, ast::ExceptHandler::ExceptHandler(clause)) in attempt.handlers.iter().enumerate()
+        for (index, ast::ExceptHandler::ExceptHandler(clause)) in
+            attempt.handlers.iter().enumerate()
         {
             if clause.type_.is_none() && index + 1 < attempt.handlers.len() {
-                self.reporter.syntax_error(clause, "default 'except:' must be last", "move it down");
+                self.reporter.syntax_error(
+                    clause,
+                    "default 'except:' must be last",
+                    "move it down",
+                );
             }
             self.at(clause, |this| this.except_clause(clause, done));
         }
@@ -196,8 +203,13 @@ impl<'a> Generator<'a, '_> {
             (Some((index, repeat)), true) => (index, repeat.done),
             (Some((index, repeat)), false) => (index + 1, repeat.next),
             (None, is_break) => {
-                let message = format!("'{}' outside loop", if is_break { "break" } else { "continue" });
-                return self.reporter.syntax_error(statement, message, "use `return`, or remove it");
+                let message =
+                    format!("'{}' outside loop", if is_break { "break" } else { "continue" });
+                return self.reporter.syntax_error(
+                    statement,
+                    message,
+                    "use `return`, or remove it",
+                );
             }
         };
         self.leave_blocks(remaining, false, |this| this.jump(Op::Jump, target));

@@ -135,7 +135,12 @@ impl<'a> Generator<'a, '_> {
         self.emit(Op::MakeFunction(self.code_indices[&scope]));
     }
 
-    fn code(&mut self, scope: ScopeId, parameters: Parameters, body: impl FnOnce(&mut Self)) -> Code {
+    fn code(
+        &mut self,
+        scope: ScopeId,
+        parameters: Parameters,
+        body: impl FnOnce(&mut Self),
+    ) -> Code {
         let mut frame = Frame::new(self.scopes, scope, self.frame.code.line);
         frame.has_positional_parameter = parameters.positional > 0;
         let outer = std::mem::replace(&mut self.frame, frame);

@@ -137,7 +137,8 @@ impl Collector<'_, '_> {
         let named = || parameters.into_iter().flat_map(ast::Parameters::iter_non_variadic_params);
         named().filter_map(|each| each.default()).for_each(|value| self.visit_expr(value));
         let starred = parameters.into_iter().flat_map(|all| all.vararg.iter().chain(&all.kwarg));
-        let names: Vec<_> = named().map(|each| each.name()).chain(starred.map(|p| &p.name)).collect();
+        let names: Vec<_> =
+            named().map(|each| each.name()).chain(starred.map(|p| &p.name)).collect();
         self.within(node, ScopeKind::Function, name, |this| {
             for (index, name) in names.iter().enumerate() {
                 this.bind_identifier(name);
@@ -191,7 +192,8 @@ impl Collector<'_, '_> {
         self.visit_expr(&named.value);
         let Expr::Name(target) = &*named.target else { return };
         let mut owner = self.current;
-        while let ScopeKind::Comprehension | ScopeKind::GeneratorExpression = self.scopes[owner].kind
+        while let ScopeKind::Comprehension | ScopeKind::GeneratorExpression =
+            self.scopes[owner].kind
         {
             owner = self.scopes[owner].parent;
         }
@@ -323,7 +325,8 @@ impl<'t> Visitor<'t> for Collector<'_, '_> {
             Expr::SetComp(set) => self.comprehension(node, &set.generators, &[&set.elt]),
             Expr::Generator(each) => self.comprehension(node, &each.generators, &[&each.elt]),
             Expr::DictComp(dict) => {
-                let results: Vec<&Expr> = dict.key.iter().chain([&dict.value]).map(|e| &**e).collect();
+                let results: Vec<&Expr> =
+                    dict.key.iter().chain([&dict.value]).map(|e| &**e).collect();
                 self.comprehension(node, &dict.generators, &results);
             }
             Expr::Yield(_) | Expr::YieldFrom(_) => {

@@ -114,7 +114,11 @@ pub fn analyse(body: &[Stmt], file: &File, imports: &Imports, reporter: &mut Rep
         for (name, at) in &scopes[id].nonlocal {
             if !matches!(scopes.home(id, name), Home::Variable(_)) {
                 let remedy = "`nonlocal` names a variable of a function around this one";
-                reporter.syntax_error(at, format!("no binding for nonlocal '{name}' found"), remedy);
+                reporter.syntax_error(
+                    at,
+                    format!("no binding for nonlocal '{name}' found"),
+                    remedy,
+                );
             }
         }
         let names = scopes[id].used.iter().chain(scopes[id].nonlocal.keys());
