@@ -3,6 +3,8 @@
 //! They all travel as the `Err` of one `Result`, so that `?` carries them out of any depth of
 //! library code to the interpreter, which acts on them with nothing left on the host's stack.
 
+use crate::interpreter::Resumption;
+use crate::machine::Stop;
 use crate::types::Type;
 use crate::value::Value;
 
@@ -24,6 +26,12 @@ pub enum Cause {
     Ask { function: Value, arguments: Vec<Value> },
     /// Call a function, whose value is this instruction's. See [`crate::Machine::delegate`].
     Delegate { function: Value, arguments: Vec<Value> },
+    /// Run a generator, whose next value is this instruction's.
+    Resume { generator: Value, how: Resumption },
+    /// Like `Delegate`, but the function runs inside a new boundary with this handle.
+    Boundary { function: Value, arguments: Vec<Value>, handle: Value },
+    /// Return to the host, whose answer is this instruction's value.
+    Stop(Stop),
     /// CPython would do something that we do not. Cannot be caught.
     Unsupported(String),
     /// Cannot be caught.

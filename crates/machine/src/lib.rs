@@ -6,6 +6,7 @@
 //! program is ever on the host's stack.
 #![allow(dead_code, unused_imports)]
 
+mod agent;
 pub mod bytecode;
 mod error;
 mod heap;
@@ -19,8 +20,11 @@ mod stack;
 mod types;
 mod value;
 
+pub use agent::{
+    Answer, Ending, Failure, FrameReport, Problem, RefusalReason, Request, TableOperation, add_json,
+};
 pub use image::ImageError;
 pub use library::{PRELUDE, is_builtin, library_source, native_names};
-pub use machine::{Budget, Failure, Machine, Output, Stop};
+pub use machine::{Budget, Machine, Output, Stop};
 pub use module::{Manifest, Module, ModuleError, ModuleHash, ProgramHash};
 pub use program::Program;

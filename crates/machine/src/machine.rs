@@ -2,7 +2,10 @@
 
 use std::sync::Arc;
 
+use crate::agent::{Answer, Ending, Failure, Request};
+use crate::error::Result;
 use crate::heap::Heap;
+use crate::interpreter::Unwound;
 use crate::program::Program;
 use crate::stack::Frame;
 use crate::value::Value;
@@ -35,6 +38,9 @@ pub struct Machine {
     /// instructions, so never saved.
     pub(crate) answers: Vec<Value>,
     pub(crate) answers_used: usize,
+    /// What the host has answered, until the machine next runs.
+    pub(crate) undelivered: Option<Result<Answer>>,
+    pub(crate) unwound: Unwound,
     pub(crate) output: Vec<Output>,
 }
 
@@ -54,16 +60,12 @@ pub enum Stop {
     Paused,
     /// The top level has run to its end.
     Built,
+    /// The innermost boundary needs the host. Call [`Machine::resume`] with the answer.
+    Request(Request),
+    /// The innermost boundary has ended. If it has a caller, [`Answer::Ended`] lets that go on.
+    Ended(Ending),
+    /// The same, but it has failed.
     Failed(Failure),
-}
-
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Failure {
-    /// The exception's class, or `Unsupported` or `BudgetExceeded`.
-    pub kind: String,
-    pub message: String,
-    /// As Python would print it.
-    pub traceback: String,
 }
 
 impl Machine {
@@ -80,6 +82,8 @@ impl Machine {
             pinned: Vec::new(),
             answers: Vec::new(),
             answers_used: 0,
+            undelivered: None,
+            unwound: Unwound::default(),
             output: Vec::new(),
         }
     }
@@ -96,15 +100,6 @@ impl Machine {
         let role = crate::stack::Role::Boundary;
         machine.frames.push(Frame { routine, pc: 0, base: 1, answers: 0, role });
         machine
-    }
-
-    pub fn run(&mut self) -> Stop {
-        Stop::Built
-    }
-
-    /// Runs one instruction, and returns [`Stop::Paused`] unless it stops for another reason.
-    pub fn step(&mut self) -> Stop {
-        Stop::Built
     }
 
     pub fn take_output(&mut self) -> Vec<Output> {

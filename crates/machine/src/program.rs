@@ -79,6 +79,18 @@ impl Program {
         self.global(ModuleId(0), name).or_else(|| library::builtin(name))
     }
 
+    /// The same, if a program may name it.
+    pub(crate) fn public_builtin(&self, name: &str) -> Option<Value> {
+        let from_prelude = self.global(ModuleId(0), name).filter(|_| !name.starts_with('_'));
+        from_prelude.or_else(|| library::builtin(name).filter(|_| library::is_builtin(name, false)))
+    }
+
+    /// Whether this is the code of a builtin that is written in the prelude.
+    pub(crate) fn is_builtin_routine(&self, id: RoutineId) -> bool {
+        let Routine { module, code, .. } = self.routine(id);
+        *module == ModuleId(0) && !code.qualified_name.contains(['_', '.', '<'])
+    }
+
     /// Adds a unit's code, whose imports must have been added already. It adds no globals' values.
     pub(crate) fn add_unit(&mut self, unit: Unit) -> Result<ModuleId, String> {
         let depths = verify(&unit).map_err(|error| error.to_string())?;

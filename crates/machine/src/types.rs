@@ -151,6 +151,11 @@ builtin_types! {
     KeyboardInterrupt "KeyboardInterrupt" < BaseException,
     SystemExit "SystemExit" < BaseException,
     Moved "Moved" < Exception,
+    AgentFailed "AgentFailed" < Exception,
+    Deadlock "Deadlock" < Exception,
+    Gone "Gone" < Exception,
+    NoSuchResource "NoSuchResource" < Exception,
+    Traceback "traceback" < Object,
 }
 
 impl Type {
@@ -160,6 +165,12 @@ impl Type {
 
     pub fn is_exception(self) -> bool {
         self.is_subtype_of(Type::BaseException)
+    }
+
+    /// Whether it is one of the exceptions of the module `waypoint`.
+    pub fn is_waypoints(self) -> bool {
+        use self::Type::*;
+        matches!(self, Moved | AgentFailed | Deadlock | Gone | NoSuchResource)
     }
 
     /// Whether a program can name this class without importing it.
@@ -182,6 +193,6 @@ impl Type {
         let is_for_classes =
             matches!(self, Object | Type | Property | StaticMethod | ClassMethod | Super);
         let is_adapter = matches!(self, Enumerate | Zip | Map | Filter | Reversed);
-        is_value || is_for_classes || is_adapter || (self.is_exception() && self != Moved)
+        is_value || is_for_classes || is_adapter || (self.is_exception() && !self.is_waypoints())
     }
 }

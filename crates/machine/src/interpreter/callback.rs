@@ -58,13 +58,22 @@ impl Machine {
         Err(Cause::Delegate { function, arguments }.into())
     }
 
+    /// The same for a call of anything.
+    pub(super) fn delegate_call<T>(&self, callee: Value, mut arguments: Vec<Value>) -> Result<T> {
+        if let Some(Object::Function(_)) = self.heap.object(callee)? {
+            return Err(Cause::Delegate { function: callee, arguments }.into());
+        }
+        arguments.insert(0, callee);
+        self.delegate("_call", &arguments)
+    }
+
     fn next_answer(&mut self) -> Option<Value> {
         let answer = self.answers.get(self.answers_used).copied()?;
         self.answers_used += 1;
         Some(answer)
     }
 
-    pub(super) fn helper(&self, name: &str) -> Result<Value> {
+    pub(crate) fn helper(&self, name: &str) -> Result<Value> {
         let helper = self.heap.program().global(ModuleId(0), name);
         helper.ok_or_else(|| fault(format!("the prelude has no `{name}`")))
     }

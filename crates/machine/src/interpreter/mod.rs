@@ -1,4 +1,235 @@
-//! The interpreter.
+//! The interpreter: a loop that takes the machine from one state to the next.
+//!
+//! `dispatch` defines every instruction. One that cannot finish by itself returns an interrupt,
+//! which this module turns into a new frame, an unwinding or a stop. So the loop never re-enters
+//! itself, and between any two instructions the whole state is in the machine's fields.
 
+mod attribute;
+mod call;
 mod callback;
+mod class;
+mod dispatch;
+mod exception;
+mod generator;
+mod members;
 mod operator;
+mod parameters;
+mod slots;
+mod unwind;
+
+use std::sync::Arc;
+
+pub use generator::Resumption;
+pub use unwind::Unwound;
+
+use crate::bytecode::Op;
+use crate::error::{Cause, Interrupt, Result, fault, type_error};
+use crate::library::Native;
+use crate::machine::{Machine, Stop};
+use crate::program::Program;
+use crate::stack::{Frame, Role};
+use crate::value::Value;
+
+pub const NATIVES: &[&[Native]] =
+    &[attribute::NATIVES, class::NATIVES, exception::NATIVES, generator::NATIVES, slots::NATIVES];
+
+/// `None` while the machine can go on by itself.
+type Flow = Option<Stop>;
+
+impl Machine {
+    /// Runs until the machine needs its host.
+    pub fn run(&mut self) -> Stop {
+        let program = Arc::clone(self.heap.program());
+        loop {
+            if let Some(stop) = self.advance(&program) {
+                return stop;
+            }
+        }
+    }
+
+    /// Runs one instruction, and returns [`Stop::Paused`] unless it stops for another reason.
+    pub fn step(&mut self) -> Stop {
+        let program = Arc::clone(self.heap.program());
+        self.advance(&program).unwrap_or(Stop::Paused)
+    }
+
+    fn advance(&mut self, program: &Program) -> Flow {
+        let mut outcome = self.try_advance(program);
+        // Acting on an interrupt can cause another, as when a callee rejects its arguments.
+        let flow = loop {
+            match outcome {
+                Ok(flow) => break flow,
+                Err(interrupt) => outcome = self.handle(interrupt),
+            }
+        };
+        self.answers.clear();
+        flow
+    }
+
+    fn try_advance(&mut self, program: &Program) -> Result<Flow> {
+        if let Some(answer) = self.undelivered.take() {
+            return self.accept(answer).map(|()| None);
+        }
+        if self.is_waiting || self.frames.is_empty() {
+            return Err(fault("the machine was run without the answer that it waits for"));
+        }
+        if self.heap.wants_collection() {
+            self.unwound.clear();
+            self.heap.collect(&[&self.stack, &self.unfrozen_globals])?;
+        }
+        self.heap.charge(1)?;
+        let answers = std::mem::take(&mut self.frame_mut().answers) as usize;
+        self.answers_used = 0;
+        if answers > 0 {
+            self.heap.charge(answers)?;
+            let first = self.stack.len() - answers;
+            self.answers.extend(self.stack.drain(first..));
+        }
+        let frame = self.frame();
+        let routine = program.routine(frame.routine);
+        self.execute(routine, routine.code.ops[frame.pc as usize])
+    }
+
+    fn handle(&mut self, interrupt: Interrupt) -> Result<Flow> {
+        match *interrupt.0 {
+            Cause::Raise(class, message) => {
+                let message = self.heap.new_str(message)?;
+                Err(Cause::RaiseWith(class, vec![message]).into())
+            }
+            Cause::RaiseWith(class, arguments) => {
+                let exception = self.new_exception(Value::builtin_type(class), &arguments)?;
+                self.raise(exception)
+            }
+            Cause::Throw(exception) => self.raise(exception),
+            Cause::Ask { function, arguments } => {
+                self.frame_mut().answers = self.answers.len() as u32;
+                self.stack.append(&mut self.answers);
+                self.enter(function, &arguments, &[], Role::Answer, Value::NONE)
+            }
+            Cause::Delegate { function, arguments } => {
+                self.pop_operands();
+                self.enter(function, &arguments, &[], Role::Call, Value::NONE)
+            }
+            Cause::Resume { generator, how } => {
+                self.pop_operands();
+                self.resume_generator(generator, how)
+            }
+            Cause::Boundary { function, arguments, handle } => {
+                self.pop_operands();
+                self.enter(function, &arguments, &[], Role::Boundary, handle)
+            }
+            Cause::Stop(stop) => {
+                self.pop_operands();
+                self.is_waiting = true;
+                Ok(Some(stop))
+            }
+            fatal @ (Cause::Unsupported(_) | Cause::Exhausted(_) | Cause::Fault(_)) => {
+                Ok(Some(Stop::Failed(self.failure_from(fatal.into()))))
+            }
+        }
+    }
+
+    /// Ends the top frame with this value.
+    fn leave(&mut self, value: Value) -> Result<Flow> {
+        if self.frame().role == Role::Boundary {
+            // An agent ends by telling its host, so only a top level gets here.
+            return self
+                .at_top_level()
+                .then_some(Some(Stop::Built))
+                .ok_or_else(|| fault("an agent returned past its boundary"));
+        }
+        let (role, anchor) = self.pop_frame();
+        match role {
+            Role::Answer => {
+                self.stack.push(value);
+                self.frame_mut().answers += 1;
+            }
+            Role::Initializer if value.is_none() => self.deliver(anchor)?,
+            Role::Initializer => return Err(type_error("__init__() should return None")),
+            Role::Generator => self.generator_returned(anchor, value)?,
+            Role::Call | Role::Boundary => self.deliver(value)?,
+        }
+        Ok(None)
+    }
+
+    /// Finishes the top frame's instruction, whose operands are popped, with a value that was
+    /// computed elsewhere.
+    pub(crate) fn deliver(&mut self, value: Value) -> Result<()> {
+        use Op::*;
+        match self.current_op() {
+            Call(_) | CallMethod(_) | CallKeywords(_) | CallSpread => self.stack.push(value),
+            GetItem | GetAttr(_) | GetIter | Unary(_) | Binary(_) | InPlace(_) | Compare(_) => {
+                self.stack.push(value);
+            }
+            LoadMethod(_) => self.stack.extend([value, Value::UNBOUND]),
+            SetItem | DeleteItem | SetAttr(_) | DeleteAttr(_) => {}
+            _ => return Err(fault("a value came back to an instruction that expects none")),
+        }
+        self.frame_mut().pc += 1;
+        Ok(())
+    }
+
+    /// Removes the top frame, and returns its role and its anchor.
+    pub(crate) fn pop_frame(&mut self) -> (Role, Value) {
+        let frame = self.frames.pop().expect("a running machine has a frame");
+        let anchor = self.anchor(frame);
+        self.stack.truncate(frame.base as usize - 1);
+        (frame.role, anchor)
+    }
+
+    pub(crate) fn anchor(&self, frame: Frame) -> Value {
+        self.stack[frame.base as usize - 1]
+    }
+
+    fn pop_operands(&mut self) {
+        let pops = self.current_op().effect().pops as usize;
+        self.stack.truncate(self.stack.len() - pops);
+    }
+
+    fn current_op(&self) -> Op {
+        let frame = self.frame();
+        self.heap.program().routine(frame.routine).code.ops[frame.pc as usize]
+    }
+
+    #[inline]
+    pub(crate) fn frame(&self) -> Frame {
+        *self.frames.last().expect("a running machine has a frame")
+    }
+
+    #[inline]
+    fn frame_mut(&mut self) -> &mut Frame {
+        self.frames.last_mut().expect("a running machine has a frame")
+    }
+
+    /// The operand at this depth. The top is at depth 0.
+    #[inline]
+    fn peek(&self, depth: usize) -> Value {
+        self.stack[self.stack.len() - 1 - depth]
+    }
+
+    fn top(&self, count: usize) -> &[Value] {
+        &self.stack[self.stack.len() - count..]
+    }
+
+    /// Finishes an instruction: replaces its operands with its results, and moves on.
+    #[inline]
+    fn finish<const N: usize>(&mut self, pops: usize, results: [Value; N]) -> Result<Flow> {
+        self.stack.truncate(self.stack.len() - pops);
+        self.stack.extend(results);
+        self.frame_mut().pc += 1;
+        Ok(None)
+    }
+
+    /// The same, going on at `target`.
+    #[inline]
+    fn jump<const N: usize>(
+        &mut self,
+        pops: usize,
+        results: [Value; N],
+        target: u32,
+    ) -> Result<Flow> {
+        self.finish(pops, results)?;
+        self.frame_mut().pc = target;
+        Ok(None)
+    }
+}

@@ -1,28 +1,342 @@
-//! Operators and truth on any values.
+//! Operators on any values: the program's special methods first, then the built-in meaning.
 
-use crate::bytecode::{BinaryOp, Comparison};
-use crate::error::{Result, fault};
+use crate::bytecode::{BinaryOp, Comparison, UnaryOp};
+use crate::error::{Interrupt, Result, key_error, type_error};
+use crate::heap::View;
+use crate::library::{container, number, text};
 use crate::machine::Machine;
+use crate::types::Type;
 use crate::value::Value;
+
+pub(super) struct Spelling {
+    pub op: BinaryOp,
+    symbol: &'static str,
+    pub forward: &'static str,
+    pub reflected: &'static str,
+    pub in_place: &'static str,
+}
+
+macro_rules! spellings {
+    ($($op:ident $symbol:literal $name:literal,)*) => {
+        /// In the order of [`BinaryOp`].
+        pub(super) const SPELLINGS: &[Spelling] = &[$(Spelling {
+            op: BinaryOp::$op,
+            symbol: $symbol,
+            forward: concat!("__", $name, "__"),
+            reflected: concat!("__r", $name, "__"),
+            in_place: concat!("__i", $name, "__"),
+        },)*];
+    };
+}
+
+spellings! {
+    Add "+" "add",
+    Subtract "-" "sub",
+    Multiply "*" "mul",
+    MatrixMultiply "@" "matmul",
+    Divide "/" "truediv",
+    FloorDivide "//" "floordiv",
+    Modulo "%" "mod",
+    Power "** or pow()" "pow",
+    ShiftLeft "<<" "lshift",
+    ShiftRight ">>" "rshift",
+    And "&" "and",
+    Or "|" "or",
+    Xor "^" "xor",
+    DivMod "divmod()" "divmod",
+}
+
+/// A comparison's symbol and method, and the one that says the same with the operands exchanged.
+pub(super) fn comparison_spelling(op: Comparison) -> (&'static str, &'static str, Comparison) {
+    match op {
+        Comparison::Equal => ("==", "__eq__", Comparison::Equal),
+        Comparison::NotEqual => ("!=", "__ne__", Comparison::NotEqual),
+        Comparison::Less => ("<", "__lt__", Comparison::Greater),
+        Comparison::LessOrEqual => ("<=", "__le__", Comparison::GreaterOrEqual),
+        Comparison::Greater => (">", "__gt__", Comparison::Less),
+        Comparison::GreaterOrEqual => (">=", "__ge__", Comparison::LessOrEqual),
+    }
+}
+
+pub(super) fn unary_spelling(op: UnaryOp) -> (&'static str, &'static str) {
+    match op {
+        UnaryOp::Negative => ("-", "__neg__"),
+        UnaryOp::Positive => ("+", "__pos__"),
+        UnaryOp::Invert => ("~", "__invert__"),
+    }
+}
 
 impl Machine {
     /// `bool(value)`. May ask.
-    pub(crate) fn truth(&mut self, _value: Value) -> Result<bool> {
-        Err(fault("not written yet"))
+    pub(crate) fn truth(&mut self, value: Value) -> Result<bool> {
+        if let Some(answer) = self.ask_special(value, "__bool__", &[])? {
+            return match self.heap.view(&answer)? {
+                View::Bool(truth) => Ok(truth),
+                _ => Err(self.heap.expected("__bool__ to return bool", answer)),
+            };
+        }
+        let plain = self.heap.plain(value)?;
+        Ok(match self.heap.view(&plain)? {
+            View::None => false,
+            View::Bool(truth) => truth,
+            View::Int(number) => number != 0,
+            View::Float(number) => number != 0.0,
+            _ if self.heap.special(value, "__len__")?.is_some() => self.length(value)? != 0,
+            View::Range(range) => range.len() != 0,
+            _ => container::length(self, plain)? != Some(0),
+        })
+    }
+
+    pub(super) fn unary(&mut self, op: UnaryOp, operand: Value) -> Result<Value> {
+        let (symbol, name) = unary_spelling(op);
+        if let Some(method) = self.heap.special(operand, name)? {
+            return self.delegate_method(method, operand, &[]);
+        }
+        number::unary(self, op, self.heap.plain(operand)?)?.ok_or_else(|| {
+            let class = self.heap.type_name(operand);
+            type_error(format!("bad operand type for unary {symbol}: '{class}'"))
+        })
     }
 
     /// `left + right` and the rest, with reflection and `NotImplemented`. May ask.
-    pub(crate) fn binary(&mut self, _op: BinaryOp, _left: Value, _right: Value) -> Result<Value> {
-        Err(fault("not written yet"))
+    pub(crate) fn binary(&mut self, op: BinaryOp, left: Value, right: Value) -> Result<Value> {
+        let has_instance =
+            self.heap.instance(left)?.is_some() || self.heap.instance(right)?.is_some();
+        let value = match has_instance {
+            true => self.overloaded_binary(op, left, right)?,
+            false => self.plain_binary(op, left, right)?,
+        };
+        if let Some(value) = value {
+            return Ok(value);
+        }
+        if op == BinaryOp::Or && self.can_form_union(left, right)? {
+            return self.ask("_union", &[left, right]);
+        }
+        let (left, right) = (self.heap.type_name(left), self.heap.type_name(right));
+        let symbol = SPELLINGS[op as usize].symbol;
+        Err(type_error(format!("unsupported operand type(s) for {symbol}: '{left}' and '{right}'")))
+    }
+
+    fn can_form_union(&self, left: Value, right: Value) -> Result<bool> {
+        let kinds = (self.heap.builtin_type_of(left)?, self.heap.builtin_type_of(right)?);
+        Ok(matches!(kinds, (Type::Type, Type::Type | Type::None) | (Type::None, Type::Type)))
+    }
+
+    fn overloaded_binary(
+        &mut self,
+        op: BinaryOp,
+        left: Value,
+        right: Value,
+    ) -> Result<Option<Value>> {
+        let Spelling { forward, reflected, .. } = SPELLINGS[op as usize];
+        let (left_class, right_class) = (self.heap.class_of(left)?, self.heap.class_of(right)?);
+        let has_forward = self.heap.special(left, forward)?.is_some();
+        let reflection = self.heap.special(right, reflected)?.filter(|_| left_class != right_class);
+        let overrides = self.heap.is_subclass(right_class, left_class)?
+            && reflection != self.heap.special(left, reflected)?;
+        // Concatenation and repetition are what CPython tries last.
+        let is_sequence_op = matches!(op, BinaryOp::Add | BinaryOp::Multiply)
+            && matches!(
+                self.heap.builtin_type_of(left)?,
+                Type::List | Type::Tuple | Type::Str | Type::Bytes
+            );
+        let reflects_first =
+            reflection.is_some() && (overrides || (is_sequence_op && !has_forward));
+        if reflects_first && let Some(value) = self.try_special(right, reflected, left)? {
+            return Ok(Some(value));
+        }
+        let (plain_left, plain_right) = (self.heap.plain(left)?, self.heap.plain(right)?);
+        // `%` formats its right side as it is, by its own `__str__`.
+        let is_formatting = op == BinaryOp::Modulo
+            && matches!(self.heap.view(&plain_left)?, View::Str(_) | View::Bytes(_));
+        let value = match has_forward {
+            true => self.try_special(left, forward, right)?,
+            false => {
+                self.plain_binary(op, plain_left, if is_formatting { right } else { plain_right })?
+            }
+        };
+        match value {
+            Some(value) => Ok(Some(value)),
+            None if reflection.is_some() && !reflects_first => {
+                self.try_special(right, reflected, left)
+            }
+            None if reflection.is_none() && has_forward && left_class != right_class => {
+                self.plain_binary(op, plain_left, plain_right)
+            }
+            None => Ok(None),
+        }
+    }
+
+    pub(super) fn plain_binary(
+        &mut self,
+        op: BinaryOp,
+        left: Value,
+        right: Value,
+    ) -> Result<Option<Value>> {
+        if let Some(value) = number::binary(self, op, left, right)? {
+            return Ok(Some(value));
+        }
+        if let Some(value) = text::binary(self, op, left, right)? {
+            return Ok(Some(value));
+        }
+        container::binary(self, op, left, right)
+    }
+
+    /// The value of a special method, unless it is missing or gives `NotImplemented`.
+    fn try_special(&mut self, receiver: Value, name: &str, other: Value) -> Result<Option<Value>> {
+        let answer = self.ask_special(receiver, name, &[other])?;
+        Ok(answer.filter(|answer| *answer != Value::NOT_IMPLEMENTED))
+    }
+
+    pub(super) fn in_place(&mut self, op: BinaryOp, left: Value, right: Value) -> Result<Value> {
+        let name = SPELLINGS[op as usize].in_place;
+        let changed = match self.heap.special(left, name)? {
+            Some(_) => self.try_special(left, name, right)?,
+            None if self.adds_itself_to_list(op, left, right)? => {
+                self.try_special(right, "__radd__", left)?
+            }
+            None => self.builtin_in_place(op, left, right)?,
+        };
+        changed.map_or_else(|| self.binary(op, left, right), Ok)
+    }
+
+    fn adds_itself_to_list(&self, op: BinaryOp, left: Value, right: Value) -> Result<bool> {
+        Ok(op == BinaryOp::Add
+            && self.heap.special(right, "__radd__")?.is_some()
+            && self.heap.builtin_type_of(left)? == Type::List)
+    }
+
+    pub(super) fn builtin_in_place(
+        &mut self,
+        op: BinaryOp,
+        left: Value,
+        right: Value,
+    ) -> Result<Option<Value>> {
+        let plain = self.heap.plain(left)?;
+        let name = SPELLINGS[op as usize].in_place;
+        if plain == left {
+            return container::in_place(self, op, left, right);
+        }
+        if !super::members::exists_in_cpython(self.heap.builtin_type_of(left)?, name) {
+            return Ok(None);
+        }
+        // The plain operator would give back the plain value, where the instance is wanted.
+        let name = self.heap.new_str(name)?;
+        self.ask("_in_place_within", &[left, name, right]).map(Some)
     }
 
     /// `left < right` and the rest, with reflection and `NotImplemented`. May ask.
-    pub(crate) fn compare(
+    pub(crate) fn compare(&mut self, op: Comparison, left: Value, right: Value) -> Result<Value> {
+        let value =
+            match self.heap.instance(left)?.is_some() || self.heap.instance(right)?.is_some() {
+                true => self.overloaded_compare(op, left, right)?,
+                false => container::compare(self, op, left, right)?,
+            };
+        match (value, op) {
+            (Some(value), _) => Ok(value),
+            (None, Comparison::Equal) => Ok(Value::bool(left == right)),
+            (None, Comparison::NotEqual) => Ok(Value::bool(left != right)),
+            (None, _) => Err(self.unordered(op, left, right)),
+        }
+    }
+
+    fn unordered(&self, op: Comparison, left: Value, right: Value) -> Interrupt {
+        let (left, right) = (self.heap.type_name(left), self.heap.type_name(right));
+        let (symbol, ..) = comparison_spelling(op);
+        type_error(format!("'{symbol}' not supported between instances of '{left}' and '{right}'"))
+    }
+
+    fn overloaded_compare(
         &mut self,
-        _op: Comparison,
-        _left: Value,
-        _right: Value,
-    ) -> Result<Value> {
-        Err(fault("not written yet"))
+        op: Comparison,
+        left: Value,
+        right: Value,
+    ) -> Result<Option<Value>> {
+        let (left_class, right_class) = (self.heap.class_of(left)?, self.heap.class_of(right)?);
+        let mut sides = [(op, left, right), (comparison_spelling(op).2, right, left)];
+        if left_class != right_class && self.heap.is_subclass(right_class, left_class)? {
+            sides.reverse();
+        }
+        for (op, receiver, other) in sides {
+            let name = comparison_spelling(op).1;
+            let value = match self.heap.special(receiver, name)? {
+                Some(_) => self.try_special(receiver, name, other)?,
+                None => self.builtin_compare(op, receiver, other)?,
+            };
+            if value.is_some() {
+                return Ok(value);
+            }
+        }
+        Ok(None)
+    }
+
+    /// The comparison method that the receiver inherits from its built-in ancestor.
+    pub(super) fn builtin_compare(
+        &mut self,
+        op: Comparison,
+        receiver: Value,
+        other: Value,
+    ) -> Result<Option<Value>> {
+        let (left, right) = (self.heap.plain(receiver)?, self.heap.plain(other)?);
+        if self.heap.instance(left)?.is_none() {
+            let accepts = super::slots::accepts(&self.heap, left, right)?;
+            return if accepts { container::compare(self, op, left, right) } else { Ok(None) };
+        }
+        match op {
+            Comparison::NotEqual if self.heap.special(receiver, "__eq__")?.is_some() => {
+                let Some(equal) = self.try_special(receiver, "__eq__", other)? else {
+                    return Ok(None);
+                };
+                Ok(Some(Value::bool(!self.truth(equal)?)))
+            }
+            Comparison::Equal | Comparison::NotEqual if receiver == other => {
+                Ok(Some(Value::bool(op == Comparison::Equal)))
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// `item in container`. May ask.
+    pub(crate) fn contains(&mut self, container: Value, item: Value) -> Result<bool> {
+        match self.ask_special(container, "__contains__", &[item])? {
+            Some(answer) => self.truth(answer),
+            None => container::contains(self, self.heap.plain(container)?, item),
+        }
+    }
+
+    pub(super) fn get_item(&mut self, container: Value, key: Value) -> Result<Value> {
+        if let Some(method) = self.heap.special(container, "__getitem__")? {
+            return self.delegate_method(method, container, &[key]);
+        }
+        if self.heap.builtin_type_of(container)? == Type::Type {
+            return self.delegate("_subscript_class", &[container, key]);
+        }
+        self.builtin_get_item(container, key)
+    }
+
+    pub(super) fn builtin_get_item(&mut self, container: Value, key: Value) -> Result<Value> {
+        let plain = self.heap.plain(container)?;
+        let View::Dict(dict) = self.heap.view(&plain)? else {
+            return container::get_item(self, plain, key);
+        };
+        match (self.heap.lookup(dict, key)?, self.heap.special(container, "__missing__")?) {
+            (Some(value), _) => Ok(value),
+            (None, Some(method)) => self.delegate_method(method, container, &[key]),
+            (None, None) => Err(key_error(key)),
+        }
+    }
+
+    pub(super) fn set_item(&mut self, container: Value, key: Value, value: Value) -> Result<()> {
+        match self.heap.special(container, "__setitem__")? {
+            Some(method) => self.delegate_method(method, container, &[key, value]),
+            None => container::set_item(self, self.heap.plain(container)?, key, value),
+        }
+    }
+
+    pub(super) fn delete_item(&mut self, container: Value, key: Value) -> Result<()> {
+        match self.heap.special(container, "__delitem__")? {
+            Some(method) => self.delegate_method(method, container, &[key]),
+            None => container::delete_item(self, self.heap.plain(container)?, key),
+        }
     }
 }

@@ -1,1 +1,275 @@
+"""The parts of the interpreter that call the program, and so are written in its language."""
 
+
+# Calls
+
+
+def _call(function, /, *arguments):
+    return function(*arguments)
+
+
+def _call_for_effect(function, /, *arguments):
+    function(*arguments)
+
+
+def _call_method(method, receiver, /, *arguments):
+    return _bind(method, receiver)(*arguments)
+
+
+def _apply(function, positional, keywords):
+    return function(*positional, **keywords)
+
+
+def _take(iterable, count):
+    items = []
+    for item in iterable:
+        items.append(item)
+        if len(items) == count:
+            break
+    return items
+
+
+def _extend(items, iterable):
+    items.extend(iterable)
+    return items
+
+
+def _merge(merged, mapping):
+    if not hasattr(mapping, "keys"):
+        raise TypeError(f"'{type(mapping).__name__}' object is not a mapping")
+    merged.update(mapping)
+    return merged
+
+
+def _merge_keywords(merged, mapping):
+    more = mapping if type(mapping) is dict else _merge({}, mapping)
+    if merged:
+        for name in more:
+            if name in merged:
+                raise TypeError(f"got multiple values for keyword argument '{name}'")
+    merged.update(more)
+    return merged
+
+
+def _import_name(module, name):
+    if not hasattr(module, name):
+        raise ImportError(f"cannot import name '{name}' from '{module.__name__}'")
+    return getattr(module, name)
+
+
+def _in_place_within(instance, name, other):
+    result = _special(_plain(instance), name)(other)
+    return result if result is NotImplemented else instance
+
+
+# Classes
+
+
+def _build_class(body, name, qualified_name, /, *bases, **keywords):
+    if len(bases) > 1:
+        _unsupported("multiple inheritance")
+    if "metaclass" in keywords:
+        _unsupported("a metaclass")
+    base = bases[0] if bases else object
+    if not isinstance(base, type):
+        if not hasattr(base, "__mro_entries__"):
+            raise TypeError("a base must be a class")
+        base = base.__mro_entries__(bases)[0]
+    namespace = {}
+    cell = body(namespace)
+    if hasattr(base, "__build_subclass__"):
+        return base.__build_subclass__(name, qualified_name, namespace, **keywords)
+    return _make_class(name, qualified_name, base, namespace, cell, keywords)
+
+
+def _type(name, bases, namespace, module):
+    if not (isinstance(bases, tuple) and isinstance(namespace, dict)):
+        raise TypeError("type() takes a name, a tuple of bases and a dict")
+    if len(bases) > 1:
+        _unsupported("multiple inheritance")
+    namespace = dict(namespace)
+    namespace.setdefault("__module__", module)
+    return _make_class(name, name, bases[0] if bases else object, namespace, None, {})
+
+
+def _make_class(name, qualified_name, base, namespace, cell, keywords):
+    qualified_name = namespace.pop("__qualname__", qualified_name)
+    namespace.setdefault("__doc__", None)
+    function = type(_make_class)
+    if type(namespace.get("__new__")) is function:
+        namespace["__new__"] = staticmethod(namespace["__new__"])
+    for implicit in ("__init_subclass__", "__class_getitem__"):
+        if type(namespace.get(implicit)) is function:
+            namespace[implicit] = classmethod(namespace[implicit])
+    cls = _new_class(name, qualified_name, base, namespace, cell)
+    for key, value in namespace.items():
+        if type(value) is not property and (set_name := _special(value, "__set_name__")):
+            try:
+                set_name(cls, key)
+            except Exception as error:
+                raise RuntimeError(f"Error calling __set_name__ for '{key}' in '{name}'") from error
+    super(cls, cls).__init_subclass__(**keywords)
+    return cls
+
+
+def _instantiate(cls, positional, keywords):
+    instance = cls.__new__(cls, *positional, **keywords)
+    if isinstance(instance, cls):
+        if _special(instance, "__init__")(*positional, **keywords) is not None:
+            raise TypeError("__init__() should return None")
+    return instance
+
+
+def _subscript_class(cls, key):
+    for each in cls.__mro__:
+        if each in (list, tuple, dict, set, frozenset, enumerate) or cls is type:
+            return _generic_alias(cls, key)
+        if each.__module__ != "builtins" and "__class_getitem__" in each.__dict__:
+            return cls.__class_getitem__(key)
+    raise TypeError(f"type '{cls.__name__}' is not subscriptable")
+
+
+def _isinstance(value, classes):
+    if isinstance(classes, tuple):
+        return any(isinstance(value, each) for each in classes)
+    check = _special(classes, "__instancecheck__")
+    if check is None:
+        raise TypeError("isinstance() arg 2 must be a type, a tuple of types, or a union")
+    return bool(check(value))
+
+
+def _issubclass(cls, classes):
+    if isinstance(classes, tuple):
+        return any(issubclass(cls, each) for each in classes)
+    check = _special(classes, "__subclasscheck__")
+    if check is None:
+        raise TypeError("issubclass() arg 2 must be a class, a tuple of classes, or a union")
+    return bool(check(cls))
+
+
+# Attributes
+
+
+def _compute_or_getattr(instance, name, function, /, *arguments):
+    try:
+        return function(*arguments)
+    except AttributeError:
+        pass
+    return _special(instance, "__getattr__")(name)
+
+
+def _getattr_or(value, name, default):
+    try:
+        return getattr(value, name)
+    except AttributeError:
+        return default
+
+
+def _hasattr(value, name):
+    try:
+        getattr(value, name)
+    except AttributeError:
+        return False
+    return True
+
+
+def vars(*value):
+    if not value:
+        _unsupported("`vars` without an argument")
+    if len(value) > 1 or not hasattr(value[0], "__dict__"):
+        raise TypeError("vars() takes one argument, which must have a __dict__")
+    return value[0].__dict__
+
+
+# Exceptions and `with`
+
+
+def _with_methods(manager):
+    enter = _special(manager, "__enter__")
+    leave = _special(manager, "__exit__")
+    if enter is None or leave is None:
+        name = type(manager).__name__
+        raise TypeError(f"'{name}' object does not support the context manager protocol")
+    return enter, leave
+
+
+def _exit_arguments(error):
+    return type(error), error, error.__traceback__
+
+
+def _add_note(error, note):
+    if not isinstance(note, str):
+        raise TypeError("note must be a str")
+    if not hasattr(error, "__notes__"):
+        error.__notes__ = []
+    error.__notes__.append(note)
+
+
+def _exception_with_value(cls, value):
+    if not (isinstance(cls, type) and issubclass(cls, BaseException)):
+        raise TypeError("only an exception class may have a separate value")
+    if isinstance(value, cls):
+        return value
+    return cls(*value) if isinstance(value, tuple) else cls(value)
+
+
+# Generators
+
+
+def _close(generator):
+    if generator.gi_running:
+        raise ValueError("generator already executing")
+    try:
+        generator.throw(GeneratorExit)
+    except (GeneratorExit, StopIteration):
+        return
+    raise RuntimeError("generator ignored GeneratorExit")
+
+
+def _send_onward(iterator, value):
+    try:
+        if value is None:
+            return False, _special(iterator, "__next__")()
+        return False, iterator.send(value)
+    except StopIteration as end:
+        return True, end.value
+
+
+def _throw_onward(iterator, error):
+    if isinstance(error, GeneratorExit):
+        if hasattr(iterator, "close"):
+            iterator.close()
+        raise error
+    if not hasattr(iterator, "throw"):
+        raise error
+    try:
+        return False, iterator.throw(error)
+    except StopIteration as end:
+        return True, end.value
+
+
+# The ends of an agent. Each of these is the frame that marks a boundary.
+
+
+def _launch(module, arguments):
+    arguments = _native("agent.from_json")(arguments)
+    _native("agent.end_with_json")(module.main(*arguments))
+
+
+def _enclose(function, arguments):
+    _native("agent.end")(function(*arguments))
+
+
+def _spawned(task):
+    task = _native("agent.unpack")(task)
+    _native("agent.end")(task[0](*task[1]))
+
+
+def _uncaught(chain, state):
+    messages = []
+    for error in chain:
+        try:
+            messages.append(str(error))
+        except BaseException:
+            messages.append("<exception str() failed>")
+    _native("agent.fail")(chain, messages, state)

@@ -27,10 +27,17 @@ pub const PRELUDE: &str = concat!(
 
 /// Every table of natives.
 fn tables() -> impl Iterator<Item = &'static [Native]> {
-    [number::NATIVES, text::NATIVES, container::NATIVES, modules::NATIVES]
-        .into_iter()
-        .flatten()
-        .copied()
+    [
+        number::NATIVES,
+        text::NATIVES,
+        container::NATIVES,
+        modules::NATIVES,
+        crate::interpreter::NATIVES,
+        &[crate::agent::NATIVES],
+    ]
+    .into_iter()
+    .flatten()
+    .copied()
 }
 
 /// The source of a module of the library, such as `json`.

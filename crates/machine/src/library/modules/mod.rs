@@ -36,6 +36,7 @@ pub fn source(name: &str) -> Option<&'static str> {
         "itertools" => include_str!("itertools.py"),
         "operator" => include_str!("operator.py"),
         "string" => include_str!("string.py"),
+        "waypoint" => include_str!("../../agent/waypoint.py"),
         _ => return None,
     })
 }

@@ -1,0 +1,175 @@
+//! Agents: starting one, the boundaries between them, and the conversation with the host.
+//!
+//! A boundary is a frame with a mark on it (`reset`), and `go` takes the frames from the innermost
+//! mark up (`shift`). The machine only offers that capture: whether the hop happens is the host's to
+//! say, and until it says so nothing has changed.
+
+mod natives;
+mod report;
+mod request;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+
+pub use natives::NATIVES;
+pub use report::{Failure, FrameReport};
+pub use request::{Answer, Ending, Problem, RefusalReason, Request, TableOperation, add_json};
+
+use crate::error::{Result, fault, raise};
+use crate::heap::View;
+use crate::library::modules::json;
+use crate::machine::{Budget, Machine};
+use crate::program::{ModuleId, Program};
+use crate::stack::Role;
+use crate::value::Value;
+
+/// What the program may do only in an agent, said when it tries at a top level.
+const NOT_AT_TOP_LEVEL: &str = "a module's top level runs when the program is built, at no place: \
+                                call this from `main`, or from a function that it calls";
+
+impl Machine {
+    /// An agent about to call `main` with a JSON array of arguments. A handle is any bytes by which
+    /// the host wishes to know an agent.
+    pub fn launch(
+        program: Arc<Program>,
+        arguments_json: &str,
+        handle: &[u8],
+        budget: Budget,
+    ) -> std::result::Result<Machine, Failure> {
+        let main = Value::module(ModuleId(program.modules.len().saturating_sub(1) as u32));
+        Machine::new(program, budget).start(handle, "_launch", |machine| {
+            Ok(vec![main, machine.heap.new_str(arguments_json)?])
+        })
+    }
+
+    /// An agent or a server about to run the task of a [`Request::Spawn`].
+    pub fn spawn(
+        program: Arc<Program>,
+        task: Bytes,
+        handle: &[u8],
+        budget: Budget,
+    ) -> std::result::Result<Machine, Failure> {
+        Machine::new(program, budget)
+            .start(handle, "_spawned", |machine| Ok(vec![machine.heap.new_bytes(task)?]))
+    }
+
+    fn start(
+        mut self,
+        handle: &[u8],
+        entry: &str,
+        arguments: impl FnOnce(&mut Machine) -> Result<Vec<Value>>,
+    ) -> std::result::Result<Machine, Failure> {
+        let entered = arguments(&mut self).and_then(|arguments| {
+            let handle = self.heap.new_bytes(handle.to_vec())?;
+            self.enter(self.helper(entry)?, &arguments, &[], Role::Boundary, handle)
+        });
+        match entered {
+            Ok(_) => Ok(self),
+            Err(interrupt) => Err(self.failure_from(interrupt)),
+        }
+    }
+
+    /// Answers the last [`Request`]. It takes effect when the machine next runs, so run it before
+    /// saving it.
+    pub fn resume(&mut self, answer: Answer) {
+        self.undelivered = Some(Ok(answer));
+    }
+
+    /// Gives the machine the fuel for a new step.
+    pub fn refuel(&mut self, fuel: u64) {
+        self.heap.fuel.set(fuel);
+    }
+
+    pub fn fuel_left(&self) -> u64 {
+        self.heap.fuel.get()
+    }
+
+    /// The handles of the boundaries on the stack, outermost first. Only the last one runs.
+    pub fn handles(&self) -> Vec<Bytes> {
+        let boundaries = self.frames.iter().filter(|frame| frame.role == Role::Boundary);
+        let handle = |anchor: Value| match self.heap.view(&anchor) {
+            Ok(View::Bytes(handle)) => Bytes::copy_from_slice(handle),
+            _ => Bytes::new(),
+        };
+        boundaries.map(|frame| handle(self.anchor(*frame))).collect()
+    }
+
+    /// Whether a caller waits outside the innermost boundary, to go on after [`Answer::Departed`]
+    /// or [`Answer::Ended`].
+    pub fn has_caller(&self) -> bool {
+        self.innermost_boundary() > 0
+    }
+
+    /// After a [`Request::Go`]: the image of the innermost boundary alone, to be restored at the
+    /// destination and resumed with [`Answer::Arrived`]. Without a caller it is also what to keep
+    /// for a refusal. If it raises, the error is the answer to the request: just run the machine.
+    pub fn capture_traveller(&mut self) -> Option<Bytes> {
+        let captured = self.capture_frames(self.innermost_boundary());
+        captured
+            .map(|captured| captured.bytes)
+            .map_err(|error| self.undelivered = Some(Err(error)))
+            .ok()
+    }
+
+    pub(crate) fn innermost_boundary(&self) -> usize {
+        self.frames.iter().rposition(|frame| frame.role == Role::Boundary).unwrap_or(0)
+    }
+
+    /// Whether this is a module being built, rather than an agent.
+    pub(crate) fn at_top_level(&self) -> bool {
+        self.stack.first().is_some_and(|anchor| anchor.is_none())
+    }
+
+    fn require_agent(&self) -> Result<()> {
+        if self.at_top_level() {
+            return Err(raise(crate::types::Type::RuntimeError, NOT_AT_TOP_LEVEL));
+        }
+        Ok(())
+    }
+
+    /// Makes an answer the value of the call that asked for it.
+    pub(crate) fn accept(&mut self, answer: Result<Answer>) -> Result<()> {
+        let was_waiting = std::mem::take(&mut self.is_waiting);
+        let value = match answer? {
+            Answer::Ended => self.leave_boundary()?,
+            _ if !was_waiting => {
+                return Err(fault("the machine was given an answer to no request"));
+            }
+            Answer::Departed => {
+                self.is_waiting = true;
+                // Nothing has run since the traveller was captured, so this finds the same objects.
+                let moved = self.capture_frames(self.innermost_boundary())?.moved;
+                self.is_waiting = false;
+                let handle = self.leave_boundary()?;
+                self.heap.entomb(&moved);
+                handle
+            }
+            Answer::Done => Value::NONE,
+            Answer::Missing => Value::EXHAUSTED,
+            Answer::Arrived => Value::TRUE,
+            Answer::Refused(reason) => self.heap.new_str(reason.name())?,
+            Answer::Number(number) => Value::float(number),
+            Answer::Text(text) => self.heap.new_str(text)?,
+            Answer::Json(text) => json::decode(self, &text)?,
+            Answer::Bytes(bytes) => self.heap.new_bytes(bytes)?,
+            Answer::Parcel(parcel) => self.unpack(&parcel)?,
+            Answer::Error(problem, message) => return Err(raise(problem.class(), message)),
+        };
+        self.deliver(value)
+    }
+
+    /// Drops the innermost boundary's frames without unwinding them, and returns its handle.
+    fn leave_boundary(&mut self) -> Result<Value> {
+        if !self.has_caller() {
+            return Err(fault("the outermost boundary has no caller to go back to"));
+        }
+        loop {
+            match self.pop_frame() {
+                (Role::Boundary, handle) => return Ok(handle),
+                (Role::Generator, generator) => self.finish_generator(generator)?,
+                _ => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,277 @@
+//! The natives under the module `waypoint`: each checks its arguments, and stops the machine.
+
+use bytes::Bytes;
+
+use super::{Ending, Request, TableOperation, report};
+use crate::error::{Cause, Result, type_error, value_error};
+use crate::heap::{Id, Object, Region, View};
+use crate::library::modules::json;
+use crate::library::{Args, Native};
+use crate::machine::{Machine, Stop};
+use crate::types::Type;
+use crate::value::Value;
+
+pub const NATIVES: &[Native] = &[
+    Native::function("waypoint.here", |machine, args| {
+        without_arguments(machine, args, Request::Here)
+    }),
+    Native::function("waypoint.places", |machine, args| {
+        without_arguments(machine, args, Request::Places)
+    }),
+    Native::function("waypoint.now", |machine, args| {
+        without_arguments(machine, args, Request::Now)
+    }),
+    Native::function("waypoint.randbytes", randbytes),
+    Native::function("waypoint.sleep", sleep),
+    Native::function("waypoint.copy", copy),
+    Native::function("agent.new_handle", |machine, args| {
+        without_arguments(machine, args, Request::NewHandle)
+    }),
+    Native::function("agent.take_call", |machine, args| {
+        without_arguments(machine, args, Request::TakeCall)
+    }),
+    Native::function("agent.move", mark_to_move),
+    Native::function("agent.go", go),
+    Native::function("agent.me", me),
+    Native::function("agent.enclose", enclose),
+    Native::function("agent.spawn", spawn),
+    Native::function("agent.serve", serve),
+    Native::function("agent.send", send),
+    Native::function("agent.receive", receive),
+    Native::function("agent.join", join),
+    Native::function("agent.call", call),
+    Native::function("agent.reply", reply),
+    Native::function("agent.table", table),
+    Native::function("agent.unpack", unpack),
+    Native::function("agent.from_json", from_json),
+    Native::function("agent.end", end),
+    Native::function("agent.end_with_json", end_with_json),
+    Native::function("agent.fail", report::fail),
+];
+
+impl Machine {
+    fn request(&self, request: Request) -> Result<Value> {
+        self.require_agent()?;
+        Err(Cause::Stop(Stop::Request(request)).into())
+    }
+
+    /// Captures a value that is certain to leave, so what goes by `move` becomes a tombstone now.
+    fn pack(&mut self, value: Value) -> Result<Bytes> {
+        self.require_agent()?;
+        let captured = self.capture_value(value)?;
+        self.heap.entomb(&captured.moved);
+        Ok(captured.bytes)
+    }
+
+    fn bytes(&self, value: Value) -> Result<Bytes> {
+        match self.heap.object(value)? {
+            Some(Object::Bytes(bytes)) => Ok(bytes.clone()),
+            _ => Err(self.heap.expected("bytes", value)),
+        }
+    }
+
+    fn string(&self, value: Value) -> Result<String> {
+        let text = self.heap.str(&value)?;
+        self.heap.charge_bytes(text.len())?;
+        Ok(text.to_owned())
+    }
+
+    fn seconds(&mut self, value: Value) -> Result<f64> {
+        let seconds = self.real(value)?;
+        if seconds.is_nan() || seconds < 0.0 {
+            return Err(value_error("a time to wait must be a number of seconds, 0 or more"));
+        }
+        Ok(seconds)
+    }
+
+    /// The address of an object that could leave a tombstone.
+    fn movable(&self, value: Value) -> Result<Id> {
+        let is_mutable = match self.heap.view(&value)? {
+            View::List(_) | View::Dict(_) | View::Set(_) => true,
+            View::Instance(instance) => {
+                use Type::{Dict, List, Set};
+                let is_plain = self.heap.plain(value)? == value;
+                let has_mutable_payload =
+                    matches!(self.heap.builtin_type_of(value)?, List | Dict | Set);
+                let is_by_value =
+                    self.heap.class_attribute(instance.class, "__hash_fields__")?.is_some();
+                (is_plain || has_mutable_payload) && !is_by_value
+            }
+            View::Other(object) => {
+                matches!(object, Object::Generator(_) | Object::Iterator(_) | Object::Function(_))
+            }
+            _ => false,
+        };
+        value.as_object().filter(|id| is_mutable && id.region() != Region::Frozen).ok_or_else(
+            || {
+                let class = self.heap.type_name(value);
+                type_error(format!(
+                    "this '{class}' is immutable or frozen, so it can only be copied"
+                ))
+            },
+        )
+    }
+}
+
+fn without_arguments(machine: &mut Machine, args: Args<'_>, request: Request) -> Result<Value> {
+    let [] = args.exactly()?;
+    machine.request(request)
+}
+
+fn randbytes(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let ([count], []) = args.bind(["n"], [])?;
+    let bytes =
+        usize::try_from(machine.index_i64(count)?).map_err(|_| value_error("negative count"))?;
+    machine.heap.reserve(bytes)?;
+    machine.heap.charge_bytes(bytes)?;
+    machine.request(Request::Random { bytes })
+}
+
+fn sleep(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let ([seconds], []) = args.bind(["seconds"], [])?;
+    let seconds = machine.seconds(seconds)?;
+    machine.request(Request::Sleep { seconds })
+}
+
+fn copy(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let ([value], []) = args.bind(["v"], [])?;
+    machine.require_agent()?;
+    machine.heap.view(&value)?;
+    if let Some(id) = value.as_object() {
+        machine.heap.marked_to_move.remove(&id);
+    }
+    Ok(value)
+}
+
+fn mark_to_move(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [value] = args.exactly()?;
+    machine.require_agent()?;
+    let id = machine.movable(value)?;
+    machine.heap.marked_to_move.insert(id);
+    Ok(value)
+}
+
+fn go(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [place] = args.exactly()?;
+    machine.request(Request::Go { place: machine.string(place)? })
+}
+
+fn me(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [] = args.exactly()?;
+    machine.require_agent()?;
+    Ok(machine.anchor(machine.frames[machine.innermost_boundary()]))
+}
+
+/// `enclose(handle, function, arguments)`: runs the call inside a new boundary, and gives `handle`.
+fn enclose(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [handle, function, arguments] = args.exactly()?;
+    machine.require_agent()?;
+    let arguments = vec![function, arguments];
+    Err(Cause::Boundary { function: machine.helper("_enclose")?, arguments, handle }.into())
+}
+
+fn spawn(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [task] = args.exactly()?;
+    let task = machine.pack(task)?;
+    machine.request(Request::Spawn { task, is_server: false })
+}
+
+/// `serve(task, target)`: like `spawn`, but the target, which the task holds, is left as a tombstone.
+fn serve(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [task, target] = args.exactly()?;
+    machine.require_agent()?;
+    let target = machine.movable(target)?;
+    let task = machine.pack(task)?;
+    machine.heap.entomb(&[target]);
+    machine.request(Request::Spawn { task, is_server: true })
+}
+
+fn send(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [to, message] = args.exactly()?;
+    let (to, message) = (machine.bytes(to)?, machine.pack(message)?);
+    machine.request(Request::Send { to, message })
+}
+
+fn receive(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [timeout] = args.exactly()?;
+    let timeout_seconds = if timeout.is_none() { None } else { Some(machine.seconds(timeout)?) };
+    machine.request(Request::Receive { timeout_seconds })
+}
+
+fn join(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [agent] = args.exactly()?;
+    machine.request(Request::Join { agent: machine.bytes(agent)? })
+}
+
+fn call(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [server, call] = args.exactly()?;
+    let (server, call) = (machine.bytes(server)?, machine.pack(call)?);
+    machine.request(Request::Call { server, call })
+}
+
+fn reply(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [reply] = args.exactly()?;
+    let reply = machine.pack(reply)?;
+    machine.request(Request::Reply { reply })
+}
+
+/// `table(place, name, operation, argument…)`, where the place is `None` for a `rebind` handle.
+fn table(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [place, name, operation, ref arguments @ ..] = *args.any_number()? else {
+        return Err(args.error("got too few arguments"));
+    };
+    machine.require_agent()?;
+    let operation = match (operation.as_short_str(), arguments) {
+        (Some("check"), []) => TableOperation::Check,
+        (Some("get"), &[key]) => TableOperation::Get { key: machine.string(key)? },
+        (Some("delete"), &[key]) => TableOperation::Delete { key: machine.string(key)? },
+        (Some("put"), &[key, value]) => {
+            TableOperation::Put { key: machine.string(key)?, value: json::encode(machine, value)? }
+        }
+        (Some("add"), &[key, amount]) => TableOperation::Add {
+            key: machine.string(key)?,
+            amount: json::encode(machine, amount)?,
+        },
+        (Some("scan"), &[prefix, after, limit]) => scan(machine, prefix, after, limit)?,
+        _ => return Err(args.error("got no operation that it knows")),
+    };
+    let name = machine.string(name)?;
+    machine.request(match place.is_none() {
+        true => Request::Table { name, operation },
+        false => Request::RemoteTable { place: machine.string(place)?, name, operation },
+    })
+}
+
+fn scan(
+    machine: &mut Machine,
+    prefix: Value,
+    after: Value,
+    limit: Value,
+) -> Result<TableOperation> {
+    let limit = if limit.is_none() { None } else { Some(machine.clamped_index(limit)?) };
+    Ok(TableOperation::Scan {
+        prefix: machine.string(prefix)?,
+        after: if after.is_none() { None } else { Some(machine.string(after)?) },
+        limit: limit.map(u64::try_from).transpose().map_err(|_| value_error("negative limit"))?,
+    })
+}
+
+fn unpack(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [parcel] = args.exactly()?;
+    machine.unpack(&machine.bytes(parcel)?)
+}
+
+fn from_json(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [text] = args.exactly()?;
+    json::decode(machine, &machine.string(text)?)
+}
+
+fn end(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [value] = args.exactly()?;
+    Err(Cause::Stop(Stop::Ended(Ending::Parcel(machine.pack(value)?))).into())
+}
+
+fn end_with_json(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [value] = args.exactly()?;
+    Err(Cause::Stop(Stop::Ended(Ending::Json(json::encode(machine, value)?))).into())
+}

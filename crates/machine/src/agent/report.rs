@@ -1,0 +1,257 @@
+//! Failure reports: a traceback as Python would print it, and the state in readable form.
+
+use std::fmt::Write;
+
+use serde::{Deserialize, Serialize};
+
+use crate::error::{Cause, Interrupt, Resource, Result};
+use crate::heap::{Object, Position, View};
+use crate::library::{Args, text};
+use crate::machine::{Machine, Stop};
+use crate::stack::Role;
+use crate::value::Value;
+
+/// Bounds that keep a report small, however large the agent.
+const FRAMES_SHOWN_MAX: usize = 40;
+const VARIABLES_SHOWN_MAX: usize = 64;
+const VARIABLE_BYTES_MAX: usize = 400;
+const MESSAGE_BYTES_MAX: usize = 16 << 10;
+const CHAIN_LENGTH_MAX: usize = 8;
+const TRACEBACK_ENTRIES_MAX: usize = 100;
+/// As in CPython.
+const REPEATS_SHOWN_MAX: usize = 3;
+
+const BUDGET_EXCEEDED: &str = "BudgetExceeded";
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Failure {
+    /// The exception's class, or `Unsupported`, `BudgetExceeded` or `MachineFault`.
+    pub kind: String,
+    pub message: String,
+    /// As Python would print it.
+    pub traceback: String,
+    /// Outermost first.
+    pub frames: Vec<FrameReport>,
+    /// Whether the program itself raised it. If not, the step that it ended should be dropped.
+    pub is_exception: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FrameReport {
+    pub file: String,
+    pub line: u32,
+    pub function: String,
+    pub source: String,
+    /// Each bound variable, and the start of its `repr`.
+    pub variables: Vec<(String, String)>,
+}
+
+impl Machine {
+    /// A report of where the innermost boundary stands, for a failure that is no exception.
+    pub fn failure(&self, kind: &str, message: &str) -> Failure {
+        let positions: Vec<Position> = self.live_frames().map(|(position, _)| position).collect();
+        let message = cut(message, MESSAGE_BYTES_MAX);
+        Failure {
+            kind: kind.to_owned(),
+            message: message.to_owned(),
+            traceback: self.format_traceback(&positions, kind, message),
+            frames: self.frame_reports(),
+            is_exception: false,
+        }
+    }
+
+    /// The program's own frames inside the innermost boundary, outermost first.
+    pub fn frame_reports(&self) -> Vec<FrameReport> {
+        self.report_frames(self.live_frames().collect())
+    }
+
+    pub(crate) fn failure_from(&self, interrupt: Interrupt) -> Failure {
+        match *interrupt.0 {
+            Cause::Unsupported(construct) => {
+                let place = self.frame_reports().pop();
+                let place = place.map(|frame| format!(" ({}, line {})", frame.file, frame.line));
+                self.failure("Unsupported", &format!("{construct} is not supported{}", place.unwrap_or_default()))
+            }
+            Cause::Exhausted(Resource::Fuel) => self.failure(
+                BUDGET_EXCEEDED,
+                "this step ran out of fuel: raise --fuel, or end the step sooner with a wait such as sleep(0)",
+            ),
+            Cause::Exhausted(Resource::Memory) => {
+                self.failure(BUDGET_EXCEEDED, "the agent ran out of memory: hold less, or raise --max-memory")
+            }
+            Cause::Fault(message) | Cause::Raise(_, message) => self.failure("MachineFault", &message),
+            other => self.failure("MachineFault", &format!("unexpected {other:?}")),
+        }
+    }
+
+    /// An exception has reached the boundary's own frame. That frame gives way to one that turns
+    /// the exception into text, which may call the program, and then calls [`fail`].
+    pub(crate) fn report_uncaught(&mut self, exception: Value) -> Result<()> {
+        let frames = self.report_frames(self.live_frames().chain(self.unwound.frames()).collect());
+        let state = self.heap.new_bytes(postcard::to_stdvec(&frames).unwrap_or_default())?;
+        let mut chain = vec![exception];
+        while let Some((earlier, _)) = self.earlier_exception(chain[chain.len() - 1])?
+            && chain.len() < CHAIN_LENGTH_MAX
+            && !chain.contains(&earlier)
+        {
+            chain.push(earlier);
+        }
+        let arguments = [self.heap.new_list(chain)?, state];
+        let Ok(reporter) = self.helper("_uncaught") else {
+            let (class, text) = (
+                self.heap.type_name(exception),
+                text::describe(self, exception, MESSAGE_BYTES_MAX)?,
+            );
+            return Err(crate::error::fault(format!("the prelude raised {class}: {text}")));
+        };
+        // The old frame stays until the new one stands, so that the stack is never empty.
+        let old = self.frame();
+        self.enter(reporter, &arguments, &[], Role::Boundary, self.anchor(old))?;
+        let new = self.frames.pop().expect("it was just entered");
+        self.stack.drain(old.base as usize..new.base as usize);
+        self.frames.pop();
+        self.frames.push(crate::stack::Frame { base: old.base, ..new });
+        Ok(())
+    }
+
+    /// The exception that Python would print before this one, and the sentence between them.
+    fn earlier_exception(&self, exception: Value) -> Result<Option<(Value, &'static str)>> {
+        let Some(payload) = self.heap.exception(exception)? else { return Ok(None) };
+        Ok(if !payload.cause.is_none() {
+            Some((
+                payload.cause,
+                "The above exception was the direct cause of the following exception:",
+            ))
+        } else if !payload.context.is_none() && !payload.suppress_context {
+            Some((
+                payload.context,
+                "During handling of the above exception, another exception occurred:",
+            ))
+        } else {
+            None
+        })
+    }
+
+    fn live_frames(&self) -> impl Iterator<Item = (Position, &[Value])> {
+        self.frames[self.innermost_boundary()..].iter().map(|frame| {
+            (
+                Position { routine: frame.routine, pc: frame.pc },
+                self.stack.get(frame.base as usize..).unwrap_or(&[]),
+            )
+        })
+    }
+
+    fn is_visible(&self, position: Position) -> bool {
+        let program = self.heap.program();
+        !program.module(program.routine(position.routine).module).is_library
+    }
+
+    fn report_frames(&self, mut frames: Vec<(Position, &[Value])>) -> Vec<FrameReport> {
+        frames.retain(|(position, _)| self.is_visible(*position));
+        if frames.len() > FRAMES_SHOWN_MAX {
+            frames.drain(FRAMES_SHOWN_MAX / 2..frames.len() - FRAMES_SHOWN_MAX / 2);
+        }
+        frames.into_iter().map(|(position, slots)| self.report_frame(position, slots)).collect()
+    }
+
+    fn report_frame(&self, position: Position, slots: &[Value]) -> FrameReport {
+        let program = self.heap.program();
+        let routine = program.routine(position.routine);
+        let module = program.module(routine.module);
+        let line = routine.code.lines.get(position.pc as usize).copied().unwrap_or(0);
+        let source =
+            module.source.lines().nth((line as usize).saturating_sub(1)).unwrap_or_default();
+        let named =
+            routine.code.locals.iter().zip(slots).filter(|(name, _)| !name.starts_with('.'));
+        let variables =
+            named.filter_map(|(name, value)| Some((name.clone(), self.describe_variable(*value)?)));
+        FrameReport {
+            file: module.file.clone(),
+            line,
+            function: routine.code.name.clone(),
+            source: cut(source.trim(), VARIABLE_BYTES_MAX).to_owned(),
+            variables: variables.take(VARIABLES_SHOWN_MAX).collect(),
+        }
+    }
+
+    fn describe_variable(&self, slot: Value) -> Option<String> {
+        let value = match self.heap.object(slot) {
+            Ok(Some(Object::Cell(held))) => *held,
+            _ => slot,
+        };
+        let describe = || {
+            text::describe(self, value, VARIABLE_BYTES_MAX).unwrap_or_else(|_| "<moved>".to_owned())
+        };
+        (!value.is_unbound()).then(describe)
+    }
+
+    fn format_traceback(&self, outermost_first: &[Position], kind: &str, message: &str) -> String {
+        let visible: Vec<Position> =
+            outermost_first.iter().copied().filter(|each| self.is_visible(*each)).collect();
+        let runs: Vec<&[Position]> = visible.chunk_by(|left, right| left == right).collect();
+        let skipped =
+            TRACEBACK_ENTRIES_MAX / 2..runs.len().saturating_sub(TRACEBACK_ENTRIES_MAX / 2);
+        let mut out = String::new();
+        if !runs.is_empty() {
+            out.push_str("Traceback (most recent call last):\n");
+        }
+        for (index, run) in runs.iter().enumerate() {
+            if !skipped.contains(&index) {
+                self.format_run(&mut out, run);
+            } else if index == skipped.start {
+                let _ = writeln!(out, "  [{} entries left out]", skipped.len());
+            }
+        }
+        let _ = if message.is_empty() {
+            writeln!(out, "{kind}")
+        } else {
+            writeln!(out, "{kind}: {message}")
+        };
+        out
+    }
+
+    fn format_run(&self, out: &mut String, run: &[Position]) {
+        let FrameReport { file, line, function, source, .. } = self.report_frame(run[0], &[]);
+        for _ in 0..run.len().min(REPEATS_SHOWN_MAX) {
+            let _ = writeln!(out, "  File \"{file}\", line {line}, in {function}\n    {source}");
+        }
+        if run.len() > REPEATS_SHOWN_MAX {
+            let _ = writeln!(
+                out,
+                "  [Previous line repeated {} more times]",
+                run.len() - REPEATS_SHOWN_MAX
+            );
+        }
+    }
+}
+
+/// `fail(chain, messages, state)`: the uncaught exception first, then those that led to it.
+pub(super) fn fail(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [chain, messages, state] = args.exactly()?;
+    let heap = &machine.heap;
+    let frames = match heap.view(&state)? {
+        View::Bytes(state) => postcard::from_bytes(state).unwrap_or_default(),
+        _ => Vec::new(),
+    };
+    let (kind, message, traceback) = Default::default();
+    let mut failure = Failure { kind, message, traceback, frames, is_exception: true };
+    for (exception, message) in
+        heap.items(chain)?.iter().zip(heap.items(messages)?).take(CHAIN_LENGTH_MAX).rev()
+    {
+        if let Some((_, sentence)) =
+            machine.earlier_exception(*exception)?.filter(|_| !failure.traceback.is_empty())
+        {
+            let _ = write!(failure.traceback, "\n{sentence}\n\n");
+        }
+        failure.kind = cut(heap.type_name(*exception), VARIABLE_BYTES_MAX).to_owned();
+        failure.message = cut(heap.str(message)?, MESSAGE_BYTES_MAX).to_owned();
+        let passed = heap.exception(*exception)?.map_or(&[][..], |payload| &payload.traceback);
+        let positions: Vec<Position> = passed.iter().rev().copied().collect();
+        failure.traceback += &machine.format_traceback(&positions, &failure.kind, &failure.message);
+    }
+    Err(Cause::Stop(Stop::Failed(failure)).into())
+}
+
+fn cut(text: &str, bytes_max: usize) -> &str {
+    &text[..text.floor_char_boundary(bytes_max)]
+}

@@ -1,0 +1,161 @@
+//! What an agent asks of its host, and what the host can answer.
+//!
+//! Handles are bytes that the host chose. A *parcel* is one captured value, which only a machine
+//! running the same program can open. Table values are JSON text.
+
+use bytes::Bytes;
+use num_bigint::BigInt;
+use serde::{Deserialize, Serialize};
+
+use crate::types::Type;
+
+/// Each says what answers it. [`Answer::Error`] can answer any.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Request {
+    /// `Text`: the place's name.
+    Here,
+    /// `Json`: the sorted names of the open places.
+    Places,
+    /// `Number`: seconds since 1970.
+    Now,
+    /// `Bytes`: so many random ones.
+    Random { bytes: usize },
+    /// A call on a table of this place, by a `rebind` handle.
+    Table { name: String, operation: TableOperation },
+    /// `Bytes`: the handle for a new boundary inside this machine.
+    NewHandle,
+    /// `Bytes`: the handle of a new agent or server at this place, made by `Machine::spawn`.
+    Spawn { task: Bytes, is_server: bool },
+    /// `Done`.
+    Send { to: Bytes, message: Bytes },
+    /// `Done`. A server has this for the caller of the call that it last took.
+    Reply { reply: Bytes },
+
+    // The rest are waits: each ends a step.
+    /// `Refused` here. Or `Arrived` there, and `Departed` here if a caller stays behind.
+    Go { place: String },
+    /// `Done`.
+    Sleep { seconds: f64 },
+    /// `Parcel`: the next message. `Missing` once the time is up.
+    Receive { timeout_seconds: Option<f64> },
+    /// `Parcel`, or `Json` for the launch's first agent: its value.
+    Join { agent: Bytes },
+    /// `Parcel`: the server's reply.
+    Call { server: Bytes, call: Bytes },
+    /// `Parcel`: the next call for this server.
+    TakeCall,
+    /// A call on a table of any place, by a `resource` handle.
+    RemoteTable { place: String, name: String, operation: TableOperation },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TableOperation {
+    /// `Done`, if there is such a table.
+    Check,
+    /// `Json`, or `Missing`.
+    Get { key: String },
+    /// `Done`.
+    Put { key: String, value: String },
+    /// `Json`: the sum, by [`add_json`].
+    Add { key: String, amount: String },
+    /// `Done`.
+    Delete { key: String },
+    /// `Json`: an array of `[key, value]`.
+    Scan { prefix: String, after: Option<String>, limit: Option<u64> },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Answer {
+    Done,
+    Missing,
+    Number(f64),
+    Text(String),
+    Json(String),
+    Bytes(Bytes),
+    Parcel(Bytes),
+    Arrived,
+    Refused(RefusalReason),
+    /// The innermost boundary has been accepted elsewhere: its caller goes on.
+    Departed,
+    /// The innermost boundary has ended or failed, or is to be dropped: its caller goes on.
+    Ended,
+    /// Raises in the agent.
+    Error(Problem, String),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RefusalReason {
+    Full,
+    Retired,
+    Unknown,
+    TooLarge,
+}
+
+impl RefusalReason {
+    pub fn name(self) -> &'static str {
+        match self {
+            RefusalReason::Full => "full",
+            RefusalReason::Retired => "retired",
+            RefusalReason::Unknown => "unknown",
+            RefusalReason::TooLarge => "too_large",
+        }
+    }
+}
+
+/// The exceptions that a host can raise.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Problem {
+    NoSuchResource,
+    AgentFailed,
+    Deadlock,
+    Gone,
+    TypeError,
+    ValueError,
+}
+
+impl Problem {
+    pub(super) fn class(self) -> Type {
+        match self {
+            Problem::NoSuchResource => Type::NoSuchResource,
+            Problem::AgentFailed => Type::AgentFailed,
+            Problem::Deadlock => Type::Deadlock,
+            Problem::Gone => Type::Gone,
+            Problem::TypeError => Type::TypeError,
+            Problem::ValueError => Type::ValueError,
+        }
+    }
+}
+
+/// The value with which the innermost boundary ended.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Ending {
+    /// The result of `main`.
+    Json(String),
+    Parcel(Bytes),
+}
+
+/// As CPython's limit on converting between integers and text, beyond which JSON cannot hold one.
+const INTEGER_DIGITS_MAX: usize = 4300;
+
+/// The sum of two JSON numbers as Python would add them, for a table's `add`.
+pub fn add_json(left: &str, right: &str) -> Result<String, (Problem, String)> {
+    let is_number =
+        |text: &str| text.starts_with(|first: char| first == '-' || first.is_ascii_digit());
+    let not_a_number = || (Problem::TypeError, "only a number can be added to".to_owned());
+    let too_large = || (Problem::ValueError, "the sum is too large for JSON".to_owned());
+    if !is_number(left) || !is_number(right) {
+        return Err(not_a_number());
+    }
+    if left.len().max(right.len()) > INTEGER_DIGITS_MAX + 1 {
+        return Err(too_large());
+    }
+    if let (Ok(left), Ok(right)) = (left.parse::<BigInt>(), right.parse::<BigInt>()) {
+        let sum = (left + right).to_string();
+        return (sum.trim_start_matches('-').len() <= INTEGER_DIGITS_MAX)
+            .then_some(sum)
+            .ok_or_else(too_large);
+    }
+    let float = |text: &str| text.parse::<f64>().map_err(|_| not_a_number());
+    let sum = float(left)? + float(right)?;
+    sum.is_finite().then(|| ryu::Buffer::new().format_finite(sum).to_owned()).ok_or_else(too_large)
+}

@@ -1,0 +1,252 @@
+"""What an agent can do beyond Python: move, make other agents, talk to them, and use tables."""
+
+Moved = _native("Moved")
+AgentFailed = _native("AgentFailed")
+Deadlock = _native("Deadlock")
+Gone = _native("Gone")
+NoSuchResource = _native("NoSuchResource")
+
+here = _native("waypoint.here")
+places = _native("waypoint.places")
+now = _native("waypoint.now")
+sleep = _native("waypoint.sleep")
+randbytes = _native("waypoint.randbytes")
+copy = _native("waypoint.copy")
+
+_go = _native("agent.go")
+_table = _native("agent.table")
+
+_BACKOFF_FIRST_SECONDS = 0.02
+_BACKOFF_LONGEST_SECONDS = 2.0
+
+
+def random():
+    return (int.from_bytes(randbytes(7), "big") >> 3) / 9007199254740992
+
+
+# Moving
+
+
+class Refusal:
+    """What `go` returns, at the source, when the agent did not move."""
+
+    def __init__(self, place, reason):
+        self.place = place
+        self.reason = reason
+        self.permanent = reason != "full"
+
+    def __bool__(self):
+        return False
+
+    def __repr__(self):
+        return f"Refusal(place={self.place!r}, reason={self.reason!r})"
+
+
+class Refused(Exception):
+    """Raised by `travel` when it gives up."""
+
+    def __init__(self, refusal):
+        super().__init__(f"{refusal.place} refused the hop: {refusal.reason}")
+        self.refusal = refusal
+        self.place = refusal.place
+        self.reason = refusal.reason
+        self.permanent = refusal.permanent
+
+
+def go(place):
+    verdict = _go(place)
+    return True if verdict is True else Refusal(place, verdict)
+
+
+def travel(place, timeout=None):
+    deadline = None if timeout is None else now() + timeout
+    verdict = _go(place)
+    if verdict is not True:
+        _keep_trying(place, deadline, verdict)
+
+
+def _keep_trying(place, deadline, verdict):
+    backoff = _BACKOFF_FIRST_SECONDS
+    while verdict is not True:
+        if verdict != "full" or (deadline is not None and now() >= deadline):
+            raise Refused(Refusal(place, verdict))
+        # The jitter keeps agents that were refused together from coming back together.
+        pause = backoff * (0.5 + random() / 2)
+        sleep(pause if deadline is None else max(0, min(pause, deadline - now())))
+        backoff = min(2 * backoff, _BACKOFF_LONGEST_SECONDS)
+        verdict = _go(place)
+
+
+def move(v):
+    return _native("agent.move")(v)
+
+
+# Boundaries and messages
+
+
+class _Token:
+    """A name that the host gave. Two are equal when they name the same thing."""
+
+    __hash_fields__ = ("_token",)
+
+    def __init__(self, token):
+        object.__setattr__(self, "_token", token)
+
+    def __eq__(self, other):
+        return type(other) is type(self) and other._token == self._token
+
+    def __setattr__(self, name, value):
+        raise AttributeError(f"a {type(self).__name__} has no attributes to set")
+
+    def __repr__(self):
+        return f"<{type(self).__name__} {self._token.hex()}>"
+
+
+class Handle(_Token):
+    """An agent, wherever it is."""
+
+    def join(self):
+        if self._token == _native("agent.me")():
+            raise Deadlock("an agent cannot wait for its own end")
+        return _native("agent.join")(self._token)
+
+
+def me():
+    return Handle(_native("agent.me")())
+
+
+def agent(f, /, *args):
+    token = _native("agent.new_handle")()
+    return Handle(_native("agent.enclose")(token, f, args))
+
+
+def spawn(f, /, *args):
+    return Handle(_native("agent.spawn")((f, args)))
+
+
+def send(handle, value):
+    if type(handle) is not Handle:
+        _native("agent.me")()
+        raise TypeError(f"send() needs the handle of an agent, not '{type(handle).__name__}'")
+    _native("agent.send")(handle._token, value)
+
+
+def receive(timeout=None):
+    message = _native("agent.receive")(timeout)
+    if message is _EXHAUSTED:
+        raise TimeoutError("no message came in time")
+    return message
+
+
+# References
+
+
+class Reference(_Token):
+    """An object that lives in a server. Only calls pass through."""
+
+    def __getattr__(self, name):
+        if name.startswith("__") and name.endswith("__"):
+            raise AttributeError(f"a Reference passes on only method calls, not '{name}'")
+        return lambda *args, **keywords: _call_server(self, name, args, keywords)
+
+    def __getitem__(self, key):
+        return _call_server(self, "__getitem__", (key,), {})
+
+    def __setitem__(self, key, value):
+        _call_server(self, "__setitem__", (key, value), {})
+
+    def __delitem__(self, key):
+        _call_server(self, "__delitem__", (key,), {})
+
+    def __contains__(self, key):
+        return _call_server(self, "__contains__", (key,), {})
+
+    def __len__(self):
+        return _call_server(self, "__len__", (), {})
+
+    def __call__(self, /, *args, **keywords):
+        return _call_server(self, "__call__", args, keywords)
+
+    def __bool__(self):
+        return True
+
+    def __iter__(self):
+        raise TypeError("a Reference is not iterable: call a method that returns its items")
+
+
+def ref(v):
+    return Reference(_native("agent.serve")((_serve, (v,)), v))
+
+
+def _call_server(reference, name, args, keywords):
+    succeeded, value = _native("agent.call")(reference._token, (name, args, keywords))
+    if not succeeded:
+        raise value
+    return value
+
+
+def _serve(target):
+    while True:
+        try:
+            _native("agent.reply")((True, _perform(target, *_native("agent.take_call")())))
+        except BaseException as error:
+            _native("agent.reply")((False, error))
+
+
+def _perform(target, name, args, keywords):
+    if name == "__contains__":
+        return args[0] in target
+    if name.startswith("__") and name.endswith("__") and not hasattr(target, name):
+        raise TypeError(f"'{type(target).__name__}' object does not support {name}")
+    return getattr(target, name)(*args, **keywords)
+
+
+# Tables
+
+
+class Table:
+    """A durable, ordered table: a given place's, or with no place that of wherever the agent is."""
+
+    __hash_fields__ = ("_place", "_name")
+
+    def __init__(self, place, name):
+        if not isinstance(name, str):
+            raise TypeError("the name of a resource is a str")
+        self._place = place
+        self._name = name
+
+    def get(self, key, default=None):
+        value = _table(self._place, self._name, "get", key)
+        return default if value is _EXHAUSTED else value
+
+    def put(self, key, value):
+        _table(self._place, self._name, "put", key, value)
+
+    def add(self, key, n):
+        if not isinstance(n, (int, float)):
+            raise TypeError(f"only a number can be added, not '{type(n).__name__}'")
+        return _table(self._place, self._name, "add", key, n + 0)
+
+    def delete(self, key):
+        _table(self._place, self._name, "delete", key)
+
+    def scan(self, prefix="", after=None, limit=None):
+        rows = _table(self._place, self._name, "scan", prefix, after, limit)
+        return [(key, value) for key, value in rows]
+
+    def __eq__(self, other):
+        return type(other) is Table and (other._place, other._name) == (self._place, self._name)
+
+    def __repr__(self):
+        if self._place is None:
+            return f"rebind({self._name!r})"
+        return f"<resource {self._name!r} of {self._place}>"
+
+
+def rebind(name):
+    return Table(None, name)
+
+
+def resource(name):
+    _table(None, name, "check")
+    return Table(here(), name)

@@ -1,0 +1,171 @@
+//! Calling anything that can be called.
+
+use smallvec::SmallVec;
+
+use super::Flow;
+use crate::bytecode::Op;
+use crate::error::{Result, fault, raise, type_error, unsupported};
+use crate::heap::{Object, View};
+use crate::library::{self, Args, NativeId, NativeKind};
+use crate::machine::Machine;
+use crate::stack::Role;
+use crate::types::Type;
+use crate::value::Value;
+
+/// How many methods and callable instances may wrap one another.
+const WRAPPERS_MAX: usize = 1000;
+
+pub(super) struct Call {
+    pub callee: Value,
+    pub positional: SmallVec<[Value; 8]>,
+    pub keywords: Vec<(Value, Value)>,
+}
+
+impl Machine {
+    /// Runs one of the four instructions that call.
+    pub(super) fn call_operands(&mut self, op: Op) -> Result<Flow> {
+        let mut call = self.gather(op)?;
+        for _ in 0..WRAPPERS_MAX {
+            let callee = call.callee;
+            match self.heap.view(&callee)? {
+                View::Other(Object::Function(_)) => {
+                    self.pop_operands();
+                    let role = Role::Call;
+                    return self.enter(callee, &call.positional, &call.keywords, role, Value::NONE);
+                }
+                View::Native(native) => {
+                    let value = self.call_native(native, &mut call.positional, &call.keywords)?;
+                    return self.finish(op.effect().pops as usize, [value]);
+                }
+                View::Type(builtin) => match library::constructor(builtin) {
+                    Some(native) => call.callee = Value::native(native),
+                    None => return self.instantiate(call),
+                },
+                View::Other(Object::Class(_)) => return self.instantiate(call),
+                View::Other(&Object::Method { function, receiver }) => {
+                    call.callee = function;
+                    call.positional.insert(0, receiver);
+                }
+                View::Other(&Object::StaticMethod(function)) => call.callee = function,
+                _ => call.callee = self.call_method_of(callee)?,
+            }
+        }
+        Err(raise(Type::RecursionError, "maximum recursion depth exceeded while calling an object"))
+    }
+
+    fn call_method_of(&mut self, callee: Value) -> Result<Value> {
+        match self.heap.special(callee, "__call__")? {
+            Some(method) => self.bound(method, callee),
+            None => {
+                Err(type_error(format!("'{}' object is not callable", self.heap.type_name(callee))))
+            }
+        }
+    }
+
+    fn gather(&mut self, op: Op) -> Result<Call> {
+        let operands = self.top(op.effect().pops as usize);
+        let (callee, mut arguments) = (operands[0], &operands[1..]);
+        let mut keywords = Vec::new();
+        match op {
+            Op::CallMethod(_) if arguments[0].is_unbound() => arguments = &arguments[1..],
+            Op::CallKeywords(count) => {
+                let names = self.heap.items(arguments[count as usize])?;
+                let first = (count as usize).checked_sub(names.len());
+                let first = first.ok_or_else(|| fault("a call has more names than arguments"))?;
+                keywords.extend(names.iter().copied().zip(arguments[first..].iter().copied()));
+                arguments = &arguments[..first];
+            }
+            Op::CallSpread => {
+                if !arguments[1].is_none() {
+                    keywords.extend(self.heap.dict(arguments[1])?.iter());
+                }
+                arguments = self.heap.items(arguments[0])?;
+                self.heap.charge(arguments.len() / 4 + keywords.len())?;
+            }
+            _ => {}
+        }
+        for (name, _) in &mut keywords {
+            self.heap.str(name).map_err(|_| type_error("keywords must be strings"))?;
+            *name = self.heap.plain(*name)?;
+        }
+        Ok(Call { callee, positional: SmallVec::from_slice(arguments), keywords })
+    }
+
+    pub(super) fn call_native(
+        &mut self,
+        id: NativeId,
+        positional: &mut [Value],
+        keywords: &[(Value, Value)],
+    ) -> Result<Value> {
+        let native = id.get();
+        if let (NativeKind::Method | NativeKind::Getter, Some(owner)) = (native.kind, id.owner()) {
+            let needs =
+                || type_error(format!("{}() needs a '{}' object", native.name, owner.name()));
+            let receiver = positional.first_mut().ok_or_else(needs)?;
+            if !self.heap.builtin_type_of(*receiver)?.is_subtype_of(owner) {
+                return Err(needs());
+            }
+            if owner != Type::Object {
+                *receiver = self.heap.plain(*receiver)?;
+            }
+        }
+        (native.body)(self, Args { name: native.name, positional, keywords })
+    }
+
+    /// Calls a class that has no native constructor.
+    fn instantiate(&mut self, mut call: Call) -> Result<Flow> {
+        let class = call.callee;
+        let builtin = self.heap.builtin_ancestor(class)?;
+        let is_simple = builtin == Type::Object || builtin.is_exception();
+        if !is_simple && class.as_type().is_some() {
+            return self.instantiate_unusual(builtin, &call);
+        }
+        let initializer = self.heap.class_attribute(class, "__init__")?;
+        let has_plain_initializer = match initializer {
+            Some(initializer) => {
+                matches!(self.heap.object(initializer)?, Some(Object::Function(_)))
+            }
+            None => {
+                call.keywords.is_empty() && (builtin != Type::Object || call.positional.is_empty())
+            }
+        };
+        if !is_simple
+            || !has_plain_initializer
+            || self.heap.class_attribute(class, "__new__")?.is_some()
+        {
+            let positional = self.heap.new_tuple(call.positional.as_slice())?;
+            let keywords = self.dict_of(&call.keywords)?;
+            return self.delegate("_instantiate", &[class, positional, keywords]);
+        }
+        let instance = match builtin {
+            Type::Object => self.new_instance(class, Value::UNBOUND)?,
+            _ => self.new_exception(class, &call.positional)?,
+        };
+        self.pop_operands();
+        let Some(initializer) = initializer else { return self.finish(0, [instance]) };
+        call.positional.insert(0, instance);
+        self.enter(initializer, &call.positional, &call.keywords, Role::Initializer, instance)
+    }
+
+    fn instantiate_unusual(&mut self, builtin: Type, call: &Call) -> Result<Flow> {
+        let value = match (builtin, call.positional.as_slice()) {
+            (Type::None, []) => Value::NONE,
+            (Type::Ellipsis, []) => Value::ELLIPSIS,
+            (Type::NotImplemented, []) => Value::NOT_IMPLEMENTED,
+            (Type::Function | Type::Method | Type::Module | Type::Cell | Type::Traceback, _) => {
+                return Err(unsupported(format!("calling the class `{}`", builtin.name())));
+            }
+            _ => return Err(type_error(format!("cannot create '{}' instances", builtin.name()))),
+        };
+        self.pop_operands();
+        self.finish(0, [value])
+    }
+
+    pub(super) fn dict_of(&mut self, entries: &[(Value, Value)]) -> Result<Value> {
+        let dict = self.heap.new_dict()?;
+        for (key, value) in entries {
+            self.heap.insert(dict, *key, *value)?;
+        }
+        Ok(dict)
+    }
+}

@@ -1,0 +1,310 @@
+//! What each instruction means.
+//!
+//! An instruction only peeks at its operands until nothing more can go wrong, so that it can be
+//! abandoned and run again. The verifier has vouched for every index and for the stack's depth.
+
+use super::attribute::Found;
+use super::{Flow, Resumption};
+use crate::bytecode::Op;
+use crate::error::{Interrupt, Result, fault, raise, type_error, value_error};
+use crate::heap::{Dict, Function, Object, frozen};
+use crate::machine::{Machine, Output};
+use crate::program::{ModuleId, Routine, RoutineId};
+use crate::types::Type;
+use crate::value::Value;
+
+impl Machine {
+    pub(super) fn execute(&mut self, routine: &Routine, op: Op) -> Result<Flow> {
+        let base = self.frame().base as usize;
+        let local = |slot: u32| base + slot as usize;
+        let constant = |index: u32| routine.constants[index as usize];
+        let pops = op.effect().pops as usize;
+        let value = match op {
+            Op::Const(index) => constant(index),
+            Op::LoadLocal(slot) => bound(self.stack[local(slot)], routine, slot)?,
+            Op::StoreLocal(slot) => {
+                self.stack[local(slot)] = self.peek(0);
+                return self.finish(pops, []);
+            }
+            Op::ClearLocal(slot) => {
+                self.stack[local(slot)] = Value::UNBOUND;
+                return self.finish(pops, []);
+            }
+            Op::MakeCell(slot) => {
+                self.stack[local(slot)] =
+                    self.heap.allocate(Object::Cell(self.stack[local(slot)]))?;
+                return self.finish(pops, []);
+            }
+            Op::LoadCell(slot) => match self.heap.object(self.stack[local(slot)])? {
+                Some(Object::Cell(value)) => bound(*value, routine, slot)?,
+                _ => return Err(fault("a variable is not a cell")),
+            },
+            Op::StoreCell(slot) => {
+                self.set_cell(self.stack[local(slot)], self.peek(0))?;
+                return self.finish(pops, []);
+            }
+            Op::ClearCell(slot) => {
+                self.set_cell(self.stack[local(slot)], Value::UNBOUND)?;
+                return self.finish(pops, []);
+            }
+            Op::LoadGlobal(slot) => self.load_global(slot)?,
+            Op::StoreGlobal(slot) => {
+                *self.global_mut(slot)? = self.peek(0);
+                return self.finish(pops, []);
+            }
+            Op::DeleteGlobal(slot) => {
+                if std::mem::replace(self.global_mut(slot)?, Value::UNBOUND).is_unbound() {
+                    return Err(name_error(&self.heap.program().global_names[slot as usize]));
+                }
+                return self.finish(pops, []);
+            }
+            Op::Import(module) => self.import(ModuleId(module))?,
+
+            Op::Pop => return self.finish(pops, []),
+            Op::Copy(depth) => return self.finish(0, [self.peek(depth as usize)]),
+            Op::Swap(depth) => {
+                let top = self.stack.len() - 1;
+                self.stack.swap(top, top - depth as usize);
+                return self.finish(0, []);
+            }
+
+            Op::Unary(operator) => self.unary(operator, self.peek(0))?,
+            Op::Not => Value::bool(!self.truth(self.peek(0))?),
+            Op::Binary(operator) => self.binary(operator, self.peek(1), self.peek(0))?,
+            Op::InPlace(operator) => self.in_place(operator, self.peek(1), self.peek(0))?,
+            Op::Compare(comparison) => self.compare(comparison, self.peek(1), self.peek(0))?,
+            Op::Is(negated) => Value::bool((self.peek(1) == self.peek(0)) != negated),
+            Op::Contains(negated) => {
+                Value::bool(self.contains(self.peek(0), self.peek(1))? != negated)
+            }
+
+            Op::GetItem => self.get_item(self.peek(1), self.peek(0))?,
+            Op::SetItem => {
+                self.set_item(self.peek(1), self.peek(0), self.peek(2))?;
+                return self.finish(pops, []);
+            }
+            Op::DeleteItem => {
+                self.delete_item(self.peek(1), self.peek(0))?;
+                return self.finish(pops, []);
+            }
+            Op::GetAttr(name) => self.get_attribute(self.peek(0), constant(name))?,
+            Op::SetAttr(name) => {
+                self.change_attribute(self.peek(0), constant(name), Some(self.peek(1)))?;
+                return self.finish(pops, []);
+            }
+            Op::DeleteAttr(name) => {
+                self.change_attribute(self.peek(0), constant(name), None)?;
+                return self.finish(pops, []);
+            }
+            Op::LoadMethod(name) => {
+                let (object, name) = (self.peek(0), constant(name));
+                let pair = match self.find_attribute(object, name)? {
+                    Found::Method { function, receiver } => [function, receiver],
+                    found => [self.resolve(found, object, name)?, Value::UNBOUND],
+                };
+                return self.finish(pops, pair);
+            }
+
+            Op::Jump(target) => return self.jump(pops, [], target),
+            Op::JumpIfFalse(target) | Op::JumpIfTrue(target) => {
+                let is_taken = self.truth(self.peek(0))? == matches!(op, Op::JumpIfTrue(_));
+                return if is_taken { self.jump(pops, [], target) } else { self.finish(pops, []) };
+            }
+            Op::GetIter => self.iterate(self.peek(0))?,
+            Op::ForIter(target) => {
+                let iterator = self.peek(0);
+                if self.is_generator(iterator)? {
+                    return self.resume_generator(iterator, Resumption::Send(Value::NONE));
+                }
+                return match self.next(iterator)? {
+                    Some(item) => self.finish(0, [item]),
+                    None => self.jump(1, [], target),
+                };
+            }
+
+            Op::BuildList(_) => self.heap.new_list(self.top(pops).to_vec())?,
+            Op::BuildTuple(_) => self.heap.new_tuple(self.top(pops).to_vec())?,
+            Op::BuildSet(_) => self.build_set(pops)?,
+            Op::BuildDict(_) => self.build_dict(pops)?,
+            Op::BuildSlice => {
+                let (start, stop, step) = (self.peek(2), self.peek(1), self.peek(0));
+                self.heap.allocate(Object::Slice { start, stop, step })?
+            }
+            Op::BuildString(_) => self.build_string(pops)?,
+            Op::Format(conversion) => self.format(self.peek(1), conversion, self.peek(0))?,
+            Op::ListAppend(depth) => {
+                self.heap.append(self.peek(depth as usize + 1), self.peek(0))?;
+                return self.finish(1, []);
+            }
+            Op::SetAdd(depth) => {
+                self.heap.insert(self.peek(depth as usize + 1), self.peek(0), Value::NONE)?;
+                return self.finish(1, []);
+            }
+            Op::DictSet(depth) => {
+                self.heap.insert(self.peek(depth as usize + 2), self.peek(1), self.peek(0))?;
+                return self.finish(2, []);
+            }
+            Op::Unpack(count) => return self.unpack_exactly(count as usize),
+            Op::UnpackStar(before, after) => return self.unpack_star(before.into(), after.into()),
+
+            Op::Call(_) | Op::CallMethod(_) | Op::CallKeywords(_) | Op::CallSpread => {
+                return self.call_operands(op);
+            }
+            Op::MakeFunction(routine) => self.make_function(RoutineId(routine), base)?,
+            Op::Return => return self.leave(self.peek(0)),
+
+            Op::MakeGenerator => {
+                let generator = self.make_generator()?;
+                return self.leave(generator);
+            }
+            Op::Yield => return self.suspend_generator(),
+            Op::Send(target) => return self.send_onward(target),
+            Op::Throw(target) => return self.throw_onward(target),
+
+            Op::Raise => {
+                let exception = self.exception_to_raise(self.peek(0))?;
+                return self.raise(exception);
+            }
+            Op::RaiseFrom => return self.raise_from(self.peek(1), self.peek(0)),
+            Op::RaiseHandled => return self.raise_handled(),
+            Op::Reraise => return self.reraise(self.peek(0)),
+            Op::MatchException => {
+                let matched = self.exception_matches(self.peek(1), self.peek(0))?;
+                return self.finish(1, [Value::bool(matched)]);
+            }
+        };
+        self.finish(pops, [value])
+    }
+
+    pub(super) fn set_cell(&mut self, cell: Value, value: Value) -> Result<()> {
+        match self.heap.object_mut(cell)? {
+            Some(Object::Cell(held)) => *held = value,
+            _ => return Err(fault("a variable is not a cell")),
+        }
+        Ok(())
+    }
+
+    /// What a global slot holds, which may be nothing.
+    pub(super) fn global(&self, slot: u32) -> Value {
+        let frozen = &self.heap.program().globals;
+        let unfrozen = || self.unfrozen_globals.get(slot as usize - frozen.len());
+        frozen.get(slot as usize).or_else(unfrozen).copied().unwrap_or(Value::UNBOUND)
+    }
+
+    fn load_global(&self, slot: u32) -> Result<Value> {
+        let value = self.global(slot);
+        if !value.is_unbound() {
+            return Ok(value);
+        }
+        let program = self.heap.program();
+        let name = &program.global_names[slot as usize];
+        program.public_builtin(name).ok_or_else(|| name_error(name))
+    }
+
+    fn global_mut(&mut self, slot: u32) -> Result<&mut Value> {
+        let index = (slot as usize).checked_sub(self.heap.program().globals.len());
+        index.and_then(|index| self.unfrozen_globals.get_mut(index)).ok_or_else(frozen)
+    }
+
+    fn import(&mut self, module: ModuleId) -> Result<Value> {
+        let imported = self.heap.program().module(module);
+        if self.at_top_level() && !imported.is_library {
+            let import = Output::Import(imported.name.clone());
+            if !self.output.contains(&import) {
+                self.output.push(import);
+            }
+        }
+        Ok(Value::module(module))
+    }
+
+    fn build_set(&mut self, count: usize) -> Result<Value> {
+        let set = self.heap.allocate(Object::Set(Dict::default()))?;
+        for member in &self.stack[self.stack.len() - count..] {
+            self.heap.insert(set, *member, Value::NONE)?;
+        }
+        Ok(set)
+    }
+
+    fn build_dict(&mut self, count: usize) -> Result<Value> {
+        let dict = self.heap.new_dict()?;
+        for pair in self.stack[self.stack.len() - count..].chunks_exact(2) {
+            self.heap.insert(dict, pair[0], pair[1])?;
+        }
+        Ok(dict)
+    }
+
+    fn build_string(&mut self, count: usize) -> Result<Value> {
+        let mut text = String::new();
+        for part in self.top(count) {
+            let part = self.heap.str(part)?;
+            self.heap.reserve(text.len() + part.len())?;
+            text.push_str(part);
+        }
+        self.heap.new_str(text)
+    }
+
+    fn unpack_exactly(&mut self, count: usize) -> Result<Flow> {
+        let mut source = self.peek(0);
+        if !matches!(self.heap.object(source)?, Some(Object::List(_) | Object::Tuple(_))) {
+            // One item too many is proof enough, and the iterable may be endless.
+            source = self.ask("_take", &[source, Value::count(count + 1)])?;
+        }
+        let items = self.heap.items(source)?;
+        if items.len() > count {
+            return Err(value_error(format!("too many values to unpack (expected {count})")));
+        }
+        if items.len() < count {
+            return Err(too_few(&count.to_string(), items.len()));
+        }
+        self.stack.pop();
+        self.stack.extend(items.iter().rev());
+        self.finish(0, [])
+    }
+
+    fn unpack_star(&mut self, before: usize, after: usize) -> Result<Flow> {
+        let mut items = self.collect(self.peek(0))?;
+        if items.len() < before + after {
+            return Err(too_few(&format!("at least {}", before + after), items.len()));
+        }
+        let rest = items.drain(before..items.len() - after).collect();
+        items.insert(before, self.heap.new_list(rest)?);
+        self.stack.pop();
+        self.stack.extend(items.iter().rev());
+        self.finish(0, [])
+    }
+
+    fn make_function(&mut self, routine: RoutineId, base: usize) -> Result<Value> {
+        let captures = &self.heap.program().routine(routine).code.captures;
+        let function = Function {
+            routine,
+            defaults: self.peek(1),
+            keyword_defaults: self.peek(0),
+            cells: captures.iter().map(|slot| self.stack[base + *slot as usize]).collect(),
+            attributes: Value::NONE,
+        };
+        self.heap.allocate(Object::Function(Box::new(function)))
+    }
+}
+
+fn bound(value: Value, routine: &Routine, slot: u32) -> Result<Value> {
+    if !value.is_unbound() {
+        return Ok(value);
+    }
+    let code = &routine.code;
+    let name = code.locals[slot as usize].trim_start_matches('.');
+    let is_free = slot as usize >= code.locals.len() - code.captures.len();
+    let (class, kind) =
+        if is_free { (Type::NameError, "free") } else { (Type::UnboundLocalError, "local") };
+    Err(raise(
+        class,
+        format!("cannot access {kind} variable '{name}' where it is not associated with a value"),
+    ))
+}
+
+pub(super) fn name_error(name: &str) -> Interrupt {
+    raise(Type::NameError, format!("name '{name}' is not defined"))
+}
+
+fn too_few(expected: &str, got: usize) -> Interrupt {
+    value_error(format!("not enough values to unpack (expected {expected}, got {got})"))
+}

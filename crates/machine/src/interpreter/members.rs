@@ -1,0 +1,158 @@
+//! The attributes that the built-in classes give their instances.
+//!
+//! A missing attribute is an `AttributeError` only if CPython lacks it too. Otherwise it is
+//! `Unsupported`, so that a gap in our library can never be caught and mistaken for an answer.
+
+use std::sync::LazyLock;
+
+use foldhash::HashSet;
+
+use super::attribute::Found;
+use crate::error::{Result, unsupported};
+use crate::heap::{Function, Object, View};
+use crate::library::{self, NativeId, NativeKind};
+use crate::machine::Machine;
+use crate::program::ModuleId;
+use crate::types::Type;
+use crate::value::Value;
+
+/// A line for each class: its name, then what `dir` lists for it and not for its base.
+const CPYTHON_MEMBERS: &str = include_str!("cpython_members.txt");
+
+pub(super) fn exists_in_cpython(class: Type, name: &str) -> bool {
+    static MEMBERS: LazyLock<HashSet<(&str, &str)>> = LazyLock::new(|| {
+        let lines = CPYTHON_MEMBERS.lines().filter_map(|line| line.split_once(": "));
+        lines.flat_map(|(class, names)| names.split(' ').map(move |name| (class, name))).collect()
+    });
+    std::iter::successors(Some(class), |class| class.base())
+        .any(|class| MEMBERS.contains(&(class.name(), name)))
+}
+
+/// A native method or getter of a built-in class.
+pub(super) fn native_member(class: Type, name: &str) -> Result<Option<NativeId>> {
+    match library::member(class, name) {
+        Some(native) if native.owner() != Some(Type::Object) => Ok(Some(native)),
+        _ if !exists_in_cpython(class, name) => Ok(None),
+        Some(native) => Ok(Some(native)),
+        None => Err(unsupported(format!("the attribute `{}.{name}`", class.name()))),
+    }
+}
+
+impl Machine {
+    /// An attribute that an object has from its built-in class.
+    pub(super) fn builtin_attribute(&mut self, object: Value, name: &str) -> Result<Found> {
+        if name == "__class__" {
+            return self.heap.class_of(object).map(Found::Value);
+        }
+        let class = self.heap.builtin_type_of(object)?;
+        let Some(native) = native_member(class, name)? else { return Ok(Found::Missing) };
+        Ok(match native.get().kind {
+            NativeKind::Getter => Found::Value(self.call_native(native, &mut [object], &[])?),
+            NativeKind::Method => {
+                Found::Method { function: Value::native(native), receiver: object }
+            }
+            _ => Found::Value(Value::native(native)),
+        })
+    }
+
+    /// An attribute of a function, a method, a module or a descriptor that is not in its class.
+    pub(super) fn intrinsic_attribute(
+        &mut self,
+        object: Value,
+        name: &str,
+    ) -> Result<Option<Value>> {
+        Ok(Some(match (self.heap.view(&object)?, name) {
+            (View::Other(Object::Function(function)), _) => {
+                return self.function_attribute(object, &function.as_ref().clone(), name);
+            }
+            (View::Module(module), _) => return self.module_attribute(module, name),
+            (View::Native(native), "__name__") => self.heap.new_str(native.get().short_name())?,
+            (View::Other(Object::Method { receiver, .. }), "__self__") => *receiver,
+            (View::Other(Object::Method { function, .. }), "__func__") => *function,
+            (View::Other(&Object::Method { function, .. }), _) => {
+                let is_nested = matches!(self.heap.object(function)?, Some(Object::Method { .. }));
+                return if is_nested { Ok(None) } else { self.intrinsic_attribute(function, name) };
+            }
+            (View::Other(Object::StaticMethod(inner) | Object::ClassMethod(inner)), "__func__") => {
+                *inner
+            }
+            (View::Other(Object::Property { get, .. }), "fget") => *get,
+            (View::Other(Object::Property { set, .. }), "fset") => *set,
+            (View::Other(Object::Property { delete, .. }), "fdel") => *delete,
+            _ => return Ok(None),
+        }))
+    }
+
+    fn function_attribute(
+        &mut self,
+        object: Value,
+        function: &Function,
+        name: &str,
+    ) -> Result<Option<Value>> {
+        if !function.attributes.is_none()
+            && let Some(value) = self.heap.lookup_str(self.heap.dict(function.attributes)?, name)?
+        {
+            return Ok(Some(value));
+        }
+        let program = self.heap.program();
+        let routine = program.routine(function.routine);
+        let text = match name {
+            "__name__" => Some(routine.code.name.clone()),
+            "__qualname__" => Some(routine.code.qualified_name.clone()),
+            "__module__" => Some(program.module(routine.module).name.clone()),
+            "__doc__" => routine.code.doc.clone(),
+            "__defaults__" => return Ok(Some(function.defaults)),
+            "__kwdefaults__" => return Ok(Some(function.keyword_defaults)),
+            "__dict__" => return self.function_attributes(object).map(Some),
+            _ => return Ok(None),
+        };
+        text.map_or(Ok(Value::NONE), |text| self.heap.new_str(text)).map(Some)
+    }
+
+    /// A function's `__dict__`, which is made when it is first needed.
+    pub(super) fn function_attributes(&mut self, function: Value) -> Result<Value> {
+        if let Some(Object::Function(function)) = self.heap.object(function)?
+            && !function.attributes.is_none()
+        {
+            return Ok(function.attributes);
+        }
+        let attributes = self.heap.new_dict()?;
+        if let Some(Object::Function(function)) = self.heap.object_mut(function)? {
+            function.attributes = attributes;
+        }
+        Ok(attributes)
+    }
+
+    fn module_attribute(&self, module: ModuleId, name: &str) -> Result<Option<Value>> {
+        let module = self.heap.program().module(module);
+        let value = module.globals.get(name).map(|slot| self.global(*slot));
+        let value = value.filter(|value| !value.is_unbound());
+        if value.is_none() && module.is_library && name != "__class__" {
+            return Err(unsupported(format!("`{}.{name}`", module.name)));
+        }
+        Ok(value)
+    }
+
+    /// An attribute that every class has.
+    pub(super) fn class_intrinsic(&mut self, class: Value, name: &str) -> Result<Option<Value>> {
+        let defined = self.heap.class(class)?;
+        let base = self.base_of(class)?;
+        Ok(Some(match (name, defined) {
+            ("__name__", Some(defined)) => defined.name,
+            ("__qualname__", Some(defined)) => defined.qualified_name,
+            ("__name__" | "__qualname__", None) => {
+                self.heap.new_str(self.heap.builtin_ancestor(class)?.name())?
+            }
+            ("__module__", None) => self.heap.new_str("builtins")?,
+            ("__class__", _) => Value::builtin_type(Type::Type),
+            ("__base__", _) => base.unwrap_or(Value::NONE),
+            ("__bases__", _) => self.heap.new_tuple(base.as_slice())?,
+            ("__mro__", _) => self.heap.new_tuple(self.ancestors(class)?)?,
+            // CPython's is a read-only view, so a copy serves all but the most curious.
+            ("__dict__", Some(defined)) => {
+                self.heap.allocate(Object::Dict(defined.attributes.clone()))?
+            }
+            _ => return Ok(None),
+        }))
+    }
+}

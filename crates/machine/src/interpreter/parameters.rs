@@ -1,0 +1,150 @@
+//! Entering a function: matching arguments to parameters, in a new frame.
+
+use super::Flow;
+use crate::bytecode::Code;
+use crate::error::{Interrupt, Result, fault, raise, type_error};
+use crate::heap::{Heap, Object, VALUE_BYTES};
+use crate::machine::Machine;
+use crate::stack::{FRAMES_MAX, Frame, Role};
+use crate::types::Type;
+use crate::value::Value;
+
+impl Machine {
+    /// Pushes a frame for a function of the program. On an error nothing has been pushed.
+    pub(crate) fn enter(
+        &mut self,
+        function: Value,
+        positional: &[Value],
+        keywords: &[(Value, Value)],
+        role: Role,
+        anchor: Value,
+    ) -> Result<Flow> {
+        let Some(Object::Function(callee)) = self.heap.object(function)? else {
+            return Err(fault("only a function can be entered"));
+        };
+        let routine = callee.routine;
+        let code = &self.heap.program().routine(routine).code;
+        let slots = code.locals.len();
+        self.check_room_for_frame(slots)?;
+        if callee.cells.len() != code.captures.len() {
+            return Err(fault("a function has the wrong number of cells"));
+        }
+        self.stack.push(anchor);
+        let base = self.stack.len();
+        self.stack.resize(base + slots - callee.cells.len(), Value::UNBOUND);
+        self.stack.extend_from_slice(&callee.cells);
+        if let Err(error) = self.bind_parameters(function, base, positional, keywords) {
+            self.stack.truncate(base - 1);
+            return Err(error);
+        }
+        self.frames.push(Frame { routine, pc: 0, base: base as u32, answers: 0, role });
+        Ok(None)
+    }
+
+    pub(super) fn check_room_for_frame(&self, slots: usize) -> Result<()> {
+        if self.frames.len() >= FRAMES_MAX {
+            return Err(raise(Type::RecursionError, "maximum recursion depth exceeded"));
+        }
+        self.heap.charge(slots / 8)?;
+        self.heap.reserve((self.stack.len() + slots) * VALUE_BYTES)
+    }
+
+    fn bind_parameters(
+        &mut self,
+        function: Value,
+        base: usize,
+        positional: &[Value],
+        keywords: &[(Value, Value)],
+    ) -> Result<()> {
+        let Some(Object::Function(callee)) = self.heap.object(function)? else { return Ok(()) };
+        let code = &self.heap.program().routine(callee.routine).code;
+        let parameters = code.parameters;
+        let named = (parameters.positional + parameters.keyword_only) as usize;
+        let mut binding =
+            Binding { heap: &self.heap, code, slots: &mut self.stack[base..base + named] };
+        let extra_positional = binding.place_positional(positional)?;
+        let extra_keywords = binding.place_keywords(keywords)?;
+        binding.place_defaults(callee.defaults, callee.keyword_defaults)?;
+        let mut next = base + named;
+        if parameters.has_star_args {
+            self.stack[next] = self.heap.new_tuple(extra_positional)?;
+            next += 1;
+        }
+        if parameters.has_star_keywords {
+            self.stack[next] = self.dict_of(&extra_keywords)?;
+        }
+        Ok(())
+    }
+}
+
+/// The named parameters of a frame that is being filled.
+struct Binding<'a> {
+    heap: &'a Heap,
+    code: &'a Code,
+    slots: &'a mut [Value],
+}
+
+impl Binding<'_> {
+    /// Returns those that are left for `*args`.
+    fn place_positional<'v>(&mut self, arguments: &'v [Value]) -> Result<&'v [Value]> {
+        let expected = self.code.parameters.positional as usize;
+        let (placed, extra) = arguments.split_at(arguments.len().min(expected));
+        if !extra.is_empty() && !self.code.parameters.has_star_args {
+            let given = arguments.len();
+            let plural = if expected == 1 { "" } else { "s" };
+            let were = if given == 1 { "was" } else { "were" };
+            return Err(self.error(format!(
+                "takes {expected} positional argument{plural} but {given} {were} given"
+            )));
+        }
+        self.slots[..placed.len()].copy_from_slice(placed);
+        Ok(extra)
+    }
+
+    /// Returns those that are left for `**kwargs`.
+    fn place_keywords(&mut self, keywords: &[(Value, Value)]) -> Result<Vec<(Value, Value)>> {
+        let mut extra = Vec::new();
+        let first = self.code.parameters.positional_only as usize;
+        self.heap.charge(keywords.len() * self.slots.len() / 4)?;
+        for (keyword, value) in keywords {
+            let name = self.heap.str(keyword)?;
+            match (first..self.slots.len()).find(|slot| self.code.locals[*slot] == name) {
+                Some(slot) if self.slots[slot].is_unbound() => self.slots[slot] = *value,
+                Some(_) => {
+                    return Err(self.error(format!("got multiple values for argument '{name}'")));
+                }
+                None if self.code.parameters.has_star_keywords => extra.push((*keyword, *value)),
+                None => {
+                    return Err(self.error(format!("got an unexpected keyword argument '{name}'")));
+                }
+            }
+        }
+        Ok(extra)
+    }
+
+    fn place_defaults(&mut self, defaults: Value, keyword_defaults: Value) -> Result<()> {
+        let positional = self.code.parameters.positional as usize;
+        for slot in 0..self.slots.len() {
+            if !self.slots[slot].is_unbound() {
+                continue;
+            }
+            let name = &self.code.locals[slot];
+            let default = if slot < positional && !defaults.is_none() {
+                self.heap.items(defaults)?.iter().rev().nth(positional - 1 - slot).copied()
+            } else if slot >= positional && !keyword_defaults.is_none() {
+                self.heap.lookup_str(self.heap.dict(keyword_defaults)?, name)?
+            } else {
+                None
+            };
+            let kind = if slot < positional { "positional" } else { "keyword-only" };
+            let missing = || self.error(format!("missing 1 required {kind} argument: '{name}'"));
+            self.slots[slot] = default.ok_or_else(missing)?;
+        }
+        Ok(())
+    }
+
+    #[cold]
+    fn error(&self, problem: String) -> Interrupt {
+        type_error(format!("{}() {problem}", self.code.qualified_name))
+    }
+}

@@ -1,0 +1,191 @@
+//! The special methods of the built-in classes, as `super().__getitem__(key)` reaches them.
+//!
+//! Each is written once, on `object`, in terms of the operators. A class has only those that its
+//! namesake has in CPython, which `members` sees to.
+
+use super::operator::{SPELLINGS, comparison_spelling, unary_spelling};
+use crate::bytecode::{BinaryOp, Comparison, UnaryOp};
+use crate::error::{Cause, Result, fault, unsupported};
+use crate::heap::Heap;
+use crate::library::{Args, Native, container, number, text};
+use crate::machine::Machine;
+use crate::types::Type;
+use crate::value::Value;
+
+macro_rules! slots {
+    ($($body:ident: $($name:literal)*,)*) => {
+        pub const NATIVES: &[Native] =
+            &[$($(Native::method(concat!("object.__", $name, "__"), $body),)*)*];
+    };
+}
+
+slots! {
+    forward: "add" "sub" "mul" "truediv" "floordiv" "mod" "pow" "lshift" "rshift",
+    forward: "and" "or" "xor" "divmod",
+    reflected: "radd" "rsub" "rmul" "rtruediv" "rfloordiv" "rmod" "rpow" "rlshift" "rrshift",
+    reflected: "rand" "ror" "rxor" "rdivmod",
+    in_place: "iadd" "isub" "imul" "iand" "ior" "ixor",
+    compare: "eq" "ne" "lt" "le" "gt" "ge",
+    unary: "neg" "pos" "invert",
+    truth: "bool",
+    length: "len",
+    contains: "contains",
+    get_item: "getitem",
+    set_item: "setitem",
+    delete_item: "delitem",
+    iterate: "iter",
+    reversed: "reversed",
+    next: "next",
+    repr: "repr",
+    str: "str",
+    format: "format",
+    call: "call",
+}
+
+/// Whether a built-in method of the plain `receiver` takes on the plain `other`, or leaves the
+/// operation to it: `int` leaves `1 + 2.0` to `float`.
+pub(super) fn accepts(heap: &Heap, receiver: Value, other: Value) -> Result<bool> {
+    use crate::types::Type::*;
+    Ok(match (heap.builtin_type_of(receiver)?, heap.builtin_type_of(other)?) {
+        (Int | Bool | Float, Int | Bool) | (Set | FrozenSet, Set | FrozenSet) => true,
+        (DictKeys | DictItems, Set | FrozenSet | DictKeys | DictItems) => true,
+        (receiver, other) => receiver == other,
+    })
+}
+
+fn own_name(args: Args<'_>) -> &'static str {
+    args.name.trim_start_matches("object.")
+}
+
+fn binary_op(args: Args<'_>) -> Result<BinaryOp> {
+    let names = |each: &super::operator::Spelling| [each.forward, each.reflected, each.in_place];
+    let spelling = SPELLINGS.iter().find(|each| names(each).contains(&own_name(args)));
+    spelling.map(|spelling| spelling.op).ok_or_else(|| fault("an operator has no spelling"))
+}
+
+fn operate(machine: &mut Machine, args: Args<'_>, is_reflected: bool) -> Result<Value> {
+    let op = binary_op(args)?;
+    if op == BinaryOp::Power && args.positional.len() == 3 {
+        return Err(unsupported("calling `__pow__` with a modulus, rather than `pow`,"));
+    }
+    let [receiver, other] = args.exactly()?;
+    let (receiver, other) = (machine.heap.plain(receiver)?, machine.heap.plain(other)?);
+    let is_number =
+        matches!(machine.heap.builtin_type_of(receiver)?, Type::Int | Type::Bool | Type::Float);
+    if is_number && !accepts(&machine.heap, receiver, other)? {
+        return Ok(Value::NOT_IMPLEMENTED);
+    }
+    let (left, right) = if is_reflected { (other, receiver) } else { (receiver, other) };
+    match machine.plain_binary(op, left, right)? {
+        Some(value) => Ok(value),
+        None if matches!(op, BinaryOp::Add | BinaryOp::Multiply) && !is_number => {
+            Err(args.error("got an operand of the wrong type"))
+        }
+        None => Ok(Value::NOT_IMPLEMENTED),
+    }
+}
+
+fn forward(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    operate(machine, args, false)
+}
+
+fn reflected(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    operate(machine, args, true)
+}
+
+fn in_place(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [receiver, other] = args.exactly()?;
+    let changed = machine.builtin_in_place(binary_op(args)?, receiver, other)?;
+    Ok(changed.unwrap_or(Value::NOT_IMPLEMENTED))
+}
+
+fn compare(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    use Comparison::*;
+    let [receiver, other] = args.exactly()?;
+    let all = [Equal, NotEqual, Less, LessOrEqual, Greater, GreaterOrEqual];
+    let op = all.into_iter().find(|op| comparison_spelling(*op).1 == own_name(args));
+    let value = machine.builtin_compare(op.unwrap_or(Equal), receiver, other)?;
+    Ok(value.unwrap_or(Value::NOT_IMPLEMENTED))
+}
+
+fn unary(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let all = [UnaryOp::Negative, UnaryOp::Positive, UnaryOp::Invert];
+    let op = all.into_iter().find(|op| unary_spelling(*op).1 == own_name(args));
+    let [operand] = plain_arguments(machine, args)?;
+    let value = number::unary(machine, op.unwrap_or(UnaryOp::Positive), operand)?;
+    value.ok_or_else(|| args.error("needs a number"))
+}
+
+/// The arguments, of which the receiver is made plain.
+fn plain_arguments<const N: usize>(machine: &Machine, args: Args<'_>) -> Result<[Value; N]> {
+    let mut arguments: [Value; N] = args.exactly()?;
+    arguments[0] = machine.heap.plain(arguments[0])?;
+    Ok(arguments)
+}
+
+fn truth(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [receiver] = plain_arguments(machine, args)?;
+    machine.truth(receiver).map(Value::bool)
+}
+
+fn length(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [receiver] = plain_arguments(machine, args)?;
+    let length = machine.length(receiver)?;
+    machine.heap.new_int(length)
+}
+
+fn contains(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [receiver, item] = plain_arguments(machine, args)?;
+    container::contains(machine, receiver, item).map(Value::bool)
+}
+
+fn get_item(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [receiver, key] = args.exactly()?;
+    machine.builtin_get_item(receiver, key)
+}
+
+fn set_item(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [receiver, key, value] = plain_arguments(machine, args)?;
+    container::set_item(machine, receiver, key, value).map(|()| Value::NONE)
+}
+
+fn delete_item(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [receiver, key] = plain_arguments(machine, args)?;
+    container::delete_item(machine, receiver, key).map(|()| Value::NONE)
+}
+
+fn iterate(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [receiver] = plain_arguments(machine, args)?;
+    container::builtin_iter(machine, receiver)?.ok_or_else(|| args.error("needs an iterable"))
+}
+
+fn reversed(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [receiver] = plain_arguments(machine, args)?;
+    machine.delegate("_call", &[Value::builtin_type(Type::Reversed), receiver])
+}
+
+fn next(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [receiver] = args.exactly()?;
+    machine.next(receiver)?.ok_or_else(|| Cause::RaiseWith(Type::StopIteration, Vec::new()).into())
+}
+
+fn repr(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [receiver] = args.exactly()?;
+    text::builtin_repr(machine, receiver)
+}
+
+fn str(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [receiver] = args.exactly()?;
+    text::builtin_str(machine, receiver)
+}
+
+fn format(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [receiver, spec] = args.exactly()?;
+    text::builtin_format(machine, receiver, spec)
+}
+
+fn call(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let positional = machine.heap.new_tuple(&args.positional[1..])?;
+    let keywords = machine.dict_of(args.keywords)?;
+    machine.delegate("_apply", &[args.positional[0], positional, keywords])
+}

@@ -1,0 +1,235 @@
+//! Raising an exception, and finding who catches it.
+//!
+//! The machine keeps no stack of handlers or of exceptions being handled. Both are read off the
+//! code's tables by each frame's `pc`, so there is nothing more to save, or to split at a boundary.
+
+use super::Flow;
+use crate::error::{Result, fault, raise, type_error};
+use crate::heap::{Exception, Object, Position, Region, VALUE_BYTES};
+use crate::machine::Machine;
+use crate::stack::{Frame, Role};
+use crate::types::Type;
+use crate::value::Value;
+
+/// How many of the innermost frames keep their variables for a report.
+const UNWOUND_FRAMES_MAX: usize = 32;
+
+/// The frames that the latest exception has left, in case nobody catches it. They are only for the
+/// report: a program cannot reach them, an image omits them, and a collection forgets them.
+#[derive(Default)]
+pub struct Unwound {
+    exception: Option<Value>,
+    /// Innermost first, each with where its locals start.
+    frames: Vec<(Position, usize)>,
+    locals: Vec<Value>,
+}
+
+impl Unwound {
+    pub fn clear(&mut self) {
+        self.exception = None;
+        self.frames.clear();
+        self.locals.clear();
+    }
+
+    /// Outermost first. Each slice starts with the frame's locals.
+    pub fn frames(&self) -> impl Iterator<Item = (Position, &[Value])> {
+        self.frames.iter().rev().map(|(position, start)| (*position, &self.locals[*start..]))
+    }
+}
+
+impl Machine {
+    /// What `raise value` raises. May ask.
+    pub(super) fn exception_to_raise(&mut self, value: Value) -> Result<Value> {
+        let exception = match value.as_type() {
+            Some(builtin) if builtin.is_exception() => self.new_exception(value, &[])?,
+            _ if self.is_class(value)? && self.heap.builtin_ancestor(value)?.is_exception() => {
+                self.ask("_call", &[value])?
+            }
+            _ => value,
+        };
+        match self.heap.exception(exception)? {
+            Some(_) => Ok(exception),
+            None => Err(type_error("exceptions must derive from BaseException")),
+        }
+    }
+
+    pub(super) fn raise(&mut self, exception: Value) -> Result<Flow> {
+        self.link_context(exception, self.innermost_boundary())?;
+        self.unwind(exception)
+    }
+
+    /// For `throw`, whose context is only what the generator itself is handling.
+    pub(super) fn raise_within_frame(&mut self, exception: Value) -> Result<Flow> {
+        self.link_context(exception, self.frames.len() - 1)?;
+        self.unwind(exception)
+    }
+
+    pub(super) fn raise_from(&mut self, value: Value, cause: Value) -> Result<Flow> {
+        let exception = self.exception_to_raise(value)?;
+        let cause = if cause.is_none() { cause } else { self.exception_to_raise(cause)? };
+        let payload = self.exception_mut(exception)?;
+        payload.cause = cause;
+        payload.suppress_context = true;
+        self.raise(exception)
+    }
+
+    pub(super) fn raise_handled(&mut self) -> Result<Flow> {
+        match self.handled_exception(self.innermost_boundary())? {
+            Some(exception) => self.reraise(exception),
+            None => Err(raise(Type::RuntimeError, "No active exception to reraise")),
+        }
+    }
+
+    pub(super) fn exception_matches(&self, exception: Value, classes: Value) -> Result<bool> {
+        let candidates = match self.heap.object(classes)? {
+            Some(Object::Tuple(items)) => items,
+            _ => &[classes][..],
+        };
+        for class in candidates {
+            if !self.is_class(*class)? || !self.heap.builtin_ancestor(*class)?.is_exception() {
+                return Err(type_error(
+                    "catching classes that do not inherit from BaseException is not allowed",
+                ));
+            }
+        }
+        Ok(self.descends_from(self.heap.class_of(exception)?, classes)? == Some(true))
+    }
+
+    /// Raises at the top frame's instruction.
+    pub(super) fn unwind(&mut self, exception: Value) -> Result<Flow> {
+        self.extend_traceback(exception)?;
+        self.reraise(exception)
+    }
+
+    /// The same, where the traceback names the top frame already.
+    pub(super) fn reraise(&mut self, exception: Value) -> Result<Flow> {
+        if self.heap.exception(exception)?.is_none() {
+            return Err(fault("what is raised is no exception"));
+        }
+        let mut exception = exception;
+        if self.unwound.exception != Some(exception) {
+            self.unwound.clear();
+            self.unwound.exception = Some(exception);
+        }
+        while !self.catch(exception)? {
+            if self.frame().role == Role::Boundary {
+                return self.report_uncaught(exception).map(|()| None);
+            }
+            self.remember_frame();
+            if let (Role::Generator, generator) = self.pop_frame() {
+                self.finish_generator(generator)?;
+                exception = self.escaping_generator(exception)?;
+            }
+            self.extend_traceback(exception)?;
+        }
+        Ok(None)
+    }
+
+    /// Goes to the top frame's handler, if it has one.
+    fn catch(&mut self, exception: Value) -> Result<bool> {
+        let Frame { routine, pc, base, .. } = self.frame();
+        let code = &self.heap.program().routine(routine).code;
+        self.heap.charge(1 + code.handlers.len() / 8)?;
+        let Some(&handler) = code.handlers.iter().find(|each| (each.start..each.end).contains(&pc))
+        else {
+            return Ok(false);
+        };
+        self.stack.resize(base as usize + code.locals.len() + handler.depth as usize, Value::NONE);
+        self.frame_mut().answers = 0;
+        self.jump(0, [exception], handler.target)?;
+        Ok(true)
+    }
+
+    fn remember_frame(&mut self) {
+        let Frame { routine, pc, base, .. } = self.frame();
+        if self.unwound.frames.len() < UNWOUND_FRAMES_MAX {
+            self.unwound.frames.push((Position { routine, pc }, self.unwound.locals.len()));
+            self.unwound.locals.extend_from_slice(&self.stack[base as usize..]);
+        }
+    }
+
+    /// A `StopIteration` must not pass for the generator's own end.
+    fn escaping_generator(&mut self, exception: Value) -> Result<Value> {
+        if self.heap.builtin_type_of(exception)? != Type::StopIteration {
+            return Ok(exception);
+        }
+        let message = self.heap.new_str("generator raised StopIteration")?;
+        let error = self.new_exception(Value::builtin_type(Type::RuntimeError), &[message])?;
+        let payload = self.exception_mut(error)?;
+        (payload.cause, payload.context, payload.suppress_context) = (exception, exception, true);
+        self.unwound.exception = Some(error);
+        Ok(error)
+    }
+
+    fn extend_traceback(&mut self, exception: Value) -> Result<()> {
+        let Frame { routine, pc, .. } = self.frame();
+        let program = self.heap.program();
+        if !program.module(program.routine(routine).module).is_library && !is_frozen(exception) {
+            self.heap.grow(VALUE_BYTES)?;
+            self.exception_mut(exception)?.traceback.push(Position { routine, pc });
+        }
+        Ok(())
+    }
+
+    /// What the frames from `first` up are handling. The library's own handlers do not count.
+    fn handled_exception(&self, first: usize) -> Result<Option<Value>> {
+        let program = self.heap.program();
+        self.heap.charge((self.frames.len() - first) / 4)?;
+        for (depth, frame) in self.frames[first..].iter().rev().enumerate() {
+            let routine = program.routine(frame.routine);
+            let covers =
+                |each: &&crate::bytecode::Handling| (each.start..each.end).contains(&frame.pc);
+            let is_hidden = program.module(routine.module).is_library
+                && !(depth == 0 && self.current_op() == crate::bytecode::Op::RaiseHandled);
+            if let Some(handling) = routine.code.handling.iter().find(covers).filter(|_| !is_hidden)
+            {
+                let slot =
+                    frame.base as usize + routine.code.locals.len() + handling.operand as usize;
+                return Ok(self.stack.get(slot).copied());
+            }
+        }
+        Ok(None)
+    }
+
+    fn link_context(&mut self, exception: Value, first_frame: usize) -> Result<()> {
+        let Some(context) = self.handled_exception(first_frame)? else { return Ok(()) };
+        if context == exception || is_frozen(exception) {
+            return Ok(());
+        }
+        // Cut the chain where it would lead back. A program can close a loop in it by hand, so the
+        // walk remembers a waypost, which it moves at each power of two.
+        let (mut link, mut waypost) = (context, context);
+        for count in 1usize.. {
+            self.heap.charge(1)?;
+            let Some(next) = self.heap.exception(link)?.map(|payload| payload.context) else {
+                break;
+            };
+            if next == exception {
+                self.exception_mut(link)?.context = Value::NONE;
+            }
+            if next == exception || next == waypost {
+                break;
+            }
+            link = next;
+            if count.is_power_of_two() {
+                waypost = link;
+            }
+        }
+        self.exception_mut(exception)?.context = context;
+        Ok(())
+    }
+
+    pub(super) fn exception_mut(&mut self, exception: Value) -> Result<&mut Exception> {
+        let payload =
+            self.heap.instance(exception)?.map_or(Value::NONE, |instance| instance.payload);
+        match self.heap.object_mut(payload)? {
+            Some(Object::Exception(payload)) => Ok(payload),
+            _ => Err(fault("what is raised is no exception")),
+        }
+    }
+}
+
+/// An exception made at a top level can still be raised, but it keeps no record of it.
+fn is_frozen(exception: Value) -> bool {
+    exception.as_object().is_some_and(|id| id.region() == Region::Frozen)
+}
