@@ -6,7 +6,7 @@ use super::compare::same;
 use super::list::{new_like, search};
 use super::slice::{Selection, Span};
 use super::{range, set};
-use crate::error::{Interrupt, Result, key_error, raise, type_error, unsupported, value_error};
+use crate::error::{Interrupt, Result, key_error, raise, type_error, value_error};
 use crate::heap::{DictPart, Heap, Object, VALUE_BYTES, View};
 use crate::library::text;
 use crate::machine::Machine;
@@ -23,9 +23,6 @@ pub fn get_item(machine: &mut Machine, container: Value, key: Value) -> Result<V
         },
         View::Str(_) | View::Bytes(_) => text::get_item(machine, container, key),
         View::Range(range) => range::get_item(machine, range, key),
-        View::Type(Type::List | Type::Tuple | Type::Dict | Type::Set | Type::FrozenSet) => {
-            Err(unsupported("a generic alias such as `list[int]` outside an annotation"))
-        }
         _ => Err(refusal(&machine.heap, container, "is not subscriptable")),
     }
 }
