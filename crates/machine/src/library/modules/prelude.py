@@ -49,10 +49,10 @@ class _GenericAlias:
         return self.__origin__ == other.__origin__ and self.__args__ == other.__args__
 
     def __or__(self, other):
-        return _union_or_not_implemented(self, other)
+        return _union(self, other)
 
     def __ror__(self, other):
-        return _union_or_not_implemented(other, self)
+        return _union(other, self)
 
 
 class _UnionType:
@@ -90,7 +90,7 @@ def _generic_alias(cls, key):
     return _GenericAlias(cls, key if type(key) is tuple else (key,))
 
 
-def _union_or_not_implemented(left, right):
+def _union(left, right):
     members = []
     for side in left, right:
         for member in side.__args__ if type(side) is _UnionType else (type(None) if side is None else side,):
@@ -99,13 +99,3 @@ def _union_or_not_implemented(left, right):
             if member not in members:
                 members.append(member)
     return members[0] if len(members) == 1 else _UnionType(tuple(members))
-
-
-def _union(left, right):
-    union = _union_or_not_implemented(left, right)
-    reflected = _special(right, "__ror__")
-    if union is NotImplemented and reflected is not None:
-        union = reflected(left)
-    if union is NotImplemented:
-        raise TypeError(f"unsupported operand type(s) for |: {type(left).__name__!r} and {type(right).__name__!r}")
-    return union

@@ -99,9 +99,6 @@ fn values(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [object, names] = args.exactly()?;
     let heap = &machine.heap;
     let Some(instance) = heap.instance(object)? else { return Ok(Value::NONE) };
-    if heap.class_attribute(instance.class, "__getattribute__")?.is_some() {
-        return Ok(Value::NONE);
-    }
     let (names, attributes) = (heap.items(names)?, heap.dict(instance.attributes)?);
     heap.charge(names.len() * FUEL_PER_FIELD)?;
     let mut values = Vec::with_capacity(names.len());

@@ -38,10 +38,10 @@ class _Abstract:
         return _generic_alias(self, key)
 
     def __or__(self, other):
-        return _union_or_not_implemented(self, other)
+        return _union(self, other)
 
     def __ror__(self, other):
-        return _union_or_not_implemented(other, self)
+        return _union(other, self)
 
 
 def _by_methods(name, *methods):

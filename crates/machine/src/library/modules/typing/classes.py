@@ -23,7 +23,7 @@ class Protocol(Generic):
 
     def __init_subclass__(cls):
         if Protocol in cls.__bases__:
-            cls.__check_instance__ = staticmethod(_refuse_check)
+            cls.__membership__ = staticmethod(_refuse_check)
 
 
 def _refuse_check(value):
@@ -35,14 +35,14 @@ def runtime_checkable(cls):
         raise TypeError("@runtime_checkable can be only applied to protocol classes")
     own = _native("records.namespace")(cls)
     members = [*own.get("__annotations__", ()), *own]
-    ignored = ("__module__", "__qualname__", "__doc__", "__annotations__", "__slots__", "__init__", "__check_instance__")
+    ignored = ("__module__", "__qualname__", "__doc__", "__annotations__", "__slots__", "__init__", "__membership__")
     members = [name for name in members if name not in ignored]
 
     def has_members(value):
         return all(hasattr(value, name) and not (callable(own.get(name)) and getattr(value, name) is None)
                    for name in members)
 
-    cls.__check_instance__ = staticmethod(has_members)
+    cls.__membership__ = staticmethod(has_members)
     return cls
 
 
@@ -92,7 +92,7 @@ def _typed_dict(name, qualified_name, annotations, required, total):
         "__optional_keys__": frozenset(annotations) - required,
         "__new__": staticmethod(lambda cls, /, *args, **kwargs: dict(*args, **kwargs)),
         "__build_subclass__": staticmethod(__build_subclass__),
-        "__check_instance__": staticmethod(_refuse_typed_dict_check),
+        "__membership__": staticmethod(_refuse_typed_dict_check),
     })
     made.__qualname__ = qualified_name
     return made
