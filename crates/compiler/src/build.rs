@@ -165,7 +165,13 @@ fn failure(stop: Stop) -> Option<Failure> {
         _ => {
             let message = "the top level stopped before its end";
             let traceback = format!("RuntimeError: {message}\n");
-            Some(Failure { kind: "RuntimeError".into(), message: message.into(), traceback })
+            Some(Failure {
+                kind: "RuntimeError".into(),
+                message: message.into(),
+                traceback,
+                frames: Vec::new(),
+                is_exception: true,
+            })
         }
     }
 }
