@@ -13,6 +13,11 @@ pub fn repository_path(path: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(path)
 }
 
+/// A number from the environment.
+pub fn setting(variable: &str, default: u64) -> u64 {
+    std::env::var(variable).map_or(default, |text| text.parse().expect("the setting is a number"))
+}
+
 /// Every `tests/language/TOPIC/NAME.py`, in order.
 pub fn corpus() -> Vec<PathBuf> {
     let topics = entries(&repository_path("tests/language"));

@@ -9,7 +9,7 @@ use std::process::{Command, ExitCode};
 
 use libtest_mimic::{Arguments, Failed, Trial};
 use waypoint_compiler::Sources;
-use waypoint_conformance::{Mode, corpus, programs_in, repository_path};
+use waypoint_conformance::{Mode, corpus, programs_in, repository_path, setting};
 
 const PYTHON: &str = "python3.11";
 const RANDOM_PROGRAMS: u64 = 200;
@@ -52,10 +52,6 @@ fn oracle_trials() -> Vec<Trial> {
         trials.push(Trial::test(name, move || compare_random_programs(seed, count)));
     }
     trials.into_iter().map(|trial| trial.with_ignored_flag(!has_python)).collect()
-}
-
-fn setting(variable: &str, default: u64) -> u64 {
-    std::env::var(variable).map_or(default, |text| text.parse().expect("the setting is a number"))
 }
 
 fn python(script: &str, arguments: &[String]) -> Result<(), Failed> {

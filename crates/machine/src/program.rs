@@ -74,6 +74,12 @@ impl Program {
         self.globals.get(slot as usize).copied().filter(|value| !value.is_unbound())
     }
 
+    /// Whether its main module defines a `main` to launch.
+    pub fn has_main(&self) -> bool {
+        let last = ModuleId(self.modules.len().saturating_sub(1) as u32);
+        self.global(last, "main").is_some()
+    }
+
     /// A global of the prelude, a built-in class or a native function.
     pub(crate) fn builtin(&self, name: &str) -> Option<Value> {
         self.global(ModuleId(0), name).or_else(|| library::builtin(name))

@@ -1,0 +1,109 @@
+//! `waypoint check` and `waypoint run`, from outside: what goes to which stream, and the exit status.
+
+use std::process::{Command, Stdio};
+
+use tempfile::TempDir;
+
+#[derive(Debug)]
+struct Run {
+    status: Option<i32>,
+    stdout: String,
+    stderr: String,
+}
+
+fn run_with_stdout(source: &str, arguments: &[&str], stdout: Stdio) -> Run {
+    let directory = TempDir::new().unwrap();
+    std::fs::write(directory.path().join("job.py"), source).unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_waypoint"));
+    let output = command.args(arguments).current_dir(&directory).stdout(stdout).output().unwrap();
+    let text = |bytes| String::from_utf8(bytes).unwrap();
+    Run { status: output.status.code(), stdout: text(output.stdout), stderr: text(output.stderr) }
+}
+
+fn waypoint(source: &str, arguments: &[&str]) -> Run {
+    run_with_stdout(source, arguments, Stdio::piped())
+}
+
+impl Run {
+    #[track_caller]
+    fn expect(&self, status: i32, stdout: &str, in_stderr: &str) {
+        assert_eq!((self.status, self.stdout.as_str()), (Some(status), stdout), "{self:?}");
+        assert!(self.stderr.contains(in_stderr), "{self:?}");
+        assert_eq!(self.stderr.is_empty(), in_stderr.is_empty(), "{self:?}");
+    }
+}
+
+#[test]
+fn check_runs_nothing() {
+    waypoint("print(1 / 0)", &["check", "job.py"]).expect(0, "", "");
+}
+
+#[test]
+fn a_compile_error_shows_its_source_line() {
+    for command in ["check", "run"] {
+        waypoint("print(1)\nx = = 2\n", &[command, "job.py"]).expect(2, "", "x = = 2");
+    }
+}
+
+#[test]
+fn bad_input_exits_2() {
+    waypoint("", &["run", "absent.py"]).expect(2, "", "absent.py");
+    waypoint("", &["run", "job.py", "bare words"]).expect(2, "", "not JSON");
+    waypoint("", &["run", "job.py", "--max-memory", "lots"]).expect(2, "", "--max-memory");
+}
+
+#[test]
+fn a_file_without_main_runs_its_top_level() {
+    waypoint("print('top')", &["run", "job.py"]).expect(0, "top\n", "");
+}
+
+#[test]
+fn main_takes_and_gives_json() {
+    let source = "print('top')\ndef main(*args):\n print('main')\n return args";
+    let arguments = ["run", "job.py", "-1", "1.0", r#"{"b": 100000000000000000000000, "a": "x"}"#];
+    let expected = "top\nmain\n[-1, 1.0, {\"b\": 100000000000000000000000, \"a\": \"x\"}]\n";
+    waypoint(source, &arguments).expect(0, expected, "");
+}
+
+#[test]
+fn a_result_of_none_is_not_printed() {
+    waypoint("def main(): pass", &["run", "job.py"]).expect(0, "", "");
+}
+
+#[test]
+fn a_failure_keeps_the_output_before_it() {
+    for source in ["print('before'); 1 / 0", "def main(): print('before'); 1 / 0"] {
+        waypoint(source, &["run", "job.py"]).expect(1, "before\n", "ZeroDivisionError");
+    }
+}
+
+#[test]
+fn the_options_set_the_budget() {
+    let source = "def main(): return len([str(i) * 20 for i in range(100_000)])";
+    waypoint(source, &["run", "job.py"]).expect(0, "100000\n", "");
+    waypoint(source, &["run", "job.py", "--fuel", "10000"]).expect(1, "", "BudgetExceeded");
+    waypoint(source, &["run", "job.py", "--max-memory", "1MiB"]).expect(1, "", "BudgetExceeded");
+}
+
+#[test]
+fn a_closed_pipe_ends_the_run_quietly() {
+    let (reader, writer) = std::io::pipe().unwrap();
+    drop(reader);
+    let source = "for i in range(100_000): print(i)";
+    run_with_stdout(source, &["run", "job.py"], writer.into()).expect(1, "", "");
+}
+
+#[test]
+fn the_clock_and_randomness_need_no_cluster() {
+    let source = "import waypoint as w\ndef main():\n start = w.now(); w.sleep(0.01)\n \
+                  return w.now() > start, 0 <= w.random() < 1, len(w.randbytes(5))";
+    waypoint(source, &["run", "job.py"]).expect(0, "[true, true, 5]\n", "");
+}
+
+#[test]
+fn a_call_that_needs_a_cluster_says_so_at_its_line() {
+    let source = "from waypoint import travel\ndef main():\n travel('depot-1')";
+    let run = waypoint(source, &["run", "job.py"]);
+    run.expect(1, "", "needs a cluster");
+    run.expect(1, "", "travel('depot-1')");
+}
