@@ -1,11 +1,25 @@
-//! The text of an exception.
+//! The text of an exception, and the fields of those that codecs raise.
 
 use super::quote;
-use crate::error::Result;
+use crate::error::{Result, unsupported};
 use crate::heap::{Heap, View};
+use crate::library::{Args, Native};
 use crate::machine::Machine;
 use crate::types::Type;
 use crate::value::Value;
+
+pub const NATIVES: &[Native] = &[
+    Native::getter("UnicodeDecodeError.encoding", codec_field::<0>),
+    Native::getter("UnicodeDecodeError.object", codec_field::<1>),
+    Native::getter("UnicodeDecodeError.start", codec_field::<2>),
+    Native::getter("UnicodeDecodeError.end", codec_field::<3>),
+    Native::getter("UnicodeDecodeError.reason", codec_field::<4>),
+    Native::getter("UnicodeEncodeError.encoding", codec_field::<0>),
+    Native::getter("UnicodeEncodeError.object", codec_field::<1>),
+    Native::getter("UnicodeEncodeError.start", codec_field::<2>),
+    Native::getter("UnicodeEncodeError.end", codec_field::<3>),
+    Native::getter("UnicodeEncodeError.reason", codec_field::<4>),
+];
 
 pub enum Message {
     Text(String),
@@ -31,7 +45,7 @@ pub fn message(machine: &Machine, value: Value) -> Result<Option<Message>> {
         [] => Message::Text(String::new()),
         [key] if class == Type::KeyError => Message::Repr(key),
         [only] => Message::Str(only),
-        _ if class.is_subtype_of(Type::OsError) && arguments.len() <= 5 => Message::OsError,
+        [_, _] if class.is_subtype_of(Type::OsError) => Message::OsError,
         _ => Message::Repr(exception.arguments),
     }))
 }
@@ -62,4 +76,13 @@ fn codec_message(heap: &Heap, class: Type, arguments: &[Value]) -> Result<Option
         _ => return Ok(None),
     };
     Ok(Some(format!("'{}' codec can't {problem}: {}", heap.str(encoding)?, heap.str(reason)?)))
+}
+
+fn codec_field<const POSITION: usize>(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [error] = args.exactly()?;
+    let error = machine.heap.exception(error)?.ok_or_else(|| args.error("needs an exception"))?;
+    match machine.heap.items(error.arguments)? {
+        fields @ [_, _, _, _, _] => Ok(fields[POSITION]),
+        _ => Err(unsupported("a codec's error without its five arguments")),
+    }
 }

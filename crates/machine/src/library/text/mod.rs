@@ -38,6 +38,7 @@ pub const NATIVES: &[&[Native]] = &[
     case::STR_NATIVES,
     codec::NATIVES,
     convert::NATIVES,
+    exception::NATIVES,
     format::NATIVES,
     pad::NATIVES,
     search::NATIVES,

@@ -31,13 +31,8 @@ def _repr_entries(entries):
 
 
 def _str_of_os_error(error):
-    parts = error.args
-    text = f"[Errno {parts[0]!s}] {parts[1]!s}"
-    if len(parts) > 2 and parts[2] is not None:
-        text += f": {parts[2]!r}"
-        if len(parts) > 4 and parts[4] is not None:
-            text += f" -> {parts[4]!r}"
-    return text
+    number, text = error.args
+    return f"[Errno {number!s}] {text!s}"
 
 
 def _format_attribute(value, name):
