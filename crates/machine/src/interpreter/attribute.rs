@@ -130,11 +130,7 @@ impl Machine {
         }
         let builtin = self.heap.builtin_ancestor(start)?;
         let Some(native) = native_member(builtin, name)? else { return Ok(Found::Missing) };
-        let is_alternative_constructor = matches!(name, "fromkeys" | "from_bytes" | "fromhex");
-        if is_alternative_constructor && class.as_type().is_none() {
-            return Err(unsupported(format!("`{name}` on a subclass of `{}`", builtin.name())));
-        }
-        Ok(Found::Value(Value::native(native)))
+        self.unbound_member(native, class)
     }
 
     fn super_attribute(&mut self, class: Value, receiver: Value, name: &str) -> Result<Found> {

@@ -51,7 +51,24 @@ impl Machine {
             NativeKind::Method => {
                 Found::Method { function: Value::native(native), receiver: object }
             }
-            _ => Found::Value(Value::native(native)),
+            _ => self.unbound_member(native, self.heap.class_of(object)?)?,
+        })
+    }
+
+    /// A native as `class` has it. An alternative constructor must make an instance of that class.
+    pub(super) fn unbound_member(&self, native: NativeId, class: Value) -> Result<Found> {
+        let helper = match native.get().name {
+            _ if class.as_type() == native.owner() => None,
+            "int.from_bytes" => Some("_number_from_bytes"),
+            "float.fromhex" => Some("_number_fromhex"),
+            name @ ("bytes.fromhex" | "dict.fromkeys") => {
+                return Err(unsupported(format!("`{name}` on a subclass")));
+            }
+            _ => None,
+        };
+        Ok(match helper {
+            Some(helper) => Found::Method { function: self.helper(helper)?, receiver: class },
+            None => Found::Value(Value::native(native)),
         })
     }
 

@@ -1,4 +1,4 @@
-# Numbers: the parts that may call the program once for each item.
+# Numbers: the parts that may call the program.
 
 
 def _number_bytes(source):
@@ -6,6 +6,14 @@ def _number_bytes(source):
     if _special(source, "__bytes__") is not None:
         return bytes(source)
     return bytes(iter(source))
+
+
+def _number_from_bytes(subclass, /, *args, **keywords):
+    return subclass(int.from_bytes(*args, **keywords))
+
+
+def _number_fromhex(subclass, text, /):
+    return subclass(float.fromhex(text))
 
 
 def _number_indices(items):
