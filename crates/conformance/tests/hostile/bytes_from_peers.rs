@@ -1,0 +1,123 @@
+//! Mutated modules and images, as a faulty or hostile peer might send them.
+
+use bytes::Bytes;
+use fastrand::Rng;
+use waypoint_machine::bytecode::Unit;
+use waypoint_machine::{Machine, Module, Program, Stop};
+
+use crate::guard::{Guard, pick, seeded_cases};
+use crate::programs::{LIBRARY, SAMPLES, SMALL_BUDGET, compile, exercise, start};
+
+const ORIGINALS: u64 = 300;
+const MODULE_MUTANTS: usize = 10;
+const IMAGE_MUTANTS: usize = 100;
+/// Where an image has the checksum of all that follows.
+const CHECKSUM: std::ops::Range<usize> = 4..12;
+
+#[test]
+fn a_mutated_module_is_refused_or_runs() {
+    let mut guard = Guard::new(SMALL_BUDGET);
+    let mut linked = 0;
+    for (case, mut rng) in seeded_cases(ORIGINALS) {
+        let sample = pick(&mut rng, &SAMPLES);
+        let mut machine = start(sample.unit.clone(), SMALL_BUDGET);
+        if !matches!(machine.run(), Stop::Built) {
+            continue;
+        }
+        let Ok(original) = machine.freeze() else { continue };
+        let user = user_of(&sample.unit);
+        for mutant in 0..MODULE_MUTANTS {
+            let bytes = mutate(&mut rng, original.bytes());
+            guard.case(&format!("module {case}.{mutant} of {}", sample.name), || {
+                let Ok(module) = Module::from_bytes(bytes.into()) else { return Ok(()) };
+                let modules = [LIBRARY.as_slice(), &[module]].concat();
+                if Program::link(&modules).is_ok() {
+                    linked += 1;
+                    let machine = Machine::top_level(&modules, user.clone(), SMALL_BUDGET);
+                    machine.into_iter().for_each(exercise);
+                }
+                Ok(())
+            });
+        }
+    }
+    guard.finish();
+    assert!(linked > ORIGINALS / 4, "only {linked} modules reached the interpreter");
+}
+
+/// A module that imports another, and uses each of its globals.
+fn user_of(unit: &Unit) -> Unit {
+    let names = format!("NAMES = {:?}\n", unit.globals);
+    let mut user = compile(&(names + include_str!("cases/module_user.py")));
+    // A file that is compiled alone can import only the library.
+    user.imports = vec![unit.name.clone()];
+    user
+}
+
+#[test]
+fn a_mutated_image_is_refused_or_runs() {
+    let mut guard = Guard::new(SMALL_BUDGET);
+    let mut restored = 0;
+    for (case, mut rng) in seeded_cases(ORIGINALS) {
+        let sample = pick(&mut rng, &SAMPLES);
+        let mut machine = start(sample.unit.clone(), SMALL_BUDGET);
+        let original = image_at_random_moment(&mut rng, &mut machine);
+        for mutant in 0..IMAGE_MUTANTS {
+            let image = reseal(mutate(&mut rng, &original));
+            guard.case(&format!("image {case}.{mutant} of {}", sample.name), || {
+                let program = machine.program();
+                let _ = Machine::verify_image(program.clone(), image.clone(), SMALL_BUDGET);
+                if let Ok(machine) = Machine::restore(program.clone(), image, SMALL_BUDGET) {
+                    restored += 1;
+                    exercise(machine);
+                }
+                Ok(())
+            });
+        }
+    }
+    guard.finish();
+    assert!(restored > ORIGINALS * 5, "only {restored} images reached the interpreter");
+}
+
+/// Every moment of the run is as likely as any other.
+fn image_at_random_moment(rng: &mut Rng, machine: &mut Machine) -> Bytes {
+    let mut image = machine.save().unwrap();
+    let mut steps = 1;
+    while matches!(machine.step(), Stop::Paused) {
+        steps += 1;
+        if rng.u64(..steps) == 0 {
+            image = machine.save().unwrap();
+        }
+    }
+    image
+}
+
+/// Repairs the checksum, as an attacker would, so that the checks behind it are the ones on trial.
+fn reseal(mut image: Vec<u8>) -> Bytes {
+    if let Some((header, body)) = image.split_at_mut_checked(CHECKSUM.end) {
+        header[CHECKSUM].copy_from_slice(&twox_hash::XxHash3_64::oneshot(body).to_le_bytes());
+    }
+    image.into()
+}
+
+fn mutate(rng: &mut Rng, original: &[u8]) -> Vec<u8> {
+    let mut bytes = original.to_vec();
+    for _ in 0..rng.usize(1..3) {
+        if bytes.is_empty() {
+            break;
+        }
+        let at = rng.usize(..bytes.len());
+        match rng.u8(..16) {
+            0 => bytes.truncate(at),
+            1 => _ = bytes.remove(at),
+            2 => bytes.insert(at, rng.u8(..)),
+            // The largest numbers, as a length might be written.
+            3 => _ = bytes.splice(at..=at, [0xff, 0xff, 0xff, 0xff, 0x0f]),
+            4 => bytes[at..].iter_mut().take(4).for_each(|byte| *byte = 0xff),
+            5..8 => bytes[at] ^= 1 << rng.u8(..8),
+            8..12 => bytes[at] = bytes[at].wrapping_add_signed(rng.i8(-2..=2)),
+            12 => bytes[at] = rng.u8(..),
+            _ => bytes[at] = *pick(rng, &bytes),
+        }
+    }
+    bytes
+}

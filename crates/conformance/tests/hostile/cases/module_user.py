@@ -1,0 +1,8 @@
+import math as module  # The test points this import at the mutated module.
+
+for name in NAMES:
+    for use in (repr, list, lambda x: x == x, lambda x: x(), lambda x: x(1), lambda x: {x}, vars):
+        try:
+            use(getattr(module, name))
+        except Exception:
+            pass
