@@ -204,6 +204,7 @@ pub fn limit(machine: &mut Machine, limit: Option<Value>) -> Result<usize> {
 
 fn replace<T: Text + ?Sized>(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let ([text, old, new], [count]) = args.bind(["", "", ""], [""])?;
+    raw::<T>(&machine.heap, &old).and(raw::<T>(&machine.heap, &new))?;
     let count = limit(machine, count)?;
     let heap = &mut machine.heap;
     let (whole, old, new) = (T::of(heap, &text)?, raw::<T>(heap, &old)?, raw::<T>(heap, &new)?);
