@@ -81,7 +81,8 @@ impl Loader<'_> {
     fn import(&mut self, module: &str) -> Result<Arc<Compiled>, ImportError> {
         let file = format!("{module}.py");
         let is_sibling = !module.contains('.') && module != PRELUDE_NAME && self.sources.has(&file);
-        match library_source(module) {
+        // A leading underscore keeps a module of the library for the library.
+        match library_source(module).filter(|_| !module.starts_with('_')) {
             // CPython would import the file, and the library's own imports would then get it too.
             Some(_) if is_sibling && file != self.sources.main() => Err(ImportError::Unsupported {
                 construct: format!("the file `{file}`, which hides a module of the library"),
@@ -121,7 +122,7 @@ impl Loader<'_> {
 fn unknown(module: &str) -> ImportError {
     ImportError::Unsupported {
         construct: format!("the module `{module}`"),
-        remedy: "a program can import `waypoint`, `math`, `json`, `hashlib`, `dataclasses`, \
-                 `collections`, `typing`, and the files in its own directory",
+        remedy: "a program can import the files in its own directory, `waypoint`, and modules that \
+                 only compute, such as `math`, `json`, `collections` and `dataclasses`",
     }
 }

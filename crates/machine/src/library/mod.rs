@@ -23,6 +23,7 @@ pub const PRELUDE: &str = concat!(
     include_str!("container/reduce.py"),
     include_str!("container/sort.py"),
     include_str!("modules/prelude.py"),
+    include_str!("pattern.py"),
 );
 
 /// Every table of natives.

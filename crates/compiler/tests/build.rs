@@ -1,0 +1,53 @@
+//! Programs of several files.
+
+use waypoint_compiler::{BuildError, Built, Sources, build};
+use waypoint_machine::Budget;
+
+fn built(files: &[(&str, &str)]) -> Result<Built, BuildError> {
+    let owned = files.iter().map(|(name, source)| (name.to_string(), source.to_string()));
+    build(&Sources::in_memory(files[0].0, owned), Budget::default())
+}
+
+#[test]
+fn a_sibling_prints_where_it_is_first_imported() {
+    let program = built(&[
+        ("main.py", "print(1)\nimport a\nprint(5)\nimport b\nprint(a.b is b)"),
+        ("a.py", "print(2)\nimport b\nprint(4)"),
+        ("b.py", "print(3, __name__)"),
+    ]);
+    assert_eq!(program.unwrap().output, "1\n2\n3 b\n4\n5\nTrue\n");
+}
+
+#[test]
+fn a_star_takes_the_public_names_that_are_bound() {
+    let program = built(&[
+        ("main.py", "gone = _own = y = 0\nfrom a import *\nfrom b import *\nprint(x, gone, _own, y, _z)"),
+        ("a.py", "x = gone = _own = 1\ndel gone"),
+        ("b.py", "__all__ = ['_z']\ny = _z = 2"),
+    ]);
+    assert_eq!(program.unwrap().output, "1 0 0 0 2\n");
+}
+
+#[test]
+fn a_module_has_one_hash_in_every_program() {
+    let shared = ("shared.py", "import math\nTABLE = {'root': math.sqrt, 'n': [1, 2]}");
+    let hashes = |main| {
+        let modules = built(&[("main.py", main), shared]).unwrap().modules;
+        modules.iter().find(|module| module.name() == "shared").unwrap().hash()
+    };
+    assert_eq!(hashes("import shared"), hashes("import json\nimport shared\nprint(1)"));
+}
+
+#[test]
+fn a_failure_keeps_what_was_printed() {
+    let Err(BuildError::Failed { output, failure }) = built(&[("main.py", "print(1)\n1 / 0")]) else {
+        panic!("the build should fail");
+    };
+    assert_eq!((output.as_str(), failure.kind.as_str()), ("1\n", "ZeroDivisionError"));
+}
+
+#[test]
+fn a_cycle_is_named() {
+    let error = built(&[("a.py", "import b"), ("b.py", "import a")]).err().unwrap();
+    assert!(error.to_string().contains("Unsupported: a circular import, a -> b -> a"));
+}

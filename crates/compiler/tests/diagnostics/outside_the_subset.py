@@ -1,0 +1,21 @@
+count = 0
+
+
+def bump():
+    global count
+    return id(count) + 2j, "\ud800"
+
+
+async def fetch():
+    pass
+
+
+class Both(int, str, metaclass=type):
+    __hash__ = None
+
+    def __del__(self):
+        pass
+
+
+def shadowed(id, hash=None):
+    return id, hash

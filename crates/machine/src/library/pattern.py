@@ -1,0 +1,69 @@
+# What the compiler calls for the patterns of a `match` statement. A helper that takes its subject
+# apart returns a list of the parts, or None if the subject does not match.
+
+# In `case int(x)`, the one positional pattern stands for the whole subject.
+_MATCH_WHOLE = (bool, bytes, dict, float, frozenset, int, list, set, str, tuple)
+
+
+def _match_sequence(subject, count, has_star):
+    if not isinstance(subject, (list, tuple, range)) and not _match_is_deque(type(subject)):
+        return False
+    return len(subject) >= count if has_star else len(subject) == count
+
+
+def _match_is_deque(cls):
+    # The prelude cannot import the module that defines it.
+    for base in cls.__mro__:
+        if base.__name__ == "deque" and base.__module__ == "collections":
+            return True
+    return False
+
+
+def _match_mapping(subject, keys, has_rest):
+    if not isinstance(subject, dict) or len(subject) < len(keys):
+        return None
+    absent = object()
+    seen = set()
+    parts = []
+    for key in keys:
+        if key in seen:
+            raise ValueError(f"mapping pattern checks duplicate key ({key!r})")
+        seen.add(key)
+        value = subject.get(key, absent)
+        if value is absent:
+            return None
+        parts.append(value)
+    if has_rest:
+        rest = {**subject}
+        for key in keys:
+            del rest[key]
+        parts.append(rest)
+    return parts
+
+
+def _match_class(subject, cls, count, keywords):
+    if not isinstance(cls, type):
+        raise TypeError("called match pattern must be a type")
+    if not isinstance(subject, cls):
+        return None
+    names = _match_positional_names(cls, count) + keywords if count else keywords
+    parts = []
+    for index, name in enumerate(names):
+        if name in names[:index]:
+            raise TypeError(f"{cls.__name__}() got multiple sub-patterns for attribute {name!r}")
+        try:
+            parts.append(subject if name is _MATCH_WHOLE else getattr(subject, name))
+        except AttributeError:
+            return None
+    return parts
+
+
+def _match_positional_names(cls, count):
+    default = (_MATCH_WHOLE,) if issubclass(cls, _MATCH_WHOLE) else ()
+    names = getattr(cls, "__match_args__", default)
+    if type(names) is not tuple:
+        raise TypeError(f"{cls.__name__}.__match_args__ must be a tuple")
+    if len(names) < count:
+        accepted = f"{len(names)} positional sub-pattern{'' if len(names) == 1 else 's'}"
+        raise TypeError(f"{cls.__name__}() accepts {accepted} ({count} given)")
+    return names[:count]
