@@ -21,7 +21,10 @@ fn a_sibling_prints_where_it_is_first_imported() {
 #[test]
 fn a_star_takes_the_public_names_that_are_bound() {
     let program = built(&[
-        ("main.py", "gone = _own = y = 0\nfrom a import *\nfrom b import *\nprint(x, gone, _own, y, _z)"),
+        (
+            "main.py",
+            "gone = _own = y = 0\nfrom a import *\nfrom b import *\nprint(x, gone, _own, y, _z)",
+        ),
         ("a.py", "x = gone = _own = 1\ndel gone"),
         ("b.py", "__all__ = ['_z']\ny = _z = 2"),
     ]);
@@ -40,7 +43,8 @@ fn a_module_has_one_hash_in_every_program() {
 
 #[test]
 fn a_failure_keeps_what_was_printed() {
-    let Err(BuildError::Failed { output, failure }) = built(&[("main.py", "print(1)\n1 / 0")]) else {
+    let Err(BuildError::Failed { output, failure }) = built(&[("main.py", "print(1)\n1 / 0")])
+    else {
         panic!("the build should fail");
     };
     assert_eq!((output.as_str(), failure.kind.as_str()), ("1\n", "ZeroDivisionError"));

@@ -99,7 +99,11 @@ impl<'a> Generator<'a, '_> {
         self.bind(matched);
     }
 
-    fn sequence_pattern(&mut self, sequence: &'a ast::PatternMatchSequence, failures: &mut Failures) {
+    fn sequence_pattern(
+        &mut self,
+        sequence: &'a ast::PatternMatchSequence,
+        failures: &mut Failures,
+    ) {
         let count = sequence.patterns.len();
         let star = sequence.patterns.iter().position(Pattern::is_match_star);
         self.builtin("_match_sequence");
