@@ -65,8 +65,10 @@ impl<'a> Generator<'a, '_> {
     fn class_body(&mut self, body: &'a [Stmt]) {
         self.push_str(self.file.module);
         self.store("__module__");
-        self.push(docstring(body).map_or(Constant::None, Constant::Str));
-        self.store("__doc__");
+        if let Some(doc) = docstring(body) {
+            self.push(Constant::Str(doc));
+            self.store("__doc__");
+        }
         if self.scope().has_annotations {
             self.emit(Op::BuildDict(0));
             self.store("__annotations__");
