@@ -44,7 +44,7 @@ impl From<BuildError> for Error {
     fn from(error: BuildError) -> Error {
         match error {
             BuildError::Compile(diagnostics) => Error::Compile(diagnostics),
-            BuildError::Failed { failure, .. } => Error::Program(failure.into()),
+            BuildError::Failed { failure, .. } => Error::Program((*failure).into()),
             BuildError::Read { .. } => Error::Input(error.to_string()),
             _ => Error::Work(error.to_string()),
         }

@@ -35,7 +35,7 @@ pub enum BuildError {
     Compile(#[from] Diagnostics),
     /// A top level failed, after printing `output`.
     #[error("{}", failure.traceback)]
-    Failed { output: String, failure: Failure },
+    Failed { output: String, failure: Box<Failure> },
     /// The machine refused a module's code, or could not freeze its values.
     #[error(transparent)]
     Module(#[from] ModuleError),
@@ -158,20 +158,20 @@ fn library(compiled: &Compiled, earlier: &[Module]) -> Result<Module, BuildError
     Ok(module)
 }
 
-fn failure(stop: Stop) -> Option<Failure> {
+fn failure(stop: Stop) -> Option<Box<Failure>> {
     match stop {
         Stop::Built => None,
-        Stop::Failed(failure) => Some(failure),
+        Stop::Failed(failure) => Some(Box::new(failure)),
         _ => {
             let message = "the top level stopped before its end";
             let traceback = format!("RuntimeError: {message}\n");
-            Some(Failure {
+            Some(Box::new(Failure {
                 kind: "RuntimeError".into(),
                 message: message.into(),
                 traceback,
                 frames: Vec::new(),
                 is_exception: true,
-            })
+            }))
         }
     }
 }
