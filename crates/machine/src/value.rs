@@ -117,10 +117,29 @@ impl Value {
     /// `None` if the text is too long, and so belongs on the heap.
     #[inline]
     pub fn short_str(text: &str) -> Option<Value> {
-        let mut bytes = [0; 16];
-        bytes.get_mut(1..=text.len())?.copy_from_slice(text.as_bytes());
-        bytes[0] = tag::SHORT_STR + text.len() as u8;
-        Some(bytemuck::cast(bytes))
+        Some(Value::from_packed(pack(text.as_bytes())?, text.len()))
+    }
+
+    /// The same for bytes, and `None` too unless they are ASCII.
+    #[inline]
+    pub fn short_if_ascii(bytes: &[u8]) -> Option<Value> {
+        let packed = pack(bytes).filter(|packed| packed & u128::from_le_bytes([0x80; 16]) == 0)?;
+        Some(Value::from_packed(packed, bytes.len()))
+    }
+
+    /// `self + tail`, if both are short strings and so is the result.
+    #[inline]
+    pub fn short_concatenation(self, tail: Value) -> Option<Value> {
+        let head_bytes = self.as_short_bytes()?.len();
+        let bytes = head_bytes + tail.as_short_bytes()?.len();
+        let packed = |value: Value| u128::from_le_bytes(bytemuck::cast(value)) >> 8;
+        let joined = || Value::from_packed(packed(self) | packed(tail) << (8 * head_bytes), bytes);
+        (bytes <= SHORT_STR_BYTES_MAX).then(joined)
+    }
+
+    #[inline]
+    fn from_packed(packed: u128, bytes: usize) -> Value {
+        bytemuck::cast((packed << 8 | u128::from(tag::SHORT_STR + bytes as u8)).to_le_bytes())
     }
 
     /// The first `length` of these bytes, if they are few enough and all ASCII. It is
@@ -207,6 +226,30 @@ impl Value {
             _ => Unpacked::ShortStr(self.as_short_str().unwrap_or_default()),
         }
     }
+}
+
+/// The bytes of a short string as one little-endian number. Two loads that may overlap stay in
+/// registers, where a copy of variable length would call `memcpy` and then stall on reading it back.
+#[inline]
+fn pack(bytes: &[u8]) -> Option<u128> {
+    let (first, last, width): (u128, u128, usize) = match bytes.len() {
+        0 => return Some(0),
+        1 => return Some(bytes[0].into()),
+        2..4 => {
+            let load = |chunk: &[u8; 2]| u16::from_le_bytes(*chunk).into();
+            (load(bytes.first_chunk()?), load(bytes.last_chunk()?), 2)
+        }
+        4..8 => {
+            let load = |chunk: &[u8; 4]| u32::from_le_bytes(*chunk).into();
+            (load(bytes.first_chunk()?), load(bytes.last_chunk()?), 4)
+        }
+        8..=SHORT_STR_BYTES_MAX => {
+            let load = |chunk: &[u8; 8]| u64::from_le_bytes(*chunk).into();
+            (load(bytes.first_chunk()?), load(bytes.last_chunk()?), 8)
+        }
+        _ => return None,
+    };
+    Some(first | last << (8 * (bytes.len() - width)))
 }
 
 impl std::fmt::Debug for Value {

@@ -1,5 +1,7 @@
 //! Making values, each in its one canonical form.
 
+use std::borrow::Cow;
+
 use bytes::Bytes;
 use num_bigint::BigInt;
 use num_traits::ToPrimitive;
@@ -61,14 +63,24 @@ impl Heap {
     /// `left + right` for two plain strings, in time proportional to `right` when `left` was itself
     /// the last thing to be appended to.
     pub fn concatenate(&mut self, left: Value, right: Value) -> Result<Value> {
-        let (head, tail) = (self.str(&left)?, self.str(&right)?);
-        let bytes = head.len() + tail.len();
-        self.reserve(bytes)?;
-        if head.len() < SHARED_BUFFER_BYTES_MIN {
-            return self.new_str([head, tail].concat());
+        if let Some(short) = left.short_concatenation(right) {
+            return Ok(short);
         }
-        let chars = self.char_count(left)? + self.char_count(right)?;
-        let tail = tail.to_owned();
+        let head_bytes = match self.object(left)? {
+            Some(Object::StrPrefix { bytes, .. }) => *bytes,
+            _ => self.str_bytes(&left)?.len(),
+        };
+        let tail = self.str(&right)?;
+        let bytes = head_bytes + tail.len();
+        self.reserve(bytes)?;
+        if head_bytes < SHARED_BUFFER_BYTES_MIN {
+            let mut text = String::with_capacity(bytes);
+            text.extend([self.str(&left)?, tail]);
+            return self.new_str(text);
+        }
+        // The tail may be in the very buffer that is about to grow.
+        let tail = right.as_short_str().map_or_else(|| Cow::Owned(tail.to_owned()), Cow::Borrowed);
+        let chars = self.char_count(left)? + tail.chars().count();
         let buffer = self.buffer_that_ends_with(left)?;
         self.grow(OBJECT_BYTES + tail.len())?;
         if let Object::Str { text, chars: buffer_chars } = self.get_mut(buffer)? {

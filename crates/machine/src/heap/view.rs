@@ -118,6 +118,19 @@ impl Heap {
     /// The text of a string, or of an instance of a subclass. Anything else is a `TypeError`.
     #[inline]
     pub fn str<'a>(&'a self, value: &'a Value) -> Result<&'a str> {
+        match self.object(*value)? {
+            Some(Object::Str { text, .. }) => Ok(text),
+            _ => value.as_short_str().map_or_else(|| self.indirect_str(value), Ok),
+        }
+    }
+
+    /// The UTF-8 of [`Heap::str`]. This is faster for a short string, whose bytes need no check.
+    #[inline]
+    pub fn str_bytes<'a>(&'a self, value: &'a Value) -> Result<&'a [u8]> {
+        value.as_short_bytes().map_or_else(|| self.str(value).map(str::as_bytes), Ok)
+    }
+
+    fn indirect_str<'a>(&'a self, value: &'a Value) -> Result<&'a str> {
         match self.plain_view(value)? {
             View::Str(text) => Ok(text),
             _ => Err(self.expected("str", *value)),

@@ -4,10 +4,10 @@
 
 use super::kind::{Text, buffer, charge_units, raw, shared_methods};
 use super::unicode::{self, Mapped};
-use crate::error::Result;
+use crate::error::{Result, fault};
 use crate::library::{Args, Native};
 use crate::machine::Machine;
-use crate::value::Value;
+use crate::value::{SHORT_STR_BYTES_MAX, Value};
 
 pub const NATIVES: &[Native] = shared_methods! {
     "lower" => lower,
@@ -87,16 +87,28 @@ fn recase<T: Text + ?Sized>(
         return heap.new_str(recase_unicode(heap.str(&text)?, choose));
     }
     charge_units(heap, bytes.len())?;
-    let (mut out, mut before) = (buffer(heap, bytes.len())?, None);
-    out.extend(bytes.iter().map(|&byte| {
+    if T::IS_STR && bytes.len() <= SHORT_STR_BYTES_MAX {
+        let out = &mut [0; SHORT_STR_BYTES_MAX][..bytes.len()];
+        recase_ascii(bytes, out, choose);
+        return Value::short_if_ascii(out).ok_or_else(|| fault("a change of case left ASCII"));
+    }
+    let mut out = buffer(heap, bytes.len())?;
+    out.resize(bytes.len(), 0);
+    recase_ascii(bytes, &mut out, choose);
+    T::build(heap, out)
+}
+
+#[inline]
+fn recase_ascii(bytes: &[u8], out: &mut [u8], choose: impl Fn(Option<char>, char) -> Case) {
+    let mut before = None;
+    for (&byte, changed) in bytes.iter().zip(out) {
         let unit = known::<[u8]>(char::from(byte));
-        match choose(before.replace(unit), unit) {
+        *changed = match choose(before.replace(unit), unit) {
             Case::Lower | Case::Fold => byte.to_ascii_lowercase(),
             Case::Upper | Case::Title => byte.to_ascii_uppercase(),
             Case::Same => byte,
-        }
-    }));
-    T::build(heap, out)
+        };
+    }
 }
 
 fn recase_unicode(text: &str, choose: impl Fn(Option<char>, char) -> Case) -> String {

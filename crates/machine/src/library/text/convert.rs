@@ -4,7 +4,7 @@ use super::exception::{Message, message};
 use super::quote;
 use super::repr::{NESTING_MAX, builtin_repr, too_deep, write_repr};
 use crate::error::{Result, raise, type_error, unsupported, value_error};
-use crate::heap::View;
+use crate::heap::{Object, View};
 use crate::library::{Args, Native};
 use crate::machine::{Machine, Output};
 use crate::types::Type;
@@ -51,6 +51,9 @@ impl Machine {
         }
         if let Some(digits) = short_decimal(value) {
             return Ok(digits);
+        }
+        if let Some(Object::Str { .. } | Object::StrPrefix { .. }) = self.heap.object(value)? {
+            return Ok(value);
         }
         let source = source(self, value)?;
         self.str_from(source)
@@ -149,7 +152,7 @@ pub fn append(machine: &Machine, out: &mut String, text: &str) -> Result<()> {
 
 /// The digits of an `int`, if they make a short string. This allocates nothing.
 #[inline]
-fn short_decimal(value: Value) -> Option<Value> {
+pub fn short_decimal(value: Value) -> Option<Value> {
     let number = value.as_int()?;
     let mut digits = [b'-'; 20];
     let (mut start, mut rest) = (digits.len(), number.unsigned_abs());
@@ -161,7 +164,7 @@ fn short_decimal(value: Value) -> Option<Value> {
             break;
         }
     }
-    Value::short_str(std::str::from_utf8(&digits[start - usize::from(number < 0)..]).ok()?)
+    Value::short_if_ascii(&digits[start - usize::from(number < 0)..])
 }
 
 /// A `__str__` may print or raise, and what comes before it must be out by then. So a line is

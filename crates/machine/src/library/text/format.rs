@@ -25,6 +25,9 @@ impl Machine {
         spec: Value,
     ) -> Result<Value> {
         let value = self.convert(value, conversion)?;
+        if value.as_object().is_none() && spec.as_short_bytes().is_some_and(<[u8]>::is_empty) {
+            return self.str(value);
+        }
         match self.ask_special(value, "__format__", &[spec])? {
             Some(text) => self.expect_text(text, "__format__"),
             None => builtin_format(self, value, spec),

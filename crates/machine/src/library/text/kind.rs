@@ -54,6 +54,9 @@ impl Text for str {
 
     #[inline]
     fn build(heap: &mut Heap, bytes: Vec<u8>) -> Result<Value> {
+        if let Some(short) = Value::short_if_ascii(&bytes) {
+            return Ok(short);
+        }
         heap.new_str(String::from_utf8(bytes).map_err(|_| fault("a string is not UTF-8"))?)
     }
 
@@ -157,11 +160,14 @@ pub fn raw<'a, T: Text + ?Sized>(heap: &'a Heap, value: &'a Value) -> Result<&'a
 /// A part of a plain value. All of it is the value itself.
 #[inline]
 pub fn part<T: Text + ?Sized>(heap: &mut Heap, value: Value, range: Range<usize>) -> Result<Value> {
-    let text = T::of(heap, &value)?;
-    if range.len() == text.raw().len() {
+    let bytes = raw::<T>(heap, &value)?;
+    if range.len() == bytes.len() {
         return Ok(value);
     }
-    text.cut(range).piece().store(heap)
+    match bytes.get(range.clone()).filter(|_| T::IS_STR).and_then(Value::short_if_ascii) {
+        Some(short) => Ok(short),
+        None => T::of(heap, &value)?.cut(range).piece().store(heap),
+    }
 }
 
 /// An empty buffer with room for so many bytes, if the budget has.

@@ -5,7 +5,7 @@ use std::marker::PhantomData;
 use smallvec::SmallVec;
 
 use super::bytes::as_bytes;
-use super::convert::character;
+use super::convert::{character, short_decimal};
 use super::kind::{Text, charge_units, part, raw};
 use super::sequence::is_index;
 use crate::error::{Result, key_error, raise, type_error, value_error};
@@ -203,6 +203,12 @@ impl<T: Text + ?Sized> Filler<'_, T> {
             b'X' => ("X", "0X"),
             _ => ("d", ""),
         };
+        if spec == "d"
+            && let Some(digits) = short_decimal(value)
+        {
+            let digits = digits.as_short_str().unwrap_or_default();
+            return self.number(field, "", field.precision.unwrap_or(0), digits);
+        }
         let heap = &self.machine.heap;
         let truncates = match heap.builtin_type_of(value)? {
             Type::Int | Type::Bool => false,
@@ -218,10 +224,7 @@ impl<T: Text + ?Sized> Filler<'_, T> {
             return Err(type_error(format!("%{kind} format: {wanted} is required, not {found}")));
         };
         let value = self.machine.index(value)?;
-        let digits = match value.as_int() {
-            Some(small) if spec == "d" => small.to_string(),
-            _ => number::format(self.machine, value, spec)?,
-        };
+        let digits = number::format(self.machine, value, spec)?;
         let prefix = if field.is_alternate { prefix } else { "" };
         self.number(field, prefix, field.precision.unwrap_or(0), &digits)
     }

@@ -30,23 +30,30 @@ pub const NATIVES: &[Native] = shared_methods! {
     "replace" => replace,
 };
 
-/// Below this, trying each position beats preparing a search.
-const PREPARED_SEARCH_BYTES_MIN: usize = 48;
+/// For a match that is this near, trying each position beats preparing a search.
+const NEAR_BYTES: usize = 48;
 
 /// The offset of the first match. It pays only for what it passed, so a loop of searches is linear.
 #[inline]
 pub fn first(heap: &Heap, text: &[u8], needle: &[u8]) -> Result<Option<usize>> {
-    let found = match *needle {
-        _ if needle.len() > text.len() => return Ok(None),
+    let found = position(text, needle);
+    heap.charge_bytes(found.map_or(text.len(), |found| found + needle.len()))?;
+    Ok(found)
+}
+
+#[inline]
+fn position(text: &[u8], needle: &[u8]) -> Option<usize> {
+    match *needle {
+        _ if needle.len() > text.len() => None,
         [] => Some(0),
         [byte] => memchr::memchr(byte, text),
-        [head, ..] if text.len() < PREPARED_SEARCH_BYTES_MIN => {
-            text.windows(needle.len()).position(|window| window[0] == head && window == needle)
+        [head, ..] => {
+            let near = &text[..text.len().min(NEAR_BYTES)];
+            let is_match = |window: &[u8]| window[0] == head && window == needle;
+            let found = near.windows(needle.len()).position(is_match);
+            found.or_else(|| (text.len() > NEAR_BYTES).then(|| memmem::find(text, needle))?)
         }
-        _ => memmem::find(text, needle),
-    };
-    heap.charge_bytes(found.unwrap_or(text.len()) + needle.len())?;
-    Ok(found)
+    }
 }
 
 /// The offset of the last match.
@@ -214,7 +221,11 @@ fn replace<T: Text + ?Sized>(machine: &mut Machine, args: Args<'_>) -> Result<Va
         splice(heap, bytes, gaps.take(count), 0, new)?
     } else {
         let Some(start) = first(heap, bytes, old)? else { return Ok(text) };
-        let matches = memmem::find_iter(&bytes[start..], old).map(|found| start + found);
+        let next = |&found: &usize| {
+            let after = found + old.len();
+            Some(after + position(&bytes[after..], old)?)
+        };
+        let matches = std::iter::successors(Some(start), next);
         splice(heap, bytes, matches.take(count), old.len(), new)?
     };
     T::build(heap, replaced)

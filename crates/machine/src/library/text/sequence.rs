@@ -20,6 +20,9 @@ pub fn binary(
     left: Value,
     right: Value,
 ) -> Result<Option<Value>> {
+    if let (BinaryOp::Add, Some(short)) = (op, left.short_concatenation(right)) {
+        return Ok(Some(short));
+    }
     let classes = (machine.heap.builtin_type_of(left)?, machine.heap.builtin_type_of(right)?);
     match (op, classes) {
         (BinaryOp::Add, (Type::Str, Type::Str)) => machine.heap.concatenate(left, right).map(Some),
@@ -69,12 +72,28 @@ fn repeat<T: Text + ?Sized>(
 }
 
 /// `text[key]` for a plain string or bytes. May ask.
+#[inline]
 pub fn get_item(machine: &mut Machine, text: Value, key: Value) -> Result<Value> {
+    if let Some(character) = ascii_item(&machine.heap, text, key) {
+        return Ok(character);
+    }
     if is_bytes(&machine.heap, text)? {
         select::<[u8]>(machine, text, key)
     } else {
         select::<str>(machine, text, key)
     }
+}
+
+/// The commonest case: a small index, in range, into an ASCII string.
+#[inline]
+fn ascii_item(heap: &Heap, text: Value, key: Value) -> Option<Value> {
+    let index = key.as_int()?;
+    let bytes = match heap.object(text).ok()? {
+        Some(Object::Str { text, chars }) if text.len() == *chars => text.as_bytes(),
+        _ => text.as_short_bytes().filter(|bytes| bytes.is_ascii())?,
+    };
+    let position = if index < 0 { index + bytes.len() as i64 } else { index };
+    Value::short_if_ascii(&[*bytes.get(usize::try_from(position).ok()?)?])
 }
 
 #[inline]
