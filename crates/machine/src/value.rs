@@ -203,6 +203,15 @@ impl Value {
         bytemuck::bytes_of(self).get(1..=usize::from(length))
     }
 
+    /// An integer that orders as a short string does: its bytes, padded with zeros, then its tag,
+    /// which grows with its length.
+    #[inline]
+    pub fn short_str_rank(self) -> Option<u128> {
+        let bits =
+            u128::from(u64::from_be(self.head)) << 64 | u128::from(u64::from_be(self.payload));
+        self.is_short_str().then_some(bits.rotate_left(8))
+    }
+
     #[inline]
     pub fn as_short_str(&self) -> Option<&str> {
         std::str::from_utf8(self.as_short_bytes()?).ok()

@@ -186,6 +186,7 @@ impl Heap {
                 compound(Type::Method, smallvec![*function, identity.unwrap_or(*receiver)])
             }
             View::List(_) | View::Dict(_) | View::Set(_) => return Err(self.unhashable(value)),
+            View::Other(Object::DictView { part: super::DictPart::Values, .. }) => Key::Bits(value),
             View::Other(Object::Slice { .. } | Object::DictView { .. }) => {
                 return Err(self.unhashable(value));
             }

@@ -222,7 +222,8 @@ impl Machine {
         }
         // The plain operator would give back the plain value, where the instance is wanted.
         let name = self.heap.new_str(name)?;
-        self.ask("_in_place_within", &[left, name, right]).map(Some)
+        let answer = self.ask("_in_place_within", &[left, name, right])?;
+        Ok((answer != Value::NOT_IMPLEMENTED).then_some(answer))
     }
 
     /// `left < right` and the rest, with reflection and `NotImplemented`. May ask.

@@ -206,8 +206,11 @@ fn ranges_equal(left: Range, right: Range) -> bool {
 /// The order of any two values.
 #[inline]
 pub fn order(heap: &Heap, left: Value, right: Value) -> Result<Order> {
-    match order_by_bits(left, right) {
-        Some(order) => Ok(Order::Known(order)),
+    if let Some(order) = order_by_bits(left, right) {
+        return Ok(Order::Known(order));
+    }
+    match order_of_flat_tuples(heap, left, right)? {
+        Some(order) => Ok(Order::Known(Some(order))),
         None => order_of_objects(heap, left, right),
     }
 }
@@ -220,7 +223,25 @@ fn order_by_bits(left: Value, right: Value) -> Option<Option<Ordering>> {
     if let (Some(left), Some(right)) = (left.as_float(), right.as_float()) {
         return Some(left.partial_cmp(&right));
     }
-    Some(Some(left.as_short_bytes()?.cmp(right.as_short_bytes()?)))
+    Some(Some(left.short_str_rank()?.cmp(&right.short_str_rank()?)))
+}
+
+/// Orders two tuples of numbers and short strings in one pass: the usual key of a sort.
+#[inline]
+fn order_of_flat_tuples(heap: &Heap, left: Value, right: Value) -> Result<Option<Ordering>> {
+    let (Some(Object::Tuple(ones)), Some(Object::Tuple(others))) =
+        (heap.object(left)?, heap.object(right)?)
+    else {
+        return Ok(None);
+    };
+    for (one, other) in ones.iter().zip(others) {
+        heap.charge(1)?;
+        match order_by_bits(*one, *other) {
+            Some(Some(Ordering::Equal)) => {}
+            order => return Ok(order.flatten()),
+        }
+    }
+    Ok(Some(ones.len().cmp(&others.len())))
 }
 
 /// Sequences lie as their first differing items do, so each level replaces the one above it.

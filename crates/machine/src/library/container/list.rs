@@ -5,7 +5,7 @@ use super::compare::same;
 use super::item::{is_index, position};
 use super::iterate::{drain, native_iterator};
 use crate::error::{Interrupt, Result, raise, value_error};
-use crate::heap::{Heap, Object, VALUE_BYTES, View};
+use crate::heap::{Heap, Iter, Object, VALUE_BYTES, View};
 use crate::library::{Args, Native};
 use crate::machine::Machine;
 use crate::types::Type;
@@ -125,9 +125,17 @@ fn list(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let ([], [Some(iterable)]) = args.bind([], [""])? else {
         return machine.heap.new_list(Vec::new());
     };
-    match drain(machine, iterable)? {
-        Some(items) => machine.heap.new_list(items),
-        None => machine.delegate("_list_of", &[iterable]),
+    if let Some(items) = drain(machine, iterable)? {
+        return machine.heap.new_list(items);
+    }
+    match machine.heap.object(iterable)? {
+        // A map has no state but its source's, so one loop can stand in for a question per item.
+        Some(&Object::Iterator(Iter { class: Type::Map, source, extra: function, .. }))
+            if !matches!(machine.heap.view(&source)?, View::Tuple(_)) =>
+        {
+            machine.delegate("_list_of_map", &[function, source])
+        }
+        _ => machine.delegate("_list_of", &[iterable]),
     }
 }
 

@@ -167,9 +167,16 @@ def _compare_as_sets(symbol, left, right):
 
 
 def _list_of(iterable):
+    return [item for item in iterable]
+
+
+def _list_of_map(function, source):
     items = []
-    for item in iterable:
-        items.append(item)
+    try:
+        for item in source:
+            items.append(function(item))
+    except StopIteration:
+        pass
     return items
 
 
@@ -306,10 +313,7 @@ def _view_symmetric_difference(left, right):
 
 
 def _set_of(iterable):
-    members = set()
-    for item in iterable:
-        members.add(item)
-    return members
+    return {item for item in iterable}
 
 
 def _set_update(target, others, result):

@@ -12,7 +12,7 @@ use super::compare::{Order, incomparable, order};
 use super::iterate::drain;
 use crate::bytecode::Comparison;
 use crate::error::{Interrupt, Result, type_error, unsupported};
-use crate::heap::{Heap, VALUE_BYTES};
+use crate::heap::{Heap, VALUE_BYTES, View};
 use crate::library::{Args, Native};
 use crate::machine::Machine;
 use crate::value::Value;
@@ -88,8 +88,13 @@ fn sort_natively(
     if let Some(numbers) = keys.iter().map(|key| float_rank(key.as_float()?)).collect() {
         return sort_totally::<i64>(heap, items, numbers, reverse).map(Some);
     }
-    if let Some(texts) = keys.iter().map(|key| short_str_rank(*key)).collect() {
+    if let Some(texts) = keys.iter().map(|key| key.short_str_rank()).collect() {
         return sort_totally::<u128>(heap, items, texts, reverse).map(Some);
+    }
+    if let Some(texts) = keys.iter().map(|key| plain_text(heap, key)).collect::<Option<Vec<_>>>() {
+        let bytes = texts.iter().fold(0, |bytes: usize, text| bytes.saturating_add(text.len()));
+        heap.charge_bytes(bytes.saturating_mul(texts.len().max(1).ilog2() as usize))?;
+        return sort_totally(heap, items, texts, reverse).map(Some);
     }
     match sort_partially(heap, items, keys, reverse) {
         Ok(sorted) => Ok(Some(sorted)),
@@ -104,13 +109,11 @@ fn float_rank(number: f64) -> Option<i64> {
     (!number.is_nan()).then_some(if number < 0.0 { -magnitude } else { magnitude })
 }
 
-/// An integer that orders as the short string does: its bytes, padded with zeros, then its length.
-fn short_str_rank(key: Value) -> Option<u128> {
-    let text = key.as_short_bytes()?;
-    let mut rank = [0; 16];
-    rank[..text.len()].copy_from_slice(text);
-    rank[15] = text.len() as u8;
-    Some(u128::from_be_bytes(rank))
+fn plain_text<'a>(heap: &'a Heap, key: &'a Value) -> Option<&'a str> {
+    match heap.view(key) {
+        Ok(View::Str(text)) => Some(text),
+        _ => None,
+    }
 }
 
 fn sort_totally<Rank: Ord + Copy>(
@@ -119,7 +122,8 @@ fn sort_totally<Rank: Ord + Copy>(
     ranks: Vec<Rank>,
     reverse: bool,
 ) -> Result<Vec<Value>> {
-    if !ranks.is_sorted() {
+    let is_in_order = |one: &Rank, other: &Rank| if reverse { one >= other } else { one <= other };
+    if !ranks.is_sorted_by(is_in_order) {
         heap.charge(items.len() * items.len().ilog2() as usize / 2)?;
     }
     let mut ranked: Vec<(Rank, usize)> = ranks.into_iter().zip(0..).collect();
