@@ -51,7 +51,7 @@ class Truth:
         return other + 100
 
 
-def main():
+def check():
     print(any(noisy(0, 1, 2)), all(noisy(1, 0, 2)), 1 in noisy(0, 1, 2))
     print(any([0, Truth(False), Truth(True), Truth(False)]), all([1, Truth(True), 0, Truth(True)]))
     print(sum([1, 2.5, Truth(True), 3]), sum(iter([2**63 - 1, 1, True])), sum([[1], [2]], []))
@@ -97,4 +97,4 @@ def main():
         attempt(bad)
 
 
-main()
+check()

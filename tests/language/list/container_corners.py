@@ -8,7 +8,7 @@ def attempt(action):
         print(type(error).__name__)
 
 
-def main():
+def check():
     bounds = [None, -9, -2, 0, 1, 4, 10**20]
     for step in [None, 1, 2, -1, -3]:
         results = []
@@ -56,4 +56,4 @@ def main():
         attempt(bad)
 
 
-main()
+check()

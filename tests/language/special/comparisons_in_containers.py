@@ -36,7 +36,7 @@ def louds(*ranks):
     return [Loud(rank) for rank in ranks]
 
 
-def main():
+def check():
     for ranks in [(), (1,), (2, 1), (5, 4, 3, 3, 9, 1), (1, 2, 2, 0, 7, 3, 8, 4)]:
         print(sorted(louds(*ranks)))
         print(sorted(louds(*ranks), reverse=True))
@@ -73,4 +73,4 @@ def main():
     print(one.append == one.append, one.append == other.append, [1, 2.0] == [True, 2])
 
 
-main()
+check()

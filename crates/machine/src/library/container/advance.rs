@@ -13,6 +13,8 @@ use crate::value::Value;
 const NATIVE_NESTING_MAX: u32 = 3;
 /// A table's iterator keeps its entry in so many low bits of its position.
 const ENTRY_BITS: u32 = 32;
+/// Stepping over a removed entry is one comparison.
+const HOLES_PER_FUEL: usize = 16;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Step {
@@ -161,7 +163,7 @@ fn next_of_table(heap: &mut Heap, state: &Iter) -> Result<Found> {
     } else {
         (from..entries.len()).find(is_live)
     };
-    heap.charge_bytes(from.abs_diff(entry.unwrap_or(from)) * size_of::<Value>())?;
+    heap.charge(from.abs_diff(entry.unwrap_or(from)) / HOLES_PER_FUEL)?;
     let Some(entry) = entry else { return Ok(None) };
     if given >= table.len() as i64 && state.class != Type::SetIterator {
         return Err(raise(Type::RuntimeError, "dictionary keys changed during iteration"));
