@@ -127,7 +127,7 @@ impl Machine {
         };
         self.heap.charge(candidates.len())?;
         for candidate in candidates {
-            if !self.is_class(*candidate)? {
+            if !self.is_class(*candidate)? || self.has_membership_test(*candidate)? {
                 return Ok(None);
             }
             if self.heap.is_subclass(class, *candidate)? {
@@ -135,6 +135,13 @@ impl Machine {
             }
         }
         Ok(Some(false))
+    }
+
+    /// Whether a class decides for itself what its instances are, as a protocol does. In CPython
+    /// its metaclass would.
+    fn has_membership_test(&self, class: Value) -> Result<bool> {
+        let Some(class) = self.heap.class(class)? else { return Ok(false) };
+        Ok(self.heap.lookup_str(&class.attributes, "__membership__")?.is_some())
     }
 }
 

@@ -132,6 +132,8 @@ def _subscript_class(cls, key):
 def _isinstance(value, classes):
     if isinstance(classes, tuple):
         return any(isinstance(value, each) for each in classes)
+    if isinstance(classes, type):
+        return classes.__membership__(value)
     check = _special(classes, "__instancecheck__")
     if check is None:
         raise TypeError("isinstance() arg 2 must be a type, a tuple of types, or a union")
@@ -141,6 +143,8 @@ def _isinstance(value, classes):
 def _issubclass(cls, classes):
     if isinstance(classes, tuple):
         return any(issubclass(cls, each) for each in classes)
+    if isinstance(classes, type):
+        _unsupported("`issubclass` with a Protocol or a TypedDict")
     check = _special(classes, "__subclasscheck__")
     if check is None:
         raise TypeError("issubclass() arg 2 must be a class, a tuple of classes, or a union")

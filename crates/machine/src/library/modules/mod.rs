@@ -17,7 +17,7 @@ pub const NATIVES: &[&[Native]] = &[
 
 pub fn source(name: &str) -> Option<&'static str> {
     Some(match name {
-        "_collections_abc" | "collections.abc" => include_str!("collections/abc.py"),
+        "collections.abc" => include_str!("collections/abc.py"),
         "_records" => include_str!("records.py"),
         "collections" => concat!(
             include_str!("collections/mappings.py"),

@@ -1,5 +1,6 @@
 """`collections`: this file and the others of its folder, joined. Here are the subclasses of dict."""
 
+import collections.abc as abc
 from _records import namedtuple
 
 _tally = _native("collections.tally")

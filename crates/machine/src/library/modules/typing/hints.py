@@ -1,6 +1,6 @@
 """`typing`: this file and classes.py, joined. Annotations are never evaluated, so hints matter only in aliases."""
 
-import _collections_abc as _abc
+import collections.abc as _abc
 from _records import namedtuple as _namedtuple
 
 _calling_module = _native("records.calling_module")
