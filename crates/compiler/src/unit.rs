@@ -101,7 +101,8 @@ impl<'t> StatementVisitor<'t> for Wanted<'t, '_, '_> {
             Stmt::Import(import) => {
                 for alias in &import.names {
                     self.modules.push((alias.name.as_str(), alias.range()));
-                    let package = alias.name.as_str().split_once('.');
+                    let package =
+                        alias.name.as_str().split_once('.').filter(|_| alias.asname.is_none());
                     self.modules.extend(package.map(|(package, _)| (package, alias.range())));
                 }
             }
