@@ -114,7 +114,7 @@ def _make_class(name, qualified_name, base, namespace, cell, keywords):
 
 def _instantiate(cls, positional, keywords):
     instance = cls.__new__(cls, *positional, **keywords)
-    if isinstance(instance, cls):
+    if type(instance) is cls or cls in type(instance).__mro__:
         if _special(instance, "__init__")(*positional, **keywords) is not None:
             raise TypeError("__init__() should return None")
     return instance

@@ -16,6 +16,13 @@ class defaultdict(dict):
         if args or kwargs:
             dict.__init__(self, *args, **kwargs)
 
+    @classmethod
+    def fromkeys(cls, iterable, value=None, /):
+        self = cls()
+        for key in iterable:
+            self[key] = value
+        return self
+
     def __missing__(self, key):
         factory = self.default_factory
         if factory is None:
