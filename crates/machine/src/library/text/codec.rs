@@ -119,7 +119,12 @@ fn decode(heap: &mut Heap, source: Value, choices: [Option<Value>; 2]) -> Result
     let bytes = <[u8]>::of(heap, &source)?;
     let (encoding, handler) = options(heap, &choices)?;
     heap.reserve(bytes.len())?;
-    heap.charge_bytes(bytes.len())?;
+    let is_copied = encoding == Encoding::Utf8;
+    if is_copied {
+        heap.charge_bytes(bytes.len())?
+    } else {
+        charge_units(heap, bytes.len())?
+    }
     let (mut out, mut done) = (String::new(), 0);
     while let Some(problem) = decode_until_problem(encoding, bytes, done, &mut out) {
         heap.charge(4)?;

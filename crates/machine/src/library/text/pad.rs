@@ -46,9 +46,9 @@ fn justify<T: Text + ?Sized>(
     let (body, missing) = (raw::<T>(heap, &text)?, width.saturating_sub(length::<T>(heap, text)?));
     let mut out = buffer(heap, missing.saturating_mul(fill.len()).saturating_add(body.len()))?;
     let left = on_the_left(missing, width);
-    out.extend(fill.iter().cycle().take(left * fill.len()));
+    out.append(&mut fill.repeat(left));
     out.extend_from_slice(body);
-    out.extend(fill.iter().cycle().take((missing - left) * fill.len()));
+    out.append(&mut fill.repeat(missing - left));
     T::build(heap, out)
 }
 

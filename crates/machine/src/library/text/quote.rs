@@ -1,16 +1,20 @@
 //! Strings and bytes as the literals that would make them.
 
-use std::fmt::Write;
-
 use super::unicode;
 
 /// The longest escape, `\xff`, is this many times as long as what it stands for.
 pub const GROWTH_MAX: usize = 4;
 
+/// Whether a byte always stands for itself.
+#[inline]
+pub fn is_plain(byte: u8) -> bool {
+    matches!(byte, b' '..=b'~') && byte != b'\\' && byte != b'\''
+}
+
 pub fn quote_str(out: &mut String, text: &str) {
     let quote = quote_for(text.as_bytes());
     out.push(quote);
-    if text.bytes().all(|byte| matches!(byte, b' '..=b'~') && byte != b'\\' && byte != b'\'') {
+    if text.bytes().all(is_plain) {
         out.push_str(text);
     } else {
         text.chars().for_each(|each| push(out, each, quote, unicode::is_printable(each)));
@@ -37,12 +41,16 @@ pub fn escape_non_ascii(text: &str) -> String {
 }
 
 pub fn escape(out: &mut String, character: char) {
-    // Writing to a string cannot fail.
-    let _ = match u32::from(character) {
-        code @ ..=0xff => write!(out, "\\x{code:02x}"),
-        code @ ..=0xffff => write!(out, "\\u{code:04x}"),
-        code => write!(out, "\\U{code:08x}"),
+    let code = u32::from(character);
+    let (prefix, digits) = match code {
+        ..=0xff => ("\\x", 2),
+        0x100..=0xffff => ("\\u", 4),
+        _ => ("\\U", 8),
     };
+    out.push_str(prefix);
+    out.extend(
+        (0..digits).rev().filter_map(|place| char::from_digit(code >> (4 * place) & 15, 16)),
+    );
 }
 
 fn quote_for(text: &[u8]) -> char {

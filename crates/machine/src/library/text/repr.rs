@@ -19,6 +19,8 @@ use crate::value::Value;
 pub const NESTING_MAX: usize = 1000;
 /// About what writing one value costs, in instructions.
 const FUEL_PER_VALUE: usize = 4;
+/// The same for one byte that may need an escape.
+const FUEL_PER_ESCAPE: usize = 2;
 
 /// A container that is partly written.
 struct Open {
@@ -129,11 +131,11 @@ impl Writer<'_> {
                 self.out.push_str(&number::repr(self.machine, heap.plain(value)?)?);
             }
             View::Str(text) => {
-                self.pay_for_quoting(text.len())?;
+                self.pay_for_quoting(text.as_bytes())?;
                 quote::quote_str(self.out, text);
             }
             View::Bytes(bytes) => {
-                self.pay_for_quoting(bytes.len())?;
+                self.pay_for_quoting(bytes)?;
                 quote::quote_bytes(self.out, bytes);
             }
             _ => match layout(heap, value)? {
@@ -144,11 +146,12 @@ impl Writer<'_> {
         Ok(())
     }
 
-    fn pay_for_quoting(&self, bytes: usize) -> Result<()> {
-        if self.bytes_max.is_none() {
-            self.machine.heap.reserve(self.out.len() + bytes)?;
-        }
-        self.machine.heap.charge_bytes(bytes.saturating_mul(quote::GROWTH_MAX))
+    fn pay_for_quoting(&self, text: &[u8]) -> Result<()> {
+        let heap = &self.machine.heap;
+        heap.charge_bytes(text.len())?;
+        let doubtful = text.iter().filter(|byte| !quote::is_plain(**byte)).count();
+        heap.charge(doubtful.saturating_mul(FUEL_PER_ESCAPE))?;
+        heap.reserve(self.out.len() + text.len() + doubtful * (quote::GROWTH_MAX - 1))
     }
 
     fn begin_for_report(&mut self, value: Value, bytes_max: usize) {
