@@ -69,7 +69,11 @@ fn operate(machine: &mut Machine, args: Args<'_>, is_reflected: bool) -> Result<
         return Err(unsupported("calling `__pow__` with a modulus, rather than `pow`,"));
     }
     let [receiver, other] = args.exactly()?;
-    let (receiver, other) = (machine.heap.plain(receiver)?, machine.heap.plain(other)?);
+    let receiver = machine.heap.plain(receiver)?;
+    let is_text = matches!(machine.heap.builtin_type_of(receiver)?, Type::Str | Type::Bytes);
+    // `%` formats its right side as it is, by its own `__str__`.
+    let is_formatting = op == BinaryOp::Modulo && is_text && !is_reflected;
+    let other = if is_formatting { other } else { machine.heap.plain(other)? };
     let is_number =
         matches!(machine.heap.builtin_type_of(receiver)?, Type::Int | Type::Bool | Type::Float);
     if is_number && !accepts(&machine.heap, receiver, other)? {
