@@ -61,7 +61,7 @@ fn a_file_without_main_runs_its_top_level() {
 fn main_takes_and_gives_json() {
     let source = "print('top')\ndef main(*args):\n print('main')\n return args";
     let arguments = ["run", "job.py", "-1", "1.0", r#"{"b": 100000000000000000000000, "a": "x"}"#];
-    let expected = "top\nmain\n[-1, 1.0, {\"b\": 100000000000000000000000, \"a\": \"x\"}]\n";
+    let expected = "top\nmain\n[-1,1.0,{\"b\":100000000000000000000000,\"a\":\"x\"}]\n";
     waypoint(source, &arguments).expect(0, expected, "");
 }
 
@@ -97,7 +97,7 @@ fn a_closed_pipe_ends_the_run_quietly() {
 fn the_clock_and_randomness_need_no_cluster() {
     let source = "import waypoint as w\ndef main():\n start = w.now(); w.sleep(0.01)\n \
                   return w.now() > start, 0 <= w.random() < 1, len(w.randbytes(5))";
-    waypoint(source, &["run", "job.py"]).expect(0, "[true, true, 5]\n", "");
+    waypoint(source, &["run", "job.py"]).expect(0, "[true,true,5]\n", "");
 }
 
 #[test]

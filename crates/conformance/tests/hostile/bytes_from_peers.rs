@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use fastrand::Rng;
 use waypoint_machine::bytecode::Unit;
-use waypoint_machine::{Machine, Module, Program, Stop};
+use waypoint_machine::{Machine, Module, Stop};
 
 use crate::guard::{Guard, pick, seeded_cases};
 use crate::programs::{LIBRARY, SAMPLES, SMALL_BUDGET, compile, exercise, start};
@@ -31,10 +31,9 @@ fn a_mutated_module_is_refused_or_runs() {
             guard.case(&format!("module {case}.{mutant} of {}", sample.name), || {
                 let Ok(module) = Module::from_bytes(bytes.into()) else { return Ok(()) };
                 let modules = [LIBRARY.as_slice(), &[module]].concat();
-                if Program::link(&modules).is_ok() {
+                if let Ok(machine) = Machine::top_level(&modules, user.clone(), SMALL_BUDGET) {
                     linked += 1;
-                    let machine = Machine::top_level(&modules, user.clone(), SMALL_BUDGET);
-                    machine.into_iter().for_each(exercise);
+                    exercise(machine);
                 }
                 Ok(())
             });

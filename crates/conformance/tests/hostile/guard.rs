@@ -85,7 +85,7 @@ impl Guard {
     }
 }
 
-/// A generator for each case, so that a case depends on the seed and its own number alone.
+/// A generator for each case, so that a larger scale extends a smaller one.
 pub fn seeded_cases(count: u64) -> impl Iterator<Item = (u64, Rng)> {
     let seed = setting("WAYPOINT_FUZZ_SEED", 0);
     let count = count * setting("WAYPOINT_FUZZ_SCALE", 1);

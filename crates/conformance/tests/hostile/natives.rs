@@ -43,10 +43,14 @@ fn no_call_of_a_builtin_panics_hangs_or_overspends() {
     let program = caller(&callees, &zoo);
 
     let mut guard = Guard::new(SMALL_BUDGET);
+    let mut accepted = vec![Vec::new(); callees.len()];
     let mut endings: BTreeMap<String, u64> = BTreeMap::new();
     for (case, mut rng) in seeded_cases(CALLS_OF_EACH * callees.len() as u64) {
         let callee = case as usize % callees.len();
-        let arguments = arguments_for(&mut rng, &callees[callee], &zoo);
+        let mut arguments = arguments_for(&mut rng, &callees[callee], &zoo);
+        if !accepted[callee].is_empty() && rng.u8(..4) != 0 {
+            arguments = vary(&mut rng, &accepted[callee], &zoo);
+        }
         let keyword = (rng.u8(..8) == 0).then(|| *pick(&mut rng, KEYWORDS));
         let shown: Vec<&str> = arguments.iter().map(|index| zoo[*index].expression).collect();
         let label = format!("{} of ({}), {keyword:?}", callees[callee], shown.join(", "));
@@ -57,13 +61,16 @@ fn no_call_of_a_builtin_panics_hangs_or_overspends() {
                 Stop::Failed(failure) => failure.kind,
                 _ => "no error".to_owned(),
             };
+            if ending != "TypeError" && ending != "AttributeError" && !arguments.is_empty() {
+                accepted[callee].push(arguments);
+            }
             *endings.entry(ending).or_default() += 1;
             Ok(())
         });
     }
     guard.finish();
     println!("{endings:#?}");
-    assert!(endings["no error"] * 50 > endings.values().sum(), "the calls get nowhere");
+    assert!(endings["no error"] * 10 > endings.values().sum(), "the calls get nowhere");
 }
 
 /// Values that are all wrong get no further than the first check, so most suit the callee's class,
@@ -77,14 +84,26 @@ fn arguments_for(rng: &mut Rng, callee: &str, zoo: &[Animal]) -> Vec<usize> {
     };
     let choose = |position| {
         let class = if position == 0 { owner } else { *pick(rng, &[owner, "int", "str", "any"]) };
-        let suited: Vec<usize> = (0..zoo.len()).filter(|each| zoo[*each].class == class).collect();
-        if suited.is_empty() || rng.u8(..8) == 0 {
-            rng.usize(..zoo.len())
-        } else {
-            *pick(rng, &suited)
-        }
+        animal_of(rng, class, zoo)
     };
     (0..count).map(choose).collect()
+}
+
+/// Changes one argument of a call whose types were accepted, mostly for another of its class.
+fn vary(rng: &mut Rng, accepted: &[Vec<usize>], zoo: &[Animal]) -> Vec<usize> {
+    let mut arguments = pick(rng, accepted).clone();
+    let at = rng.usize(..arguments.len());
+    match rng.u8(..4) {
+        0 => arguments.push(animal_of(rng, "int", zoo)),
+        _ => arguments[at] = animal_of(rng, zoo[arguments[at]].class, zoo),
+    }
+    arguments
+}
+
+/// Now and then it is of another class.
+fn animal_of(rng: &mut Rng, class: &str, zoo: &[Animal]) -> usize {
+    let suited: Vec<usize> = (0..zoo.len()).filter(|each| zoo[*each].class == class).collect();
+    if suited.is_empty() || rng.u8(..8) == 0 { rng.usize(..zoo.len()) } else { *pick(rng, &suited) }
 }
 
 /// A program whose `main` makes one call. Source cannot name a private builtin, so a marked string

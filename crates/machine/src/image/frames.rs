@@ -46,7 +46,7 @@ pub fn read(decoder: &mut Decoder) -> Result<Vec<Frame>> {
 
 impl Machine {
     pub(super) fn check_frames(&self) -> Result<()> {
-        let Some(bottom) = self.frames.first() else { return Ok(()) };
+        let bottom = self.frames.first().ok_or_else(|| fault("there are no frames"))?;
         if bottom.role != Role::Boundary {
             return Err(fault("the bottom frame is not a boundary"));
         }

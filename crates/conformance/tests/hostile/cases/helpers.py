@@ -88,3 +88,19 @@ def subclass(base):
         pass
 
     return Derived
+
+
+def repeat(function):
+    while True:
+        function()
+
+
+def at_depth(depth, function):
+    return at_depth(depth - 1, function) if depth else function()
+
+
+def attempt(function):
+    try:
+        function()
+    except Exception as error:
+        return error
