@@ -1,9 +1,9 @@
 # `deque`, over a list that ring.rs lays out.
 
-_push = _native("ring.push")
-_push_left = _native("ring.push_left")
-_pop = _native("ring.pop")
-_pop_left = _native("ring.pop_left")
+_push = _native("object._deque_append")
+_push_left = _native("object._deque_appendleft")
+_pop = _native("object._deque_pop")
+_pop_left = _native("object._deque_popleft")
 _slot = _native("ring.slot")
 _items = _native("ring.items")
 _rotate = _native("ring.rotate")
@@ -69,27 +69,18 @@ class deque:
     def maxlen(self):
         return self._ring[_MAXLEN]
 
-    def append(self, item, /):
-        _push(self._ring, item)
-
-    def appendleft(self, item, /):
-        _push_left(self._ring, item)
-
-    def pop(self):
-        return _pop(self._ring)
-
-    def popleft(self):
-        return _pop_left(self._ring)
+    append = _push
+    appendleft = _push_left
+    pop = _pop
+    popleft = _pop_left
 
     def extend(self, iterable, /):
-        ring = self._ring
         for item in list(iterable) if iterable is self else iterable:
-            _push(ring, item)
+            _push(self, item)
 
     def extendleft(self, iterable, /):
-        ring = self._ring
         for item in list(iterable) if iterable is self else iterable:
-            _push_left(ring, item)
+            _push_left(self, item)
 
     def clear(self):
         if self._ring[_LENGTH]:
@@ -128,9 +119,9 @@ class deque:
             raise IndexError("deque already at its maximum size")
         index = min(index, length) if index >= 0 else max(index + length, 0)
         if index == length:
-            return _push(ring, item)
+            return _push(self, item)
         _rotate(ring, -index)
-        _push_left(ring, item)
+        _push_left(self, item)
         _rotate(ring, index)
 
     def remove(self, value, /):
@@ -172,7 +163,7 @@ class deque:
         ring = self._ring
         index = range(ring[_LENGTH])[range(index).stop]
         _rotate(ring, -index)
-        _pop_left(ring)
+        _pop_left(self)
         _rotate(ring, index)
 
     def __add__(self, other):

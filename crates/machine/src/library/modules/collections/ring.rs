@@ -13,11 +13,13 @@ use crate::value::Value;
 const HEADER_VALUES: usize = 4;
 const CAPACITY_MIN: usize = 4;
 
+/// Only a method binds to an instance, and only a built-in class has native ones. So the four that
+/// must be quick belong to `object`, under names that no program can look up.
 pub const NATIVES: &[Native] = &[
-    Native::function("ring.push", |machine, args| push(machine, args, End::Right)),
-    Native::function("ring.push_left", |machine, args| push(machine, args, End::Left)),
-    Native::function("ring.pop", |machine, args| pop(machine, args, End::Right)),
-    Native::function("ring.pop_left", |machine, args| pop(machine, args, End::Left)),
+    Native::method("object._deque_append", |machine, args| push(machine, args, End::Right)),
+    Native::method("object._deque_appendleft", |machine, args| push(machine, args, End::Left)),
+    Native::method("object._deque_pop", |machine, args| pop(machine, args, End::Right)),
+    Native::method("object._deque_popleft", |machine, args| pop(machine, args, End::Left)),
     Native::function("ring.slot", slot),
     Native::function("ring.items", items),
     Native::function("ring.rotate", rotate),
@@ -39,8 +41,9 @@ struct Ring {
 }
 
 fn push(machine: &mut Machine, args: Args<'_>, end: End) -> Result<Value> {
-    let [list, item] = args.exactly()?;
+    let [deque, item] = args.exactly()?;
     let heap = &mut machine.heap;
+    let list = list_of(heap, deque)?;
     let mut ring = Ring::of(heap, list)?;
     if ring.length == ring.capacity {
         ring.resize(heap)?;
@@ -55,8 +58,9 @@ fn push(machine: &mut Machine, args: Args<'_>, end: End) -> Result<Value> {
 }
 
 fn pop(machine: &mut Machine, args: Args<'_>, end: End) -> Result<Value> {
-    let [list] = args.exactly()?;
+    let [deque] = args.exactly()?;
     let heap = &mut machine.heap;
+    let list = list_of(heap, deque)?;
     let mut ring = Ring::of(heap, list)?;
     if ring.length == 0 {
         return Err(raise(Type::IndexError, "pop from an empty deque"));
@@ -69,6 +73,15 @@ fn pop(machine: &mut Machine, args: Args<'_>, end: End) -> Result<Value> {
     let item = ring.take(values, end);
     ring.write_header(values);
     Ok(item)
+}
+
+#[inline]
+fn list_of(heap: &Heap, deque: Value) -> Result<Value> {
+    let list = match heap.instance(deque)? {
+        Some(instance) => heap.lookup_str(heap.dict(instance.attributes)?, "_ring")?,
+        None => None,
+    };
+    list.ok_or_else(|| heap.expected("a deque", deque))
 }
 
 /// `slot(ring, index)`: where in the list that item is.
