@@ -2,7 +2,8 @@
 //!
 //! Each program of the corpus is two tests, such as `plain::dict::order` and
 //! `restored::dict::order`. The `oracle::` tests need `python3.11`. Set `WAYPOINT_ORACLE_SEED` and
-//! `WAYPOINT_ORACLE_COUNT` for other or more random programs.
+//! `WAYPOINT_ORACLE_COUNT` for other or more random programs, and `WAYPOINT_ORACLE_STRIDE=1` to
+//! run every one of them both ways.
 
 use std::path::Path;
 use std::process::{Command, ExitCode};
@@ -15,6 +16,8 @@ const PYTHON: &str = "python3.11";
 const RANDOM_PROGRAMS: u64 = 200;
 /// Random programs come in batches, so that they are made and run on every core.
 const BATCHES: u64 = 20;
+/// Restoring a random program after every instruction is slow, so one in this many is.
+const STRIDE: u64 = 5;
 
 fn main() -> ExitCode {
     let mut trials = corpus_trials();
@@ -69,12 +72,16 @@ fn compare_random_programs(seed: u64, count: u64) -> Result<(), Failed> {
     python("generate.py", &[format!("--seed={seed}"), format!("--count={count}"), out])?;
     let programs = programs_in(folder.path());
     assert_eq!(programs.len() as u64, count);
-    // The programs stay on disk unless they all pass.
-    folder.disable_cleanup(true);
-    for program in programs {
-        Mode::ALL.into_iter().try_for_each(|mode| compare(&program, mode))?;
+    let restored = programs.iter().step_by(setting("WAYPOINT_ORACLE_STRIDE", STRIDE) as usize);
+    let plain = programs.iter().map(|program| compare(program, Mode::Plain));
+    let verdicts = plain.chain(restored.map(|program| compare(program, Mode::Restored)));
+    let failures: Vec<Failed> = verdicts.filter_map(Result::err).collect();
+    if failures.is_empty() {
+        return Ok(());
     }
-    Ok(folder.close()?)
+    // The programs stay on disk, to be looked at.
+    folder.disable_cleanup(true);
+    Err(failures.iter().filter_map(Failed::message).collect::<Vec<_>>().join("\n").into())
 }
 
 fn compare(program: &Path, mode: Mode) -> Result<(), Failed> {

@@ -11,6 +11,8 @@ use crate::value::{Unpacked, Value};
 
 /// No honest chain of base classes is longer, so a cycle in a hostile image cannot hang a lookup.
 pub const INHERITANCE_DEPTH_MAX: usize = 200;
+/// A lookup through this many classes is part of its instruction. Each one beyond costs fuel.
+const INHERITANCE_DEPTH_FREE: usize = 4;
 
 /// A value with its storage hidden. The data types have variants of their own.
 #[derive(Clone, Copy, Debug)]
@@ -269,8 +271,11 @@ impl Heap {
     /// What a class, or the nearest of its bases that the program defined, has under this name.
     #[inline]
     pub fn class_attribute(&self, mut class: Value, name: &str) -> Result<Option<Value>> {
-        for _ in 0..=INHERITANCE_DEPTH_MAX {
+        for depth in 0..=INHERITANCE_DEPTH_MAX {
             let Some(defined) = self.class(class)? else { return Ok(None) };
+            if depth >= INHERITANCE_DEPTH_FREE {
+                self.charge(1)?;
+            }
             if let Some(found) = self.lookup_str(&defined.attributes, name)? {
                 return Ok(Some(found));
             }
