@@ -1,0 +1,85 @@
+//! Boundaries, `go` and the binding rules, in the machine alone.
+
+mod world;
+
+use std::sync::Arc;
+
+use waypoint_compiler::Sources;
+use waypoint_conformance::{Mode, programs_in, repository_path};
+use waypoint_machine::{Budget, Program};
+use world::World;
+
+fn run(sources: &Sources, mode: Mode) -> World {
+    let built = waypoint_compiler::build(sources, Budget::default()).unwrap_or_else(|error| panic!("{error}"));
+    World::run(Arc::new(Program::link(&built.modules).unwrap()), mode)
+}
+
+fn run_text(source: &str) -> World {
+    run(&Sources::single("test.py", source), Mode::Plain)
+}
+
+#[test]
+fn each_agent_prints_what_the_reference_says() {
+    for path in programs_in(&repository_path("tests/agents")) {
+        let expected = std::fs::read_to_string(path.with_extension("out")).unwrap();
+        for mode in Mode::ALL {
+            let world = run(&Sources::at(&path), mode);
+            let tracebacks: String = world.failures.iter().map(|failure| failure.traceback.as_str()).collect();
+            assert_eq!(world.output, expected, "{} {mode:?}\n{tracebacks}", path.display());
+        }
+    }
+}
+
+#[test]
+fn an_agent_with_one_small_list_is_under_300_bytes() {
+    let world = run_text("from waypoint import travel\ndef main():\n    cargo = [1, 2, 3]\n    travel('depot-1')\n");
+    println!("{:?} bytes", world.hop_bytes);
+    assert!(world.hop_bytes[0] < 300);
+}
+
+#[test]
+fn neither_the_callers_data_nor_frozen_data_travels() {
+    let world = run_text(
+        "from waypoint import agent, travel
+TABLE = list(range(100_000))
+def child(table):
+    dropped = b'x' * 1_000_000
+    del dropped
+    travel('depot-1')
+def main():
+    kept = b'x' * 1_000_000
+    agent(child, TABLE)
+",
+    );
+    assert!(world.hop_bytes[0] < 300, "{:?}", world.hop_bytes);
+}
+
+#[test]
+fn a_report_has_the_traceback_and_the_variables() {
+    let world = run_text(
+        "def check(count):
+    limit = 3
+    raise ValueError(f'{count} is too many')
+def main():
+    seen = ['a']
+    try:
+        check(7)
+    finally:
+        seen.append('b')
+",
+    );
+    let [failure] = &world.failures[..] else { panic!("{:?}", world.failures) };
+    assert_eq!(
+        failure.traceback,
+        "Traceback (most recent call last):
+  File \"test.py\", line 7, in main
+    check(7)
+  File \"test.py\", line 3, in check
+    raise ValueError(f'{count} is too many')
+ValueError: 7 is too many
+"
+    );
+    let variables = failure.frames.iter().flat_map(|frame| &frame.variables);
+    let variables: Vec<String> = variables.map(|(name, value)| format!("{name} = {value}")).collect();
+    assert_eq!(variables, ["seen = ['a', 'b']", "count = 7", "limit = 3"]);
+}
