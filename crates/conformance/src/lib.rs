@@ -56,11 +56,18 @@ impl Mode {
     /// Builds the program, and gives what its top level printed.
     pub fn run(self, sources: &Sources) -> Result<String, BuildError> {
         let budget = Budget::default();
-        let built = waypoint_compiler::build_with(sources, budget, |machine, output| match self {
-            Mode::Plain => machine.run(),
-            Mode::Restored => run_restoring(machine, output),
+        let built = waypoint_compiler::build_with(sources, budget, |machine, output| {
+            self.drive(machine, output)
         });
         Ok(built?.output)
+    }
+
+    /// Runs a machine to its next stop. The output of any machine that it replaces goes to `output`.
+    pub fn drive(self, machine: &mut Machine, output: &mut Vec<Output>) -> Stop {
+        match self {
+            Mode::Plain => machine.run(),
+            Mode::Restored => run_restoring(machine, output),
+        }
     }
 }
 

@@ -10,7 +10,8 @@ use waypoint_machine::{Budget, Program};
 use world::World;
 
 fn run(sources: &Sources, mode: Mode) -> World {
-    let built = waypoint_compiler::build(sources, Budget::default()).unwrap_or_else(|error| panic!("{error}"));
+    let built = waypoint_compiler::build(sources, Budget::default())
+        .unwrap_or_else(|error| panic!("{error}"));
     World::run(Arc::new(Program::link(&built.modules).unwrap()), mode)
 }
 
@@ -24,7 +25,8 @@ fn each_agent_prints_what_the_reference_says() {
         let expected = std::fs::read_to_string(path.with_extension("out")).unwrap();
         for mode in Mode::ALL {
             let world = run(&Sources::at(&path), mode);
-            let tracebacks: String = world.failures.iter().map(|failure| failure.traceback.as_str()).collect();
+            let tracebacks: String =
+                world.failures.iter().map(|failure| failure.traceback.as_str()).collect();
             assert_eq!(world.output, expected, "{} {mode:?}\n{tracebacks}", path.display());
         }
     }
@@ -32,7 +34,9 @@ fn each_agent_prints_what_the_reference_says() {
 
 #[test]
 fn an_agent_with_one_small_list_is_under_300_bytes() {
-    let world = run_text("from waypoint import travel\ndef main():\n    cargo = [1, 2, 3]\n    travel('depot-1')\n");
+    let world = run_text(
+        "from waypoint import travel\ndef main():\n    cargo = [1, 2, 3]\n    travel('depot-1')\n",
+    );
     println!("{:?} bytes", world.hop_bytes);
     assert!(world.hop_bytes[0] < 300);
 }
@@ -80,6 +84,7 @@ ValueError: 7 is too many
 "
     );
     let variables = failure.frames.iter().flat_map(|frame| &frame.variables);
-    let variables: Vec<String> = variables.map(|(name, value)| format!("{name} = {value}")).collect();
+    let variables: Vec<String> =
+        variables.map(|(name, value)| format!("{name} = {value}")).collect();
     assert_eq!(variables, ["seen = ['a', 'b']", "count = 7", "limit = 3"]);
 }

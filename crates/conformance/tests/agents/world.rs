@@ -7,8 +7,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use waypoint_conformance::Mode;
 use waypoint_machine::{
-    Answer, Budget, Ending, Failure, Machine, Output, Problem, Program, RefusalReason, Request, Stop,
-    TableOperation, add_json,
+    Answer, Budget, Ending, Failure, Machine, Output, Problem, Program, RefusalReason, Request,
+    Stop, TableOperation, add_json,
 };
 
 const PLACES: [&str; 4] = ["depot-0", "depot-1", "depot-2", "depot-3"];
@@ -46,12 +46,24 @@ pub struct World {
 impl World {
     /// Launches `main`, and runs until nothing more can happen.
     pub fn run(program: Arc<Program>, mode: Mode) -> World {
-        let (agents, mailboxes, callers, outcomes, tables, output, failures, hop_bytes) = Default::default();
+        let (agents, mailboxes, callers, outcomes, tables, output, failures, hop_bytes) =
+            Default::default();
         let mut world = World {
-            program, mode, agents, mailboxes, callers, outcomes, tables, handles: 0, output, failures, hop_bytes,
+            program,
+            mode,
+            agents,
+            mailboxes,
+            callers,
+            outcomes,
+            tables,
+            handles: 0,
+            output,
+            failures,
+            hop_bytes,
         };
         let handle = world.new_handle();
-        let main = Machine::launch(world.program.clone(), "[]", &handle, Budget::default()).unwrap();
+        let main =
+            Machine::launch(world.program.clone(), "[]", &handle, Budget::default()).unwrap();
         world.park(PLACES[0], &main, Wait::Start);
         for _ in 0..TURNS_MAX {
             if !world.turn() {
@@ -74,12 +86,15 @@ impl World {
     fn turn(&mut self) -> bool {
         let can_run = |(me, waiting): &(Bytes, Waiting)| match &waiting.on {
             Wait::Start | Wait::Answered(_) => true,
-            Wait::Message { is_timed } => *is_timed || self.mailboxes.get(me).is_some_and(|queue| !queue.is_empty()),
+            Wait::Message { is_timed } => {
+                *is_timed || self.mailboxes.get(me).is_some_and(|queue| !queue.is_empty())
+            }
             Wait::End(other) => self.outcomes.contains_key(other),
         };
         let Some(next) = self.agents.iter().position(can_run) else { return false };
         let (me, waiting) = self.agents.remove(next).unwrap();
-        let mut machine = Machine::restore(self.program.clone(), waiting.image, Budget::default()).unwrap();
+        let mut machine =
+            Machine::restore(self.program.clone(), waiting.image, Budget::default()).unwrap();
         match waiting.on {
             Wait::Start => {}
             Wait::Answered(answer) => machine.resume(answer),
@@ -91,7 +106,8 @@ impl World {
     }
 
     fn take_message(&mut self, me: Bytes) -> Answer {
-        let Some((sender, parcel)) = self.mailboxes.entry(me.clone()).or_default().pop_front() else {
+        let Some((sender, parcel)) = self.mailboxes.entry(me.clone()).or_default().pop_front()
+        else {
             return Answer::Missing;
         };
         self.callers.insert(me, sender);
@@ -129,14 +145,18 @@ impl World {
             }
             Request::Go { .. } => Wait::Answered(Answer::Refused(RefusalReason::Unknown)),
             Request::Sleep { .. } => Wait::Answered(Answer::Done),
-            Request::Receive { timeout_seconds } => Wait::Message { is_timed: timeout_seconds.is_some() },
+            Request::Receive { timeout_seconds } => {
+                Wait::Message { is_timed: timeout_seconds.is_some() }
+            }
             Request::TakeCall => Wait::Message { is_timed: false },
             Request::Join { agent } => Wait::End(agent),
             Request::Call { server, call } => {
                 self.post(me, server, call);
                 Wait::Message { is_timed: false }
             }
-            Request::RemoteTable { place, name, operation } => Wait::Answered(self.table(&place, &name, operation)),
+            Request::RemoteTable { place, name, operation } => {
+                Wait::Answered(self.table(&place, &name, operation))
+            }
             immediate => {
                 machine.resume(self.answer(place, me, immediate));
                 return true;
@@ -188,16 +208,21 @@ impl World {
             TableOperation::Check => {}
             TableOperation::Put { key, value } => drop(rows.insert(key, value)),
             TableOperation::Delete { key } => drop(rows.remove(&key)),
-            TableOperation::Get { key } => return rows.get(&key).cloned().map_or(Answer::Missing, Answer::Json),
+            TableOperation::Get { key } => {
+                return rows.get(&key).cloned().map_or(Answer::Missing, Answer::Json);
+            }
             TableOperation::Add { key, amount } => {
                 let row = rows.entry(key).or_insert_with(|| "0".to_owned());
                 *row = add_json(row, &amount).unwrap();
                 return Answer::Json(row.clone());
             }
             TableOperation::Scan { prefix, after, limit } => {
-                let wanted = rows.iter().filter(|(key, _)| key.starts_with(&prefix) && Some(*key) > after.as_ref());
+                let wanted = rows
+                    .iter()
+                    .filter(|(key, _)| key.starts_with(&prefix) && Some(*key) > after.as_ref());
                 let wanted = wanted.take(limit.map_or(usize::MAX, |limit| limit as usize));
-                let rows: Vec<String> = wanted.map(|(key, value)| format!("[{key:?},{value}]")).collect();
+                let rows: Vec<String> =
+                    wanted.map(|(key, value)| format!("[{key:?},{value}]")).collect();
                 return Answer::Json(format!("[{}]", rows.join(",")));
             }
         }

@@ -61,9 +61,8 @@ impl Machine {
             _ if class.as_type() == native.owner() => None,
             "int.from_bytes" => Some("_number_from_bytes"),
             "float.fromhex" => Some("_number_fromhex"),
-            name @ ("bytes.fromhex" | "dict.fromkeys") => {
-                return Err(unsupported(format!("`{name}` on a subclass")));
-            }
+            "bytes.fromhex" => Some("_subclass_fromhex"),
+            "dict.fromkeys" => Some("_subclass_fromkeys"),
             _ => None,
         };
         Ok(match helper {

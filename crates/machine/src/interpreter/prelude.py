@@ -120,6 +120,17 @@ def _instantiate(cls, positional, keywords):
     return instance
 
 
+def _subclass_fromkeys(cls, keys, value=None, /):
+    made = cls()
+    for key in keys:
+        made[key] = value
+    return made
+
+
+def _subclass_fromhex(cls, text, /):
+    return cls(bytes.fromhex(text))
+
+
 def _subscript_class(cls, key):
     for each in cls.__mro__:
         if each in (list, tuple, dict, set, frozenset, enumerate) or cls is type:
