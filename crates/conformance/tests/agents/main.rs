@@ -46,13 +46,12 @@ fn neither_the_callers_data_nor_frozen_data_travels() {
     let world = run_text(
         "from waypoint import agent, travel
 TABLE = list(range(100_000))
-def child(table):
-    dropped = b'x' * 1_000_000
+def child(table, dropped):
     del dropped
     travel('depot-1')
 def main():
     kept = b'x' * 1_000_000
-    agent(child, TABLE)
+    agent(child, TABLE, kept)
 ",
     );
     assert!(world.hop_bytes[0] < 300, "{:?}", world.hop_bytes);

@@ -263,21 +263,23 @@ def _throw_onward(iterator, error):
         return True, end.value
 
 
-# The ends of an agent. Each of these is the frame that marks a boundary.
+# The ends of an agent. Each of these is the frame that marks a boundary. That frame travels, so it
+# lets go of its variables as it makes the call, by `(name, name := None)[0]`: an argument that the
+# agent has dropped must not be captured.
 
 
 def _launch(module, arguments):
     arguments = _native("agent.from_json")(arguments)
-    _native("agent.end_with_json")(module.main(*arguments))
+    _native("agent.end_with_json")(module.main(*(arguments, arguments := None)[0]))
 
 
 def _enclose(function, arguments):
-    _native("agent.end")(function(*arguments))
+    _native("agent.end")((function, function := None)[0](*(arguments, arguments := None)[0]))
 
 
 def _spawned(task):
-    task = _native("agent.unpack")(task)
-    _native("agent.end")(task[0](*task[1]))
+    function, task = _native("agent.unpack")(task)
+    _native("agent.end")((function, function := None)[0](*(task, task := None)[0]))
 
 
 def _uncaught(chain, state):
