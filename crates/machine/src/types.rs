@@ -3,6 +3,7 @@
 macro_rules! builtin_types {
     ($($variant:ident $name:literal < $base:ident,)*) => {
         #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+        #[allow(clippy::enum_variant_names, reason = "the names are Python's")]
         pub enum Type {
             $($variant,)*
         }

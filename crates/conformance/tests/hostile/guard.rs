@@ -123,7 +123,7 @@ fn watch(running: &Weak<Running>) {
 
 /// Goes past the test harness's capture, which a dying process would take with it.
 fn say(line: &str) {
-    writeln!(std::io::stderr(), "{line}").unwrap();
+    let _ = writeln!(std::io::stderr(), "{line}");
 }
 
 #[test]

@@ -6,7 +6,7 @@ use num_bigint::BigInt;
 use num_integer::Integer;
 use num_traits::{One, Signed, ToPrimitive};
 
-use crate::error::{Result, value_error};
+use crate::error::{Result, fault, value_error};
 use crate::heap::Heap;
 use crate::library::number::{Int, big, overflow};
 use crate::library::{Args, Native};
@@ -40,9 +40,14 @@ pub(super) fn converted<'a>(
     machine.heap.charge(items.len() * ITEM_FUEL)?;
     for &item in items {
         if machine.heap.instance(item)?.is_some() {
-            let items = machine.heap.new_tuple(items)?;
-            let converted = machine.ask(helper, &[items])?;
-            return Ok(machine.heap.items(converted)?.to_vec().into());
+            let all = machine.heap.new_tuple(items)?;
+            let converted = machine.ask(helper, &[all])?;
+            let converted = machine.heap.items(converted)?;
+            // An answer can come from an image, so it is outside input like any other.
+            if converted.len() != items.len() {
+                return Err(fault("a conversion changed the number of items"));
+            }
+            return Ok(converted.to_vec().into());
         }
     }
     Ok(items.into())
