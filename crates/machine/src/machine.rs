@@ -7,7 +7,7 @@ use crate::error::Result;
 use crate::heap::Heap;
 use crate::interpreter::Unwound;
 use crate::program::Program;
-use crate::stack::Frame;
+use crate::stack::{Frame, Stack};
 use crate::value::Value;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,7 +26,7 @@ impl Default for Budget {
 pub struct Machine {
     pub(crate) heap: Heap,
     pub(crate) frames: Vec<Frame>,
-    pub(crate) stack: Vec<Value>,
+    pub(crate) stack: Stack,
     /// Whether the top frame's instruction has popped its operands, and awaits the host's answer.
     pub(crate) is_waiting: bool,
     /// The globals of the module that is being built, which come after the program's. An agent has
@@ -76,7 +76,7 @@ impl Machine {
         Machine {
             heap,
             frames: Vec::new(),
-            stack: Vec::new(),
+            stack: Stack::default(),
             is_waiting: false,
             unfrozen_globals: Vec::new(),
             pinned: Vec::new(),

@@ -4,9 +4,14 @@
 //! just below `base` is its *anchor*, which holds what its role needs.
 
 use crate::program::RoutineId;
+use crate::value::Value;
 
 /// Python's recursion limit. Frames of the library count too, so they get some slack.
 pub const FRAMES_MAX: usize = 10_000 + 50;
+/// Setting up so many slots of a frame costs one unit of fuel.
+pub const SLOTS_PER_FUEL: usize = 8;
+/// Room for a few calls, so that a shallow stack does not grow at each.
+const SPARE_SLOTS_MIN: usize = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Frame {
@@ -34,4 +39,97 @@ pub enum Role {
     /// Like `Call`, but it is the outermost frame of the agent whose handle is in its anchor. The
     /// bottom frame is always one.
     Boundary,
+}
+
+/// The values of all the frames. It is a `Vec` whose spare room stays initialised, so that the fast
+/// tier can work in that room with a top of its own, and hand over by setting one number.
+#[derive(Clone, Default)]
+pub struct Stack {
+    /// What lies beyond `len` is stale, and is never read before it is written.
+    room: Vec<Value>,
+    len: usize,
+}
+
+impl Stack {
+    /// All the room, and how much of it is in use.
+    #[inline]
+    pub fn parts(&mut self) -> (&mut [Value], &mut usize) {
+        (&mut self.room, &mut self.len)
+    }
+
+    #[inline]
+    pub fn push(&mut self, value: Value) {
+        self.lengthen(1)[0] = value;
+    }
+
+    #[inline]
+    pub fn pop(&mut self) -> Option<Value> {
+        self.len = self.len.checked_sub(1)?;
+        Some(self.room[self.len])
+    }
+
+    #[inline]
+    pub fn truncate(&mut self, len: usize) {
+        self.len = self.len.min(len);
+    }
+
+    #[inline]
+    pub fn resize(&mut self, len: usize, value: Value) {
+        self.truncate(len);
+        self.lengthen(len - self.len).fill(value);
+    }
+
+    #[inline]
+    pub fn extend(&mut self, values: impl IntoIterator<Item = Value>) {
+        values.into_iter().for_each(|value| self.push(value));
+    }
+
+    /// Moves the values here, and leaves the vector empty.
+    #[inline]
+    pub fn append(&mut self, values: &mut Vec<Value>) {
+        self.extend(values.drain(..));
+    }
+
+    pub fn remove_range(&mut self, range: std::ops::Range<usize>) {
+        self.copy_within(range.end.., range.start);
+        self.len -= range.len();
+    }
+
+    /// Takes so many more slots into use, for the caller to fill.
+    #[inline]
+    fn lengthen(&mut self, count: usize) -> &mut [Value] {
+        let start = self.len;
+        self.len += count;
+        if self.len > self.room.len() {
+            self.grow();
+        }
+        &mut self.room[start..self.len]
+    }
+
+    #[cold]
+    fn grow(&mut self) {
+        self.room.resize(self.len + self.len / 2 + SPARE_SLOTS_MIN, Value::UNBOUND);
+    }
+}
+
+impl From<Vec<Value>> for Stack {
+    fn from(values: Vec<Value>) -> Stack {
+        Stack { len: values.len(), room: values }
+    }
+}
+
+impl std::ops::Deref for Stack {
+    type Target = [Value];
+
+    #[inline]
+    fn deref(&self) -> &[Value] {
+        &self.room[..self.len]
+    }
+}
+
+impl std::ops::DerefMut for Stack {
+    #[inline]
+    fn deref_mut(&mut self) -> &mut [Value] {
+        &mut self.room[..self.len]
+    }
 }

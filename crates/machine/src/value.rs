@@ -120,7 +120,24 @@ impl Value {
         Some(Value::from_packed(pack(text.as_bytes())?, text.len()))
     }
 
-    /// The same for bytes, and `None` too unless they are ASCII.
+    /// A short string that is known when Waypoint is compiled.
+    pub(crate) const fn name(text: &str) -> Value {
+        assert!(text.len() <= SHORT_STR_BYTES_MAX);
+        let mut bytes = [0; 16];
+        bytes[0] = tag::SHORT_STR + text.len() as u8;
+        bytes.split_at_mut(1).1.split_at_mut(text.len()).0.copy_from_slice(text.as_bytes());
+        let bits = u128::from_le_bytes(bytes);
+        Value { head: (bits as u64).to_le(), payload: ((bits >> 64) as u64).to_le() }
+    }
+
+    /// A cheap hash of its bits, whose high bits are the good ones. Only for a cache.
+    #[inline]
+    pub fn scramble(self, seed: u64) -> u64 {
+        const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
+        (self.head ^ self.payload.rotate_left(5) ^ seed).wrapping_mul(GOLDEN_RATIO)
+    }
+
+    /// [`Value::short_str`] for bytes, and `None` too unless they are ASCII.
     #[inline]
     pub fn short_if_ascii(bytes: &[u8]) -> Option<Value> {
         let packed = pack(bytes).filter(|packed| packed & u128::from_le_bytes([0x80; 16]) == 0)?;
@@ -173,6 +190,12 @@ impl Value {
     #[inline]
     pub fn is_short_str(self) -> bool {
         self.tag() >= tag::SHORT_STR
+    }
+
+    /// `None`, a `bool`, a number or a string that is not on the heap.
+    #[inline]
+    pub fn is_immediate_data(self) -> bool {
+        matches!(self.tag(), tag::NONE..=tag::FLOAT | tag::SHORT_STR..)
     }
 
     /// Only for an exact `int` that fits 64 bits: not for a `bool`.

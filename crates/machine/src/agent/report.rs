@@ -108,7 +108,7 @@ impl Machine {
         let old = self.frame();
         self.enter(reporter, &arguments, &[], Role::Boundary, self.anchor(old))?;
         let new = self.frames.pop().expect("it was just entered");
-        self.stack.drain(old.base as usize..new.base as usize);
+        self.stack.remove_range(old.base as usize..new.base as usize);
         self.frames.pop();
         self.frames.push(crate::stack::Frame { base: old.base, ..new });
         Ok(())

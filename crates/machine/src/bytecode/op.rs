@@ -204,14 +204,16 @@ impl Comparison {
     #[inline]
     pub fn holds(self, order: Option<std::cmp::Ordering>) -> bool {
         let Some(order) = order else { return self == Comparison::NotEqual };
-        match self {
-            Comparison::Equal => order.is_eq(),
-            Comparison::NotEqual => order.is_ne(),
-            Comparison::Less => order.is_lt(),
-            Comparison::LessOrEqual => order.is_le(),
-            Comparison::Greater => order.is_gt(),
-            Comparison::GreaterOrEqual => order.is_ge(),
-        }
+        // A bit each for less, equal and greater, which takes no branch to test.
+        let orders = match self {
+            Comparison::Equal => 0b010,
+            Comparison::NotEqual => 0b101,
+            Comparison::Less => 0b100,
+            Comparison::LessOrEqual => 0b110,
+            Comparison::Greater => 0b001,
+            Comparison::GreaterOrEqual => 0b011,
+        };
+        orders >> (1 - order as i8) & 1 == 1
     }
 }
 

@@ -95,6 +95,7 @@ impl Heap {
             self.restored.sweep(&marks.restored, marks.restored_bytes);
         }
         self.sweep(&mut marks);
+        self.class_cache.forget();
         self.restored.release_spare_room();
         self.milestones.get_mut().clear();
         self.used_bytes = marks.live_bytes();

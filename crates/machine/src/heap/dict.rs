@@ -39,6 +39,10 @@ fn widen(hash: u32) -> u64 {
 }
 
 impl Dict {
+    pub fn with_capacity(entries: usize) -> Dict {
+        Dict { entries: Vec::with_capacity(entries), ..Dict::default() }
+    }
+
     /// From entries whose keys are known to be distinct. There may be holes among them.
     pub fn from_entries(entries: Vec<(Value, Value)>) -> Dict {
         let (mut holes, mut has_complex_keys) = (0, false);
@@ -121,10 +125,33 @@ impl Heap {
     #[inline]
     pub fn find(&self, dict: &Dict, key: Value) -> Result<Option<usize>> {
         if is_simple(key) && !dict.has_complex_keys {
-            return self.probe(dict, || self.hash_key(key), |stored| Ok(stored == key));
+            return self.find_bits(dict, key);
         }
+        self.find_equal(dict, key)
+    }
+
+    /// The position of a simple key with these very bits.
+    #[inline(always)]
+    fn find_bits(&self, dict: &Dict, key: Value) -> Result<Option<usize>> {
+        if dict.entries.len() <= SCAN_ENTRIES_MAX {
+            return Ok(dict.entries.iter().position(|(stored, _)| *stored == key));
+        }
+        self.find_bits_by_index(dict, key)
+    }
+
+    fn find_bits_by_index(&self, dict: &Dict, key: Value) -> Result<Option<usize>> {
+        self.probe(dict, || self.hash_key(key), |stored| Ok(stored == key))
+    }
+
+    fn find_equal(&self, dict: &Dict, key: Value) -> Result<Option<usize>> {
         self.check_hashable(key)?;
         self.find_nested(dict, key, 0)
+    }
+
+    /// [`Heap::lookup_str`] for a short string.
+    #[inline(always)]
+    pub fn lookup_bits(&self, dict: &Dict, key: Value) -> Result<Option<Value>> {
+        Ok(self.find_bits(dict, key)?.map(|position| dict.entries[position].1))
     }
 
     /// `nesting` counts the frozensets inside which this search happens.

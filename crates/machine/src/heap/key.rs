@@ -41,6 +41,12 @@ pub fn is_simple(value: Value) -> bool {
     value.is_short_str() || value.as_int().is_some()
 }
 
+/// Whether these are the parts of the usual compound key: a few simple values.
+#[inline]
+fn is_flat(parts: &[Value]) -> bool {
+    parts.len() < HASHED_PARTS_MAX && parts.iter().copied().all(is_simple)
+}
+
 #[inline]
 fn hash(item: impl std::hash::Hash) -> u32 {
     (FixedState::default().hash_one(item) >> 16) as u32
@@ -52,7 +58,17 @@ pub fn hash_str(text: &str) -> u32 {
 }
 
 impl Heap {
+    #[inline]
     pub fn check_hashable(&self, key: Value) -> Result<()> {
+        match self.peek(key) {
+            None if is_simple(key) => Ok(()),
+            Some(Object::Str { text, .. }) => self.charge_bytes(text.len()),
+            Some(Object::Tuple(parts)) if is_flat(parts) => self.charge(1 + parts.len()),
+            _ => self.check_parts_hashable(key),
+        }
+    }
+
+    fn check_parts_hashable(&self, key: Value) -> Result<()> {
         let mut pending: Parts = smallvec![key];
         while let Some(part) = pending.pop() {
             match self.as_key(&part)? {
@@ -73,7 +89,17 @@ impl Heap {
 
     #[inline]
     pub(super) fn hash_key(&self, key: Value) -> Result<u32> {
-        if is_simple(key) { Ok(hash(key)) } else { self.hash_complex(key, true) }
+        if is_simple(key) {
+            return Ok(hash(key));
+        }
+        // The shortcuts must agree with the long way, for `(1.0, 2)` is the same key as `(1, 2)`.
+        match self.peek(key) {
+            Some(Object::Str { text, .. }) => Ok(hash(text.as_str())),
+            Some(Object::Tuple(parts)) if is_flat(parts) => {
+                Ok(parts.iter().rfold(hash(parts.len()), |so_far, part| hash((so_far, hash(part)))))
+            }
+            _ => self.hash_complex(key, true),
+        }
     }
 
     /// Only the outermost frozenset is hashed by its members, so this recurses once at most.
@@ -108,7 +134,25 @@ impl Heap {
         Ok(sum)
     }
 
+    #[inline]
     pub(super) fn keys_equal(&self, left: Value, right: Value, nesting: u32) -> Result<bool> {
+        if left == right || (is_simple(left) && is_simple(right)) {
+            return Ok(left == right);
+        }
+        match (self.peek(left), self.peek(right)) {
+            (Some(Object::Str { text: left, .. }), Some(Object::Str { text: right, .. })) => {
+                Ok(left == right)
+            }
+            (Some(Object::Tuple(left)), Some(Object::Tuple(right)))
+                if is_flat(left) && is_flat(right) =>
+            {
+                self.charge(1 + left.len()).map(|()| left == right)
+            }
+            _ => self.parts_of_keys_equal(left, right, nesting),
+        }
+    }
+
+    fn parts_of_keys_equal(&self, left: Value, right: Value, nesting: u32) -> Result<bool> {
         let mut pending: SmallVec<[(Value, Value); 8]> = smallvec![(left, right)];
         while let Some((left, right)) = pending.pop() {
             if left == right {

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use num_bigint::BigInt;
 use num_traits::ToPrimitive;
 
-use super::{Dict, Heap, Id, OBJECT_BYTES, Object, Region, VALUE_BYTES};
+use super::{Dict, Heap, Id, Instance, OBJECT_BYTES, Object, Region, VALUE_BYTES};
 use crate::error::{Result, fault};
 use crate::value::Value;
 
@@ -51,6 +51,38 @@ impl Heap {
 
     pub fn new_dict(&mut self) -> Result<Value> {
         self.allocate(Object::Dict(Dict::default()))
+    }
+
+    /// From `key value key value …`
+    pub fn dict_of_pairs(&mut self, pairs: &[Value]) -> Result<Value> {
+        let dict = self.allocate(Object::Dict(Dict::with_capacity(pairs.len() / 2)))?;
+        for pair in pairs.chunks_exact(2) {
+            self.insert(dict, pair[0], pair[1])?;
+        }
+        Ok(dict)
+    }
+
+    pub fn new_instance(&mut self, class: Value, payload: Value) -> Result<Value> {
+        let attributes = self.new_dict()?;
+        self.allocate(Object::Instance(Instance { class, attributes, payload }))
+    }
+
+    /// The strings, one after another.
+    pub fn join(&mut self, parts: &[Value]) -> Result<Value> {
+        let empty = const { Value::name("") };
+        if let Some(short) = parts.iter().copied().try_fold(empty, Value::short_concatenation) {
+            return Ok(short);
+        }
+        let mut bytes = 0;
+        for part in parts {
+            bytes += self.str_bytes(part)?.len();
+        }
+        self.reserve(bytes)?;
+        let mut text = String::with_capacity(bytes);
+        for part in parts {
+            text.push_str(self.str(part)?);
+        }
+        self.new_str(text)
     }
 
     #[inline]

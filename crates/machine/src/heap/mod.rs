@@ -7,6 +7,7 @@
 //!
 //! Nothing is collected during an instruction, so library code holds values without rooting them.
 
+mod attributes;
 mod collect;
 mod dict;
 mod key;
@@ -19,6 +20,7 @@ use std::cell::Cell;
 use std::sync::Arc;
 
 pub use dict::Dict;
+pub use key::is_simple;
 pub use object::*;
 pub use restored::{Restored, Stored};
 pub use view::{INHERITANCE_DEPTH_MAX, View};
@@ -29,7 +31,7 @@ use crate::types::Type;
 use crate::value::Value;
 
 /// Copying, scanning or hashing this many bytes costs one unit of fuel, as one instruction does.
-const BYTES_PER_FUEL: usize = 32;
+pub const BYTES_PER_FUEL: usize = 32;
 
 /// The address of an object: its region in the top two bits, and its index there in the rest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -92,6 +94,7 @@ pub struct Heap {
     /// The slots of `young` that the collector has emptied, the lowest last.
     free: Vec<Id>,
     restored: Restored,
+    class_cache: attributes::ClassCache,
     /// The objects that `move` has marked.
     pub marked_to_move: foldhash::HashSet<Id>,
     /// Live bytes at the last collection, plus all that was allocated since.
@@ -112,6 +115,7 @@ impl Heap {
             young: Vec::new(),
             free: Vec::new(),
             restored: Restored::default(),
+            class_cache: Default::default(),
             marked_to_move: Default::default(),
             used_bytes: 0,
             threshold_bytes: collect::threshold_bytes(0, 0, limit_bytes),
@@ -161,6 +165,36 @@ impl Heap {
         }
     }
 
+    /// The object behind a value, for a caller that knows only some kinds, and leaves the rest,
+    /// tombstones and errors among them, to code that uses [`Heap::get`].
+    #[inline(always)]
+    pub fn peek(&self, value: Value) -> Option<&Object> {
+        let id = value.as_object()?;
+        // A young object's address is its index, and any other address is out of bounds.
+        self.young.get(id.to_bits() as usize).or_else(|| match id.region() {
+            Region::Frozen => self.program.objects.get(id.index()),
+            _ => self.peek_restored(id),
+        })
+    }
+
+    #[inline(never)]
+    fn peek_restored(&self, id: Id) -> Option<&Object> {
+        self.get_or_tombstone(id).ok()
+    }
+
+    /// The same for [`Heap::get_mut`].
+    #[inline(always)]
+    pub fn peek_mut(&mut self, value: Value) -> Option<&mut Object> {
+        let id = value.as_object()?;
+        let index = id.to_bits() as usize;
+        if index < self.young.len() { self.young.get_mut(index) } else { self.peek_old_mut(id) }
+    }
+
+    #[inline(never)]
+    fn peek_old_mut(&mut self, id: Id) -> Option<&mut Object> {
+        self.get_mut(id).ok()
+    }
+
     /// Stores an object, and charges its memory and the fuel of having filled it.
     #[inline]
     pub fn allocate(&mut self, object: Object) -> Result<Value> {
@@ -180,6 +214,7 @@ impl Heap {
 
     /// Leaves tombstones in place of objects that have been captured, and have left.
     pub fn entomb(&mut self, moved: &[Id]) {
+        self.class_cache.forget();
         for id in moved {
             self.marked_to_move.remove(id);
             // One that cannot be changed is a tombstone already, or is frozen and so never leaves.
@@ -194,7 +229,7 @@ impl Heap {
     pub fn charge(&self, fuel: usize) -> Result<()> {
         let left = self.fuel.get().checked_sub(fuel as u64);
         self.fuel.set(left.unwrap_or(0));
-        left.map(drop).ok_or_else(|| Cause::Exhausted(Resource::Fuel).into())
+        left.map(drop).ok_or_else(|| exhausted(Resource::Fuel))
     }
 
     /// Pays for copying, scanning or hashing so many bytes.
@@ -210,11 +245,14 @@ impl Heap {
     /// live data. So this is a ceiling well above the budget, and the collector judges exactly.
     #[inline]
     pub fn reserve(&self, bytes: usize) -> Result<()> {
+        if self.has_room(bytes) { Ok(()) } else { Err(exhausted(Resource::Memory)) }
+    }
+
+    /// Whether [`Heap::reserve`] would succeed.
+    #[inline]
+    pub fn has_room(&self, bytes: usize) -> bool {
         let ceiling_bytes = self.limit_bytes.saturating_mul(5) / 2;
-        if bytes > self.limit_bytes || self.used_bytes.saturating_add(bytes) > ceiling_bytes {
-            return Err(Cause::Exhausted(Resource::Memory).into());
-        }
-        Ok(())
+        bytes <= self.limit_bytes && self.used_bytes.saturating_add(bytes) <= ceiling_bytes
     }
 
     /// Pays, in memory and in fuel, for an object that is about to grow in place.
@@ -224,6 +262,11 @@ impl Heap {
         self.used_bytes += bytes;
         self.charge_bytes(bytes)
     }
+}
+
+#[cold]
+fn exhausted(resource: Resource) -> Interrupt {
+    Cause::Exhausted(resource).into()
 }
 
 #[cold]

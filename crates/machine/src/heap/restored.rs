@@ -144,6 +144,7 @@ impl Heap {
         let size_bytes = arena.size_bytes();
         self.used_bytes = size_bytes;
         self.threshold_bytes = collect::threshold_bytes(size_bytes, 0, self.limit_bytes);
+        self.class_cache.forget();
         self.restored = Restored {
             pages: (0..arena.count().div_ceil(PAGE_OBJECTS)).map(|_| OnceCell::new()).collect(),
             dirty: Vec::new(),

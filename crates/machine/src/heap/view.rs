@@ -133,6 +133,9 @@ impl Heap {
     }
 
     fn indirect_str<'a>(&'a self, value: &'a Value) -> Result<&'a str> {
+        if let Some(short) = value.as_short_str() {
+            return Ok(short);
+        }
         match self.plain_view(value)? {
             View::Str(text) => Ok(text),
             _ => Err(self.expected("str", *value)),
@@ -186,6 +189,9 @@ impl Heap {
 
     #[inline]
     pub fn dict_mut(&mut self, value: Value) -> Result<&mut Dict> {
+        if let Some(Object::Class(_)) = self.peek(value) {
+            self.class_cache.forget();
+        }
         match self.object_mut(value)? {
             Some(Object::Dict(dict) | Object::Set(dict) | Object::FrozenSet(dict)) => Ok(dict),
             Some(Object::Class(class)) => Ok(&mut class.attributes),
@@ -265,31 +271,6 @@ impl Heap {
         match self.view(&class.name) {
             Ok(View::Str(name)) => name,
             _ => "object",
-        }
-    }
-
-    /// What a class, or the nearest of its bases that the program defined, has under this name.
-    #[inline]
-    pub fn class_attribute(&self, mut class: Value, name: &str) -> Result<Option<Value>> {
-        for depth in 0..=INHERITANCE_DEPTH_MAX {
-            let Some(defined) = self.class(class)? else { return Ok(None) };
-            if depth >= INHERITANCE_DEPTH_FREE {
-                self.charge(1)?;
-            }
-            if let Some(found) = self.lookup_str(&defined.attributes, name)? {
-                return Ok(Some(found));
-            }
-            class = defined.base;
-        }
-        Err(fault("a class inherits from itself"))
-    }
-
-    /// A special method such as `__len__`, if the program defined one for this value's class.
-    #[inline]
-    pub fn special(&self, value: Value, name: &str) -> Result<Option<Value>> {
-        match self.instance(value)? {
-            Some(instance) => self.class_attribute(instance.class, name),
-            None => Ok(None),
         }
     }
 

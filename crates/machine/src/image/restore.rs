@@ -37,7 +37,7 @@ impl Machine {
         let mut roots = arena.roots(machine.heap.restored_context(), room_bytes);
         machine.is_waiting = roots.input.flag()?;
         machine.frames = frames::read(&mut roots)?;
-        machine.stack = roots.sequence()?;
+        machine.stack = roots.sequence()?.into();
         machine.unfrozen_globals = roots.sequence()?;
         machine.pinned = roots.sequence()?;
         let marks = read_marks(&mut roots)?;

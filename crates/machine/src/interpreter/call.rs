@@ -138,7 +138,7 @@ impl Machine {
             return self.delegate("_instantiate", &[class, positional, keywords]);
         }
         let instance = match builtin {
-            Type::Object => self.new_instance(class, Value::UNBOUND)?,
+            Type::Object => self.heap.new_instance(class, Value::UNBOUND)?,
             _ => self.new_exception(class, &call.positional)?,
         };
         self.pop_operands();

@@ -42,11 +42,6 @@ pub const NATIVES: &[Native] = &[
 ];
 
 impl Machine {
-    pub(crate) fn new_instance(&mut self, class: Value, payload: Value) -> Result<Value> {
-        let attributes = self.heap.new_dict()?;
-        self.heap.allocate(Object::Instance(Instance { class, attributes, payload }))
-    }
-
     pub(super) fn is_class(&self, value: Value) -> Result<bool> {
         Ok(value.as_type().is_some() || self.heap.class(value)?.is_some())
     }
@@ -207,7 +202,7 @@ fn object_new(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
                 machine.heap.class_name(class)?
             )));
         }
-        return machine.new_instance(class, Value::UNBOUND);
+        return machine.heap.new_instance(class, Value::UNBOUND);
     }
     let constructor = library::constructor(builtin).filter(|_| is_data(builtin));
     let constructor =
@@ -228,7 +223,7 @@ fn object_new(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
             machine.heap.plain(made)?
         }
     };
-    if class.as_type().is_some() { Ok(plain) } else { machine.new_instance(class, plain) }
+    if class.as_type().is_some() { Ok(plain) } else { machine.heap.new_instance(class, plain) }
 }
 
 fn object_init(machine: &mut Machine, args: Args<'_>) -> Result<Value> {

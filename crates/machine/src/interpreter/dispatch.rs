@@ -125,12 +125,12 @@ impl Machine {
             Op::BuildList(_) => self.heap.new_list(self.top(pops).to_vec())?,
             Op::BuildTuple(_) => self.heap.new_tuple(self.top(pops).to_vec())?,
             Op::BuildSet(_) => self.build_set(pops)?,
-            Op::BuildDict(_) => self.build_dict(pops)?,
+            Op::BuildDict(_) => self.heap.dict_of_pairs(&self.stack[self.stack.len() - pops..])?,
             Op::BuildSlice => {
                 let (start, stop, step) = (self.peek(2), self.peek(1), self.peek(0));
                 self.heap.allocate(Object::Slice { start, stop, step })?
             }
-            Op::BuildString(_) => self.build_string(pops)?,
+            Op::BuildString(_) => self.heap.join(&self.stack[self.stack.len() - pops..])?,
             Op::Format(conversion) => self.format(self.peek(1), conversion, self.peek(0))?,
             Op::ListAppend(depth) => {
                 self.heap.append(self.peek(depth as usize + 1), self.peek(0))?;
@@ -225,24 +225,6 @@ impl Machine {
         Ok(set)
     }
 
-    fn build_dict(&mut self, count: usize) -> Result<Value> {
-        let dict = self.heap.new_dict()?;
-        for pair in self.stack[self.stack.len() - count..].chunks_exact(2) {
-            self.heap.insert(dict, pair[0], pair[1])?;
-        }
-        Ok(dict)
-    }
-
-    fn build_string(&mut self, count: usize) -> Result<Value> {
-        let mut text = String::new();
-        for part in self.top(count) {
-            let part = self.heap.str(part)?;
-            self.heap.reserve(text.len() + part.len())?;
-            text.push_str(part);
-        }
-        self.heap.new_str(text)
-    }
-
     fn unpack_exactly(&mut self, count: usize) -> Result<Flow> {
         let mut source = self.peek(0);
         if !matches!(self.heap.object(source)?, Some(Object::List(_) | Object::Tuple(_))) {
@@ -257,7 +239,7 @@ impl Machine {
             return Err(too_few(&count.to_string(), items.len()));
         }
         self.stack.pop();
-        self.stack.extend(items.iter().rev());
+        self.stack.extend(items.iter().rev().copied());
         self.finish(0, [])
     }
 
@@ -269,7 +251,7 @@ impl Machine {
         let rest = items.drain(before..items.len() - after).collect();
         items.insert(before, self.heap.new_list(rest)?);
         self.stack.pop();
-        self.stack.extend(items.iter().rev());
+        self.stack.extend(items.iter().rev().copied());
         self.finish(0, [])
     }
 

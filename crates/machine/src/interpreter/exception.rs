@@ -48,7 +48,7 @@ impl Machine {
             traceback: Vec::new(),
         };
         let payload = self.heap.allocate(Object::Exception(Box::new(exception)))?;
-        self.new_instance(class, payload)
+        self.heap.new_instance(class, payload)
     }
 
     /// Assigns to one of the attributes that every exception has, if `name` is one. May ask.
@@ -142,7 +142,7 @@ fn traceback(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     if payload(machine, args)?.traceback.is_empty() {
         return Ok(Value::NONE);
     }
-    machine.new_instance(Value::builtin_type(Type::Traceback), Value::UNBOUND)
+    machine.heap.new_instance(Value::builtin_type(Type::Traceback), Value::UNBOUND)
 }
 
 fn first_argument(machine: &mut Machine, args: Args<'_>) -> Result<Value> {

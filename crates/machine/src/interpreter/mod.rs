@@ -3,6 +3,7 @@
 //! `dispatch` defines every instruction. One that cannot finish by itself returns an interrupt,
 //! which this module turns into a new frame, an unwinding or a stop. So the loop never re-enters
 //! itself, and between any two instructions the whole state is in the machine's fields.
+//! `fast` runs the common cases of the same instructions, to the same effect.
 
 mod attribute;
 mod call;
@@ -10,6 +11,7 @@ mod callback;
 mod class;
 mod dispatch;
 mod exception;
+mod fast;
 mod generator;
 mod members;
 mod operator;
@@ -41,7 +43,8 @@ impl Machine {
     pub fn run(&mut self) -> Stop {
         let program = Arc::clone(self.heap.program());
         loop {
-            if let Some(stop) = self.advance(&program) {
+            let outcome = self.run_fast(&program).and_then(|()| self.try_advance(&program));
+            if let Some(stop) = self.settle(outcome) {
                 return stop;
             }
         }
@@ -50,11 +53,13 @@ impl Machine {
     /// Runs one instruction, and returns [`Stop::Paused`] unless it stops for another reason.
     pub fn step(&mut self) -> Stop {
         let program = Arc::clone(self.heap.program());
-        self.advance(&program).unwrap_or(Stop::Paused)
+        let outcome = self.try_advance(&program);
+        self.settle(outcome).unwrap_or(Stop::Paused)
     }
 
-    fn advance(&mut self, program: &Program) -> Flow {
-        let mut outcome = self.try_advance(program);
+    /// Brings the machine to rest between two instructions, however the first of them ended.
+    #[inline]
+    fn settle(&mut self, mut outcome: Result<Flow>) -> Flow {
         // Acting on an interrupt can cause another, as when a callee rejects its arguments.
         let flow = loop {
             match outcome {
@@ -83,7 +88,8 @@ impl Machine {
         if answers > 0 {
             self.heap.charge(answers)?;
             let first = self.stack.len() - answers;
-            self.answers.extend(self.stack.drain(first..));
+            self.answers.extend_from_slice(&self.stack[first..]);
+            self.stack.truncate(first);
         }
         let frame = self.frame();
         let routine = program.routine(frame.routine);

@@ -5,7 +5,7 @@ use crate::bytecode::Code;
 use crate::error::{Interrupt, Result, fault, raise, type_error};
 use crate::heap::{Heap, Object, VALUE_BYTES};
 use crate::machine::Machine;
-use crate::stack::{FRAMES_MAX, Frame, Role};
+use crate::stack::{FRAMES_MAX, Frame, Role, SLOTS_PER_FUEL};
 use crate::types::Type;
 use crate::value::Value;
 
@@ -32,7 +32,7 @@ impl Machine {
         self.stack.push(anchor);
         let base = self.stack.len();
         self.stack.resize(base + slots - callee.cells.len(), Value::UNBOUND);
-        self.stack.extend_from_slice(&callee.cells);
+        self.stack.extend(callee.cells.iter().copied());
         if let Err(error) = self.bind_parameters(function, base, positional, keywords) {
             self.stack.truncate(base - 1);
             return Err(error);
@@ -45,7 +45,7 @@ impl Machine {
         if self.frames.len() >= FRAMES_MAX {
             return Err(raise(Type::RecursionError, "maximum recursion depth exceeded"));
         }
-        self.heap.charge(slots / 8)?;
+        self.heap.charge(slots / SLOTS_PER_FUEL)?;
         self.heap.reserve((self.stack.len() + slots) * VALUE_BYTES)
     }
 

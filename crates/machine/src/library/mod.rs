@@ -12,7 +12,9 @@ pub mod number;
 pub mod text;
 
 pub use args::Args;
-pub use native::{Native, NativeId, NativeKind, builtin, constructor, is_builtin, member};
+pub use native::{
+    Native, NativeId, NativeKind, builtin, constructor, is_builtin, member, own_method,
+};
 
 /// The source of the prelude.
 pub const PRELUDE: &str = concat!(

@@ -91,12 +91,19 @@ struct Index {
     by_name: HashMap<&'static str, NativeId>,
     /// By the position of the class.
     members: Vec<HashMap<&'static str, NativeId>>,
-    constructors: HashMap<Type, NativeId>,
+    /// The methods with short names, by the position of the class and then by the name as a value.
+    methods: Vec<HashMap<Value, NativeId>>,
+    /// By the position of the class.
+    constructors: Vec<Option<NativeId>>,
 }
 
 static INDEX: LazyLock<Index> = LazyLock::new(|| {
-    let mut index =
-        Index { members: vec![HashMap::default(); Type::ALL.len()], ..Index::default() };
+    let mut index = Index {
+        members: vec![HashMap::default(); Type::ALL.len()],
+        methods: vec![HashMap::default(); Type::ALL.len()],
+        constructors: vec![None; Type::ALL.len()],
+        ..Index::default()
+    };
     super::tables().flatten().for_each(|native| index.add(native));
     index
 });
@@ -111,8 +118,14 @@ impl Index {
             class.unwrap_or_else(|| panic!("the native {} names no class", native.name))
         });
         self.all.push((native, owner));
+        if let (Some(owner), NativeKind::Method) = (owner, native.kind)
+            && owner != Type::Object
+            && let Some(name) = Value::short_str(native.short_name())
+        {
+            self.methods[owner as usize].insert(name, id);
+        }
         match (owner, native.kind) {
-            (Some(owner), NativeKind::Constructor) => self.constructors.insert(owner, id),
+            (Some(owner), NativeKind::Constructor) => self.constructors[owner as usize].replace(id),
             (Some(owner), _) => self.members[owner as usize].insert(native.short_name(), id),
             (None, _) => None,
         };
@@ -126,8 +139,14 @@ pub fn member(class: Type, name: &str) -> Option<NativeId> {
         .find_map(|class| INDEX.members[class as usize].get(name).copied())
 }
 
+/// A shortcut to [`member`], for a method with a short name that the class does not inherit.
+pub fn own_method(class: Type, name: Value) -> Option<Value> {
+    INDEX.methods[class as usize].get(&name).copied().map(Value::native)
+}
+
+#[inline]
 pub fn constructor(class: Type) -> Option<NativeId> {
-    INDEX.constructors.get(&class).copied()
+    INDEX.constructors[class as usize]
 }
 
 /// The native function, built-in class or constant of this name, whether or not it is public.

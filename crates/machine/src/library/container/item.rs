@@ -81,6 +81,7 @@ fn select(machine: &mut Machine, sequence: Value, key: Value, role: &str) -> Res
 }
 
 /// Where an index, which counts from the end if it is negative, falls in a sequence.
+#[inline]
 pub fn position(index: i64, length: usize) -> Option<usize> {
     let index = if index < 0 { index + length as i64 } else { index };
     usize::try_from(index).ok().filter(|index| *index < length)

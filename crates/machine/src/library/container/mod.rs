@@ -20,7 +20,7 @@ mod sort;
 
 pub use advance::{Step, advance};
 pub use compare::compare;
-pub use item::{contains, delete_item, get_item, length, set_item};
+pub use item::{contains, delete_item, get_item, length, position, set_item};
 pub use iterate::builtin_iter;
 
 use super::Native;

@@ -40,8 +40,8 @@ pub fn binary(heap: &mut Heap, op: BinaryOp, left: Value, right: Value) -> Resul
 }
 
 /// `None` for anything unusual, errors included.
-#[inline]
-fn small_binary(op: BinaryOp, left: i64, right: i64) -> Option<Value> {
+#[inline(always)]
+pub fn small_binary(op: BinaryOp, left: i64, right: i64) -> Option<Value> {
     Some(Value::int(match op {
         BinaryOp::Add => left.checked_add(right)?,
         BinaryOp::Subtract => left.checked_sub(right)?,

@@ -22,6 +22,7 @@ use std::cmp::Ordering;
 
 pub use float_text::float_repr;
 pub use format::{format, format_with, repr};
+pub use int::small_binary;
 use num_bigint::BigInt;
 use num_traits::Signed;
 

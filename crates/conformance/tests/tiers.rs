@@ -1,0 +1,49 @@
+//! The fast tier, which `run` uses, leaves exactly the state that the general path does, which is
+//! all that `step` uses: the same stop, output, fuel and image, wherever the fuel runs out.
+
+use waypoint_compiler::Sources;
+use waypoint_conformance::{corpus, programs_in, repository_path};
+use waypoint_machine::{Budget, Machine, Stop};
+
+/// The last is enough for most programs to end, and for the benchmarks to collect garbage.
+const FUELS: [u64; 8] = [17, 100, 333, 1_000, 3_001, 10_007, 50_021, 3_000_000];
+
+#[test]
+fn both_tiers_leave_the_same_state() {
+    let benchmarks = programs_in(&repository_path("benchmarks/interpreter"));
+    let mut differences = Vec::new();
+    for program in corpus().into_iter().chain(benchmarks) {
+        let budget = Budget::default();
+        // Only the start of the top level is wanted, so the build is abandoned there.
+        _ = waypoint_compiler::build_with(&Sources::at(&program), budget, |start, _| {
+            let difference = FUELS.into_iter().find_map(|fuel| difference(start, fuel));
+            differences.extend(difference.map(|what| format!("{}: {what}", program.display())));
+            start.refuel(0);
+            start.run()
+        });
+    }
+    assert!(differences.is_empty(), "{}", differences.join("\n"));
+}
+
+fn difference(start: &mut Machine, fuel: u64) -> Option<String> {
+    let image = start.save().expect("a machine that has not run can be saved");
+    let [fast, general] = [Machine::run, run_by_steps].map(|run| {
+        let budget = Budget { fuel, ..Budget::default() };
+        let mut machine = Machine::restore(start.program().clone(), image.clone(), budget)
+            .expect("a saved machine can be restored");
+        let stop = format!("{:?}", run(&mut machine));
+        (machine.fuel_left(), stop, machine.take_output(), machine.save().ok())
+    });
+    (fast != general).then(|| {
+        format!("of {fuel} fuel, the fast tier left {} and the other {}", fast.0, general.0)
+    })
+}
+
+fn run_by_steps(machine: &mut Machine) -> Stop {
+    loop {
+        match machine.step() {
+            Stop::Paused => {}
+            stop => return stop,
+        }
+    }
+}

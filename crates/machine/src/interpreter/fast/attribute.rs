@@ -1,0 +1,142 @@
+//! Attributes of instances and of modules, and methods of built-in values.
+
+use super::call::Entry;
+use super::{Sprint, bound, require};
+use crate::heap::{BYTES_PER_FUEL, Heap, Instance, Object};
+use crate::library;
+use crate::program::Program;
+use crate::stack::Role;
+use crate::types::Type;
+use crate::value::{Unpacked, Value};
+
+/// What `object.name` is, where no descriptor of the program's has a say.
+enum Attribute {
+    Value(Value),
+    /// To be bound to the object.
+    Method(Value),
+    /// The getter.
+    Property(Value),
+}
+
+impl Sprint<'_> {
+    #[inline(always)]
+    pub(super) fn get_attribute(&mut self, name: Value) -> Option<()> {
+        let object = self.peek(0)?;
+        match self.find_attribute(object, name)? {
+            Attribute::Value(value) => self.give(1, value),
+            Attribute::Property(getter) => {
+                let Object::Instance(instance) = self.heap.peek(object)? else { return None };
+                require(lacks(self.heap, instance, const { Value::name("__getattr__") }))?;
+                let entry =
+                    Entry { anchor_at: self.top - 1, first: self.top, receiver: Some(object) };
+                self.enter(getter, entry, Role::Call)
+            }
+            Attribute::Method(_) => None,
+        }
+    }
+
+    #[inline(always)]
+    pub(super) fn load_method(&mut self, name: Value) -> Option<()> {
+        let object = self.peek(0)?;
+        let pair = match self.find_attribute(object, name)? {
+            Attribute::Method(function) => [function, object],
+            Attribute::Value(value) => [value, Value::UNBOUND],
+            Attribute::Property(_) => return None,
+        };
+        self.stack.get_mut(self.top - 1..self.top + 1)?.copy_from_slice(&pair);
+        self.top += 1;
+        self.finish(0)
+    }
+
+    #[inline(always)]
+    fn find_attribute(&self, object: Value, name: Value) -> Option<Attribute> {
+        let class = match self.heap.peek(object) {
+            Some(Object::Instance(instance)) => {
+                return of_instance(self.heap, self.program, instance, name);
+            }
+            Some(Object::List(_)) => Type::List,
+            Some(Object::Dict(_)) => Type::Dict,
+            Some(Object::Set(_)) => Type::Set,
+            Some(Object::Str { .. } | Object::StrPrefix { .. }) => Type::Str,
+            None if object.is_short_str() => Type::Str,
+            _ => return of_module(self.program, object, name).map(Attribute::Value),
+        };
+        library::own_method(class, name).map(Attribute::Method)
+    }
+
+    #[inline(always)]
+    pub(super) fn set_attribute(&mut self, name: Value) -> Option<()> {
+        let (value, object) = (self.peek(1)?, self.peek(0)?);
+        let Object::Instance(instance) = self.heap.peek(object)? else { return None };
+        require(takes_attribute(self.heap, instance, name))?;
+        self.insert(2, instance.attributes, name, value)
+    }
+}
+
+#[inline(always)]
+fn of_instance(
+    heap: &Heap,
+    program: &Program,
+    instance: &Instance,
+    name: Value,
+) -> Option<Attribute> {
+    let Object::Dict(attributes) = heap.peek(instance.attributes)? else { return None };
+    let own = match name.is_short_str() {
+        true => heap.lookup_bits(attributes, name),
+        false => heap.lookup_str(attributes, free_name(heap, name)?),
+    };
+    let Some(inherited) = heap.inherited(instance.class, name).ok()? else {
+        return own.ok()?.map(Attribute::Value).or_else(|| of_payload(heap, instance, name));
+    };
+    match (heap.peek(inherited), own.ok()?) {
+        (Some(Object::Property { get, .. }), _) => Some(Attribute::Property(*get)),
+        (Some(Object::Function(function)), None) => {
+            require(!program.is_builtin_routine(function.routine))?;
+            Some(Attribute::Method(inherited))
+        }
+        (Some(Object::Function(_)), Some(own)) => Some(Attribute::Value(own)),
+        (Some(Object::List(_) | Object::Tuple(_) | Object::Dict(_) | Object::Str { .. }), own) => {
+            Some(Attribute::Value(own.unwrap_or(inherited)))
+        }
+        (None, own) if inherited.is_immediate_data() => {
+            Some(Attribute::Value(own.unwrap_or(inherited)))
+        }
+        _ => None,
+    }
+}
+
+/// The text of a long name, unless it is so long that reading it costs fuel.
+fn free_name(heap: &Heap, name: Value) -> Option<&str> {
+    match heap.peek(name)? {
+        Object::Str { text, .. } if text.len() < BYTES_PER_FUEL => Some(text),
+        _ => None,
+    }
+}
+
+fn of_payload(heap: &Heap, instance: &Instance, name: Value) -> Option<Attribute> {
+    let class = heap.builtin_ancestor(instance.class).ok()?;
+    library::own_method(class, name).map(Attribute::Method)
+}
+
+fn of_module(program: &Program, module: Value, name: Value) -> Option<Value> {
+    let Unpacked::Module(module) = module.unpack() else { return None };
+    program.global(module, name.as_short_str()?).and_then(bound)
+}
+
+/// Whether setting the attribute is just a change to the instance's own dict.
+#[inline(always)]
+fn takes_attribute(heap: &Heap, instance: &Instance, name: Value) -> bool {
+    let is_plain = |inherited: Value| inherited.is_immediate_data();
+    instance.payload.is_unbound()
+        && instance.class.as_object().is_some()
+        && name != const { Value::name("__class__") }
+        && name != const { Value::name("__dict__") }
+        && lacks(heap, instance, const { Value::name("__setattr__") })
+        && lacks(heap, instance, const { Value::name("__slots__") })
+        && heap.inherited(instance.class, name).is_ok_and(|found| found.is_none_or(is_plain))
+}
+
+#[inline(always)]
+fn lacks(heap: &Heap, instance: &Instance, name: Value) -> bool {
+    matches!(heap.inherited(instance.class, name), Ok(None))
+}

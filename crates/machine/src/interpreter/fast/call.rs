@@ -1,0 +1,246 @@
+//! Entering and leaving frames: calls with positional arguments, and generators.
+
+use super::{FUEL_MARGIN, Sprint, require};
+use crate::bytecode::Op;
+use crate::error::Result;
+use crate::heap::{Function, GeneratorState, Heap, OBJECT_BYTES, Object, VALUE_BYTES};
+use crate::library;
+use crate::machine::Machine;
+use crate::program::{Routine, RoutineId};
+use crate::stack::{FRAMES_MAX, Frame, Role, SLOTS_PER_FUEL};
+use crate::types::Type;
+use crate::value::{Unpacked, Value};
+
+/// A native that is given more goes by the general path.
+const NATIVE_ARGUMENTS_MAX: usize = 4;
+
+/// Where a call's operands are.
+#[derive(Clone, Copy)]
+pub(super) struct Entry {
+    /// The lowest operand, which the new frame's anchor replaces.
+    pub anchor_at: usize,
+    /// The arguments run from here to the top.
+    pub first: usize,
+    /// An argument that goes before them.
+    pub receiver: Option<Value>,
+}
+
+impl Sprint<'_> {
+    #[inline(always)]
+    pub(super) fn call(&mut self, count: usize) -> Option<()> {
+        let first = self.top - count;
+        self.call_at(first - 1, first)
+    }
+
+    #[inline(always)]
+    pub(super) fn call_method(&mut self, count: usize) -> Option<()> {
+        let second = self.top - count - 1;
+        self.call_at(second - 1, second + usize::from(self.stack.get(second)?.is_unbound()))
+    }
+
+    #[inline(always)]
+    fn call_at(&mut self, anchor_at: usize, first: usize) -> Option<()> {
+        let callee = *self.stack.get(anchor_at)?;
+        let entry = Entry { anchor_at, first, receiver: None };
+        match *self.heap.peek(callee)? {
+            Object::Function(_) => self.enter(callee, entry, Role::Call),
+            Object::Method { function, receiver } => {
+                self.enter(function, Entry { receiver: Some(receiver), ..entry }, Role::Call)
+            }
+            Object::Class(ref class) if class.builtin == Type::Object => {
+                self.instantiate(callee, entry)
+            }
+            _ => None,
+        }
+    }
+
+    /// The frame comes first, for that is what may decline, and the instance is put in afterwards.
+    #[inline(always)]
+    fn instantiate(&mut self, class: Value, entry: Entry) -> Option<()> {
+        let inherited = |name| self.heap.inherited(class, name).ok();
+        require(inherited(const { Value::name("__new__") })?.is_none())?;
+        let initializer = inherited(const { Value::name("__init__") })??;
+        // With this much to spare of both, making an instance cannot fail.
+        require(self.fuel >= 2 * FUEL_MARGIN && self.heap.has_room(2 * OBJECT_BYTES))?;
+        self.enter(initializer, Entry { receiver: Some(Value::NONE), ..entry }, Role::Initializer)?;
+        let instance = self.paying(|heap| heap.new_instance(class, Value::UNBOUND))?;
+        self.stack[entry.anchor_at..][..2].fill(instance);
+        self.unless_collection_is_due()
+    }
+
+    #[inline(always)]
+    pub(super) fn enter(&mut self, function: Value, entry: Entry, role: Role) -> Option<()> {
+        let Object::Function(function) = self.heap.peek(function)? else { return None };
+        let (id, base) = (function.routine, entry.anchor_at + 1);
+        let routine = self.program.routine(id);
+        let slots = routine.code.locals.len();
+        let cost = self.cost_of_frame(entry.anchor_at, slots)?;
+        let start = base + usize::from(entry.receiver.is_some());
+        let given = start - base + self.top - entry.first;
+        let defaults = missing_arguments(self.heap, function, routine, given)?;
+        require(base + slots <= self.stack.len())?;
+        if start != entry.first {
+            self.stack.copy_within(entry.first..self.top, start);
+        }
+        self.stack[entry.anchor_at] = Value::NONE;
+        if let Some(receiver) = entry.receiver {
+            self.stack[base] = receiver;
+        }
+        if slots > given {
+            fill_locals(&mut self.stack[base + given..base + slots], defaults, &function.cells);
+        }
+        self.fuel -= cost;
+        self.top = base + slots;
+        self.push_frame(id, base, 0, role)
+    }
+
+    /// The fuel of an instruction that pushes a frame, if there is room for one.
+    #[inline(always)]
+    fn cost_of_frame(&self, below: usize, slots: usize) -> Option<u64> {
+        let cost = 1 + (slots / SLOTS_PER_FUEL) as u64;
+        let has_memory = self.heap.has_room((below + slots) * VALUE_BYTES);
+        (self.frames.len() < FRAMES_MAX && cost <= FUEL_MARGIN && has_memory).then_some(cost)
+    }
+
+    #[inline(always)]
+    fn push_frame(&mut self, routine: RoutineId, base: usize, pc: u32, role: Role) -> Option<()> {
+        self.frames.last_mut()?.pc = self.pc as u32;
+        self.frames.push(Frame { routine, pc, base: base as u32, answers: 0, role });
+        self.routine = self.program.routine(routine);
+        (self.ops, self.base, self.pc) = (&self.routine.code.ops, base, pc as usize);
+        Some(())
+    }
+
+    /// The top frame, the one below it, and the instruction that waits there.
+    #[inline(always)]
+    fn frame_and_caller(&self) -> Option<(Frame, Frame, Op)> {
+        let &[caller, frame] = self.frames.last_chunk()?;
+        let waiting = self.program.routine(caller.routine).code.ops.get(caller.pc as usize)?;
+        Some((frame, caller, *waiting))
+    }
+
+    /// Ends an instruction by popping its frame, and finishing the caller's with this value.
+    #[inline(always)]
+    fn return_to(&mut self, caller: Frame, value: Value) -> Option<()> {
+        self.frames.pop();
+        self.top = self.base - 1;
+        self.routine = self.program.routine(caller.routine);
+        self.ops = &self.routine.code.ops;
+        (self.base, self.pc) = (caller.base as usize, caller.pc as usize);
+        self.give(0, value)
+    }
+
+    #[inline(always)]
+    pub(super) fn leave(&mut self) -> Option<()> {
+        use Op::*;
+        let (frame, caller, waiting) = self.frame_and_caller()?;
+        require(matches!(
+            waiting,
+            Call(_) | CallMethod(_) | CallKeywords(_) | GetAttr(_) | GetItem
+        ))?;
+        let value = match (frame.role, self.peek(0)?) {
+            (Role::Call, value) => value,
+            (Role::Initializer, Value::NONE) => *self.stack.get(self.base - 1)?,
+            _ => return None,
+        };
+        self.return_to(caller, value)
+    }
+
+    #[inline(always)]
+    pub(super) fn send(&mut self) -> Option<()> {
+        self.resume(1, self.peek(1)?, self.peek(0)?)
+    }
+
+    #[inline(always)]
+    pub(super) fn resume(&mut self, pops: usize, value: Value, sent: Value) -> Option<()> {
+        let Object::Generator(generator) = self.heap.peek(value)? else { return None };
+        require(generator.state == GeneratorState::Suspended)?;
+        let (anchor_at, count) = (self.top - pops, generator.slots.len());
+        let cost = self.cost_of_frame(anchor_at, count)?;
+        let room = self.stack.get_mut(anchor_at..anchor_at + count + 2)?;
+        let Object::Generator(generator) = self.heap.peek_mut(value)? else { return None };
+        (room[0], room[count + 1]) = (value, sent);
+        room[1..=count].copy_from_slice(&generator.slots);
+        generator.slots.clear();
+        generator.state = GeneratorState::Running;
+        let (routine, pc) = (generator.routine, generator.pc + 1);
+        self.fuel -= cost;
+        self.top = anchor_at + count + 2;
+        self.push_frame(routine, anchor_at + 1, pc, Role::Generator)
+    }
+
+    #[inline(always)]
+    pub(super) fn suspend(&mut self) -> Option<()> {
+        let (frame, caller, waiting) = self.frame_and_caller()?;
+        require(frame.role == Role::Generator && matches!(waiting, Op::ForIter(_) | Op::Send(_)))?;
+        let (&yielded, slots) = self.stack.get(self.base..self.top)?.split_last()?;
+        let anchor = *self.stack.get(self.base - 1)?;
+        let Object::Generator(generator) = self.heap.peek_mut(anchor)? else { return None };
+        generator.slots.clear();
+        generator.slots.extend_from_slice(slots);
+        (generator.routine, generator.pc) = (frame.routine, self.pc as u32);
+        generator.state = GeneratorState::Suspended;
+        self.return_to(caller, yielded)
+    }
+}
+
+/// The defaults that complete a call with so many positional arguments, if that is all it takes.
+#[inline(always)]
+fn missing_arguments<'a>(
+    heap: &'a Heap,
+    function: &Function,
+    routine: &Routine,
+    given: usize,
+) -> Option<&'a [Value]> {
+    let parameters = routine.code.parameters;
+    let takes_more =
+        parameters.keyword_only > 0 || parameters.has_star_args || parameters.has_star_keywords;
+    require(!takes_more && function.cells.len() == routine.code.captures.len())?;
+    let missing = (parameters.positional as usize).checked_sub(given)?;
+    if missing == 0 {
+        return Some(&[]);
+    }
+    let Object::Tuple(defaults) = heap.peek(function.defaults)? else { return None };
+    defaults.get(defaults.len().checked_sub(missing)?..)
+}
+
+/// One loop, because three calls of `memcpy` cost more than the few slots of a usual frame.
+#[inline(always)]
+fn fill_locals(slots: &mut [Value], defaults: &[Value], cells: &[Value]) {
+    let first_cell = slots.len().wrapping_sub(cells.len());
+    for (index, slot) in slots.iter_mut().enumerate() {
+        let value = defaults.get(index).or(cells.get(index.wrapping_sub(first_cell)));
+        *slot = value.copied().unwrap_or(Value::UNBOUND);
+    }
+}
+
+impl Machine {
+    /// Runs the instruction if it is a plain call of a native, which needs the whole machine and so
+    /// cannot be part of a sprint.
+    #[inline]
+    pub(super) fn call_native_directly(&mut self, op: Op) -> Result<bool> {
+        let (pops, count) = match op {
+            Op::Call(count) => (count as usize + 1, count as usize),
+            Op::CallMethod(count) => {
+                let count = count as usize;
+                (count + 2, count + usize::from(!self.peek(count).is_unbound()))
+            }
+            _ => return Ok(false),
+        };
+        let native = match self.peek(pops - 1).unpack() {
+            Unpacked::Native(native) => Some(native),
+            Unpacked::Type(class) => library::constructor(class),
+            _ => None,
+        };
+        let Some(native) = native.filter(|_| count <= NATIVE_ARGUMENTS_MAX) else {
+            return Ok(false);
+        };
+        self.heap.charge(1)?;
+        self.answers_used = 0;
+        let given = self.top(count);
+        let mut arguments: [Value; NATIVE_ARGUMENTS_MAX] =
+            std::array::from_fn(|index| given.get(index).copied().unwrap_or(Value::NONE));
+        let value = self.call_native(native, &mut arguments[..count], &[])?;
+        self.finish(pops, [value]).map(|_| true)
+    }
+}

@@ -1,0 +1,178 @@
+//! Building, subscripting and iterating over lists, tuples, dicts and ranges.
+
+use super::{Sprint, require};
+use crate::error::Result;
+use crate::heap::{Heap, Object, is_simple};
+use crate::library::container::{Step, advance, position};
+use crate::types::Type;
+use crate::value::Value;
+
+/// The instruction, and the item that it takes from a built-in iterator.
+const FUEL_PER_ITEM: u64 = 2;
+
+pub(super) fn list(heap: &mut Heap, items: &[Value]) -> Result<Value> {
+    heap.new_list(items.to_vec())
+}
+
+pub(super) fn tuple(heap: &mut Heap, items: &[Value]) -> Result<Value> {
+    heap.new_tuple(items)
+}
+
+impl Sprint<'_> {
+    #[inline(always)]
+    pub(super) fn build(
+        &mut self,
+        count: usize,
+        build: impl FnOnce(&mut Heap, &[Value]) -> Result<Value>,
+    ) -> Option<()> {
+        self.stack.get(self.top - count)?;
+        let stack = std::mem::take(&mut self.stack);
+        let operands = &stack[self.top - count..self.top];
+        let value = self.paying(|heap| build(heap, operands));
+        self.stack = stack;
+        self.give(count, value?);
+        self.unless_collection_is_due()
+    }
+
+    #[inline(always)]
+    pub(super) fn get_item(&mut self) -> Option<()> {
+        let (container, key) = (self.peek(1)?, self.peek(0)?);
+        let items: &[Value] = match self.heap.peek(container) {
+            Some(Object::List(items)) => items,
+            Some(Object::Tuple(items)) => items,
+            Some(Object::Dict(dict)) if is_simple(key) => {
+                return self.give(2, self.heap.lookup(dict, key).ok()??);
+            }
+            _ => {
+                self.heap.fuel.set(self.fuel - 1);
+                let item = other_item(self.heap, container, key)?;
+                self.fuel = self.heap.fuel.get() + 1;
+                return self.give(2, item);
+            }
+        };
+        self.give(2, items[position(key.as_int()?, items.len())?])
+    }
+
+    #[inline(always)]
+    pub(super) fn set_item(&mut self) -> Option<()> {
+        let (value, container, key) = (self.peek(2)?, self.peek(1)?, self.peek(0)?);
+        if !matches!(self.heap.peek(container)?, Object::List(_)) {
+            let dict = plain_dict(self.heap, container, const { Value::name("__setitem__") })?;
+            return self.insert(3, dict, key, value);
+        }
+        let index = key.as_int()?;
+        let Object::List(items) = self.heap.peek_mut(container)? else { return None };
+        let index = position(index, items.len())?;
+        items[index] = value;
+        self.finish(3)
+    }
+
+    #[inline(always)]
+    pub(super) fn insert(
+        &mut self,
+        pops: usize,
+        table: Value,
+        key: Value,
+        value: Value,
+    ) -> Option<()> {
+        self.change(pops, |heap| heap.insert(table, key, value).map(drop))
+    }
+
+    #[inline(always)]
+    pub(super) fn contains(&mut self, negated: bool) -> Option<()> {
+        let (item, container) = (self.peek(1)?, self.peek(0)?);
+        require(is_simple(item))?;
+        let (Object::Dict(table) | Object::Set(table)) = self.heap.peek(container)? else {
+            return None;
+        };
+        self.decide(2, self.heap.find(table, item).ok()?.is_some() != negated)
+    }
+
+    #[inline(always)]
+    pub(super) fn unpack(&mut self, count: usize) -> Option<()> {
+        let items: &[Value] = match self.heap.peek(self.peek(0)?)? {
+            Object::List(items) => items,
+            Object::Tuple(items) => items,
+            _ => return None,
+        };
+        require(items.len() == count)?;
+        let slots = self.stack.get_mut(self.top - 1..self.top - 1 + count)?;
+        slots.iter_mut().zip(items.iter().rev()).for_each(|(slot, item)| *slot = *item);
+        self.top += count;
+        self.finish(1)
+    }
+
+    #[inline(always)]
+    pub(super) fn for_iter(&mut self, target: u32) -> Option<()> {
+        let iterator = self.peek(0)?;
+        self.stack.get(self.top)?;
+        if let Some(item) = next_of_sequence(self.heap, iterator) {
+            self.fuel -= FUEL_PER_ITEM - 1;
+            return self.give(0, item);
+        }
+        if let Object::Generator(_) = self.heap.peek(iterator)? {
+            return self.resume(0, iterator, Value::NONE);
+        }
+        let fuel = self.fuel;
+        match self.paying(|heap| advance(heap, iterator))? {
+            Step::Item(item) => self.give(0, item),
+            Step::End => self.jump(1, target),
+            Step::NeedsProgram => {
+                self.fuel = fuel;
+                None
+            }
+        }?;
+        self.unless_collection_is_due()
+    }
+}
+
+/// The next item of a range, a list or a tuple, unless it has ended.
+#[inline(always)]
+fn next_of_sequence(heap: &mut Heap, iterator: Value) -> Option<Value> {
+    let Object::Iterator(state) = heap.peek(iterator)? else { return None };
+    let at = state.position;
+    let (item, step) = match state.class {
+        Type::RangeIterator => {
+            let (stop, step) = (state.source.as_int()?, state.extra.as_int()?);
+            require(if step > 0 { at < stop } else { at > stop })?;
+            (Value::int(at), step)
+        }
+        Type::ListIterator | Type::TupleIterator => match heap.peek(state.source)? {
+            Object::List(items) => (*items.get(at as usize)?, 1),
+            Object::Tuple(items) => (*items.get(at as usize)?, 1),
+            _ => return None,
+        },
+        _ => return None,
+    };
+    let Object::Iterator(state) = heap.peek_mut(iterator)? else { return None };
+    state.position = at.checked_add(step)?;
+    Some(item)
+}
+
+/// A character of ASCII text, or a dict's value for any key. It may spend fuel, but changes nothing.
+fn other_item(heap: &Heap, container: Value, key: Value) -> Option<Value> {
+    let ascii = match heap.peek(container) {
+        Some(Object::Str { text, chars }) if *chars == text.len() => text.as_bytes(),
+        None => container.as_short_bytes().filter(|bytes| bytes.is_ascii())?,
+        Some(_) => {
+            let dict = plain_dict(heap, container, const { Value::name("__getitem__") })?;
+            return heap.lookup(heap.dict(dict).ok()?, key).ok()?;
+        }
+    };
+    let mut bytes = [0; 16];
+    bytes[0] = ascii[position(key.as_int()?, ascii.len())?];
+    Value::short_ascii(bytes, 1)
+}
+
+/// A dict, or the one in an instance of a subclass that does not override this method.
+#[inline(always)]
+fn plain_dict(heap: &Heap, container: Value, method: Value) -> Option<Value> {
+    match heap.peek(container)? {
+        Object::Dict(_) => Some(container),
+        Object::Instance(instance) => {
+            require(heap.inherited(instance.class, method).ok()?.is_none())?;
+            matches!(heap.peek(instance.payload)?, Object::Dict(_)).then_some(instance.payload)
+        }
+        _ => None,
+    }
+}

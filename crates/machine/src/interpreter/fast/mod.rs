@@ -1,0 +1,293 @@
+//! The fast tier: the common cases of the common instructions, with the machine's registers held in
+//! the host's.
+//!
+//! It defines nothing. An instruction here either leaves exactly the state that `dispatch` would,
+//! fuel included, or *declines*, having changed nothing, and `dispatch` runs it. Declining is
+//! written `None`, so a failed lookup, an overflow, an unexpected type and a lack of room on the
+//! stack all take the same way out, by `?`. An instruction may write above the top of the stack
+//! before it declines, for nothing is kept there.
+//!
+//! [`Machine::step`] never comes here, which is how the tests hold the two tiers to each other.
+
+mod attribute;
+mod call;
+mod container;
+mod operator;
+
+use crate::bytecode::Op;
+use crate::error::{Interrupt, Result};
+use crate::heap::{Heap, Object};
+use crate::machine::Machine;
+use crate::program::{Program, Routine};
+use crate::stack::Frame;
+use crate::value::Value;
+
+/// The most that an instruction here spends without asking the heap. The last of the fuel is left
+/// to the general path, so that it runs out at the same instruction under both.
+const FUEL_MARGIN: u64 = 16;
+
+/// A machine in mid-stride. Every method is inlined into one loop, so that these fields are locals.
+struct Sprint<'a> {
+    heap: &'a mut Heap,
+    program: &'a Program,
+    /// The top one's `pc` is stale.
+    frames: &'a mut Vec<Frame>,
+    unfrozen_globals: &'a mut [Value],
+    stack: &'a mut [Value],
+    top: usize,
+    base: usize,
+    routine: &'a Routine,
+    ops: &'a [Op],
+    pc: usize,
+    /// The heap's own count is stale, except within [`Sprint::paying`].
+    fuel: u64,
+    /// Set by an instruction that fails too late to decline.
+    interrupt: &'a mut Option<Interrupt>,
+}
+
+impl Machine {
+    /// Runs instructions until one needs the general path, or is interrupted as it would be there.
+    pub(super) fn run_fast(&mut self, program: &Program) -> Result<()> {
+        if self.undelivered.is_some() || self.is_waiting {
+            return Ok(());
+        }
+        if self.frames.last().is_none_or(|frame| frame.answers > 0) {
+            return Ok(());
+        }
+        while !self.heap.wants_collection() {
+            let op = self.sprint(program)?;
+            if self.heap.wants_collection() || !self.call_native_directly(op)? {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the instruction that it stopped before.
+    #[inline(never)]
+    fn sprint(&mut self, program: &Program) -> Result<Op> {
+        let frame = self.frame();
+        let routine = program.routine(frame.routine);
+        let (stack, len) = self.stack.parts();
+        let mut interrupt = None;
+        let mut sprint = Sprint {
+            fuel: self.heap.fuel.get(),
+            heap: &mut self.heap,
+            program,
+            frames: &mut self.frames,
+            unfrozen_globals: &mut self.unfrozen_globals,
+            stack,
+            top: *len,
+            base: frame.base as usize,
+            routine,
+            ops: &routine.code.ops,
+            pc: frame.pc as usize,
+            interrupt: &mut interrupt,
+        };
+        while sprint.fuel >= FUEL_MARGIN && sprint.instruction().is_some() {}
+        let Sprint { top, pc, fuel, .. } = sprint;
+        let op = sprint.ops[pc];
+        *len = top;
+        self.frame_mut().pc = pc as u32;
+        self.heap.fuel.set(fuel);
+        interrupt.map_or(Ok(op), Err)
+    }
+}
+
+impl Sprint<'_> {
+    /// `None` ends the sprint: the instruction declined, was interrupted, or made a collection due.
+    #[inline(always)]
+    fn instruction(&mut self) -> Option<()> {
+        match *self.ops.get(self.pc)? {
+            Op::Const(index) => self.give(0, self.constant(index)?),
+            Op::LoadLocal(slot) => self.give(0, bound(self.local(slot)?)?),
+            Op::StoreLocal(slot) => {
+                *self.stack.get_mut(self.base + slot as usize)? = self.peek(0)?;
+                self.finish(1)
+            }
+            Op::ClearLocal(slot) => {
+                *self.stack.get_mut(self.base + slot as usize)? = Value::UNBOUND;
+                self.finish(0)
+            }
+            Op::LoadCell(slot) => match self.heap.peek(self.local(slot)?)? {
+                Object::Cell(value) => self.give(0, bound(*value)?),
+                _ => None,
+            },
+            Op::StoreCell(slot) => {
+                let (cell, value) = (self.local(slot)?, self.peek(0)?);
+                let Object::Cell(held) = self.heap.peek_mut(cell)? else { return None };
+                *held = value;
+                self.finish(1)
+            }
+            Op::LoadGlobal(slot) => self.give(0, self.global(slot)?),
+            Op::StoreGlobal(slot) => {
+                let index = (slot as usize).checked_sub(self.program.globals.len())?;
+                *self.unfrozen_globals.get_mut(index)? = self.peek(0)?;
+                self.finish(1)
+            }
+            Op::Pop => self.finish(1),
+            Op::Copy(depth) => self.give(0, self.peek(depth as usize)?),
+            Op::Swap(depth) => {
+                self.stack.swap(self.top - 1, self.top - 1 - depth as usize);
+                self.finish(0)
+            }
+
+            Op::Unary(op) => self.give(1, operator::unary(op, self.peek(0)?)?),
+            Op::Not => self.decide(1, !operator::truth(self.heap, self.peek(0)?)?),
+            Op::Binary(op) | Op::InPlace(op) => self.binary(op),
+            Op::Compare(op) => self.decide(2, operator::compare(op, self.peek(1)?, self.peek(0)?)?),
+            Op::Is(negated) => self.decide(2, (self.peek(1)? == self.peek(0)?) != negated),
+            Op::Contains(negated) => self.contains(negated),
+
+            Op::GetItem => self.get_item(),
+            Op::SetItem => self.set_item(),
+            Op::GetAttr(name) => self.get_attribute(self.constant(name)?),
+            Op::SetAttr(name) => self.set_attribute(self.constant(name)?),
+            Op::LoadMethod(name) => self.load_method(self.constant(name)?),
+
+            Op::Jump(target) => self.jump(0, target),
+            Op::JumpIfFalse(target) => self.branch(false, target),
+            Op::JumpIfTrue(target) => self.branch(true, target),
+            Op::ForIter(target) => self.for_iter(target),
+
+            Op::BuildList(count) => self.build(count as usize, container::list),
+            Op::BuildTuple(count) => self.build(count as usize, container::tuple),
+            Op::BuildDict(pairs) => self.build(2 * pairs as usize, Heap::dict_of_pairs),
+            Op::BuildString(count) => self.build(count as usize, Heap::join),
+            Op::Format(conversion) => self.format(conversion),
+            Op::ListAppend(depth) => {
+                let (list, item) = (self.peek(depth as usize + 1)?, self.peek(0)?);
+                self.change(1, |heap| heap.append(list, item))
+            }
+            Op::SetAdd(depth) => {
+                self.insert(1, self.peek(depth as usize + 1)?, self.peek(0)?, Value::NONE)
+            }
+            Op::DictSet(depth) => {
+                self.insert(2, self.peek(depth as usize + 2)?, self.peek(1)?, self.peek(0)?)
+            }
+            Op::Unpack(count) => self.unpack(count as usize),
+
+            Op::Call(count) => self.call(count as usize),
+            Op::CallMethod(count) => self.call_method(count as usize),
+            Op::Return => self.leave(),
+            Op::Yield => self.suspend(),
+            Op::Send(_) => self.send(),
+            _ => None,
+        }
+    }
+
+    #[inline(always)]
+    fn constant(&self, index: u32) -> Option<Value> {
+        self.routine.constants.get(index as usize).copied()
+    }
+
+    #[inline(always)]
+    fn local(&self, slot: u32) -> Option<Value> {
+        self.stack.get(self.base + slot as usize).copied()
+    }
+
+    #[inline(always)]
+    fn global(&self, slot: u32) -> Option<Value> {
+        let (slot, frozen) = (slot as usize, &self.program.globals);
+        bound(*frozen.get(slot).or_else(|| self.unfrozen_globals.get(slot - frozen.len()))?)
+    }
+
+    #[inline(always)]
+    fn peek(&self, depth: usize) -> Option<Value> {
+        self.stack.get(self.top - 1 - depth).copied()
+    }
+
+    /// Ends an instruction that leaves no value.
+    #[inline(always)]
+    fn finish(&mut self, pops: usize) -> Option<()> {
+        self.top -= pops;
+        self.pc += 1;
+        self.fuel -= 1;
+        Some(())
+    }
+
+    /// Ends an instruction by replacing its operands with a value.
+    #[inline(always)]
+    fn give(&mut self, pops: usize, value: Value) -> Option<()> {
+        *self.stack.get_mut(self.top - pops)? = value;
+        self.top += 1;
+        self.finish(pops)
+    }
+
+    #[inline(always)]
+    fn jump(&mut self, pops: usize, target: u32) -> Option<()> {
+        self.finish(pops);
+        self.pc = target as usize;
+        Some(())
+    }
+
+    #[inline(always)]
+    fn branch(&mut self, when: bool, target: u32) -> Option<()> {
+        let is_taken = operator::truth(self.heap, self.peek(0)?)? == when;
+        if is_taken { self.jump(1, target) } else { self.finish(1) }
+    }
+
+    /// Ends an instruction that gives a `bool`, and runs the branch on it if that comes next.
+    #[inline(always)]
+    fn decide(&mut self, pops: usize, truth: bool) -> Option<()> {
+        let (when, target) = match *self.ops.get(self.pc + 1)? {
+            Op::JumpIfFalse(target) => (false, target),
+            Op::JumpIfTrue(target) => (true, target),
+            _ => return self.give(pops, Value::bool(truth)),
+        };
+        self.finish(pops);
+        if truth == when { self.jump(0, target) } else { self.finish(0) }
+    }
+
+    /// Does the whole of an instruction's work on the heap, at the heap's prices. It leaves only
+    /// the instruction's own unit to spend, and the instruction must not decline afterwards.
+    #[inline(always)]
+    fn paying<T>(&mut self, work: impl FnOnce(&mut Heap) -> Result<T>) -> Option<T> {
+        // The general path pays for the instruction first, and we pay as it finishes.
+        self.heap.fuel.set(self.fuel - 1);
+        let outcome = work(self.heap);
+        self.fuel = self.heap.fuel.get();
+        match outcome {
+            Ok(value) => {
+                self.fuel += 1;
+                Some(value)
+            }
+            Err(interrupt) => {
+                *self.interrupt = Some(interrupt);
+                None
+            }
+        }
+    }
+
+    /// An instruction that makes a value on the heap.
+    #[inline(always)]
+    fn make(&mut self, pops: usize, work: impl FnOnce(&mut Heap) -> Result<Value>) -> Option<()> {
+        self.stack.get(self.top - pops)?;
+        let value = self.paying(work)?;
+        self.give(pops, value);
+        self.unless_collection_is_due()
+    }
+
+    /// An instruction that changes the heap, and leaves no value.
+    #[inline(always)]
+    fn change(&mut self, pops: usize, work: impl FnOnce(&mut Heap) -> Result<()>) -> Option<()> {
+        self.paying(work)?;
+        self.finish(pops);
+        self.unless_collection_is_due()
+    }
+
+    #[inline(always)]
+    fn unless_collection_is_due(&self) -> Option<()> {
+        require(!self.heap.wants_collection())
+    }
+}
+
+#[inline(always)]
+fn require(condition: bool) -> Option<()> {
+    condition.then_some(())
+}
+
+#[inline(always)]
+fn bound(value: Value) -> Option<Value> {
+    (!value.is_unbound()).then_some(value)
+}
