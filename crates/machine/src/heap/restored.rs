@@ -84,10 +84,9 @@ impl Restored {
     #[inline(never)]
     fn decode(&self, index: usize, program: &Program) -> Result<&Object> {
         let mut room_bytes = self.undecoded_bytes.get();
-        let page = self.pages.get(index / PAGE_OBJECTS);
-        let page = page.ok_or_else(|| fault("there is no such object"))?.get_or_init(Box::default);
         let object = self.arena.decode(index, context(program), &mut room_bytes)?;
         self.undecoded_bytes.set(room_bytes);
+        let page = self.pages[index / PAGE_OBJECTS].get_or_init(Box::default);
         Ok(page.slots[index % PAGE_OBJECTS].get_or_init(|| object))
     }
 

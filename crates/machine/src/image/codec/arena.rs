@@ -66,7 +66,7 @@ impl Arena {
     }
 
     /// Decodes and checks one object, and takes its size from `room_bytes`, which it must fit.
-    #[inline(always)]
+    #[inline]
     pub fn decode(&self, index: usize, context: Context, room_bytes: &mut usize) -> Result<Object> {
         let mut decoder = Decoder::new(self, self.encoding(index)?, context, *room_bytes);
         let object = decoder.object()?;

@@ -46,14 +46,8 @@ impl<'a> Decoder<'a> {
         Decoder { input: Reader { rest: bytes }, arena, context, room_bytes }
     }
 
+    #[inline]
     pub fn value(&mut self) -> Result<Value> {
-        self.value_inlined()
-    }
-
-    /// For the hot loops. Returned through memory, a value is written as two words and read back as
-    /// one, and the processor stalls on that for longer than the decoding takes.
-    #[inline(always)]
-    pub(super) fn value_inlined(&mut self) -> Result<Value> {
         Ok(match self.input.byte()? {
             tag @ tag::SMALL_INT.. => Value::int(i64::from(tag - tag::SMALL_INT)),
             tag @ tag::SHORT_STR.. => self.short_str(usize::from(tag - tag::SHORT_STR))?,
@@ -90,7 +84,7 @@ impl<'a> Decoder<'a> {
         })
     }
 
-    #[inline(always)]
+    #[inline]
     fn short_str(&mut self, length: usize) -> Result<Value> {
         let ascii = self.input.rest.first_chunk().and_then(|it| Value::short_ascii(*it, length));
         let bytes = self.input.slice(length)?;
@@ -99,7 +93,7 @@ impl<'a> Decoder<'a> {
     }
 
     /// A reference to another object of the arena, without a tag.
-    #[inline(always)]
+    #[inline]
     pub fn local(&mut self) -> Result<Id> {
         let number = self.input.index()?;
         if number as usize >= self.arena.count() {
@@ -132,7 +126,7 @@ impl<'a> Decoder<'a> {
             if self.input.rest.first() == Some(&tag::RUN) {
                 self.run(count - values.len(), &mut values)?;
             } else {
-                values.push(self.value_inlined()?);
+                values.push(self.value()?);
             }
         }
         Ok(values)

@@ -28,7 +28,6 @@ pub const GENERATOR_STATES: [GeneratorState; 4] = [
 ];
 
 impl<'a> Decoder<'a> {
-    #[inline(always)]
     pub(super) fn object(&mut self) -> Result<Object> {
         Ok(match self.input.byte()? {
             kind::STR => self.long_str()?,
@@ -70,7 +69,6 @@ impl<'a> Decoder<'a> {
         std::mem::take(&mut self.input.rest)
     }
 
-    #[inline(always)]
     fn long_str(&mut self) -> Result<Object> {
         match str::from_utf8(self.contents()) {
             Ok(text) if text.len() > SHORT_STR_BYTES_MAX => Ok(Object::long_str(text.to_owned())),
@@ -95,7 +93,6 @@ impl<'a> Decoder<'a> {
         Ok(Object::BigInt(number))
     }
 
-    #[inline(always)]
     fn dict(&mut self) -> Result<Dict> {
         let Some(shape) = self.input.index()?.checked_sub(1) else {
             return self.entries(Decoder::value);
@@ -104,7 +101,7 @@ impl<'a> Decoder<'a> {
         let keys = keys.ok_or_else(|| fault("a dict has an unknown shape"))?;
         let mut entries = Vec::with_capacity(keys.len());
         for key in keys {
-            entries.push((*key, self.value_inlined()?));
+            entries.push((*key, self.value()?));
         }
         Ok(Dict::from_entries(entries))
     }

@@ -160,19 +160,15 @@ impl<'a> Encoder<'a> {
         (self.output.bytes, self.externals)
     }
 
+    #[inline]
     pub fn value(&mut self, value: Value) {
-        self.value_inlined(value);
-    }
-
-    /// For the hot loops, where a call costs as much as the work.
-    #[inline(always)]
-    pub(super) fn value_inlined(&mut self, value: Value) {
         if let Some(text) = value.as_short_bytes() {
             // Copying all sixteen bytes and taking some back beats a copy of variable length.
-            let start = self.output.bytes.len();
-            self.output.slice(bytemuck::bytes_of(&value));
-            self.output.bytes[start] = tag::SHORT_STR + text.len() as u8;
-            self.output.bytes.truncate(start + 1 + text.len());
+            let end = self.output.bytes.len() + 1 + text.len();
+            let mut whole: [u8; 16] = bytemuck::cast(value);
+            whole[0] = tag::SHORT_STR + text.len() as u8;
+            self.output.slice(&whole);
+            self.output.bytes.truncate(end);
         } else if let Some(number) = value.as_int() {
             self.int(number);
         } else if let Some(id) = local_id(value) {
@@ -212,7 +208,7 @@ impl<'a> Encoder<'a> {
         }
     }
 
-    #[inline(always)]
+    #[inline]
     fn int(&mut self, number: i64) {
         match u8::try_from(number).ok().and_then(|small| small.checked_add(tag::SMALL_INT)) {
             Some(tag) => self.output.byte(tag),
@@ -223,7 +219,7 @@ impl<'a> Encoder<'a> {
         }
     }
 
-    #[inline(always)]
+    #[inline]
     fn tagged(&mut self, tag: u8, number: u32) {
         self.output.byte(tag);
         self.output.unsigned(number.into());

@@ -84,7 +84,7 @@ impl Encoder<'_> {
         let entries = dict.entries();
         if let Some(shape) = self.shapes.shape_of(entries) {
             self.output.count(1 + shape);
-            return entries.iter().for_each(|(_, value)| self.value_inlined(*value));
+            return entries.iter().for_each(|(_, value)| self.value(*value));
         }
         self.output.count(0);
         self.output.count(entries.len());

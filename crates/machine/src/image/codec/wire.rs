@@ -67,7 +67,7 @@ impl<'a> Reader<'a> {
         Ok(*array)
     }
 
-    #[inline(always)]
+    #[inline]
     pub fn unsigned(&mut self) -> Result<u64> {
         let mut number = 0;
         for shift in (0..u64::BITS).step_by(7) {
