@@ -21,7 +21,13 @@ pub const NATIVES: &[Native] = &[
         machine.delegate("_close", &args.exactly::<1>()?)
     }),
     Native::getter("generator.__name__", name),
-    Native::getter("generator.gi_running", is_running),
+    Native::getter("generator.__qualname__", name),
+    Native::getter("generator.gi_running", |machine, args| {
+        is_in(machine, args, GeneratorState::Running)
+    }),
+    Native::getter("generator.gi_suspended", |machine, args| {
+        is_in(machine, args, GeneratorState::Suspended)
+    }),
 ];
 
 #[derive(Clone, Copy, Debug)]
@@ -127,7 +133,7 @@ impl Machine {
             self.stack.pop();
             return self.resume_generator(iterator, Resumption::Send(sent));
         }
-        if sent.is_none() && self.heap.instance(iterator)?.is_none() {
+        if sent.is_none() && self.is_native_iterator(iterator)? {
             return match self.next(iterator)? {
                 Some(item) => self.finish(1, [item]),
                 None => self.jump(2, [Value::NONE], target),
@@ -168,7 +174,11 @@ fn send(_: &mut Machine, args: Args<'_>) -> Result<Value> {
 }
 
 fn throw(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
-    let ([generator, thrown], [value, _]) = args.bind(["", ""], ["", ""])?;
+    let ([generator, thrown], [value, traceback]) = args.bind(["", ""], ["", ""])?;
+    let traceback = machine.heap.builtin_type_of(traceback.unwrap_or(Value::NONE))?;
+    if !matches!(traceback, Type::None | Type::Traceback) {
+        return Err(args.error("third argument must be a traceback object"));
+    }
     let exception = match value.filter(|value| !value.is_none()) {
         Some(value) => machine.ask("_exception_with_value", &[thrown, value])?,
         None => thrown,
@@ -179,10 +189,12 @@ fn throw(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 fn name(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [generator] = args.exactly()?;
     let routine = machine.generator(generator)?.routine;
-    machine.heap.new_str(machine.heap.program().routine(routine).code.name.clone())
+    let code = &machine.heap.program().routine(routine).code;
+    let name = if args.name == "generator.__name__" { &code.name } else { &code.qualified_name };
+    machine.heap.new_str(name.clone())
 }
 
-fn is_running(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+fn is_in(machine: &mut Machine, args: Args<'_>, state: GeneratorState) -> Result<Value> {
     let [generator] = args.exactly()?;
-    Ok(Value::bool(machine.generator(generator)?.state == GeneratorState::Running))
+    Ok(Value::bool(machine.generator(generator)?.state == state))
 }

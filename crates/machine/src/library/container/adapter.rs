@@ -1,6 +1,6 @@
 //! `enumerate`, `zip`, `map`, `filter` and `reversed`, and advancing what needs the program.
 
-use super::advance::{numbered, state, state_mut};
+use super::advance::{is_native, numbered, state, state_mut};
 use super::iterate::{new_iterator, range_iterator};
 use crate::error::{Result, fault, type_error};
 use crate::heap::{DictPart, Heap, Iter, Object, View};
@@ -31,6 +31,34 @@ pub fn next_by_program(machine: &mut Machine, iterator: Value) -> Result<Option<
         _ => next_of_builtin(machine, iterator)?,
     };
     Ok((answer != Value::EXHAUSTED).then_some(answer))
+}
+
+/// The next item of an adapter that passes on the `StopIteration` of its source, value and all.
+/// `None` if the iterator is no such adapter. Asks at most once.
+pub fn next_passing_stop(machine: &mut Machine, iterator: Value) -> Result<Option<Value>> {
+    let Some(&Object::Iterator(Iter { class, source, extra, .. })) =
+        machine.heap.object(iterator)?
+    else {
+        return Ok(None);
+    };
+    if is_native(&machine.heap, iterator)? {
+        return Ok(None);
+    }
+    let is_wide = matches!(machine.heap.view(&source)?, View::Tuple(_));
+    Ok(Some(match class {
+        Type::Enumerate => {
+            let item = machine.ask("_next_sent", &[source])?;
+            numbered(&mut machine.heap, iterator, item)?
+        }
+        Type::Zip if extra == Value::FALSE => machine.ask("_row_or_stop", &[source])?,
+        Type::Map if is_wide => machine.ask("_wide_map_or_stop", &[extra, source])?,
+        Type::Map => machine.ask("_map_or_stop", &[extra, source])?,
+        Type::Filter => machine.ask("_filter_or_stop", &[extra, source])?,
+        Type::SequenceIterator if extra == Value::TRUE => {
+            machine.ask("_special_next_or_stop", &[source])?
+        }
+        _ => return Ok(None),
+    }))
 }
 
 fn next_of_instance(machine: &mut Machine, iterator: Value) -> Result<Value> {

@@ -168,6 +168,19 @@ impl Machine {
         }
     }
 
+    /// The same, but the end is a `StopIteration`.
+    pub(crate) fn next_or_stop(&mut self, iterator: Value) -> Result<Value> {
+        if let Some(item) = super::adapter::next_passing_stop(self, iterator)? {
+            return Ok(item);
+        }
+        self.next(iterator)?.ok_or_else(|| Cause::RaiseWith(Type::StopIteration, Vec::new()).into())
+    }
+
+    /// Whether advancing this iterator never calls the program.
+    pub(crate) fn is_native_iterator(&self, iterator: Value) -> Result<bool> {
+        is_native(&self.heap, iterator)
+    }
+
     /// All the items of any iterable. It asks once for all but a plain container, so more questions
     /// may follow.
     pub(crate) fn collect(&mut self, iterable: Value) -> Result<Vec<Value>> {
@@ -225,6 +238,8 @@ fn next(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
         }
         _ => {}
     }
-    let item = machine.next(iterator)?.or(default);
-    item.ok_or_else(|| Cause::RaiseWith(Type::StopIteration, Vec::new()).into())
+    match default {
+        Some(default) => Ok(machine.next(iterator)?.unwrap_or(default)),
+        None => machine.next_or_stop(iterator),
+    }
 }

@@ -107,6 +107,32 @@ def _uneven_zip(column, how):
     return ValueError(f"zip() argument {column + 1} is {how} than {earlier}")
 
 
+# Advancing for `next` and `yield from`, which see the source's own `StopIteration`.
+
+
+def _special_next_or_stop(iterator):
+    return next(iterator)
+
+
+def _map_or_stop(function, source):
+    return function(next(source))
+
+
+def _wide_map_or_stop(function, sources):
+    return function(*_row_or_stop(sources))
+
+
+def _row_or_stop(sources):
+    return tuple([next(source) for source in sources])
+
+
+def _filter_or_stop(function, source):
+    while True:
+        item = next(source)
+        if item if function is None else function(item):
+            return item
+
+
 # Comparing.
 
 
