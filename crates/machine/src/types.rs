@@ -157,6 +157,7 @@ builtin_types! {
     Gone "Gone" < Exception,
     NoSuchResource "NoSuchResource" < Exception,
     Traceback "traceback" < Object,
+    StopAsyncIteration "StopAsyncIteration" < Exception,
 }
 
 impl Type {

@@ -24,7 +24,10 @@ pub const NATIVES: &[Native] = &[
     }),
     Native::getter("BaseException.__traceback__", traceback),
     Native::getter("StopIteration.value", first_argument),
-    Native::getter("SystemExit.code", first_argument),
+    Native::getter("SystemExit.code", exit_code),
+    Native::getter("SyntaxError.msg", first_argument),
+    Native::getter("OSError.filename", |_, _| Ok(Value::NONE)),
+    Native::getter("OSError.filename2", |_, _| Ok(Value::NONE)),
     Native::getter("OSError.errno", |machine, args| os_error_field(machine, args, 0)),
     Native::getter("OSError.strerror", |machine, args| os_error_field(machine, args, 1)),
 ];
@@ -148,6 +151,15 @@ fn traceback(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 fn first_argument(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let arguments = machine.heap.items(payload(machine, args)?.arguments)?;
     Ok(arguments.first().copied().unwrap_or(Value::NONE))
+}
+
+fn exit_code(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let arguments = payload(machine, args)?.arguments;
+    if machine.heap.items(arguments)?.len() > 1 {
+        Ok(arguments)
+    } else {
+        first_argument(machine, args)
+    }
 }
 
 fn os_error_field(machine: &mut Machine, args: Args<'_>, index: usize) -> Result<Value> {

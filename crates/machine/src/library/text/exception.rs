@@ -42,6 +42,9 @@ pub fn message(machine: &Machine, value: Value) -> Result<Option<Message>> {
     }
     Ok(Some(match *arguments {
         [] if class.is_subtype_of(Type::SyntaxError) => Message::Str(Value::NONE),
+        [_, _, ..] if class.is_subtype_of(Type::SyntaxError) => {
+            return Err(unsupported("printing a `SyntaxError` that has a position"));
+        }
         [] => Message::Text(String::new()),
         [key] if class == Type::KeyError => Message::Repr(key),
         [only] => Message::Str(only),
