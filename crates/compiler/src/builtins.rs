@@ -35,7 +35,6 @@ pub fn remedy_for_missing(name: &str) -> Option<&'static str> {
             "an agent cannot reach its host: pass data as arguments, or keep it in a table"
         }
         "globals" | "locals" => "keep the values in a dict of your own",
-        "dir" => "use `vars` or `hasattr`",
         "complex" => "use a pair of floats",
         "bytearray" | "memoryview" => "use `bytes`, or a list of integers",
         "exit" | "quit" => "return from `main`",

@@ -15,6 +15,7 @@ pub const NATIVES: &[Native] = &[
     Native::function("delattr", delattr),
     Native::function("_special", special),
     Native::function("_bind", bind),
+    Native::method("object.__getattribute__", object_getattribute),
     Native::method("object.__setattr__", object_setattr),
     Native::method("object.__delattr__", object_delattr),
 ];
@@ -130,10 +131,20 @@ impl Machine {
         }
         let builtin = self.heap.builtin_ancestor(start)?;
         let Some(native) = native_member(builtin, name)? else { return Ok(Found::Missing) };
-        self.unbound_member(native, class)
+        match super::slots::of_object_itself(builtin, name) {
+            Some(own) => Ok(Found::Value(Value::native(own))),
+            None => self.unbound_member(native, class),
+        }
     }
 
     fn super_attribute(&mut self, class: Value, receiver: Value, name: &str) -> Result<Found> {
+        match name {
+            "__thisclass__" => return Ok(Found::Value(class)),
+            "__self__" => return Ok(Found::Value(receiver)),
+            "__self_class__" if self.is_class(receiver)? => return Ok(Found::Value(receiver)),
+            "__self_class__" => return self.heap.class_of(receiver).map(Found::Value),
+            _ => {}
+        }
         let Some(base) = self.base_of(class)? else { return Ok(Found::Missing) };
         if self.is_class(receiver)? {
             return self.inherited_by_class(receiver, base, name);
@@ -146,7 +157,12 @@ impl Machine {
     }
 
     /// What an attribute that was found in `class` gives, to an instance or to the class itself.
-    fn bind(&self, attribute: Value, instance: Option<Value>, class: Value) -> Result<Found> {
+    pub(super) fn bind(
+        &self,
+        attribute: Value,
+        instance: Option<Value>,
+        class: Value,
+    ) -> Result<Found> {
         let method = |function, receiver| Found::Method { function, receiver };
         if let Some(get) = self.heap.special(attribute, "__get__")? {
             let arguments = vec![attribute, instance.unwrap_or(Value::NONE), class];
@@ -154,7 +170,14 @@ impl Machine {
         }
         Ok(match (self.heap.view(&attribute)?, instance) {
             (View::Other(Object::StaticMethod(function)), _) => Found::Value(*function),
-            (View::Other(Object::ClassMethod(function)), _) => method(*function, class),
+            (View::Other(&Object::ClassMethod(inner)), _) => match self.heap.object(inner)? {
+                // What it wraps may be a descriptor too, which sees the class as its instance.
+                Some(Object::Property { .. }) => self.bind(inner, Some(class), class)?,
+                _ if self.heap.special(inner, "__get__")?.is_some() => {
+                    self.bind(inner, Some(class), class)?
+                }
+                _ => method(inner, class),
+            },
             (View::Other(Object::Function(function)), Some(receiver))
                 if !self.heap.program().is_builtin_routine(function.routine) =>
             {
@@ -215,6 +238,7 @@ impl Machine {
         value: Option<Value>,
     ) -> Result<()> {
         let text = self.heap.str(&name)?;
+        self.check_assignable(object, text, value)?;
         let table = match self.heap.view(&object)? {
             View::Instance(&instance) => {
                 return self.change_in_instance(object, instance, name, value);
@@ -225,13 +249,7 @@ impl Machine {
             View::Other(Object::Class(_)) if matches!(text, "__name__" | "__qualname__") => {
                 return self.rename_class(object, text == "__name__", value);
             }
-            View::Other(Object::Class(_)) if text == "__bases__" => return Err(unassignable(text)),
             View::Other(Object::Class(_)) => object,
-            View::Other(Object::Function(_))
-                if matches!(text, "__defaults__" | "__kwdefaults__" | "__code__" | "__dict__") =>
-            {
-                return Err(unassignable(text));
-            }
             View::Other(Object::Function(_)) => self.function_attributes(object)?,
             View::Module(_) => return Err(frozen()),
             View::Type(class) => {
@@ -257,20 +275,23 @@ impl Machine {
             if let Some((function, arguments)) = self.descriptor_change(attribute, object, value)? {
                 return self.delegate("_call_for_effect", &[&[function], &arguments[..]].concat());
             }
-        } else if matches!(text, "__class__" | "__dict__") {
-            return Err(unassignable(text));
-        } else if self.heap.exception(object)?.is_some() {
-            if self.change_exception_field(object, name, value)? {
-                return Ok(());
-            }
-        } else if !self.permits_attribute(instance.class, name)? {
+        } else if text == "__class__" {
+            return self.change_class(object, value);
+        } else if text == "__dict__" && self.has_open_attributes(instance.class)? {
+            return self.change_dict(object, value);
+        } else if self.heap.exception(object)?.is_some()
+            && self.change_exception_field(object, name, value)?
+        {
+            return Ok(());
+        }
+        if !self.permits_attribute(instance.class, name)? {
             return Err(self.no_attribute(object, name));
         }
         self.change_entry(object, instance.attributes, name, value)
     }
 
     /// The call by which a descriptor takes over a change, if it does.
-    fn descriptor_change(
+    pub(super) fn descriptor_change(
         &self,
         attribute: Value,
         object: Value,
@@ -332,10 +353,6 @@ impl Machine {
     }
 }
 
-fn unassignable(name: &str) -> Interrupt {
-    unsupported(format!("assigning to `{name}`"))
-}
-
 fn getattr(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let ([object, name], [default]) = args.bind(["", ""], [""])?;
     let found = machine.find_attribute(object, name);
@@ -388,6 +405,15 @@ fn change_by_builtin(
     };
     let method = machine.bound(method, object)?;
     machine.delegate("_call_for_effect", &[&[method, name], value.as_slice()].concat())
+}
+
+/// Like `getattr`, but it does not fall back on `__getattr__`.
+fn object_getattribute(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [object, name] = args.exactly()?;
+    match machine.find_attribute(object, name)? {
+        Found::Missing => Err(machine.no_attribute(object, name)),
+        found => machine.resolve(found, Value::NONE, name),
+    }
 }
 
 fn object_setattr(machine: &mut Machine, args: Args<'_>) -> Result<Value> {

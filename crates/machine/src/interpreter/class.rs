@@ -12,17 +12,18 @@ use crate::value::Value;
 pub const NATIVES: &[Native] = &[
     Native::constructor("type()", type_of),
     Native::constructor("super()", new_super),
-    Native::constructor("property()", new_property),
-    Native::constructor("staticmethod()", |machine, args| {
-        wrap(machine, args, Object::StaticMethod)
-    }),
-    Native::constructor("classmethod()", |machine, args| wrap(machine, args, Object::ClassMethod)),
-    Native::method("property.getter", with_accessor),
-    Native::method("property.setter", with_accessor),
-    Native::method("property.deleter", with_accessor),
-    Native::method("function.__get__", bind_function),
     Native::method("type.mro", mro),
     Native::static_method("object.__new__", object_new),
+    Native::static_method("BaseException.__new__", object_new),
+    Native::static_method("int.__new__", object_new),
+    Native::static_method("float.__new__", object_new),
+    Native::static_method("str.__new__", object_new),
+    Native::static_method("bytes.__new__", object_new),
+    Native::static_method("list.__new__", object_new),
+    Native::static_method("tuple.__new__", object_new),
+    Native::static_method("dict.__new__", object_new),
+    Native::static_method("set.__new__", object_new),
+    Native::static_method("frozenset.__new__", object_new),
     Native::static_method("object.__init_subclass__", |_, args| {
         args.exactly().map(|[]| Value::NONE)
     }),
@@ -30,6 +31,7 @@ pub const NATIVES: &[Native] = &[
     Native::function("isinstance", isinstance),
     Native::function("issubclass", issubclass),
     Native::function("callable", callable),
+    Native::function("_cpython_members", super::members::cpython_members),
     Native::function("_new_class", new_class),
     Native::function("_plain", |machine, args| machine.heap.plain(args.exactly::<1>()?[0])),
     Native::function("_is_active", is_active),
@@ -189,6 +191,13 @@ fn object_new(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let (&class, positional) =
         args.positional.split_first().ok_or_else(|| args.error("needs a class"))?;
     let builtin = machine.heap.builtin_ancestor(class)?;
+    let owner = if builtin.is_exception() { Type::BaseException } else { builtin };
+    let is_own = args.name.strip_suffix(".__new__") == Some(owner.name());
+    // The other built-in classes have no `__new__` of their own here, so they all find `object`'s.
+    let has_own = is_data(builtin) || builtin.is_exception() || builtin == Type::Bool;
+    if !is_own && (has_own || args.name != "object.__new__") {
+        return Err(args.error(&format!("cannot make a '{}'", machine.heap.class_name(class)?)));
+    }
     if builtin.is_exception() {
         return machine.new_exception(class, positional);
     }
@@ -269,38 +278,6 @@ fn new_super(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
         return Err(type_error("super(type, obj): obj must be an instance or subtype of type"));
     }
     machine.heap.allocate(Object::Super { class, receiver })
-}
-
-fn new_property(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
-    let ([], parts) = args.bind([], ["fget", "fset", "fdel", "doc"])?;
-    let [get, set, delete, _] = parts.map(|part| part.unwrap_or(Value::NONE));
-    machine.heap.allocate(Object::Property { get, set, delete })
-}
-
-fn with_accessor(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
-    let [property, accessor] = args.exactly()?;
-    let Some(&Object::Property { get, set, delete }) = machine.heap.object(property)? else {
-        return Err(args.error("needs a property"));
-    };
-    machine.heap.allocate(match args.name {
-        "property.getter" => Object::Property { get: accessor, set, delete },
-        "property.setter" => Object::Property { get, set: accessor, delete },
-        _ => Object::Property { get, set, delete: accessor },
-    })
-}
-
-fn wrap(machine: &mut Machine, args: Args<'_>, wrapper: fn(Value) -> Object) -> Result<Value> {
-    let [function] = args.exactly()?;
-    machine.heap.allocate(wrapper(function))
-}
-
-fn bind_function(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
-    let ([function, receiver], [_]) = args.bind(["", ""], [""])?;
-    if receiver.is_none() {
-        Ok(function)
-    } else {
-        machine.heap.allocate(Object::Method { function, receiver })
-    }
 }
 
 fn isinstance(machine: &mut Machine, args: Args<'_>) -> Result<Value> {

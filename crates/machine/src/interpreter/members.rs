@@ -10,7 +10,7 @@ use foldhash::HashSet;
 use super::attribute::Found;
 use crate::error::{Result, unsupported};
 use crate::heap::{Function, Object, View};
-use crate::library::{self, NativeId, NativeKind};
+use crate::library::{self, Args, NativeId, NativeKind};
 use crate::machine::Machine;
 use crate::program::ModuleId;
 use crate::types::Type;
@@ -26,6 +26,15 @@ pub(super) fn exists_in_cpython(class: Type, name: &str) -> bool {
     });
     std::iter::successors(Some(class), |class| class.base())
         .any(|class| MEMBERS.contains(&(class.name(), name)))
+}
+
+/// `_cpython_members(class)`: the names that a built-in class has and its base has not.
+pub(super) fn cpython_members(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [class] = args.exactly()?;
+    let class = machine.heap.builtin_ancestor(class)?;
+    let mut lines = CPYTHON_MEMBERS.lines().filter_map(|line| line.split_once(": "));
+    let names = lines.find(|(name, _)| *name == class.name()).map_or("", |(_, names)| names);
+    machine.heap.new_str(names)
 }
 
 /// A native method or getter of a built-in class.
@@ -89,8 +98,15 @@ impl Machine {
                 let is_nested = matches!(self.heap.object(function)?, Some(Object::Method { .. }));
                 return if is_nested { Ok(None) } else { self.intrinsic_attribute(function, name) };
             }
-            (View::Other(Object::StaticMethod(inner) | Object::ClassMethod(inner)), "__func__") => {
-                *inner
+            (View::Other(&(Object::StaticMethod(inner) | Object::ClassMethod(inner))), _) => {
+                let is_function = matches!(self.heap.object(inner)?, Some(Object::Function(_)));
+                match name {
+                    "__func__" | "__wrapped__" => inner,
+                    "__name__" | "__qualname__" | "__module__" | "__doc__" if is_function => {
+                        return self.intrinsic_attribute(inner, name);
+                    }
+                    _ => return Ok(None),
+                }
             }
             (View::Other(Object::Property { get, .. }), "fget") => *get,
             (View::Other(Object::Property { set, .. }), "fset") => *set,

@@ -5,10 +5,12 @@
 //! itself, and between any two instructions the whole state is in the machine's fields.
 //! `fast` runs the common cases of the same instructions, to the same effect.
 
+mod assign;
 mod attribute;
 mod call;
 mod callback;
 mod class;
+mod descriptor;
 mod dispatch;
 mod exception;
 mod fast;
@@ -32,8 +34,15 @@ use crate::program::Program;
 use crate::stack::{Frame, Role};
 use crate::value::Value;
 
-pub const NATIVES: &[&[Native]] =
-    &[attribute::NATIVES, class::NATIVES, exception::NATIVES, generator::NATIVES, slots::NATIVES];
+pub const NATIVES: &[&[Native]] = &[
+    attribute::NATIVES,
+    class::NATIVES,
+    descriptor::NATIVES,
+    exception::NATIVES,
+    generator::NATIVES,
+    slots::OBJECT_NATIVES,
+    slots::NATIVES,
+];
 
 /// `None` while the machine can go on by itself.
 type Flow = Option<Stop>;

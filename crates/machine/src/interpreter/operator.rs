@@ -135,11 +135,11 @@ impl Machine {
         let overrides = self.heap.is_subclass(right_class, left_class)?
             && reflection != self.heap.special(left, reflected)?;
         // Concatenation and repetition are what CPython tries last.
-        let is_sequence_op = matches!(op, BinaryOp::Add | BinaryOp::Multiply)
-            && matches!(
-                self.heap.builtin_type_of(left)?,
-                Type::List | Type::Tuple | Type::Str | Type::Bytes
-            );
+        let is_sequence = matches!(
+            self.heap.builtin_type_of(left)?,
+            Type::List | Type::Tuple | Type::Str | Type::Bytes
+        );
+        let is_sequence_op = is_sequence && matches!(op, BinaryOp::Add | BinaryOp::Multiply);
         let reflects_first =
             reflection.is_some() && (overrides || (is_sequence_op && !has_forward));
         if reflects_first && let Some(value) = self.try_special(right, reflected, left)? {
@@ -160,7 +160,11 @@ impl Machine {
             None if reflection.is_some() && !reflects_first => {
                 self.try_special(right, reflected, left)
             }
-            None if reflection.is_none() && has_forward && left_class != right_class => {
+            None if reflection.is_none()
+                && has_forward
+                && !is_sequence
+                && left_class != right_class =>
+            {
                 self.plain_binary(op, plain_left, plain_right)
             }
             None => Ok(None),

@@ -196,6 +196,48 @@ def vars(*value):
     return value[0].__dict__
 
 
+def dir(*value):
+    if not value:
+        _unsupported("`dir` without an argument")
+    if len(value) > 1:
+        raise TypeError("dir() takes one argument")
+    [value] = value
+    if "__dir__" in _defined_names(type(value)):
+        return sorted(_special(value, "__dir__")())
+    if type(value).__name__ in ("module", "method", "super"):
+        _unsupported(f"`dir` of a {type(value).__name__}")
+    cls = value if isinstance(value, type) else type(value)
+    names = _defined_names(cls)
+    for each in cls.__mro__:
+        if each.__module__ == "builtins":
+            names.update(_cpython_members(each).split())
+    if cls is not value:
+        names.update(getattr(value, "__dict__", ()))
+    return sorted(names)
+
+
+def _defined_names(cls):
+    names = set()
+    for each in cls.__mro__:
+        if each.__module__ == "builtins":
+            break
+        names.update(each.__dict__, _slots(each.__dict__))
+    return names - {"__hash_fields__"}
+
+
+def _slots(namespace):
+    slots = namespace.get("__slots__", ("__dict__", "__weakref__"))
+    return (slots,) if isinstance(slots, str) else slots
+
+
+def _object_repr(value):
+    return f"<{_type_text(type(value))} object>"
+
+
+def _power_modulo(base, exponent, modulus):
+    return pow(base, exponent, modulus)
+
+
 # Exceptions and `with`
 
 

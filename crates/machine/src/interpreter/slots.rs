@@ -5,17 +5,18 @@
 
 use super::operator::{SPELLINGS, comparison_spelling, unary_spelling};
 use crate::bytecode::{BinaryOp, Comparison, UnaryOp};
-use crate::error::{Cause, Result, fault, unsupported};
+use crate::error::{Result, fault};
 use crate::heap::Heap;
-use crate::library::{Args, Native, container, number, text};
+use crate::library::{Args, Native, NativeId, container, number, text};
 use crate::machine::Machine;
 use crate::types::Type;
 use crate::value::Value;
 
 macro_rules! slots {
     ($($body:ident: $($name:literal)*,)*) => {
-        pub const NATIVES: &[Native] =
-            &[$($(Native::method(concat!("object.__", $name, "__"), $body),)*)*];
+        pub const NATIVES: &[Native] = &[
+            $($(Native::method(concat!("object.__", $name, "__"), $body),)*)*
+        ];
     };
 }
 
@@ -42,6 +43,25 @@ slots! {
     call: "call",
 }
 
+/// The methods of `object` itself, which ignore the value inside an instance of a data type. They
+/// come first among the natives, so that the shared ones above are what a lookup by name finds.
+pub const OBJECT_NATIVES: &[Native] = &[
+    Native::method("object.itself.__eq__", |_, args| {
+        let [left, right] = args.exactly()?;
+        Ok(if left == right { Value::TRUE } else { Value::NOT_IMPLEMENTED })
+    }),
+    Native::method("object.itself.__repr__", |machine, args| {
+        machine.delegate("_object_repr", &args.exactly::<1>()?)
+    }),
+    Native::method("object.itself.__str__", |machine, args| machine.repr(args.exactly::<1>()?[0])),
+];
+
+/// What `object.name` is, where that differs from the method that the built-in classes share.
+pub(super) fn of_object_itself(class: Type, name: &str) -> Option<NativeId> {
+    let is_distinct = class == Type::Object && matches!(name, "__eq__" | "__repr__" | "__str__");
+    is_distinct.then(|| NativeId::named(&format!("object.itself.{name}"))).flatten()
+}
+
 /// Whether a built-in method of the plain `receiver` takes on the plain `other`, or leaves the
 /// operation to it: `int` leaves `1 + 2.0` to `float`.
 pub(super) fn accepts(heap: &Heap, receiver: Value, other: Value) -> Result<bool> {
@@ -66,7 +86,13 @@ fn binary_op(args: Args<'_>) -> Result<BinaryOp> {
 fn operate(machine: &mut Machine, args: Args<'_>, is_reflected: bool) -> Result<Value> {
     let op = binary_op(args)?;
     if op == BinaryOp::Power && args.positional.len() == 3 {
-        return Err(unsupported("calling `__pow__` with a modulus, rather than `pow`,"));
+        let [receiver, other, modulus] = plain_arguments(machine, args)?;
+        let other = machine.heap.plain(other)?;
+        if !accepts(&machine.heap, receiver, other)? {
+            return Ok(Value::NOT_IMPLEMENTED);
+        }
+        let (base, exponent) = if is_reflected { (other, receiver) } else { (receiver, other) };
+        return machine.delegate("_power_modulo", &[base, exponent, modulus]);
     }
     let [receiver, other] = args.exactly()?;
     let receiver = machine.heap.plain(receiver)?;
@@ -170,7 +196,7 @@ fn reversed(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 
 fn next(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [receiver] = args.exactly()?;
-    machine.next(receiver)?.ok_or_else(|| Cause::RaiseWith(Type::StopIteration, Vec::new()).into())
+    machine.next_or_stop(receiver)
 }
 
 fn repr(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
