@@ -218,8 +218,13 @@ impl Heap {
         for id in moved {
             self.marked_to_move.remove(id);
             // One that cannot be changed is a tombstone already, or is frozen and so never leaves.
-            if let Ok(object) = self.get_mut(*id) {
-                *object = Object::Moved;
+            let Ok(object) = self.get_mut(*id) else { continue };
+            // Iterators and views point straight at the list or table inside an instance.
+            if let Object::Instance(instance) = std::mem::replace(object, Object::Moved)
+                && let Ok(Some(payload @ (Object::List(_) | Object::Dict(_) | Object::Set(_)))) =
+                    self.object_mut(instance.payload)
+            {
+                *payload = Object::Moved;
             }
         }
     }
