@@ -80,8 +80,17 @@ impl Machine {
         self.frames.push(Frame { routine, pc, base, answers: 0, role: Role::Generator });
         match how {
             Resumption::Send(sent) => self.finish(0, [sent]),
+            Resumption::Throw(exception) if self.is_delegating() => self.unwind(exception),
             Resumption::Throw(exception) => self.raise_within_frame(exception),
         }
+    }
+
+    /// Whether the top frame is at a `yield from`, which passes a thrown exception on untouched.
+    fn is_delegating(&self) -> bool {
+        let Frame { routine, pc, .. } = self.frame();
+        let code = &self.heap.program().routine(routine).code;
+        let handler = code.handlers.iter().find(|each| (each.start..each.end).contains(&pc));
+        handler.is_some_and(|handler| matches!(code.ops[handler.target as usize], Op::Throw(_)))
     }
 
     pub(super) fn suspend_generator(&mut self) -> Result<Flow> {
@@ -146,12 +155,14 @@ impl Machine {
         self.pass_onward("_throw_onward", target)
     }
 
-    /// The helper answers with whether the iterator has ended, and with what it gave.
+    /// The helper answers with whether the iterator has ended, and with what it gave; or with `None`
+    /// and an exception that is to be thrown into this frame.
     fn pass_onward(&mut self, helper: &str, target: u32) -> Result<Flow> {
         let answer = self.ask(helper, &[self.peek(1), self.peek(0)])?;
         match *self.heap.items(answer)? {
             [Value::TRUE, returned] => self.jump(2, [returned], target),
             [Value::FALSE, yielded] => self.finish(1, [yielded]),
+            [Value::NONE, exception] => self.raise_within_frame(exception),
             _ => Err(fault("`yield from` got a malformed answer")),
         }
     }

@@ -277,7 +277,12 @@ def _close(generator):
     if generator.gi_running:
         raise ValueError("generator already executing")
     try:
-        generator.throw(GeneratorExit)
+        # Raising it here first gives it the caller's exception as its context.
+        raise GeneratorExit
+    except GeneratorExit as raised:
+        error = raised
+    try:
+        generator.throw(error)
     except (GeneratorExit, StopIteration):
         return
     raise RuntimeError("generator ignored GeneratorExit")
@@ -293,16 +298,18 @@ def _send_onward(iterator, value):
 
 
 def _throw_onward(iterator, error):
-    if isinstance(error, GeneratorExit):
-        if hasattr(iterator, "close"):
-            iterator.close()
-        raise error
-    if not hasattr(iterator, "throw"):
-        raise error
     try:
-        return False, iterator.throw(error)
-    except StopIteration as end:
-        return True, end.value
+        if isinstance(error, GeneratorExit):
+            if hasattr(iterator, "close"):
+                iterator.close()
+        elif hasattr(iterator, "throw"):
+            try:
+                return False, iterator.throw(error)
+            except StopIteration as end:
+                return True, end.value
+    except BaseException as other:
+        return None, other
+    return None, error
 
 
 # The ends of an agent. Each of these is the frame that marks a boundary. That frame travels, so it

@@ -4,6 +4,7 @@
 //! code's tables by each frame's `pc`, so there is nothing more to save, or to split at a boundary.
 
 use super::Flow;
+use crate::bytecode::{Handling, Op};
 use crate::error::{Result, fault, raise, type_error};
 use crate::heap::{Exception, Object, Position, Region, VALUE_BYTES};
 use crate::machine::Machine;
@@ -177,11 +178,14 @@ impl Machine {
         self.heap.charge((self.frames.len() - first) / 4)?;
         for (depth, frame) in self.frames[first..].iter().rev().enumerate() {
             let routine = program.routine(frame.routine);
-            let covers =
-                |each: &&crate::bytecode::Handling| (each.start..each.end).contains(&frame.pc);
+            let covers = |each: &&Handling| (each.start..each.end).contains(&frame.pc);
             let is_hidden = program.module(routine.module).is_library
-                && !(depth == 0 && self.current_op() == crate::bytecode::Op::RaiseHandled);
-            if let Some(handling) = routine.code.handling.iter().find(covers).filter(|_| !is_hidden)
+                && !(depth == 0 && self.current_op() == Op::RaiseHandled);
+            // While `yield from` passes a thrown exception on, its own generator is not yet running.
+            let is_passing_on =
+                depth > 0 && matches!(routine.code.ops[frame.pc as usize], Op::Throw(_));
+            if let Some(handling) =
+                routine.code.handling.iter().find(covers).filter(|_| !is_hidden && !is_passing_on)
             {
                 let slot =
                     frame.base as usize + routine.code.locals.len() + handling.operand as usize;
