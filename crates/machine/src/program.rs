@@ -5,6 +5,7 @@ use foldhash::HashMap;
 
 use crate::bytecode::{Code, Constant, Op, Unit, verify};
 use crate::heap::{Id, Object, Region};
+use crate::interpreter::{Fused, fuse};
 use crate::library;
 use crate::module::Provenance;
 use crate::value::Value;
@@ -47,6 +48,7 @@ pub struct Routine {
     /// How many operands there are before each op, or `None` if nothing leads to it.
     pub depths: Vec<Option<u32>>,
     pub depth_max: u32,
+    pub fused: Box<[Fused]>,
 }
 
 impl Routine {
@@ -92,6 +94,7 @@ impl Program {
     }
 
     /// Whether this is the code of a builtin that is written in the prelude.
+    #[inline]
     pub(crate) fn is_builtin_routine(&self, id: RoutineId) -> bool {
         let Routine { module, code, .. } = self.routine(id);
         *module == ModuleId(0) && !code.qualified_name.contains(['_', '.', '<'])
@@ -119,7 +122,8 @@ impl Program {
             }
             let constants = self.add_constants(&code.constants)?;
             let (depths, depth_max) = (depths.before, depths.max);
-            self.routines.push(Routine { module, code, constants, depths, depth_max });
+            let fused = fuse(&code.ops);
+            self.routines.push(Routine { module, code, constants, depths, depth_max, fused });
         }
         self.modules.push(LinkedModule {
             name: unit.name,

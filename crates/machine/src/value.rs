@@ -130,6 +130,13 @@ impl Value {
         Value { head: (bits as u64).to_le(), payload: ((bits >> 64) as u64).to_le() }
     }
 
+    /// The same value. A copy through this is made a word at a time, as values are written, for one
+    /// wide read of two recent writes stalls the processor.
+    #[inline(always)]
+    pub fn by_words(self) -> Value {
+        if self.is_unbound() { Value::UNBOUND } else { self }
+    }
+
     /// A cheap hash of its bits, whose high bits are the good ones. Only for a cache.
     #[inline]
     pub fn scramble(self, seed: u64) -> u64 {

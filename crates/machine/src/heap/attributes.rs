@@ -39,6 +39,12 @@ impl ClassCache {
     }
 
     #[inline(always)]
+    fn get(&self, class: Id, name: Value) -> Option<Value> {
+        let entry = self.entries.get()?[position(class, name)].get();
+        (entry.epoch_and_class == self.key(class) && entry.name == name).then_some(entry.found)
+    }
+
+    #[inline(always)]
     fn key(&self, class: Id) -> u64 {
         u64::from(self.epoch) << 32 | u64::from(class.to_bits())
     }
@@ -63,13 +69,20 @@ impl Heap {
     #[inline(always)]
     pub fn inherited(&self, class: Value, name: Value) -> Result<Option<Value>> {
         let Some(id) = class.as_object() else { return Ok(None) };
-        if let Some(entries) = self.class_cache.entries.get() {
-            let entry = entries[position(id, name)].get();
-            if entry.epoch_and_class == self.class_cache.key(id) && entry.name == name {
-                return Ok((!entry.found.is_unbound()).then_some(entry.found));
-            }
+        match self.class_cache.get(id, name) {
+            Some(found) => Ok((!found.is_unbound()).then_some(found)),
+            None => self.search_and_remember(id, name),
         }
-        self.search_and_remember(id, name)
+    }
+
+    /// Whether a class that the program defined surely has no such attribute.
+    #[inline(always)]
+    pub fn lacks(&self, class: Value, name: Value) -> bool {
+        let Some(id) = class.as_object() else { return true };
+        match self.class_cache.get(id, name) {
+            Some(found) => found.is_unbound(),
+            None => matches!(self.search_and_remember(id, name), Ok(None)),
+        }
     }
 
     #[cold]

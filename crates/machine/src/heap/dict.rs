@@ -9,7 +9,7 @@ use std::sync::OnceLock;
 use hashbrown::HashTable;
 
 use super::key::{hash_str, is_simple};
-use super::{ENTRY_BYTES, Heap, View};
+use super::{ENTRY_BYTES, Heap, Object, View};
 use crate::error::Result;
 use crate::value::Value;
 
@@ -125,22 +125,23 @@ impl Heap {
     #[inline]
     pub fn find(&self, dict: &Dict, key: Value) -> Result<Option<usize>> {
         if is_simple(key) && !dict.has_complex_keys {
-            return self.find_bits(dict, key);
+            return Ok(self.find_bits(dict, key));
         }
         self.find_equal(dict, key)
     }
 
-    /// The position of a simple key with these very bits.
+    /// The position of a key with these very bits.
     #[inline(always)]
-    fn find_bits(&self, dict: &Dict, key: Value) -> Result<Option<usize>> {
+    fn find_bits(&self, dict: &Dict, key: Value) -> Option<usize> {
         if dict.entries.len() <= SCAN_ENTRIES_MAX {
-            return Ok(dict.entries.iter().position(|(stored, _)| *stored == key));
+            return dict.entries.iter().position(|(stored, _)| *stored == key);
         }
         self.find_bits_by_index(dict, key)
     }
 
-    fn find_bits_by_index(&self, dict: &Dict, key: Value) -> Result<Option<usize>> {
-        self.probe(dict, || self.hash_key(key), |stored| Ok(stored == key))
+    #[inline(never)]
+    fn find_bits_by_index(&self, dict: &Dict, key: Value) -> Option<usize> {
+        self.probe(dict, || self.hash_key(key), |stored| Ok(stored == key)).ok()?
     }
 
     fn find_equal(&self, dict: &Dict, key: Value) -> Result<Option<usize>> {
@@ -148,10 +149,20 @@ impl Heap {
         self.find_nested(dict, key, 0)
     }
 
-    /// [`Heap::lookup_str`] for a short string.
+    /// The value of a key with these very bits. It costs no fuel, and may miss an equal key.
     #[inline(always)]
-    pub fn lookup_bits(&self, dict: &Dict, key: Value) -> Result<Option<Value>> {
-        Ok(self.find_bits(dict, key)?.map(|position| dict.entries[position].1))
+    pub fn lookup_bits(&self, dict: &Dict, key: Value) -> Option<Value> {
+        Some(dict.entries.get(self.find_bits(dict, key)?)?.1.by_words())
+    }
+
+    /// Sets a simple key that a dict has with these very bits, or else does nothing.
+    #[inline(always)]
+    pub fn replace_by_bits(&mut self, table: Value, key: Value, value: Value) -> Option<()> {
+        let Object::Dict(dict) = self.peek(table).filter(|_| is_simple(key))? else { return None };
+        let position = self.find_bits(dict, key)?;
+        let Object::Dict(dict) = self.peek_mut(table)? else { return None };
+        dict.set_value_at(position, value);
+        Some(())
     }
 
     /// `nesting` counts the frozensets inside which this search happens.
@@ -208,7 +219,7 @@ impl Heap {
         dict.index.get().map(|_| self.hash_key(key)).transpose()
     }
 
-    #[inline]
+    #[inline(always)]
     fn probe(
         &self,
         dict: &Dict,

@@ -68,6 +68,7 @@ impl Heap {
         }
     }
 
+    #[inline(never)]
     fn check_parts_hashable(&self, key: Value) -> Result<()> {
         let mut pending: Parts = smallvec![key];
         while let Some(part) = pending.pop() {
@@ -87,11 +88,15 @@ impl Heap {
         Ok(())
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn hash_key(&self, key: Value) -> Result<u32> {
         if is_simple(key) {
             return Ok(hash(key));
         }
+        self.hash_other(key)
+    }
+
+    fn hash_other(&self, key: Value) -> Result<u32> {
         // The shortcuts must agree with the long way, for `(1.0, 2)` is the same key as `(1, 2)`.
         match self.peek(key) {
             Some(Object::Str { text, .. }) => Ok(hash(text.as_str())),
@@ -103,6 +108,7 @@ impl Heap {
     }
 
     /// Only the outermost frozenset is hashed by its members, so this recurses once at most.
+    #[inline(never)]
     fn hash_complex(&self, key: Value, with_members: bool) -> Result<u32> {
         let mut pending: Parts = smallvec![key];
         let mut combined = None;
@@ -134,12 +140,18 @@ impl Heap {
         Ok(sum)
     }
 
-    #[inline]
+    #[inline(always)]
     pub(super) fn keys_equal(&self, left: Value, right: Value, nesting: u32) -> Result<bool> {
         if left == right || (is_simple(left) && is_simple(right)) {
             return Ok(left == right);
         }
+        self.other_keys_equal(left, right, nesting)
+    }
+
+    fn other_keys_equal(&self, left: Value, right: Value, nesting: u32) -> Result<bool> {
         match (self.peek(left), self.peek(right)) {
+            (Some(Object::Str { .. } | Object::Tuple(_)), None) if is_simple(right) => Ok(false),
+            (None, Some(Object::Str { .. } | Object::Tuple(_))) if is_simple(left) => Ok(false),
             (Some(Object::Str { text: left, .. }), Some(Object::Str { text: right, .. })) => {
                 Ok(left == right)
             }
@@ -152,6 +164,7 @@ impl Heap {
         }
     }
 
+    #[inline(never)]
     fn parts_of_keys_equal(&self, left: Value, right: Value, nesting: u32) -> Result<bool> {
         let mut pending: SmallVec<[(Value, Value); 8]> = smallvec![(left, right)];
         while let Some((left, right)) = pending.pop() {

@@ -102,6 +102,8 @@ pub struct Heap {
     /// How much may be in use before the next collection.
     threshold_bytes: usize,
     limit_bytes: usize,
+    /// The most that may be in use, garbage included. See [`Heap::reserve`].
+    ceiling_bytes: usize,
     /// What is left for this step. A cell, because code that only reads the heap pays too.
     pub fuel: Cell<u64>,
     /// Offsets into long strings that are not ASCII. Only a cache, which each collection empties.
@@ -120,6 +122,7 @@ impl Heap {
             used_bytes: 0,
             threshold_bytes: collect::threshold_bytes(0, 0, limit_bytes),
             limit_bytes,
+            ceiling_bytes: limit_bytes.saturating_mul(5) / 2,
             fuel: Cell::new(0),
             milestones: Default::default(),
         }
@@ -177,6 +180,7 @@ impl Heap {
         })
     }
 
+    #[cold]
     #[inline(never)]
     fn peek_restored(&self, id: Id) -> Option<&Object> {
         self.get_or_tombstone(id).ok()
@@ -190,6 +194,7 @@ impl Heap {
         if index < self.young.len() { self.young.get_mut(index) } else { self.peek_old_mut(id) }
     }
 
+    #[cold]
     #[inline(never)]
     fn peek_old_mut(&mut self, id: Id) -> Option<&mut Object> {
         self.get_mut(id).ok()
@@ -256,8 +261,7 @@ impl Heap {
     /// Whether [`Heap::reserve`] would succeed.
     #[inline]
     pub fn has_room(&self, bytes: usize) -> bool {
-        let ceiling_bytes = self.limit_bytes.saturating_mul(5) / 2;
-        bytes <= self.limit_bytes && self.used_bytes.saturating_add(bytes) <= ceiling_bytes
+        bytes <= self.limit_bytes && self.used_bytes.saturating_add(bytes) <= self.ceiling_bytes
     }
 
     /// Pays, in memory and in fuel, for an object that is about to grow in place.

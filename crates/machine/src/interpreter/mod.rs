@@ -23,6 +23,7 @@ mod unwind;
 
 use std::sync::Arc;
 
+pub use fast::{Fused, fuse};
 pub use generator::Resumption;
 pub use unwind::Unwound;
 

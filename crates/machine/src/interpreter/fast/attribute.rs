@@ -2,7 +2,7 @@
 
 use super::call::Entry;
 use super::{Sprint, bound, require};
-use crate::heap::{BYTES_PER_FUEL, Heap, Instance, Object};
+use crate::heap::{BYTES_PER_FUEL, Dict, Heap, Instance, Object};
 use crate::library;
 use crate::program::Program;
 use crate::stack::Role;
@@ -26,7 +26,7 @@ impl Sprint<'_> {
             Attribute::Value(value) => self.give(1, value),
             Attribute::Property(getter) => {
                 let Object::Instance(instance) = self.heap.peek(object)? else { return None };
-                require(lacks(self.heap, instance, const { Value::name("__getattr__") }))?;
+                require(self.heap.lacks(instance.class, const { Value::name("__getattr__") }))?;
                 let entry =
                     Entry { anchor_at: self.top - 1, first: self.top, receiver: Some(object) };
                 self.enter(getter, entry, Role::Call)
@@ -83,12 +83,12 @@ fn of_instance(
     let Object::Dict(attributes) = heap.peek(instance.attributes)? else { return None };
     let own = match name.is_short_str() {
         true => heap.lookup_bits(attributes, name),
-        false => heap.lookup_str(attributes, free_name(heap, name)?),
+        false => by_long_name(heap, attributes, name)?,
     };
     let Some(inherited) = heap.inherited(instance.class, name).ok()? else {
-        return own.ok()?.map(Attribute::Value).or_else(|| of_payload(heap, instance, name));
+        return own.map(Attribute::Value).or_else(|| of_payload(heap, instance, name));
     };
-    match (heap.peek(inherited), own.ok()?) {
+    match (heap.peek(inherited), own) {
         (Some(Object::Property { get, .. }), _) => Some(Attribute::Property(*get)),
         (Some(Object::Function(function)), None) => {
             require(!program.is_builtin_routine(function.routine))?;
@@ -105,12 +105,23 @@ fn of_instance(
     }
 }
 
-/// The text of a long name, unless it is so long that reading it costs fuel.
-fn free_name(heap: &Heap, name: Value) -> Option<&str> {
-    match heap.peek(name)? {
-        Object::Str { text, .. } if text.len() < BYTES_PER_FUEL => Some(text),
-        _ => None,
+/// Declines a name that is so long that reading it costs fuel.
+fn by_long_name(heap: &Heap, attributes: &Dict, name: Value) -> Option<Option<Value>> {
+    let Object::Str { text, .. } = heap.peek(name)? else { return None };
+    require(text.len() < BYTES_PER_FUEL)?;
+    match heap.lookup_bits(attributes, name) {
+        None => heap.lookup_str(attributes, text).ok(),
+        found => Some(found),
     }
+}
+
+/// An instance's own attribute, whose name is short and means nothing to its class.
+#[inline(always)]
+pub(super) fn own_attribute(heap: &Heap, object: Value, name: Value) -> Option<Value> {
+    let Object::Instance(instance) = heap.peek(object)? else { return None };
+    let Object::Dict(attributes) = heap.peek(instance.attributes)? else { return None };
+    require(name.is_short_str() && heap.lacks(instance.class, name))?;
+    heap.lookup_bits(attributes, name)
 }
 
 fn of_payload(heap: &Heap, instance: &Instance, name: Value) -> Option<Attribute> {
@@ -126,17 +137,13 @@ fn of_module(program: &Program, module: Value, name: Value) -> Option<Value> {
 /// Whether setting the attribute is just a change to the instance's own dict.
 #[inline(always)]
 fn takes_attribute(heap: &Heap, instance: &Instance, name: Value) -> bool {
-    let is_plain = |inherited: Value| inherited.is_immediate_data();
+    let is_plain = |inherited: Option<Value>| inherited.is_some_and(Value::is_immediate_data);
     instance.payload.is_unbound()
         && instance.class.as_object().is_some()
         && name != const { Value::name("__class__") }
         && name != const { Value::name("__dict__") }
-        && lacks(heap, instance, const { Value::name("__setattr__") })
-        && lacks(heap, instance, const { Value::name("__slots__") })
-        && heap.inherited(instance.class, name).is_ok_and(|found| found.is_none_or(is_plain))
-}
-
-#[inline(always)]
-fn lacks(heap: &Heap, instance: &Instance, name: Value) -> bool {
-    matches!(heap.inherited(instance.class, name), Ok(None))
+        && heap.lacks(instance.class, const { Value::name("__setattr__") })
+        && heap.lacks(instance.class, const { Value::name("__slots__") })
+        && (heap.lacks(instance.class, name)
+            || heap.inherited(instance.class, name).is_ok_and(is_plain))
 }

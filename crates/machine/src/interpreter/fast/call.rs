@@ -2,17 +2,11 @@
 
 use super::{FUEL_MARGIN, Sprint, require};
 use crate::bytecode::Op;
-use crate::error::Result;
 use crate::heap::{Function, GeneratorState, Heap, OBJECT_BYTES, Object, VALUE_BYTES};
-use crate::library;
-use crate::machine::Machine;
 use crate::program::{Routine, RoutineId};
 use crate::stack::{FRAMES_MAX, Frame, Role, SLOTS_PER_FUEL};
 use crate::types::Type;
-use crate::value::{Unpacked, Value};
-
-/// A native that is given more goes by the general path.
-const NATIVE_ARGUMENTS_MAX: usize = 4;
+use crate::value::Value;
 
 /// Where a call's operands are.
 #[derive(Clone, Copy)]
@@ -39,10 +33,13 @@ impl Sprint<'_> {
     }
 
     #[inline(always)]
-    fn call_at(&mut self, anchor_at: usize, first: usize) -> Option<()> {
+    pub(super) fn call_at(&mut self, anchor_at: usize, first: usize) -> Option<()> {
         let callee = *self.stack.get(anchor_at)?;
         let entry = Entry { anchor_at, first, receiver: None };
-        match *self.heap.peek(callee)? {
+        let Some(object) = self.heap.peek(callee) else {
+            return self.call_common_native(callee, anchor_at, first);
+        };
+        match *object {
             Object::Function(_) => self.enter(callee, entry, Role::Call),
             Object::Method { function, receiver } => {
                 self.enter(function, Entry { receiver: Some(receiver), ..entry }, Role::Call)
@@ -55,11 +52,10 @@ impl Sprint<'_> {
     }
 
     /// The frame comes first, for that is what may decline, and the instance is put in afterwards.
-    #[inline(always)]
+    #[inline(never)]
     fn instantiate(&mut self, class: Value, entry: Entry) -> Option<()> {
-        let inherited = |name| self.heap.inherited(class, name).ok();
-        require(inherited(const { Value::name("__new__") })?.is_none())?;
-        let initializer = inherited(const { Value::name("__init__") })??;
+        require(self.heap.lacks(class, const { Value::name("__new__") }))?;
+        let initializer = self.heap.inherited(class, const { Value::name("__init__") }).ok()??;
         // With this much to spare of both, making an instance cannot fail.
         require(self.fuel >= 2 * FUEL_MARGIN && self.heap.has_room(2 * OBJECT_BYTES))?;
         self.enter(initializer, Entry { receiver: Some(Value::NONE), ..entry }, Role::Initializer)?;
@@ -80,7 +76,7 @@ impl Sprint<'_> {
         let defaults = missing_arguments(self.heap, function, routine, given)?;
         require(base + slots <= self.stack.len())?;
         if start != entry.first {
-            self.stack.copy_within(entry.first..self.top, start);
+            shift(self.stack, entry.first..self.top, start);
         }
         self.stack[entry.anchor_at] = Value::NONE;
         if let Some(receiver) = entry.receiver {
@@ -121,19 +117,22 @@ impl Sprint<'_> {
 
     /// Ends an instruction by popping its frame, and finishing the caller's with this value.
     #[inline(always)]
-    fn return_to(&mut self, caller: Frame, value: Value) -> Option<()> {
+    pub(super) fn return_to(&mut self, caller: Frame, pops: usize, value: Value) -> Option<()> {
         self.frames.pop();
         self.top = self.base - 1;
         self.routine = self.program.routine(caller.routine);
         self.ops = &self.routine.code.ops;
         (self.base, self.pc) = (caller.base as usize, caller.pc as usize);
-        self.give(0, value)
+        self.give(pops, value)
     }
 
     #[inline(always)]
     pub(super) fn leave(&mut self) -> Option<()> {
         use Op::*;
         let (frame, caller, waiting) = self.frame_and_caller()?;
+        if frame.role == Role::Answer {
+            return self.answer_overload(caller, waiting);
+        }
         require(matches!(
             waiting,
             Call(_) | CallMethod(_) | CallKeywords(_) | GetAttr(_) | GetItem
@@ -143,7 +142,7 @@ impl Sprint<'_> {
             (Role::Initializer, Value::NONE) => *self.stack.get(self.base - 1)?,
             _ => return None,
         };
-        self.return_to(caller, value)
+        self.return_to(caller, 0, value)
     }
 
     #[inline(always)]
@@ -160,7 +159,10 @@ impl Sprint<'_> {
         let room = self.stack.get_mut(anchor_at..anchor_at + count + 2)?;
         let Object::Generator(generator) = self.heap.peek_mut(value)? else { return None };
         (room[0], room[count + 1]) = (value, sent);
-        room[1..=count].copy_from_slice(&generator.slots);
+        room[1..]
+            .iter_mut()
+            .zip(&generator.slots)
+            .for_each(|(slot, value)| *slot = value.by_words());
         generator.slots.clear();
         generator.state = GeneratorState::Running;
         let (routine, pc) = (generator.routine, generator.pc + 1);
@@ -177,10 +179,10 @@ impl Sprint<'_> {
         let anchor = *self.stack.get(self.base - 1)?;
         let Object::Generator(generator) = self.heap.peek_mut(anchor)? else { return None };
         generator.slots.clear();
-        generator.slots.extend_from_slice(slots);
+        generator.slots.extend(slots.iter().map(|value| value.by_words()));
         (generator.routine, generator.pc) = (frame.routine, self.pc as u32);
         generator.state = GeneratorState::Suspended;
-        self.return_to(caller, yielded)
+        self.return_to(caller, 0, yielded)
     }
 }
 
@@ -204,6 +206,16 @@ fn missing_arguments<'a>(
     defaults.get(defaults.len().checked_sub(missing)?..)
 }
 
+/// `copy_within`, without a call that costs more than moving a few values.
+#[inline(always)]
+fn shift(stack: &mut [Value], from: std::ops::Range<usize>, to: usize) {
+    let (start, count) = (from.start, from.len());
+    for step in 0..count {
+        let offset = if to < start { step } else { count - 1 - step };
+        stack[to + offset] = stack[start + offset].by_words();
+    }
+}
+
 /// One loop, because three calls of `memcpy` cost more than the few slots of a usual frame.
 #[inline(always)]
 fn fill_locals(slots: &mut [Value], defaults: &[Value], cells: &[Value]) {
@@ -211,36 +223,5 @@ fn fill_locals(slots: &mut [Value], defaults: &[Value], cells: &[Value]) {
     for (index, slot) in slots.iter_mut().enumerate() {
         let value = defaults.get(index).or(cells.get(index.wrapping_sub(first_cell)));
         *slot = value.copied().unwrap_or(Value::UNBOUND);
-    }
-}
-
-impl Machine {
-    /// Runs the instruction if it is a plain call of a native, which needs the whole machine and so
-    /// cannot be part of a sprint.
-    #[inline]
-    pub(super) fn call_native_directly(&mut self, op: Op) -> Result<bool> {
-        let (pops, count) = match op {
-            Op::Call(count) => (count as usize + 1, count as usize),
-            Op::CallMethod(count) => {
-                let count = count as usize;
-                (count + 2, count + usize::from(!self.peek(count).is_unbound()))
-            }
-            _ => return Ok(false),
-        };
-        let native = match self.peek(pops - 1).unpack() {
-            Unpacked::Native(native) => Some(native),
-            Unpacked::Type(class) => library::constructor(class),
-            _ => None,
-        };
-        let Some(native) = native.filter(|_| count <= NATIVE_ARGUMENTS_MAX) else {
-            return Ok(false);
-        };
-        self.heap.charge(1)?;
-        self.answers_used = 0;
-        let given = self.top(count);
-        let mut arguments: [Value; NATIVE_ARGUMENTS_MAX] =
-            std::array::from_fn(|index| given.get(index).copied().unwrap_or(Value::NONE));
-        let value = self.call_native(native, &mut arguments[..count], &[])?;
-        self.finish(pops, [value]).map(|_| true)
     }
 }

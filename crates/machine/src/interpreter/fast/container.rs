@@ -1,14 +1,11 @@
 //! Building, subscripting and iterating over lists, tuples, dicts and ranges.
 
-use super::{Sprint, require};
+use super::{Sprint, bound, require};
 use crate::error::Result;
 use crate::heap::{Heap, Object, is_simple};
 use crate::library::container::{Step, advance, position};
 use crate::types::Type;
 use crate::value::Value;
-
-/// The instruction, and the item that it takes from a built-in iterator.
-const FUEL_PER_ITEM: u64 = 2;
 
 pub(super) fn list(heap: &mut Heap, items: &[Value]) -> Result<Value> {
     heap.new_list(items.to_vec())
@@ -37,20 +34,10 @@ impl Sprint<'_> {
     #[inline(always)]
     pub(super) fn get_item(&mut self) -> Option<()> {
         let (container, key) = (self.peek(1)?, self.peek(0)?);
-        let items: &[Value] = match self.heap.peek(container) {
-            Some(Object::List(items)) => items,
-            Some(Object::Tuple(items)) => items,
-            Some(Object::Dict(dict)) if is_simple(key) => {
-                return self.give(2, self.heap.lookup(dict, key).ok()??);
-            }
-            _ => {
-                self.heap.fuel.set(self.fuel - 1);
-                let item = other_item(self.heap, container, key)?;
-                self.fuel = self.heap.fuel.get() + 1;
-                return self.give(2, item);
-            }
-        };
-        self.give(2, items[position(key.as_int()?, items.len())?])
+        self.heap.fuel.set(self.fuel - 1);
+        let item = other_item(self.heap, container, key)?;
+        self.fuel = self.heap.fuel.get() + 1;
+        self.give(2, item)
     }
 
     #[inline(always)]
@@ -75,6 +62,9 @@ impl Sprint<'_> {
         key: Value,
         value: Value,
     ) -> Option<()> {
+        if self.heap.replace_by_bits(table, key, value).is_some() {
+            return self.finish(pops);
+        }
         self.change(pops, |heap| heap.insert(table, key, value).map(drop))
     }
 
@@ -97,7 +87,7 @@ impl Sprint<'_> {
         };
         require(items.len() == count)?;
         let slots = self.stack.get_mut(self.top - 1..self.top - 1 + count)?;
-        slots.iter_mut().zip(items.iter().rev()).for_each(|(slot, item)| *slot = *item);
+        slots.iter_mut().zip(items.iter().rev()).for_each(|(slot, item)| *slot = item.by_words());
         self.top += count;
         self.finish(1)
     }
@@ -106,10 +96,6 @@ impl Sprint<'_> {
     pub(super) fn for_iter(&mut self, target: u32) -> Option<()> {
         let iterator = self.peek(0)?;
         self.stack.get(self.top)?;
-        if let Some(item) = next_of_sequence(self.heap, iterator) {
-            self.fuel -= FUEL_PER_ITEM - 1;
-            return self.give(0, item);
-        }
         if let Object::Generator(_) = self.heap.peek(iterator)? {
             return self.resume(0, iterator, Value::NONE);
         }
@@ -128,7 +114,7 @@ impl Sprint<'_> {
 
 /// The next item of a range, a list or a tuple, unless it has ended.
 #[inline(always)]
-fn next_of_sequence(heap: &mut Heap, iterator: Value) -> Option<Value> {
+pub(super) fn next_of_sequence(heap: &mut Heap, iterator: Value) -> Option<Value> {
     let Object::Iterator(state) = heap.peek(iterator)? else { return None };
     let at = state.position;
     let (item, step) = match state.class {
@@ -149,6 +135,18 @@ fn next_of_sequence(heap: &mut Heap, iterator: Value) -> Option<Value> {
     Some(item)
 }
 
+/// An item that costs no fuel to find.
+#[inline(always)]
+pub(super) fn item(heap: &Heap, container: Value, key: Value) -> Option<Value> {
+    let items: &[Value] = match heap.peek(container)? {
+        Object::List(items) => items,
+        Object::Tuple(items) => items,
+        Object::Dict(dict) if is_simple(key) => return heap.lookup_bits(dict, key),
+        _ => return None,
+    };
+    bound(*items.get(position(key.as_int()?, items.len())?)?)
+}
+
 /// A character of ASCII text, or a dict's value for any key. It may spend fuel, but changes nothing.
 fn other_item(heap: &Heap, container: Value, key: Value) -> Option<Value> {
     let ascii = match heap.peek(container) {
@@ -159,9 +157,7 @@ fn other_item(heap: &Heap, container: Value, key: Value) -> Option<Value> {
             return heap.lookup(heap.dict(dict).ok()?, key).ok()?;
         }
     };
-    let mut bytes = [0; 16];
-    bytes[0] = ascii[position(key.as_int()?, ascii.len())?];
-    Value::short_ascii(bytes, 1)
+    Value::short_if_ascii(&[ascii[position(key.as_int()?, ascii.len())?]])
 }
 
 /// A dict, or the one in an instance of a subclass that does not override this method.
@@ -170,7 +166,7 @@ fn plain_dict(heap: &Heap, container: Value, method: Value) -> Option<Value> {
     match heap.peek(container)? {
         Object::Dict(_) => Some(container),
         Object::Instance(instance) => {
-            require(heap.inherited(instance.class, method).ok()?.is_none())?;
+            require(heap.lacks(instance.class, method))?;
             matches!(heap.peek(instance.payload)?, Object::Dict(_)).then_some(instance.payload)
         }
         _ => None,

@@ -7,14 +7,23 @@
 //! stack all take the same way out, by `?`. An instruction may write above the top of the stack
 //! before it declines, for nothing is kept there.
 //!
+//! There are two loops. The inner one, `dash`, runs superinstructions that need only a few
+//! registers. When it declines, the outer one tries that one op with the frames and the heap at hand.
+//!
 //! [`Machine::step`] never comes here, which is how the tests hold the two tiers to each other.
 
 mod attribute;
 mod call;
 mod container;
+mod dash;
+mod fuse;
+mod keywords;
+mod native;
 mod operator;
 
-use crate::bytecode::Op;
+pub use fuse::{Fused, fuse};
+
+use crate::bytecode::{BinaryOp, Op};
 use crate::error::{Interrupt, Result};
 use crate::heap::{Heap, Object};
 use crate::machine::Machine;
@@ -26,7 +35,7 @@ use crate::value::Value;
 /// to the general path, so that it runs out at the same instruction under both.
 const FUEL_MARGIN: u64 = 16;
 
-/// A machine in mid-stride. Every method is inlined into one loop, so that these fields are locals.
+/// A machine in mid-stride, taken apart so that nothing has to be found twice.
 struct Sprint<'a> {
     heap: &'a mut Heap,
     program: &'a Program,
@@ -64,7 +73,7 @@ impl Machine {
     }
 
     /// Returns the instruction that it stopped before.
-    #[inline(never)]
+    #[inline]
     fn sprint(&mut self, program: &Program) -> Result<Op> {
         let frame = self.frame();
         let routine = program.routine(frame.routine);
@@ -84,7 +93,7 @@ impl Machine {
             pc: frame.pc as usize,
             interrupt: &mut interrupt,
         };
-        while sprint.fuel >= FUEL_MARGIN && sprint.instruction().is_some() {}
+        sprint.run();
         let Sprint { top, pc, fuel, .. } = sprint;
         let op = sprint.ops[pc];
         *len = top;
@@ -95,16 +104,22 @@ impl Machine {
 }
 
 impl Sprint<'_> {
+    #[inline(never)]
+    fn run(&mut self) {
+        loop {
+            self.dash();
+            if self.fuel < FUEL_MARGIN || self.instruction().is_none() {
+                break;
+            }
+        }
+    }
+
     /// `None` ends the sprint: the instruction declined, was interrupted, or made a collection due.
-    #[inline(always)]
+    #[inline(never)]
     fn instruction(&mut self) -> Option<()> {
         match *self.ops.get(self.pc)? {
             Op::Const(index) => self.give(0, self.constant(index)?),
             Op::LoadLocal(slot) => self.give(0, bound(self.local(slot)?)?),
-            Op::StoreLocal(slot) => {
-                *self.stack.get_mut(self.base + slot as usize)? = self.peek(0)?;
-                self.finish(1)
-            }
             Op::ClearLocal(slot) => {
                 *self.stack.get_mut(self.base + slot as usize)? = Value::UNBOUND;
                 self.finish(0)
@@ -119,23 +134,18 @@ impl Sprint<'_> {
                 *held = value;
                 self.finish(1)
             }
-            Op::LoadGlobal(slot) => self.give(0, self.global(slot)?),
             Op::StoreGlobal(slot) => {
                 let index = (slot as usize).checked_sub(self.program.globals.len())?;
                 *self.unfrozen_globals.get_mut(index)? = self.peek(0)?;
                 self.finish(1)
             }
-            Op::Pop => self.finish(1),
-            Op::Copy(depth) => self.give(0, self.peek(depth as usize)?),
-            Op::Swap(depth) => {
-                self.stack.swap(self.top - 1, self.top - 1 - depth as usize);
-                self.finish(0)
-            }
 
             Op::Unary(op) => self.give(1, operator::unary(op, self.peek(0)?)?),
             Op::Not => self.decide(1, !operator::truth(self.heap, self.peek(0)?)?),
-            Op::Binary(op) | Op::InPlace(op) => self.binary(op),
-            Op::Compare(op) => self.decide(2, operator::compare(op, self.peek(1)?, self.peek(0)?)?),
+            Op::Binary(BinaryOp::Add) | Op::InPlace(BinaryOp::Add) if self.has_two_strings() => {
+                self.concatenate()
+            }
+            op @ (Op::Binary(_) | Op::InPlace(_) | Op::Compare(_)) => self.ask_overload(op),
             Op::Is(negated) => self.decide(2, (self.peek(1)? == self.peek(0)?) != negated),
             Op::Contains(negated) => self.contains(negated),
 
@@ -145,9 +155,6 @@ impl Sprint<'_> {
             Op::SetAttr(name) => self.set_attribute(self.constant(name)?),
             Op::LoadMethod(name) => self.load_method(self.constant(name)?),
 
-            Op::Jump(target) => self.jump(0, target),
-            Op::JumpIfFalse(target) => self.branch(false, target),
-            Op::JumpIfTrue(target) => self.branch(true, target),
             Op::ForIter(target) => self.for_iter(target),
 
             Op::BuildList(count) => self.build(count as usize, container::list),
@@ -169,6 +176,7 @@ impl Sprint<'_> {
 
             Op::Call(count) => self.call(count as usize),
             Op::CallMethod(count) => self.call_method(count as usize),
+            Op::CallKeywords(count) => self.call_keywords(count as usize),
             Op::Return => self.leave(),
             Op::Yield => self.suspend(),
             Op::Send(_) => self.send(),
@@ -194,7 +202,7 @@ impl Sprint<'_> {
 
     #[inline(always)]
     fn peek(&self, depth: usize) -> Option<Value> {
-        self.stack.get(self.top - 1 - depth).copied()
+        bound(*self.stack.get(self.top - 1 - depth)?)
     }
 
     /// Ends an instruction that leaves no value.
@@ -219,12 +227,6 @@ impl Sprint<'_> {
         self.finish(pops);
         self.pc = target as usize;
         Some(())
-    }
-
-    #[inline(always)]
-    fn branch(&mut self, when: bool, target: u32) -> Option<()> {
-        let is_taken = operator::truth(self.heap, self.peek(0)?)? == when;
-        if is_taken { self.jump(1, target) } else { self.finish(1) }
     }
 
     /// Ends an instruction that gives a `bool`, and runs the branch on it if that comes next.

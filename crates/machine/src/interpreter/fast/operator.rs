@@ -1,23 +1,52 @@
-//! Operators on numbers and strings, and the truth of plain values.
+//! Operators on numbers and strings, their overloads, and the truth of plain values.
 
+use super::call::Entry;
 use super::{Sprint, require};
-use crate::bytecode::{BinaryOp, Comparison, Conversion, UnaryOp};
+use crate::bytecode::{BinaryOp, Comparison, Conversion, Op, UnaryOp};
 use crate::heap::{Heap, Object};
+use crate::interpreter::operator::{SPELLINGS, comparison_spelling};
 use crate::library::number::small_binary;
 use crate::library::text::short_decimal;
+use crate::stack::{Frame, Role};
 use crate::value::Value;
 
 const EMPTY: Value = Value::name("");
 
 impl Sprint<'_> {
     #[inline(always)]
-    pub(super) fn binary(&mut self, op: BinaryOp) -> Option<()> {
+    pub(super) fn has_two_strings(&self) -> bool {
+        let is_str_at = |depth| self.peek(depth).is_some_and(|value| is_str(self.heap, value));
+        is_str_at(0) && is_str_at(1)
+    }
+
+    #[inline(always)]
+    pub(super) fn concatenate(&mut self) -> Option<()> {
         let (left, right) = (self.peek(1)?, self.peek(0)?);
-        if let Some(value) = arithmetic(op, left, right) {
-            return self.give(2, value);
+        match left.short_concatenation(right) {
+            Some(short) => self.give(2, short),
+            None => self.make(2, |heap| heap.concatenate(left, right)),
         }
-        require(op == BinaryOp::Add && is_str(self.heap, left) && is_str(self.heap, right))?;
-        self.make(2, |heap| heap.concatenate(left, right))
+    }
+
+    /// Enters the special method of an operator, whose operands stay where they are.
+    #[inline(never)]
+    pub(super) fn ask_overload(&mut self, op: Op) -> Option<()> {
+        let (left, right) = (self.peek(1)?, self.peek(0)?);
+        let method = overload(self.heap, op, left, right)?;
+        let entry = Entry { anchor_at: self.top, first: self.top - 1, receiver: Some(left) };
+        self.enter(method, entry, Role::Answer)
+    }
+
+    /// Returns from such a method, and runs the operator again with its answer.
+    #[inline(never)]
+    pub(super) fn answer_overload(&mut self, caller: Frame, op: Op) -> Option<()> {
+        let answer = self.peek(0)?;
+        require(caller.answers == 0 && answer != Value::NOT_IMPLEMENTED)?;
+        let &[left, right, _anchor] = self.stack.get(..self.base)?.last_chunk()?;
+        overload(self.heap, op, left, right)?;
+        // Besides the `Return`, the second run of the operator costs a unit, and so does its answer.
+        self.fuel -= 2;
+        self.return_to(caller, 2, answer)
     }
 
     #[inline(always)]
@@ -26,6 +55,24 @@ impl Sprint<'_> {
         require(conversion == Conversion::None && self.peek(0)? == EMPTY)?;
         let text = if is_str(self.heap, value) { value } else { short_decimal(value)? };
         self.give(2, text)
+    }
+}
+
+/// The left operand's special method, where the right operand has no claim to go first.
+fn overload(heap: &Heap, op: Op, left: Value, right: Value) -> Option<Value> {
+    let Object::Instance(instance) = heap.peek(left)? else { return None };
+    let is_alike =
+        matches!(heap.peek(right), Some(Object::Instance(it)) if it.class == instance.class);
+    require(instance.payload.is_unbound() && (is_alike || right.is_immediate_data()))?;
+    let find = |name| heap.class_attribute(instance.class, name).ok();
+    match op {
+        Op::Binary(op) => find(SPELLINGS[op as usize].forward)?,
+        Op::InPlace(op) => {
+            let spelling = &SPELLINGS[op as usize];
+            find(spelling.in_place)?.or_else(|| find(spelling.forward)?)
+        }
+        Op::Compare(op) => find(comparison_spelling(op).1)?,
+        _ => None,
     }
 }
 
@@ -79,14 +126,16 @@ pub(super) fn compare(op: Comparison, left: Value, right: Value) -> Option<bool>
 
 #[inline(always)]
 pub(super) fn truth(heap: &Heap, value: Value) -> Option<bool> {
-    match value {
-        Value::TRUE => Some(true),
-        Value::FALSE | Value::NONE | EMPTY => Some(false),
-        _ if value.is_short_str() => Some(true),
-        _ => value.as_int().map(|number| number != 0).or_else(|| truth_of_object(heap, value)),
+    match value.as_int() {
+        Some(number) => Some(number != 0),
+        None if value == Value::TRUE => Some(true),
+        None if value == Value::FALSE || value.is_none() => Some(false),
+        None if value.is_short_str() => Some(value != EMPTY),
+        None => truth_of_object(heap, value),
     }
 }
 
+#[inline(never)]
 fn truth_of_object(heap: &Heap, value: Value) -> Option<bool> {
     match heap.peek(value)? {
         Object::List(items) => Some(!items.is_empty()),
@@ -94,7 +143,7 @@ fn truth_of_object(heap: &Heap, value: Value) -> Option<bool> {
         Object::Dict(table) | Object::Set(table) => Some(!table.is_empty()),
         Object::Str { .. } | Object::Function(_) => Some(true),
         Object::Instance(instance) if instance.payload.is_unbound() => {
-            let lacks = |name| matches!(heap.inherited(instance.class, name), Ok(None));
+            let lacks = |name| heap.lacks(instance.class, name);
             let names = const { [Value::name("__bool__"), Value::name("__len__")] };
             names.into_iter().all(lacks).then_some(true)
         }
