@@ -36,6 +36,9 @@ impl<'a> Generator<'a, '_> {
 
     /// Calls what lies below the `pushed` first arguments.
     pub fn arguments(&mut self, pushed: u32, positional: &'a [Expr], keywords: &'a [Keyword]) {
+        if let (0, [Expr::Starred(only)], [_, ..]) = (pushed, positional, keywords) {
+            return self.spread_after_keywords(&only.value, keywords);
+        }
         if !fits_on_stack(positional) || keywords.iter().any(|keyword| keyword.arg.is_none()) {
             self.list(pushed, positional);
             self.keyword_dict(keywords);
@@ -49,6 +52,18 @@ impl<'a> Generator<'a, '_> {
         }
         self.push_names(keywords.iter().filter_map(|keyword| keyword.arg.as_deref()));
         self.emit(Op::CallKeywords(count));
+    }
+
+    /// In `f(*items, key=value)` CPython iterates over `items` only once it has the keywords.
+    fn spread_after_keywords(&mut self, items: &'a Expr, keywords: &'a [Keyword]) {
+        self.expression(items);
+        self.keyword_dict(keywords);
+        self.emit(Op::Swap(1));
+        self.builtin("list");
+        self.emit(Op::Swap(1));
+        self.emit(Op::Call(1));
+        self.emit(Op::Swap(1));
+        self.emit(Op::CallSpread);
     }
 
     fn keyword_dict(&mut self, keywords: &'a [Keyword]) {
