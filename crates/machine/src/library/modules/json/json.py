@@ -182,7 +182,7 @@ class JSONDecoder:
         # The hooks see all that comes before an error.
         values = _take_steps(steps, object_hook, pairs_hook, parsers)
         if problem is not None:
-            raise JSONDecodeError(problem, s, max(end, start))
+            _reject(problem, s, max(end, start))
         return values[0], end
 
 
@@ -221,6 +221,18 @@ def _text_of(document):
         raise
 
 
+def _reject(problem, text, position):
+    if problem != "Expecting value":
+        raise JSONDecodeError(problem, text, position)
+    # CPython's scanner reports this one by a `StopIteration`, which remains as the context.
+    try:
+        raise JSONDecodeError(problem, text, position) from None
+    except JSONDecodeError as error:
+        end = StopIteration(position)
+        end.__context__, error.__context__ = error.__context__, end
+        raise
+
+
 def loads(s, *, cls=None, object_hook=None, parse_float=None, parse_int=None, parse_constant=None,
           object_pairs_hook=None, **kw):
     if not isinstance(s, str):
@@ -231,7 +243,7 @@ def loads(s, *, cls=None, object_hook=None, parse_float=None, parse_int=None, pa
             and parse_int is None and parse_constant is None and not kw):
         value, position, problem = _read(s, None, True, False)
         if problem is not None:
-            raise JSONDecodeError(problem, s, position)
+            _reject(problem, s, position)
         return value
     hooks = {"object_hook": object_hook, "object_pairs_hook": object_pairs_hook,
              "parse_float": parse_float, "parse_int": parse_int, "parse_constant": parse_constant}
