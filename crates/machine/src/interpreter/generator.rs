@@ -7,6 +7,7 @@ use crate::error::{Cause, Result, fault, type_error, value_error};
 use crate::heap::{Generator, GeneratorState, Object};
 use crate::library::{Args, Native};
 use crate::machine::Machine;
+use crate::program::RoutineId;
 use crate::stack::{Frame, Role};
 use crate::types::Type;
 use crate::value::Value;
@@ -80,17 +81,27 @@ impl Machine {
         self.frames.push(Frame { routine, pc, base, answers: 0, role: Role::Generator });
         match how {
             Resumption::Send(sent) => self.finish(0, [sent]),
-            Resumption::Throw(exception) if self.is_delegating() => self.unwind(exception),
+            Resumption::Throw(exception) if self.is_delegating(routine, pc) => {
+                self.unwind(exception)
+            }
             Resumption::Throw(exception) => self.raise_within_frame(exception),
         }
     }
 
-    /// Whether the top frame is at a `yield from`, which passes a thrown exception on untouched.
-    fn is_delegating(&self) -> bool {
-        let Frame { routine, pc, .. } = self.frame();
+    /// Whether this instruction is in a `yield from`, which passes a thrown exception on untouched.
+    fn is_delegating(&self, routine: RoutineId, pc: u32) -> bool {
         let code = &self.heap.program().routine(routine).code;
         let handler = code.handlers.iter().find(|each| (each.start..each.end).contains(&pc));
         handler.is_some_and(|handler| matches!(code.ops[handler.target as usize], Op::Throw(_)))
+    }
+
+    /// Whether the generator is suspended in a `yield from` of an instance with its own `throw`.
+    fn delegates_throw_to_program(&self, value: Value) -> Result<bool> {
+        let generator = self.generator(value)?;
+        let Some(&iterator) = generator.slots.last() else { return Ok(false) };
+        Ok(generator.state == GeneratorState::Suspended
+            && self.is_delegating(generator.routine, generator.pc)
+            && self.heap.special(iterator, "throw")?.is_some())
     }
 
     pub(super) fn suspend_generator(&mut self) -> Result<Flow> {
@@ -186,6 +197,12 @@ fn send(_: &mut Machine, args: Args<'_>) -> Result<Value> {
 
 fn throw(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let ([generator, thrown], [value, traceback]) = args.bind(["", ""], ["", ""])?;
+    if machine.delegates_throw_to_program(generator)? {
+        let forwarded = machine.ask("_forwarded", &args.positional[1..])?;
+        if !forwarded.is_none() {
+            return resume(generator, Resumption::Throw(machine.exception_to_raise(forwarded)?));
+        }
+    }
     let traceback = machine.heap.builtin_type_of(traceback.unwrap_or(Value::NONE))?;
     if !matches!(traceback, Type::None | Type::Traceback) {
         return Err(args.error("third argument must be a traceback object"));

@@ -197,7 +197,10 @@ impl Machine {
         let changed = match self.heap.special(left, name)? {
             Some(_) => self.try_special(left, name, right)?,
             None if self.adds_itself_to_list(op, left, right)? => {
-                self.try_special(right, "__radd__", left)?
+                match self.try_special(right, "__radd__", left)? {
+                    None => self.builtin_in_place(op, left, right)?,
+                    sum => sum,
+                }
             }
             None => self.builtin_in_place(op, left, right)?,
         };

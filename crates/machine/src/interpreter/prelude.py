@@ -107,7 +107,9 @@ def _make_class(name, qualified_name, base, namespace, cell, keywords):
             try:
                 set_name(cls, key)
             except Exception as error:
-                raise RuntimeError(f"Error calling __set_name__ for '{key}' in '{name}'") from error
+                problem = RuntimeError(f"Error calling __set_name__ for '{key}' in '{name}'")
+                problem.__context__ = error
+                raise problem from error
     super(cls, cls).__init_subclass__(**keywords)
     return cls
 
@@ -297,14 +299,20 @@ def _send_onward(iterator, value):
         return True, end.value
 
 
+def _forwarded(thrown, /, *rest):
+    if isinstance(thrown, GeneratorExit) or (isinstance(thrown, type) and issubclass(thrown, GeneratorExit)):
+        return None
+    return _Forwarded(thrown, *rest)
+
+
 def _throw_onward(iterator, error):
     try:
         if isinstance(error, GeneratorExit):
-            if hasattr(iterator, "close"):
-                iterator.close()
-        elif hasattr(iterator, "throw"):
+            if (close := getattr(iterator, "close", None)) is not None:
+                close()
+        elif (throw := getattr(iterator, "throw", None)) is not None:
             try:
-                return False, iterator.throw(error)
+                return False, throw(*error.args) if type(error) is _Forwarded else throw(error)
             except StopIteration as end:
                 return True, end.value
     except BaseException as other:
@@ -339,3 +347,7 @@ def _uncaught(chain, state):
         except BaseException:
             messages.append("<exception str() failed>")
     _native("agent.fail")(chain, messages, state)
+
+
+class _Forwarded(BaseException):
+    """Carries the arguments of `throw`, unchecked, through `yield from` to the program's own `throw`."""
