@@ -159,7 +159,9 @@ impl Machine {
         let module = self.heap.program().module(module);
         let value = module.globals.get(name).map(|slot| self.global(*slot));
         let value = value.filter(|value| !value.is_unbound());
-        if value.is_none() && module.is_library && name != "__class__" {
+        // Only `math` has every public name that CPython's has, so only there is a gap no fault of ours.
+        let is_complete = module.name == "math" && !name.starts_with('_');
+        if value.is_none() && module.is_library && !is_complete && name != "__class__" {
             return Err(unsupported(format!("`{}.{name}`", module.name)));
         }
         Ok(value)
