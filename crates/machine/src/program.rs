@@ -94,7 +94,7 @@ impl Program {
     }
 
     /// Whether this is the code of a builtin that is written in the prelude.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn is_builtin_routine(&self, id: RoutineId) -> bool {
         let Routine { module, code, .. } = self.routine(id);
         *module == ModuleId(0) && !code.qualified_name.contains(['_', '.', '<'])

@@ -247,7 +247,7 @@ impl Value {
         std::str::from_utf8(self.as_short_bytes()?).ok()
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn unpack(&self) -> Unpacked<'_> {
         match self.tag() {
             tag::UNBOUND => Unpacked::Unbound,

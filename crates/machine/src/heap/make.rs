@@ -45,6 +45,7 @@ impl Heap {
         self.allocate(Object::List(items))
     }
 
+    #[inline(always)]
     pub fn new_tuple(&mut self, items: impl Into<Box<[Value]>>) -> Result<Value> {
         self.allocate(Object::Tuple(items.into()))
     }

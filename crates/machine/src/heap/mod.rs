@@ -145,8 +145,16 @@ impl Heap {
     }
 
     /// Every use of an object comes through here, which is why any use of a tombstone raises.
-    #[inline]
+    #[inline(always)]
     pub fn get(&self, id: Id) -> Result<&Object> {
+        match self.young.get(id.to_bits() as usize) {
+            None | Some(Object::Moved) => self.get_in_any_region(id),
+            Some(object) => Ok(object),
+        }
+    }
+
+    #[inline(never)]
+    fn get_in_any_region(&self, id: Id) -> Result<&Object> {
         match self.get_or_tombstone(id)? {
             Object::Moved => Err(moved()),
             object => Ok(object),
@@ -154,8 +162,17 @@ impl Heap {
     }
 
     /// Ask for this only to change the object: it must then be encoded afresh at the next save.
-    #[inline]
+    #[inline(always)]
     pub fn get_mut(&mut self, id: Id) -> Result<&mut Object> {
+        let index = id.to_bits() as usize;
+        match self.young.get(index) {
+            None | Some(Object::Moved) => self.get_mut_in_any_region(id),
+            Some(_) => Ok(&mut self.young[index]),
+        }
+    }
+
+    #[inline(never)]
+    fn get_mut_in_any_region(&mut self, id: Id) -> Result<&mut Object> {
         let object = match id.region() {
             Region::Young => self.young.get_mut(id.index()),
             Region::Restored => Some(self.restored.get_mut(id.index(), &self.program)?),
@@ -174,10 +191,11 @@ impl Heap {
     pub fn peek(&self, value: Value) -> Option<&Object> {
         let id = value.as_object()?;
         // A young object's address is its index, and any other address is out of bounds.
-        self.young.get(id.to_bits() as usize).or_else(|| match id.region() {
-            Region::Frozen => self.program.objects.get(id.index()),
-            _ => self.peek_restored(id),
-        })
+        match self.young.get(id.to_bits() as usize) {
+            Some(object) => Some(object),
+            None if id.region() == Region::Frozen => self.program.objects.get(id.index()),
+            None => self.peek_restored(id),
+        }
     }
 
     #[cold]
@@ -201,16 +219,17 @@ impl Heap {
     }
 
     /// Stores an object, and charges its memory and the fuel of having filled it.
-    #[inline]
+    #[inline(always)]
     pub fn allocate(&mut self, object: Object) -> Result<Value> {
         self.grow(object.size_bytes())?;
         Ok(self.store(object))
     }
 
-    #[inline]
+    #[inline(always)]
     fn store(&mut self, object: Object) -> Value {
         if let Some(id) = self.free.pop() {
-            self.young[id.index()] = object;
+            // A free slot owns nothing, so there is no need to find out how to drop it.
+            std::mem::forget(std::mem::replace(&mut self.young[id.index()], object));
             return Value::object(id);
         }
         self.young.push(object);
@@ -235,7 +254,7 @@ impl Heap {
     }
 
     /// Pays for work that is about to be done, in units of one simple instruction.
-    #[inline]
+    #[inline(always)]
     pub fn charge(&self, fuel: usize) -> Result<()> {
         let left = self.fuel.get().checked_sub(fuel as u64);
         self.fuel.set(left.unwrap_or(0));
@@ -265,7 +284,7 @@ impl Heap {
     }
 
     /// Pays, in memory and in fuel, for an object that is about to grow in place.
-    #[inline]
+    #[inline(always)]
     pub fn grow(&mut self, bytes: usize) -> Result<()> {
         self.reserve(bytes)?;
         self.used_bytes += bytes;

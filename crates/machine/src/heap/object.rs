@@ -174,6 +174,7 @@ pub struct Position {
 
 impl Object {
     /// What it counts for against the memory budget.
+    #[inline(always)]
     pub fn size_bytes(&self) -> usize {
         let contents = match self {
             Object::BigInt(number) => number.bits().div_ceil(8) as usize,

@@ -40,7 +40,7 @@ pub enum View<'a> {
 }
 
 impl Heap {
-    #[inline]
+    #[inline(always)]
     pub fn view<'a>(&'a self, value: &'a Value) -> Result<View<'a>> {
         Ok(match value.unpack() {
             Unpacked::Unbound | Unpacked::Exhausted => return Err(fault("a marker was used")),
@@ -58,7 +58,7 @@ impl Heap {
         })
     }
 
-    #[inline]
+    #[inline(always)]
     fn view_object<'a>(&'a self, object: &'a Object) -> Result<View<'a>> {
         Ok(match object {
             Object::BigInt(number) => View::BigInt(number),
@@ -80,17 +80,19 @@ impl Heap {
     }
 
     /// The object behind a value, if it is on the heap.
-    #[inline]
+    #[inline(always)]
     pub fn object(&self, value: Value) -> Result<Option<&Object>> {
-        value.as_object().map(|id| self.get(id)).transpose()
+        let Some(id) = value.as_object() else { return Ok(None) };
+        Ok(Some(self.get(id)?))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn object_mut(&mut self, value: Value) -> Result<Option<&mut Object>> {
-        value.as_object().map(|id| self.get_mut(id)).transpose()
+        let Some(id) = value.as_object() else { return Ok(None) };
+        Ok(Some(self.get_mut(id)?))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn instance(&self, value: Value) -> Result<Option<&Instance>> {
         match self.object(value)? {
             Some(Object::Instance(instance)) => Ok(Some(instance)),
@@ -109,7 +111,7 @@ impl Heap {
 
     /// The built-in value inside an instance of a subclass of `int`, `str`, `dict` and the like.
     /// Anything else is returned as it is.
-    #[inline]
+    #[inline(always)]
     pub fn plain(&self, value: Value) -> Result<Value> {
         let Some(instance) = self.instance(value)? else { return Ok(value) };
         let is_data = !instance.payload.is_unbound()
@@ -160,7 +162,7 @@ impl Heap {
     }
 
     /// The items of a plain list or tuple.
-    #[inline]
+    #[inline(always)]
     pub fn items(&self, value: Value) -> Result<&[Value]> {
         match self.object(value)? {
             Some(Object::List(items)) => Ok(items),
@@ -169,7 +171,7 @@ impl Heap {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn list_mut(&mut self, value: Value) -> Result<&mut Vec<Value>> {
         match self.object_mut(value)? {
             Some(Object::List(items)) => Ok(items),
@@ -178,7 +180,7 @@ impl Heap {
     }
 
     /// The entries of a plain dict, set or frozenset, or the attributes of a class.
-    #[inline]
+    #[inline(always)]
     pub fn dict(&self, value: Value) -> Result<&Dict> {
         match self.object(value)? {
             Some(Object::Dict(dict) | Object::Set(dict) | Object::FrozenSet(dict)) => Ok(dict),
@@ -187,7 +189,7 @@ impl Heap {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn dict_mut(&mut self, value: Value) -> Result<&mut Dict> {
         if let Some(Object::Class(_)) = self.peek(value) {
             self.class_cache.forget();

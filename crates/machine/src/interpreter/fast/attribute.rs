@@ -106,6 +106,7 @@ fn of_instance(
 }
 
 /// Declines a name that is so long that reading it costs fuel.
+#[inline(always)]
 fn by_long_name(heap: &Heap, attributes: &Dict, name: Value) -> Option<Option<Value>> {
     let Object::Str { text, .. } = heap.peek(name)? else { return None };
     require(text.len() < BYTES_PER_FUEL)?;

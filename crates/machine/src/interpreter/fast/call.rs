@@ -179,7 +179,9 @@ impl Sprint<'_> {
         let anchor = *self.stack.get(self.base - 1)?;
         let Object::Generator(generator) = self.heap.peek_mut(anchor)? else { return None };
         generator.slots.clear();
-        generator.slots.extend(slots.iter().map(|value| value.by_words()));
+        for value in slots {
+            generator.slots.push(value.by_words());
+        }
         (generator.routine, generator.pc) = (frame.routine, self.pc as u32);
         generator.state = GeneratorState::Suspended;
         self.return_to(caller, 0, yielded)

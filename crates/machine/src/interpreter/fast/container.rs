@@ -99,9 +99,14 @@ impl Sprint<'_> {
         if let Object::Generator(_) = self.heap.peek(iterator)? {
             return self.resume(0, iterator, Value::NONE);
         }
+        self.advance_builtin(iterator, target)
+    }
+
+    #[inline(never)]
+    fn advance_builtin(&mut self, iterator: Value, target: u32) -> Option<()> {
         let fuel = self.fuel;
         match self.paying(|heap| advance(heap, iterator))? {
-            Step::Item(item) => self.give(0, item),
+            Step::Item(item) => self.give(0, item.by_words()),
             Step::End => self.jump(1, target),
             Step::NeedsProgram => {
                 self.fuel = fuel;

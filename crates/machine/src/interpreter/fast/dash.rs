@@ -34,9 +34,9 @@ const ONE: Span = Span { pops: 1, ops: 2 };
 const NEITHER: Span = Span { pops: 0, ops: 3 };
 
 impl Sprint<'_> {
-    /// Runs fused instructions until one declines.
+    /// Runs fused instructions until one declines, and returns that one.
     #[inline(always)]
-    pub(super) fn dash(&mut self) {
+    pub(super) fn dash(&mut self) -> Fused {
         let slots = std::mem::take(&mut self.stack);
         let mut dash = Dash {
             code: &self.routine.fused,
@@ -48,6 +48,7 @@ impl Sprint<'_> {
         while dash.fuel >= FUEL_MARGIN && dash.instruction(self).is_some() {}
         (self.top, self.pc, self.fuel) = (self.base + dash.top, dash.pc, dash.fuel);
         self.stack = slots;
+        self.routine.fused[self.pc]
     }
 }
 
@@ -82,7 +83,7 @@ impl Dash<'_> {
                 let is_taken = truth(sprint.heap, self.peek(0)?)? == when;
                 self.branch(Span { pops: 1, ops: 1 }, is_taken, target)
             }
-            ForIter => {
+            ForIter(_) => {
                 self.slots.get(self.top)?;
                 let item = next_of_sequence(sprint.heap, self.peek(0)?)?;
                 // Taking an item costs a unit, besides the instruction's.
@@ -119,7 +120,7 @@ impl Dash<'_> {
                 let value = own_attribute(sprint.heap, self.local(slot)?, constant(name)?)?;
                 self.push(Span { pops: 0, ops: 2 }, value)
             }
-            Other => None,
+            Call(_) | CallMethod(_) | Return | Yield | Other => None,
         }
     }
 

@@ -20,7 +20,7 @@ pub enum Fused {
     Swap(u32),
     Jump(u32),
     JumpIf(bool, u32),
-    ForIter,
+    ForIter(u32),
     Binary(BinaryOp),
     BinaryLocal(BinaryOp, u16),
     BinaryConst(BinaryOp, u16),
@@ -36,7 +36,11 @@ pub enum Fused {
     ItemLocalConst(u16, u16),
     Attribute(u32),
     AttributeLocal(u16, u16),
-    /// Too much work for the inner loop.
+    // The rest are too much work for the inner loop.
+    Call(u32),
+    CallMethod(u32),
+    Return,
+    Yield,
     Other,
 }
 
@@ -102,11 +106,15 @@ fn single(op: Op) -> Fused {
         Op::Jump(target) => Fused::Jump(target),
         Op::JumpIfFalse(target) => Fused::JumpIf(false, target),
         Op::JumpIfTrue(target) => Fused::JumpIf(true, target),
-        Op::ForIter(_) => Fused::ForIter,
+        Op::ForIter(target) => Fused::ForIter(target),
         Op::Binary(op) | Op::InPlace(op) => Fused::Binary(op),
         Op::Compare(op) => Fused::Compare(op),
         Op::GetItem => Fused::Item,
         Op::GetAttr(name) => Fused::Attribute(name),
+        Op::Call(count) => Fused::Call(count),
+        Op::CallMethod(count) => Fused::CallMethod(count),
+        Op::Return => Fused::Return,
+        Op::Yield => Fused::Yield,
         _ => Fused::Other,
     }
 }

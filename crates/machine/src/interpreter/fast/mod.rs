@@ -107,8 +107,20 @@ impl Sprint<'_> {
     #[inline(never)]
     fn run(&mut self) {
         loop {
-            self.dash();
-            if self.fuel < FUEL_MARGIN || self.instruction().is_none() {
+            let declined = self.dash();
+            if self.fuel < FUEL_MARGIN {
+                break;
+            }
+            // Changing frames is too common to pay for a second dispatch and a call.
+            let outcome = match declined {
+                Fused::Call(count) => self.call(count as usize),
+                Fused::CallMethod(count) => self.call_method(count as usize),
+                Fused::Return => self.leave(),
+                Fused::Yield => self.suspend(),
+                Fused::ForIter(target) => self.for_iter(target),
+                _ => self.instruction(),
+            };
+            if outcome.is_none() {
                 break;
             }
         }
@@ -155,8 +167,6 @@ impl Sprint<'_> {
             Op::SetAttr(name) => self.set_attribute(self.constant(name)?),
             Op::LoadMethod(name) => self.load_method(self.constant(name)?),
 
-            Op::ForIter(target) => self.for_iter(target),
-
             Op::BuildList(count) => self.build(count as usize, container::list),
             Op::BuildTuple(count) => self.build(count as usize, container::tuple),
             Op::BuildDict(pairs) => self.build(2 * pairs as usize, Heap::dict_of_pairs),
@@ -174,11 +184,7 @@ impl Sprint<'_> {
             }
             Op::Unpack(count) => self.unpack(count as usize),
 
-            Op::Call(count) => self.call(count as usize),
-            Op::CallMethod(count) => self.call_method(count as usize),
             Op::CallKeywords(count) => self.call_keywords(count as usize),
-            Op::Return => self.leave(),
-            Op::Yield => self.suspend(),
             Op::Send(_) => self.send(),
             _ => None,
         }
@@ -197,7 +203,10 @@ impl Sprint<'_> {
     #[inline(always)]
     fn global(&self, slot: u32) -> Option<Value> {
         let (slot, frozen) = (slot as usize, &self.program.globals);
-        bound(*frozen.get(slot).or_else(|| self.unfrozen_globals.get(slot - frozen.len()))?)
+        match frozen.get(slot) {
+            Some(value) => bound(*value),
+            None => bound(*self.unfrozen_globals.get(slot - frozen.len())?),
+        }
     }
 
     #[inline(always)]

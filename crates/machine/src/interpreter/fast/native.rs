@@ -19,7 +19,7 @@ static COMMON: LazyLock<[Value; 3]> = LazyLock::new(|| {
 });
 
 impl Sprint<'_> {
-    #[inline(always)]
+    #[inline(never)]
     pub(super) fn call_common_native(
         &mut self,
         callee: Value,

@@ -25,6 +25,7 @@ pub enum Step {
 }
 
 /// Takes the next item, if that cannot call the program.
+#[inline(always)]
 pub fn advance(heap: &mut Heap, iterator: Value) -> Result<Step> {
     if !is_native(heap, iterator)? {
         return Ok(Step::NeedsProgram);
@@ -85,7 +86,7 @@ pub fn next_native(heap: &mut Heap, iterator: Value) -> Result<Option<Value>> {
     Ok(found.map(|(item, _)| item))
 }
 
-#[inline]
+#[inline(always)]
 pub fn state(heap: &Heap, iterator: Value) -> Result<&Iter> {
     match heap.object(iterator)? {
         Some(Object::Iterator(state)) => Ok(state),
@@ -93,7 +94,7 @@ pub fn state(heap: &Heap, iterator: Value) -> Result<&Iter> {
     }
 }
 
-#[inline]
+#[inline(always)]
 pub fn state_mut(heap: &mut Heap, iterator: Value) -> Result<&mut Iter> {
     match heap.object_mut(iterator)? {
         Some(Object::Iterator(state)) => Ok(state),
@@ -115,6 +116,7 @@ fn next_of_range(state: &mut Iter) -> Result<Option<Value>> {
 /// An item and the position after it.
 type Found = Option<(Value, i64)>;
 
+#[inline(always)]
 fn item_after(heap: &Heap, state: &Iter) -> Result<Found> {
     let Ok(index) = usize::try_from(state.position) else { return Ok(None) };
     let found = match heap.view(&state.source)? {
@@ -143,6 +145,7 @@ fn character(character: char) -> Option<(Value, i64)> {
     Some((text, character.len_utf8() as i64))
 }
 
+#[inline(always)]
 fn next_of_table(heap: &mut Heap, state: &Iter) -> Result<Found> {
     let table = heap.dict(state.source)?;
     if state.extra != Value::count(table.len()) {
@@ -179,6 +182,7 @@ fn next_of_table(heap: &mut Heap, state: &Iter) -> Result<Found> {
 }
 
 /// Pairs an item with the count of an `enumerate`, which it advances.
+#[inline(always)]
 pub fn numbered(heap: &mut Heap, enumerate: Value, item: Value) -> Result<Value> {
     let count = state(heap, enumerate)?.extra;
     let next = match heap.view(&count)? {
