@@ -155,10 +155,12 @@ impl Heap {
         Some(dict.entries.get(self.find_bits(dict, key)?)?.1.by_words())
     }
 
-    /// Sets a simple key that a dict has with these very bits, or else does nothing.
+    /// Sets a free key that a dict has with these very bits, or else does nothing.
     #[inline(always)]
     pub fn replace_by_bits(&mut self, table: Value, key: Value, value: Value) -> Option<()> {
-        let Object::Dict(dict) = self.peek(table).filter(|_| is_simple(key))? else { return None };
+        let Object::Dict(dict) = self.peek(table).filter(|_| self.is_free_key(key))? else {
+            return None;
+        };
         let position = self.find_bits(dict, key)?;
         let Object::Dict(dict) = self.peek_mut(table)? else { return None };
         dict.set_value_at(position, value);

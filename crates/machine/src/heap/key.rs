@@ -11,7 +11,7 @@ use num_bigint::BigInt;
 use num_traits::{FromPrimitive, ToPrimitive};
 use smallvec::{SmallVec, smallvec};
 
-use super::{Dict, Heap, INHERITANCE_DEPTH_MAX, Instance, Object, View};
+use super::{BYTES_PER_FUEL, Dict, Heap, INHERITANCE_DEPTH_MAX, Instance, Object, View};
 use crate::error::{Interrupt, Result, fault, raise, type_error, unsupported};
 use crate::types::Type;
 use crate::value::Value;
@@ -58,6 +58,13 @@ pub fn hash_str(text: &str) -> u32 {
 }
 
 impl Heap {
+    /// Whether looking this key up never costs fuel.
+    #[inline(always)]
+    pub fn is_free_key(&self, key: Value) -> bool {
+        is_simple(key)
+            || matches!(self.peek(key), Some(Object::Str { text, .. }) if text.len() < BYTES_PER_FUEL)
+    }
+
     #[inline]
     pub fn check_hashable(&self, key: Value) -> Result<()> {
         match self.peek(key) {

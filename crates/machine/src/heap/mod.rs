@@ -20,7 +20,6 @@ use std::cell::Cell;
 use std::sync::Arc;
 
 pub use dict::Dict;
-pub use key::is_simple;
 pub use object::*;
 pub use restored::{Restored, Stored};
 pub use view::{INHERITANCE_DEPTH_MAX, View};

@@ -43,7 +43,7 @@ impl Sprint<'_> {
             Attribute::Value(value) => [value, Value::UNBOUND],
             Attribute::Property(_) => return None,
         };
-        self.stack.get_mut(self.top - 1..self.top + 1)?.copy_from_slice(&pair);
+        *self.stack.get_mut(self.top - 1..)?.first_chunk_mut()? = pair.map(Value::by_words);
         self.top += 1;
         self.finish(0)
     }
@@ -86,7 +86,10 @@ fn of_instance(
         false => by_long_name(heap, attributes, name)?,
     };
     let Some(inherited) = heap.inherited(instance.class, name).ok()? else {
-        return own.map(Attribute::Value).or_else(|| of_payload(heap, instance, name));
+        return match own {
+            Some(own) => Some(Attribute::Value(own)),
+            None => of_payload(heap, instance, name).map(Attribute::Method),
+        };
     };
     match (heap.peek(inherited), own) {
         (Some(Object::Property { get, .. }), _) => Some(Attribute::Property(*get)),
@@ -116,18 +119,17 @@ fn by_long_name(heap: &Heap, attributes: &Dict, name: Value) -> Option<Option<Va
     }
 }
 
-/// An instance's own attribute, whose name is short and means nothing to its class.
+/// An instance's own attribute, whose name means nothing to its class.
 #[inline(always)]
 pub(super) fn own_attribute(heap: &Heap, object: Value, name: Value) -> Option<Value> {
     let Object::Instance(instance) = heap.peek(object)? else { return None };
     let Object::Dict(attributes) = heap.peek(instance.attributes)? else { return None };
-    require(name.is_short_str() && heap.lacks(instance.class, name))?;
+    require(heap.is_free_key(name) && heap.lacks(instance.class, name))?;
     heap.lookup_bits(attributes, name)
 }
 
-fn of_payload(heap: &Heap, instance: &Instance, name: Value) -> Option<Attribute> {
-    let class = heap.builtin_ancestor(instance.class).ok()?;
-    library::own_method(class, name).map(Attribute::Method)
+fn of_payload(heap: &Heap, instance: &Instance, name: Value) -> Option<Value> {
+    library::own_method(heap.builtin_ancestor(instance.class).ok()?, name)
 }
 
 fn of_module(program: &Program, module: Value, name: Value) -> Option<Value> {

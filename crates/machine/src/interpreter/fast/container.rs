@@ -2,7 +2,7 @@
 
 use super::{Sprint, bound, require};
 use crate::error::Result;
-use crate::heap::{Heap, Object, is_simple};
+use crate::heap::{Heap, Object};
 use crate::library::container::{Step, advance, position};
 use crate::types::Type;
 use crate::value::Value;
@@ -71,7 +71,7 @@ impl Sprint<'_> {
     #[inline(always)]
     pub(super) fn contains(&mut self, negated: bool) -> Option<()> {
         let (item, container) = (self.peek(1)?, self.peek(0)?);
-        require(is_simple(item))?;
+        require(self.heap.is_free_key(item))?;
         let (Object::Dict(table) | Object::Set(table)) = self.heap.peek(container)? else {
             return None;
         };
@@ -146,7 +146,7 @@ pub(super) fn item(heap: &Heap, container: Value, key: Value) -> Option<Value> {
     let items: &[Value] = match heap.peek(container)? {
         Object::List(items) => items,
         Object::Tuple(items) => items,
-        Object::Dict(dict) if is_simple(key) => return heap.lookup_bits(dict, key),
+        Object::Dict(dict) if heap.is_free_key(key) => return heap.lookup_bits(dict, key),
         _ => return None,
     };
     bound(*items.get(position(key.as_int()?, items.len())?)?)

@@ -6,7 +6,7 @@
 use super::attribute::own_attribute;
 use super::container::{item, next_of_sequence};
 use super::fuse::Fused;
-use super::operator::{arithmetic, compare, truth};
+use super::operator::{arithmetic, compare, field, truth};
 use super::{FUEL_MARGIN, Sprint, bound};
 use crate::bytecode::{BinaryOp, Comparison};
 use crate::value::Value;
@@ -105,6 +105,9 @@ impl Dash<'_> {
             }
             CompareLocalConst(op, a, b) => self.compare(NEITHER, op, self.local(a)?, constant(b)?),
 
+            Field(spec) => {
+                self.push(ONE, field(sprint.heap, self.peek(0)?, sprint.constant(spec)?)?)
+            }
             Item => self.give(BOTH, item(sprint.heap, self.peek(1)?, self.peek(0)?)?),
             ItemLocalLocal(a, b) => {
                 self.give(NEITHER, item(sprint.heap, self.local(a)?, self.local(b)?)?)
@@ -120,7 +123,8 @@ impl Dash<'_> {
                 let value = own_attribute(sprint.heap, self.local(slot)?, constant(name)?)?;
                 self.push(Span { pops: 0, ops: 2 }, value)
             }
-            Call(_) | CallMethod(_) | Return | Yield | Other => None,
+            Call(_) | CallMethod(_) | Method(_) | SetAttribute(_) | SetItem => None,
+            Return | Yield | Other => None,
         }
     }
 

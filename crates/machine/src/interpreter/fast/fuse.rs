@@ -4,7 +4,7 @@
 //! the next two. The ones that it covers keep their own, so a jump may land anywhere, a `pc` means
 //! the same in both lists, and nothing of this is in a module or an image.
 
-use crate::bytecode::{BinaryOp, Comparison, Op};
+use crate::bytecode::{BinaryOp, Comparison, Conversion, Op};
 
 /// A name says where the operands come from, in order, if not from the stack. The numbers are the
 /// slots of locals and the indices of constants.
@@ -31,6 +31,8 @@ pub enum Fused {
     CompareConst(Comparison, u16),
     CompareLocalLocal(Comparison, u16, u16),
     CompareLocalConst(Comparison, u16, u16),
+    /// A field of an f-string, whose spec is this constant.
+    Field(u32),
     Item,
     ItemLocalLocal(u16, u16),
     ItemLocalConst(u16, u16),
@@ -39,6 +41,9 @@ pub enum Fused {
     // The rest are too much work for the inner loop.
     Call(u32),
     CallMethod(u32),
+    Method(u32),
+    SetAttribute(u32),
+    SetItem,
     Return,
     Yield,
     Other,
@@ -89,6 +94,7 @@ fn pair(ops: &[Op]) -> Option<Fused> {
         [Const(index), Binary(op) | InPlace(op), ..] => Fused::BinaryConst(op, narrow(index)?),
         [LoadLocal(slot), Compare(op), ..] => Fused::CompareLocal(op, narrow(slot)?),
         [Const(index), Compare(op), ..] => Fused::CompareConst(op, narrow(index)?),
+        [Const(spec), Format(Conversion::None), ..] => Fused::Field(spec),
         [LoadLocal(slot), GetAttr(name), ..] => Fused::AttributeLocal(narrow(slot)?, narrow(name)?),
         _ => return None,
     })
@@ -113,6 +119,9 @@ fn single(op: Op) -> Fused {
         Op::GetAttr(name) => Fused::Attribute(name),
         Op::Call(count) => Fused::Call(count),
         Op::CallMethod(count) => Fused::CallMethod(count),
+        Op::LoadMethod(name) => Fused::Method(name),
+        Op::SetAttr(name) => Fused::SetAttribute(name),
+        Op::SetItem => Fused::SetItem,
         Op::Return => Fused::Return,
         Op::Yield => Fused::Yield,
         _ => Fused::Other,

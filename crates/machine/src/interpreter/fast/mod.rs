@@ -21,6 +21,8 @@ mod keywords;
 mod native;
 mod operator;
 
+use std::convert::Infallible;
+
 pub use fuse::{Fused, fuse};
 
 use crate::bytecode::{BinaryOp, Op};
@@ -104,29 +106,27 @@ impl Machine {
 }
 
 impl Sprint<'_> {
+    /// `None` from an instruction ends the sprint: it declined, was interrupted, or made a collection due.
     #[inline(never)]
-    fn run(&mut self) {
+    fn run(&mut self) -> Option<Infallible> {
         loop {
             let declined = self.dash();
-            if self.fuel < FUEL_MARGIN {
-                break;
-            }
-            // Changing frames is too common to pay for a second dispatch and a call.
-            let outcome = match declined {
+            require(self.fuel >= FUEL_MARGIN)?;
+            // These are too common to pay for a second dispatch and a call.
+            match declined {
                 Fused::Call(count) => self.call(count as usize),
                 Fused::CallMethod(count) => self.call_method(count as usize),
+                Fused::Method(name) => self.load_method(self.constant(name)?),
+                Fused::SetAttribute(name) => self.set_attribute(self.constant(name)?),
+                Fused::SetItem => self.set_item(),
                 Fused::Return => self.leave(),
                 Fused::Yield => self.suspend(),
                 Fused::ForIter(target) => self.for_iter(target),
                 _ => self.instruction(),
-            };
-            if outcome.is_none() {
-                break;
-            }
+            }?;
         }
     }
 
-    /// `None` ends the sprint: the instruction declined, was interrupted, or made a collection due.
     #[inline(never)]
     fn instruction(&mut self) -> Option<()> {
         match *self.ops.get(self.pc)? {
@@ -162,16 +162,12 @@ impl Sprint<'_> {
             Op::Contains(negated) => self.contains(negated),
 
             Op::GetItem => self.get_item(),
-            Op::SetItem => self.set_item(),
             Op::GetAttr(name) => self.get_attribute(self.constant(name)?),
-            Op::SetAttr(name) => self.set_attribute(self.constant(name)?),
-            Op::LoadMethod(name) => self.load_method(self.constant(name)?),
 
             Op::BuildList(count) => self.build(count as usize, container::list),
             Op::BuildTuple(count) => self.build(count as usize, container::tuple),
             Op::BuildDict(pairs) => self.build(2 * pairs as usize, Heap::dict_of_pairs),
             Op::BuildString(count) => self.build(count as usize, Heap::join),
-            Op::Format(conversion) => self.format(conversion),
             Op::ListAppend(depth) => {
                 let (list, item) = (self.peek(depth as usize + 1)?, self.peek(0)?);
                 self.change(1, |heap| heap.append(list, item))

@@ -2,7 +2,7 @@
 
 use super::call::Entry;
 use super::{Sprint, require};
-use crate::bytecode::{BinaryOp, Comparison, Conversion, Op, UnaryOp};
+use crate::bytecode::{BinaryOp, Comparison, Op, UnaryOp};
 use crate::heap::{Heap, Object};
 use crate::interpreter::operator::{SPELLINGS, comparison_spelling};
 use crate::library::number::small_binary;
@@ -48,14 +48,13 @@ impl Sprint<'_> {
         self.fuel -= 2;
         self.return_to(caller, 2, answer)
     }
+}
 
-    #[inline(always)]
-    pub(super) fn format(&mut self, conversion: Conversion) -> Option<()> {
-        let value = self.peek(1)?;
-        require(conversion == Conversion::None && self.peek(0)? == EMPTY)?;
-        let text = if is_str(self.heap, value) { value } else { short_decimal(value)? };
-        self.give(2, text)
-    }
+/// A string or a small int in an f-string, with an empty spec.
+#[inline(always)]
+pub(super) fn field(heap: &Heap, value: Value, spec: Value) -> Option<Value> {
+    require(spec == EMPTY)?;
+    if is_str(heap, value) { Some(value) } else { short_decimal(value) }
 }
 
 /// The left operand's special method, where the right operand has no claim to go first.
