@@ -19,7 +19,7 @@ pub struct Budget {
 
 impl Default for Budget {
     fn default() -> Budget {
-        Budget { fuel: 200_000_000, memory_bytes: 256 << 20 }
+        Budget { fuel: 150_000_000, memory_bytes: 256 << 20 }
     }
 }
 
