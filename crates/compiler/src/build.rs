@@ -3,7 +3,8 @@
 //! A module is built after those that it imports, and sees only those and the prelude, so its hash
 //! does not depend on the program that it is part of. That is not the order in which Python runs
 //! top levels, but frozen modules cannot affect each other: only the order of their output could
-//! show it, and that is put right afterwards.
+//! show it, and that is put right afterwards. So is a failure: an empty module stands in for a
+//! sibling that failed, and the build fails where the output first imports it.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -72,10 +73,16 @@ pub fn build_with(
     }
     let mut modules = builder.modules_before(&loaded.main);
     let (main, mut printed) = builder.top_level(&loaded.main, budget, drive)?;
-    modules.push(main);
     // A file that only a function imports has run all the same.
-    printed.extend(builder.unheard.iter().rev().map(|(name, _)| Output::Import(name.clone())));
-    Ok(Built { modules, output: builder.splice(printed) })
+    if main.is_ok() {
+        printed.extend(builder.unheard.iter().rev().map(|each| Output::Import(each.name.clone())));
+    }
+    let mut output = String::new();
+    match builder.splice(printed, &mut output).and(main) {
+        Ok(main) => modules.push(main),
+        Err(failure) => return Err(BuildError::Failed { output, failure }),
+    }
+    Ok(Built { modules, output })
 }
 
 fn run(machine: &mut Machine, _: &mut Vec<Output>) -> Stop {
@@ -86,8 +93,17 @@ struct Builder {
     prelude: Module,
     built: BTreeMap<String, Module>,
     /// The output of each sibling that no import has yet claimed.
-    unheard: Vec<(String, Vec<Output>)>,
+    unheard: Vec<Sibling>,
 }
+
+struct Sibling {
+    name: String,
+    printed: Vec<Output>,
+    failure: Option<Box<Failure>>,
+}
+
+/// How a top level ended.
+type Outcome<T> = Result<T, Box<Failure>>;
 
 impl Builder {
     fn add(&mut self, compiled: &Compiled, budget: Budget) -> Result<(), BuildError> {
@@ -96,8 +112,9 @@ impl Builder {
             library(compiled, &self.modules_before(compiled))?
         } else {
             let (module, printed) = self.top_level(compiled, budget, run)?;
-            self.unheard.push((name.clone(), printed));
-            module
+            let failure = module.as_ref().err().cloned();
+            self.unheard.push(Sibling { name: name.clone(), printed, failure });
+            module.or_else(|_| self.stand_in(&name))?
         };
         self.built.insert(name, module);
         Ok(())
@@ -113,33 +130,42 @@ impl Builder {
         compiled: &Compiled,
         budget: Budget,
         drive: impl FnOnce(&mut Machine, &mut Vec<Output>) -> Stop,
-    ) -> Result<(Module, Vec<Output>), BuildError> {
+    ) -> Result<(Outcome<Module>, Vec<Output>), BuildError> {
         let earlier = self.modules_before(compiled);
         let mut machine = Machine::top_level(&earlier, compiled.unit.clone(), budget)?;
         let mut printed = Vec::new();
         let stop = drive(&mut machine, &mut printed);
         printed.extend(machine.take_output());
         match failure(stop) {
-            None => Ok((machine.freeze()?, printed)),
-            Some(failure) => Err(BuildError::Failed { output: self.splice(printed), failure }),
+            None => Ok((Ok(machine.freeze()?), printed)),
+            Some(failure) => Ok((Err(failure), printed)),
         }
     }
 
-    /// Puts each sibling's output where it was first imported.
-    fn splice(&mut self, printed: Vec<Output>) -> String {
-        let mut text = String::new();
+    /// An empty module of this name.
+    fn stand_in(&self, name: &str) -> Result<Module, BuildError> {
+        let unit = compile(&format!("{name}.py"), "")?;
+        let prelude = std::slice::from_ref(&self.prelude);
+        let mut machine = Machine::top_level(prelude, unit, Budget::default())?;
+        machine.run();
+        Ok(machine.freeze()?)
+    }
+
+    /// Puts each sibling's output where it was first imported, up to the first that failed.
+    fn splice(&mut self, printed: Vec<Output>, text: &mut String) -> Outcome<()> {
         for output in printed {
             match output {
                 Output::Text(piece) => text.push_str(&piece),
                 Output::Import(module) => {
-                    if let Some(at) = self.unheard.iter().position(|(name, _)| *name == module) {
-                        let (_, printed) = self.unheard.remove(at);
-                        text.push_str(&self.splice(printed));
+                    if let Some(at) = self.unheard.iter().position(|each| each.name == module) {
+                        let sibling = self.unheard.remove(at);
+                        self.splice(sibling.printed, text)?;
+                        sibling.failure.map_or(Ok(()), Err)?;
                     }
                 }
             }
         }
-        text
+        Ok(())
     }
 }
 

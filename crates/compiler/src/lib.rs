@@ -16,6 +16,7 @@ mod builtins;
 mod diagnostic;
 mod generate;
 mod load;
+mod markers;
 mod parse;
 mod scope;
 mod sources;

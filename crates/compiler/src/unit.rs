@@ -4,12 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use ruff_python_ast::statement_visitor::{self, StatementVisitor};
-use ruff_python_ast::{Expr, Stmt};
+use ruff_python_ast::{Expr, Stmt, StmtIf};
 use ruff_text_size::{Ranged, TextRange};
 use waypoint_machine::bytecode::Unit;
 
 use crate::diagnostic::Reporter;
-use crate::{BuildError, generate, parse, scope, subset};
+use crate::{BuildError, generate, markers, parse, scope, subset};
 
 /// The prelude's `__name__`.
 pub const PRELUDE_NAME: &str = "builtins";
@@ -55,6 +55,9 @@ pub fn compile(file: &File, import: Importer) -> Result<Compiled, BuildError> {
     let mut reporter = Reporter::new(file.name, &source);
     let body = parse::parse(&mut reporter)?.body;
     subset::check(&body, &mut reporter);
+    if !file.is_library {
+        markers::check(&body, &mut reporter);
+    }
     let imports = resolve_imports(&body, import, &mut reporter)?;
     let scopes = scope::analyse(&body, file, &imports, &mut reporter);
     let unit = generate::unit(&body, file, &scopes, &imports, &mut reporter);
@@ -116,9 +119,25 @@ impl<'t> StatementVisitor<'t> for Wanted<'t, '_, '_> {
                     self.reporter.unsupported(import, "a relative import", remedy);
                 }
             },
+            Stmt::If(choice) if is_for_type_checkers(choice) => {
+                choice
+                    .body
+                    .iter()
+                    .filter(|each| !is_import(each))
+                    .for_each(|each| self.visit_stmt(each));
+                choice.elif_else_clauses.iter().for_each(|clause| self.visit_body(&clause.body));
+            }
             _ => statement_visitor::walk_stmt(self, statement),
         }
     }
+}
+
+pub fn is_import(statement: &Stmt) -> bool {
+    matches!(statement, Stmt::Import(_) | Stmt::ImportFrom(_))
+}
+
+pub fn is_for_type_checkers(choice: &StmtIf) -> bool {
+    markers::last_name(&choice.test) == Some("TYPE_CHECKING")
 }
 
 /// The names of a top-level `__all__ = ["a", "b"]`.

@@ -24,6 +24,7 @@ pub use agent::{
     Answer, Ending, Failure, FrameReport, Problem, RefusalReason, Request, TableOperation, add_json,
 };
 pub use image::ImageError;
+pub use interpreter::cpython_module_lacks;
 pub use library::{PRELUDE, is_builtin, library_source, native_names};
 pub use machine::{Budget, Machine, Output, Stop};
 pub use module::{Manifest, Module, ModuleError, ModuleHash, ProgramHash};

@@ -2,11 +2,12 @@
 
 use ruff_python_ast::{self as ast, Identifier};
 use waypoint_machine::bytecode::Op;
+use waypoint_machine::cpython_module_lacks;
 
 use super::Generator;
-use crate::unit::Compiled;
+use crate::unit::{Compiled, is_import};
 
-impl Generator<'_, '_> {
+impl<'a> Generator<'a, '_> {
     pub fn import(&mut self, alias: &ast::Alias) {
         let module = alias.name.as_str();
         let package = module.split_once('.').map_or(module, |(package, _)| package);
@@ -28,13 +29,29 @@ impl Generator<'_, '_> {
                 self.import_all(module, alias);
                 continue;
             }
-            if module.unit.is_library && !module.defines.contains(alias.name.as_str()) {
+            if module.unit.is_library
+                && !module.defines.contains(alias.name.as_str())
+                && !cpython_module_lacks(name, &alias.name)
+            {
                 let exports = module.exports.as_deref().unwrap_or_default().join(", ");
                 let remedy = format!("`{name}` has: {exports}");
                 self.reporter.unsupported(alias, format!("`{name}.{}`", alias.name), &remedy);
             }
             self.push_imported(name, &self.scope().mangle(&alias.name));
             self.store(alias.asname.as_ref().unwrap_or(&alias.name));
+        }
+    }
+
+    /// The body of `if TYPE_CHECKING:`, whose modules were not looked for, as it should never run.
+    pub fn body_for_type_checkers(&mut self, body: &'a [ast::Stmt]) {
+        for statement in body {
+            if is_import(statement) {
+                self.builtin("_unsupported");
+                self.push_str("an import under a `TYPE_CHECKING` that is true");
+                self.emit_all([Op::Call(1), Op::Pop]);
+            } else {
+                self.body(std::slice::from_ref(statement));
+            }
         }
     }
 

@@ -72,7 +72,10 @@ impl<'a> Generator<'a, '_> {
     fn if_statement(&mut self, choice: &'a ast::StmtIf) {
         let (mut next, done) = (self.label(), self.label());
         self.branch(&choice.test, false, next);
-        self.body(&choice.body);
+        match crate::unit::is_for_type_checkers(choice) {
+            true => self.body_for_type_checkers(&choice.body),
+            false => self.body(&choice.body),
+        }
         for clause in &choice.elif_else_clauses {
             self.jump(Op::Jump, done);
             self.bind(next);

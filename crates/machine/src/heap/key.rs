@@ -238,7 +238,14 @@ impl Heap {
         let compound = |class, parts| Key::Compound(Value::builtin_type(class), parts);
         Ok(match view {
             View::Bool(truth) => Key::Bits(Value::int(i64::from(truth))),
+            View::Float(number) if number.is_nan() => {
+                check_identity(value)?;
+                Key::Bits(value)
+            }
             View::Float(number) => float_as_key(number),
+            View::Other(Object::WideRange(_)) => {
+                return Err(unsupported("a range beyond 64 bits as a key"));
+            }
             View::BigInt(number) => Key::BigInt(std::borrow::Cow::Borrowed(number)),
             View::Str(text) if !value.is_short_str() => Key::Str(text),
             View::Bytes(bytes) => Key::Bytes(bytes),
@@ -301,6 +308,17 @@ impl Heap {
 
     fn unhashable(&self, value: Value) -> Interrupt {
         type_error(format!("unhashable type: '{}'", self.type_name(value)))
+    }
+}
+
+/// A few functions give a NaN that is no object. Whether two of those are the same one is unknown.
+#[inline]
+pub fn check_identity(value: Value) -> Result<()> {
+    match value.as_float() {
+        Some(number) if number.is_nan() => {
+            Err(unsupported("the identity of a NaN from this function"))
+        }
+        _ => Ok(()),
     }
 }
 

@@ -37,6 +37,23 @@ impl Heap {
         }
     }
 
+    /// For any float that may be a NaN.
+    #[inline]
+    pub fn new_float(&mut self, number: f64) -> Result<Value> {
+        match number.is_nan() {
+            true => self.allocate(Object::Nan { is_negative: number.is_sign_negative() }),
+            false => Ok(Value::float(number)),
+        }
+    }
+
+    /// The number in an exact `float`, a NaN included.
+    pub fn float(&self, value: Value) -> Result<Option<f64>> {
+        Ok(match self.view(&value)? {
+            super::View::Float(number) => Some(number),
+            _ => None,
+        })
+    }
+
     pub fn new_bytes(&mut self, bytes: impl Into<Bytes>) -> Result<Value> {
         self.allocate(Object::Bytes(bytes.into()))
     }

@@ -20,6 +20,7 @@ use std::cell::Cell;
 use std::sync::Arc;
 
 pub use dict::Dict;
+pub use key::check_identity;
 pub use object::*;
 pub use restored::{Restored, Stored};
 pub use view::{INHERITANCE_DEPTH_MAX, View};

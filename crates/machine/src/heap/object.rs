@@ -41,6 +41,12 @@ pub enum Object {
     Set(Dict),
     FrozenSet(Dict),
     Range(Range),
+    /// The start, stop and step of a range, if any of them is beyond 64 bits.
+    WideRange([Value; 3]),
+    /// A NaN is unequal to itself, so containers tell NaNs apart by identity, which takes an object.
+    Nan {
+        is_negative: bool,
+    },
     Slice {
         start: Value,
         stop: Value,
@@ -198,6 +204,8 @@ impl Object {
         let mut all = |values: &[Value]| values.iter().copied().for_each(&mut visit);
         match self {
             Object::Free | Object::Moved | Object::BigInt(_) | Object::Range(_) => {}
+            Object::Nan { .. } => {}
+            Object::WideRange(bounds) => all(bounds),
             Object::Str { .. } | Object::Bytes(_) => {}
             Object::StrPrefix { buffer, .. } => all(&[Value::object(*buffer)]),
             Object::List(items) => all(items),

@@ -62,6 +62,9 @@ impl Heap {
     fn view_object<'a>(&'a self, object: &'a Object) -> Result<View<'a>> {
         Ok(match object {
             Object::BigInt(number) => View::BigInt(number),
+            Object::Nan { is_negative } => {
+                View::Float(f64::NAN.copysign(if *is_negative { -1.0 } else { 1.0 }))
+            }
             Object::Str { text, .. } => View::Str(text),
             Object::StrPrefix { buffer, bytes, .. } => match self.get(*buffer)? {
                 Object::Str { text, .. } => View::Str(&text[..*bytes]),
@@ -300,6 +303,7 @@ fn type_of_other(object: &Object) -> Result<Type> {
     use super::DictPart;
     Ok(match object {
         Object::Slice { .. } => Type::Slice,
+        Object::WideRange(_) => Type::Range,
         Object::DictView { part: DictPart::Keys, .. } => Type::DictKeys,
         Object::DictView { part: DictPart::Values, .. } => Type::DictValues,
         Object::DictView { part: DictPart::Items, .. } => Type::DictItems,

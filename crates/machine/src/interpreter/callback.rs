@@ -67,6 +67,22 @@ impl Machine {
         self.delegate("_call", &arguments)
     }
 
+    /// For work that reads things between its questions, which the program may then change. It is
+    /// first tried with `false`. If that would ask, it is done with `true`, and must then ask for
+    /// all that could change too, so that each run reads the same.
+    pub(crate) fn with_stable_reads(
+        &mut self,
+        mut work: impl FnMut(&mut Machine, bool) -> Result<Value>,
+    ) -> Result<Value> {
+        if self.answers_used == self.answers.len() {
+            match work(self, false) {
+                Err(interrupt) if matches!(*interrupt.0, Cause::Ask { .. }) => {}
+                outcome => return outcome,
+            }
+        }
+        work(self, true)
+    }
+
     fn next_answer(&mut self) -> Option<Value> {
         let answer = self.answers.get(self.answers_used).copied()?;
         self.answers_used += 1;

@@ -16,16 +16,27 @@ use crate::program::ModuleId;
 use crate::types::Type;
 use crate::value::Value;
 
-/// A line for each class: its name, then what `dir` lists for it and not for its base.
+/// A line for each class: its name, then what `dir` lists for it and not for its base. Then a
+/// line for each module: `import`, its name, and what `dir` lists for it.
 const CPYTHON_MEMBERS: &str = include_str!("cpython_members.txt");
 
-pub(super) fn exists_in_cpython(class: Type, name: &str) -> bool {
+fn is_listed(owner: &str, name: &str) -> bool {
     static MEMBERS: LazyLock<HashSet<(&str, &str)>> = LazyLock::new(|| {
         let lines = CPYTHON_MEMBERS.lines().filter_map(|line| line.split_once(": "));
         lines.flat_map(|(class, names)| names.split(' ').map(move |name| (class, name))).collect()
     });
+    MEMBERS.contains(&(owner, name))
+}
+
+/// Whether CPython has a module of this name, and it lacks the attribute.
+pub fn cpython_module_lacks(module: &str, name: &str) -> bool {
+    let owner = format!("import {module}");
+    is_listed(&owner, "__name__") && !is_listed(&owner, name)
+}
+
+pub(super) fn exists_in_cpython(class: Type, name: &str) -> bool {
     std::iter::successors(Some(class), |class| class.base())
-        .any(|class| MEMBERS.contains(&(class.name(), name)))
+        .any(|class| is_listed(class.name(), name))
 }
 
 /// `_cpython_members(class)`: the names that a built-in class has and its base has not.
@@ -159,9 +170,11 @@ impl Machine {
         let module = self.heap.program().module(module);
         let value = module.globals.get(name).map(|slot| self.global(*slot));
         let value = value.filter(|value| !value.is_unbound());
-        // Only `math` has every public name that CPython's has, so only there is a gap no fault of ours.
-        let is_complete = module.name == "math" && !name.starts_with('_');
-        if value.is_none() && module.is_library && !is_complete && name != "__class__" {
+        if value.is_none()
+            && module.is_library
+            && name != "__class__"
+            && !cpython_module_lacks(&module.name, name)
+        {
             return Err(unsupported(format!("`{}.{name}`", module.name)));
         }
         Ok(value)

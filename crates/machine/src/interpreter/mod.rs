@@ -25,6 +25,7 @@ use std::sync::Arc;
 
 pub use fast::{Fused, fuse};
 pub use generator::Resumption;
+pub use members::cpython_module_lacks;
 pub use unwind::Unwound;
 
 use crate::bytecode::Op;

@@ -41,6 +41,8 @@ impl<'a> Decoder<'a> {
             kind::SET => Object::Set(self.set()?),
             kind::FROZEN_SET => Object::FrozenSet(self.set()?),
             kind::RANGE => Object::Range(self.range()?),
+            kind::WIDE_RANGE => Object::WideRange([self.value()?, self.value()?, self.value()?]),
+            kind::NAN => Object::Nan { is_negative: self.value()? == Value::TRUE },
             kind::SLICE => {
                 Object::Slice { start: self.value()?, stop: self.value()?, step: self.value()? }
             }

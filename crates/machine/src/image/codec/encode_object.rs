@@ -26,6 +26,10 @@ impl Encoder<'_> {
             Object::Set(members) => self.kind(kind::SET).set(members),
             Object::FrozenSet(members) => self.kind(kind::FROZEN_SET).set(members),
             Object::Range(range) => self.kind(kind::RANGE).range(*range),
+            Object::WideRange(bounds) => self.kind(kind::WIDE_RANGE).values(bounds),
+            Object::Nan { is_negative } => {
+                self.kind(kind::NAN).values(&[Value::bool(*is_negative)])
+            }
             Object::Slice { start, stop, step } => {
                 self.kind(kind::SLICE).values(&[*start, *stop, *step]);
             }

@@ -74,4 +74,6 @@ mod kind {
     pub const STATIC_METHOD: u8 = 22;
     pub const CLASS_METHOD: u8 = 23;
     pub const SUPER: u8 = 24;
+    pub const WIDE_RANGE: u8 = 25;
+    pub const NAN: u8 = 26;
 }

@@ -87,13 +87,15 @@ pub(super) fn arithmetic(op: BinaryOp, left: Value, right: Value) -> Option<Valu
         return small_binary(op, left, right);
     }
     let (left, right) = (real(left)?, real(right)?);
-    Some(Value::float(match op {
+    let result = match op {
         BinaryOp::Add => left + right,
         BinaryOp::Subtract => left - right,
         BinaryOp::Multiply => left * right,
         BinaryOp::Divide if right != 0.0 => left / right,
         _ => return None,
-    }))
+    };
+    // A NaN is an object.
+    (!result.is_nan()).then_some(Value::float(result))
 }
 
 /// A float, or an int that is small enough to be one exactly.

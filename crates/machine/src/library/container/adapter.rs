@@ -184,7 +184,14 @@ fn reversed_plain(heap: &mut Heap, sequence: Value) -> Result<Value> {
         View::Tuple(items) => (Type::Reversed, items.len()),
         View::Str(text) => (Type::Reversed, text.len()),
         View::Bytes(bytes) => (Type::Reversed, bytes.len()),
-        View::Range(range) => return range_iterator(heap, super::range::reversed(range)?),
+        View::Range(_) | View::Other(Object::WideRange(_)) => {
+            if let View::Range(range) = heap.view(&sequence)?
+                && let Some(range) = super::range::reversed(range)
+            {
+                return range_iterator(heap, range);
+            }
+            return super::wide_range::Wide::read(heap, sequence)?.reversed_iterator(heap);
+        }
         View::Dict(_) => return reversed_dict(heap, sequence, DictPart::Keys),
         View::Other(&Object::DictView { dict, part }) => return reversed_dict(heap, dict, part),
         _ => {

@@ -63,6 +63,12 @@ pub fn next_native(heap: &mut Heap, iterator: Value) -> Result<Option<Value>> {
     heap.charge(1)?;
     let state = state(heap, iterator)?.clone();
     let found = match state.class {
+        Type::RangeIterator if state.extra.is_none() => {
+            let range = super::wide_range::Wide::read(heap, state.source)?;
+            let Some(item) = range.item(state.position) else { return Ok(None) };
+            state_mut(heap, iterator)?.position = state.position.saturating_add(1);
+            return heap.new_int(item).map(Some);
+        }
         Type::RangeIterator => return next_of_range(state_mut(heap, iterator)?),
         Type::Enumerate => {
             let item = next_native(heap, state.source)?;

@@ -9,9 +9,10 @@ use std::cmp::Ordering;
 use smallvec::SmallVec;
 
 use super::is_set_view;
+use super::wide_range::Wide;
 use crate::bytecode::Comparison;
 use crate::error::{Interrupt, Result, raise, type_error};
-use crate::heap::{Dict, DictPart, Heap, Object, Range, View};
+use crate::heap::{Dict, DictPart, Heap, Object, Range, View, check_identity};
 use crate::library::number;
 use crate::machine::Machine;
 use crate::types::Type;
@@ -82,7 +83,7 @@ fn compare_by_twin(
 #[inline]
 pub fn same(heap: &Heap, left: Value, right: Value) -> Result<Option<bool>> {
     if let Some(equal) = same_by_bits(left, right) {
-        return Ok(Some(equal));
+        return if equal { check_identity(left).map(|()| Some(true)) } else { Ok(Some(false)) };
     }
     parts_equal(heap, Parts::Items(&[left], &[right]))
 }
@@ -158,6 +159,7 @@ fn likeness_of_items<'a>(
     right: &'a Value,
 ) -> Result<Likeness<'a>> {
     if let Some(equal) = same_by_bits(*left, *right) {
+        check_identity(*left)?;
         return Ok(Likeness::Known(equal));
     }
     if heap.special(*left, "__eq__")?.is_some() || heap.special(*right, "__eq__")?.is_some() {
@@ -176,6 +178,12 @@ fn likeness<'a>(heap: &'a Heap, left: View<'a>, right: View<'a>) -> Result<Liken
             return Ok(Likeness::Depends(Parts::Entries(left.entries(), right)));
         }
         (View::Range(left), View::Range(right)) => ranges_equal(left, right),
+        (View::Other(Object::WideRange(_)), _) | (_, View::Other(Object::WideRange(_))) => {
+            match (Wide::of(heap, left)?, Wide::of(heap, right)?) {
+                (Some(left), Some(right)) => left.has_same_items(&right),
+                _ => return Ok(Likeness::Unrelated),
+            }
+        }
         (
             View::Other(Object::Method { function, receiver }),
             View::Other(Object::Method { function: other_function, receiver: other_receiver }),

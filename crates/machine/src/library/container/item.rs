@@ -22,7 +22,8 @@ pub fn get_item(machine: &mut Machine, container: Value, key: Value) -> Result<V
             Selection::Slice(span) => get_slice(&mut machine.heap, container, span),
         },
         View::Str(_) | View::Bytes(_) => text::get_item(machine, container, key),
-        View::Range(range) => range::get_item(machine, range, key),
+        View::Range(range) => range::get_item(machine, container, range, key),
+        View::Other(Object::WideRange(_)) => machine.ask("_range_item", &[container, key]),
         _ => Err(refusal(&machine.heap, container, "is not subscriptable")),
     }
 }
@@ -41,7 +42,7 @@ pub fn set_item(machine: &mut Machine, container: Value, key: Value, value: Valu
                 set_slice(&mut machine.heap, container, span, items)
             }
         },
-        _ => Err(refusal(&machine.heap, container, "does not support item assignment")),
+        _ => refuse_change(machine, container, key, "does not support item assignment"),
     }
 }
 
@@ -57,8 +58,21 @@ pub fn delete_item(machine: &mut Machine, container: Value, key: Value) -> Resul
             }
             Selection::Slice(span) => delete_slice(&mut machine.heap, container, span),
         },
-        _ => Err(refusal(&machine.heap, container, "doesn't support item deletion")),
+        _ => refuse_change(machine, container, key, "doesn't support item deletion"),
     }
+}
+
+/// CPython converts the index for anything like a sequence before it finds that it cannot change
+/// it. May ask.
+fn refuse_change(machine: &mut Machine, container: Value, key: Value, problem: &str) -> Result<()> {
+    let has_length = length(machine, container)?.is_some();
+    if (has_length || machine.heap.instance(container)?.is_some())
+        && is_index(&machine.heap, key)?
+        && machine.index(key)?.as_int().is_none()
+    {
+        return Err(raise(Type::IndexError, "cannot fit 'int' into an index-sized integer"));
+    }
+    Err(refusal(&machine.heap, container, problem))
 }
 
 /// Resolves a key against a list or a tuple. `role` names the index in an error. May ask.
@@ -148,6 +162,9 @@ pub fn contains(machine: &mut Machine, container: Value, item: Value) -> Result<
         View::Str(_) | View::Bytes(_) => return text::contains(machine, container, item),
         View::List(items) | View::Tuple(items) => search(heap, items, item)?.is_found(),
         View::Range(range) => range::search(heap, range, item)?.is_found(),
+        View::Other(Object::WideRange(_)) => {
+            Some(!machine.ask("_range_find", &[container, item])?.is_none())
+        }
         View::Other(&Object::DictView { dict, part }) => {
             return view_contains(machine, container, dict, part, item);
         }
@@ -208,6 +225,9 @@ pub fn length(machine: &Machine, value: Value) -> Result<Option<u64>> {
         View::Str(_) => heap.char_count(value)?,
         View::Bytes(bytes) => bytes.len(),
         View::Range(range) => return Ok(Some(range.len())),
+        View::Other(Object::WideRange(_)) => {
+            return Ok(Some(super::wide_range::Wide::read(heap, value)?.saturated_length()));
+        }
         View::Other(Object::DictView { dict, .. }) => heap.dict(*dict)?.len(),
         _ => return Ok(None),
     };

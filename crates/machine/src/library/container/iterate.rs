@@ -9,6 +9,7 @@
 //! | str | the string | | the next offset in bytes |
 //! | reversed, of a list too | the sequence | | the index or offset just past the next item |
 //! | range | the stop | the step | the next value |
+//! | range, beyond 64 bits | the range | `None` | the next index |
 //! | dict, set | the table | its size at the start | items given × 2³² + the next entry |
 //! | dict, reversed | the table | its size at the start | the same, just past the next entry |
 //! | `iterator` | an instance with `__getitem__` | | the next index |
@@ -59,6 +60,9 @@ pub fn builtin_iter(machine: &mut Machine, value: Value) -> Result<Option<Value>
         View::Str(_) => Type::StrIterator,
         View::Bytes(_) => Type::BytesIterator,
         View::Range(range) => return range_iterator(heap, range).map(Some),
+        View::Other(Object::WideRange(_)) => {
+            return super::wide_range::iterator(heap, value).map(Some);
+        }
         View::Dict(_) => return table_iterator(heap, Type::DictKeyIterator, value),
         View::Set(_) | View::FrozenSet(_) => return table_iterator(heap, Type::SetIterator, value),
         View::Other(&Object::DictView { dict, part }) => {

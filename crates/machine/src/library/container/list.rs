@@ -102,10 +102,16 @@ fn repeated(machine: &mut Machine, sequence: Value, times: Value) -> Result<Opti
 /// gave before it failed stays. May delegate.
 pub fn extend(machine: &mut Machine, list: Value, iterable: Value, result: Value) -> Result<Value> {
     let is_iterator = matches!(machine.heap.object(iterable)?, Some(Object::Iterator(_)));
-    if !is_iterator && let Some(mut items) = drain(machine, iterable)? {
+    if !is_iterator
+        && !has_own_length(&machine.heap, iterable)?
+        && let Some(mut items) = drain(machine, iterable)?
+    {
         machine.heap.grow(items.len() * VALUE_BYTES)?;
         machine.heap.list_mut(list)?.append(&mut items);
         return Ok(result);
+    }
+    if has_own_length(&machine.heap, iterable)? {
+        return machine.delegate("_list_extend_measured", &[list, iterable, result]);
     }
     let Some(iterator) = native_iterator(machine, iterable)? else {
         return machine.delegate("_list_extend", &[list, iterable, result]);
@@ -114,6 +120,12 @@ pub fn extend(machine: &mut Machine, list: Value, iterable: Value, result: Value
         machine.heap.append(list, item)?;
     }
     Ok(result)
+}
+
+/// CPython asks an iterable for its length before it makes a sequence of it, which can be seen.
+pub fn has_own_length(heap: &Heap, iterable: Value) -> Result<bool> {
+    let has = |name| heap.special(iterable, name).map(|method| method.is_some());
+    Ok(heap.instance(iterable)?.is_some() && (has("__len__")? || has("__length_hint__")?))
 }
 
 pub fn remove_at(heap: &mut Heap, list: Value, index: usize) -> Result<Value> {
@@ -125,6 +137,9 @@ fn list(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let ([], [Some(iterable)]) = args.bind([], [""])? else {
         return machine.heap.new_list(Vec::new());
     };
+    if has_own_length(&machine.heap, iterable)? {
+        return machine.delegate("_list_of_measured", &[iterable]);
+    }
     if let Some(items) = drain(machine, iterable)? {
         return machine.heap.new_list(items);
     }
@@ -143,6 +158,10 @@ fn tuple(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let items = match args.bind([], [""])? {
         ([], [Some(same)]) if matches!(machine.heap.view(&same)?, View::Tuple(_)) => {
             return Ok(same);
+        }
+        ([], [Some(iterable)]) if has_own_length(&machine.heap, iterable)? => {
+            let list = machine.ask("_list_of_measured", &[iterable])?;
+            machine.collect_last(list)?
         }
         ([], [Some(iterable)]) => machine.collect_last(iterable)?,
         ([], [None]) => Vec::new(),

@@ -17,6 +17,7 @@ mod reduce;
 mod set;
 pub mod slice;
 mod sort;
+pub mod wide_range;
 
 pub use advance::{Step, advance};
 pub use compare::compare;

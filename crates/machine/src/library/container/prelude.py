@@ -216,6 +216,37 @@ def _list_extend(items, iterable, result):
     return result
 
 
+def _list_of_measured(iterable):
+    items = []
+    return _list_extend_measured(items, iterable, items)
+
+
+def _list_extend_measured(items, iterable, result):
+    # `enumerate` calls `__iter__` now, and only once.
+    numbered = enumerate(list.copy(items) if _plain(iterable) is items else iterable)
+    _check_length_hint(iterable)
+    for _, item in numbered:
+        items.append(item)
+    return result
+
+
+def _check_length_hint(iterable):
+    try:
+        return len(iterable)
+    except TypeError:
+        pass
+    try:
+        hint = _special(iterable, "__length_hint__")()
+    except TypeError:
+        return
+    if hint is NotImplemented:
+        return
+    if not isinstance(hint, int):
+        raise TypeError(f"__length_hint__ must be an integer, not {type(hint).__name__}")
+    if hint < 0:
+        raise ValueError("__length_hint__() should return >= 0")
+
+
 def _list_remove(items, wanted):
     for index, item in enumerate(items):
         if item is wanted or item == wanted:
@@ -268,6 +299,48 @@ def _slice_indices(start, stop, step, length):
     if step > 0:
         return clamped(start, lowest), clamped(stop, highest), step
     return clamped(start, highest), clamped(stop, lowest), step
+
+
+# Ranges, of any width.
+
+
+def _range_length(numbers):
+    return max(-((numbers.start - numbers.stop) // numbers.step), 0)
+
+
+def _range_item(numbers, key):
+    length, first, step = _range_length(numbers), numbers.start, numbers.step
+    if type(key) is slice:
+        start, stop, stride = key.indices(length)
+        return range(first + start * step, first + stop * step, stride * step)
+    if _special(key, "__index__") is None:
+        raise TypeError(f"range indices must be integers or slices, not {type(key).__name__}")
+    index = range(key).stop
+    if not -length <= index < length:
+        raise IndexError("range object index out of range")
+    return first + index % length * step
+
+
+def _range_find(numbers, wanted):
+    if type(wanted) is int or type(wanted) is bool:
+        index, rest = divmod(wanted - numbers.start, numbers.step)
+        return index if rest == 0 and 0 <= index < _range_length(numbers) else None
+    for index, number in enumerate(numbers):
+        if number == wanted:
+            return index
+
+
+def _range_count(numbers, wanted):
+    if type(wanted) is int or type(wanted) is bool:
+        return int(wanted in numbers)
+    return _count_among(numbers, wanted)
+
+
+def _range_index(numbers, wanted):
+    index = _range_find(numbers, wanted)
+    if index is None:
+        raise ValueError(f"{wanted!r} is not in range")
+    return index
 
 
 # Dicts and their views.

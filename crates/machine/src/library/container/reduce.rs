@@ -65,7 +65,7 @@ fn add_small_numbers(left: Value, right: Value) -> Option<Value> {
         return left.checked_add(right).map(Value::int);
     }
     let real = |number: Value| number.as_float().or(number.as_int().map(|whole| whole as f64));
-    Some(Value::float(real(left)? + real(right)?))
+    Some(real(left)? + real(right)?).filter(|sum| !sum.is_nan()).map(Value::float)
 }
 
 struct Extreme {

@@ -16,7 +16,13 @@ def _list_sort(target, key, reverse):
     items = target.copy()
     target.clear()
     try:
-        items = _sorted_list(items, key, reverse)
+        keys = items if key is None else [key(item) for item in items]
+        try:
+            items = _sorted_by_keys(items, keys, reverse)
+        except BaseException as error:
+            if len(items) >= 64:
+                _unsupported(f"the order that `sort` leaves 64 or more items in after {error!r}")
+            raise
         was_changed = len(target) > 0
     finally:
         target[:] = items
@@ -28,10 +34,14 @@ def _sorted_by_program(items, keys, reverse):
     positions = list(range(len(items)))
     if reverse:
         positions.reverse()
-    positions = _sort_positions(positions, keys)
-    if reverse:
-        positions.reverse()
-    return [items[position] for position in positions]
+    try:
+        positions = _sort_positions(positions, keys)
+    finally:
+        # A sort that fails leaves its work half done.
+        if reverse:
+            positions.reverse()
+        items[:] = [items[position] for position in positions]
+    return items
 
 
 def _sort_positions(positions, keys):
@@ -57,17 +67,20 @@ def _sort_leading_run(positions, keys):
 
 def _sort_by_insertion(positions, keys):
     done = _sort_leading_run(positions, keys)
-    for position in positions[len(done) :]:
-        key = keys[position]
-        low = 0
-        high = len(done)
-        while low < high:
-            middle = (low + high) >> 1
-            if key < keys[done[middle]]:
-                high = middle
-            else:
-                low = middle + 1
-        done.insert(low, position)
+    try:
+        for position in positions[len(done) :]:
+            key = keys[position]
+            low = 0
+            high = len(done)
+            while low < high:
+                middle = (low + high) >> 1
+                if key < keys[done[middle]]:
+                    high = middle
+                else:
+                    low = middle + 1
+            done.insert(low, position)
+    finally:
+        positions[: len(done)] = done
     return done
 
 

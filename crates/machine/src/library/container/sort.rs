@@ -8,9 +8,8 @@
 
 use std::cmp::Ordering;
 
-use super::compare::{Order, incomparable, order};
+use super::compare::{Order, order};
 use super::iterate::drain;
-use crate::bytecode::Comparison;
 use crate::error::{Interrupt, Result, type_error, unsupported};
 use crate::heap::{Heap, VALUE_BYTES, View};
 use crate::library::{Args, Native};
@@ -185,10 +184,8 @@ impl Sorter<'_> {
                 Err(unsupported("sorting 64 or more items that have no order, as NaN").into())
             }
             Order::Known(order) => Ok(order == Some(Ordering::Less)),
-            Order::Incomparable(left, right) => {
-                Err(incomparable(self.heap, Comparison::Less, left, right).into())
-            }
-            Order::NeedsProgram => Err(Halt::NeedsProgram),
+            // The twin meets the same error, and knows what a failed sort leaves behind.
+            Order::Incomparable(..) | Order::NeedsProgram => Err(Halt::NeedsProgram),
         }
     }
 

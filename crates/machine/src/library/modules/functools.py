@@ -1,4 +1,6 @@
-"""`functools`, without its caches: one made at a top level would be frozen."""
+"""`functools`."""
+
+from _records import namedtuple as _namedtuple
 
 _namespace = _native("records.namespace")
 
@@ -118,3 +120,110 @@ class _KeyWrapper:
 
 def cmp_to_key(mycmp):
     return partial(_KeyWrapper, mycmp)
+
+
+_CacheInfo = _namedtuple("CacheInfo", ["hits", "misses", "maxsize", "currsize"])
+
+
+class _lru_cache_wrapper:
+    """One that a top level made is frozen with it. It still gives what it holds, but a miss is
+    `Unsupported`: if the result were not kept, the program could see the function run again."""
+
+    def __init__(self, function, maxsize, typed):
+        # The entries, with the least recently used first; and the numbers of hits and misses.
+        self._parts = (function, maxsize, typed, {}, [0, 0])
+
+    def _is_frozen(self):
+        try:
+            self._parts[4][0] += 0
+        except TypeError:
+            return True
+        return False
+
+    def _require_unfrozen(self, action):
+        if self._is_frozen():
+            _unsupported(f"{action} a cache that was frozen with its top level (make it inside a function)")
+
+    def __call__(self, /, *args, **keywords):
+        function, maxsize, typed, entries, counts = self._parts
+        if maxsize == 0:
+            if not self._is_frozen():
+                counts[1] += 1
+            return function(*args, **keywords)
+        key = (*args, _ABSENT, *keywords.items()) if keywords else args
+        if typed:
+            key = (*key, *map(type, args), *map(type, keywords.values()))
+        elif len(key) == 1 and type(key[0]) in (int, str):
+            key = key[0]
+        if key in entries:
+            if not self._is_frozen():
+                counts[0] += 1
+                if maxsize is not None:
+                    entries[key] = entries.pop(key)
+            return entries[key]
+        self._require_unfrozen("adding to")
+        counts[1] += 1
+        result = function(*args, **keywords)
+        if maxsize is None:
+            entries[key] = result
+        elif key not in entries:
+            if len(entries) >= maxsize:
+                del entries[next(iter(entries))]
+            entries[key] = result
+        return result
+
+    def __get__(self, instance, owner=None):
+        return self if instance is None else _bound_cache(self, instance)
+
+    def __copy__(self):
+        return self
+
+    def __deepcopy__(self, memo):
+        return self
+
+    def cache_info(self):
+        self._require_unfrozen("counting the uses of")
+        _, maxsize, _, entries, counts = self._parts
+        return _CacheInfo(*counts, maxsize, len(entries))
+
+    def cache_clear(self):
+        self._require_unfrozen("clearing")
+        self._parts[3].clear()
+        self._parts[4][:] = [0, 0]
+
+    def cache_parameters(self):
+        return {"maxsize": self._parts[1], "typed": self._parts[2]}
+
+
+class _bound_cache:
+    def __init__(self, function, instance):
+        self.__func__, self.__self__ = function, instance
+
+    def __call__(self, /, *args, **keywords):
+        return self.__func__(self.__self__, *args, **keywords)
+
+    def __getattr__(self, name):
+        return getattr(self.__func__, name)
+
+    def __eq__(self, other):
+        return type(other) is _bound_cache and self.__func__ is other.__func__ and self.__self__ is other.__self__
+
+
+def lru_cache(maxsize=128, typed=False):
+    if isinstance(maxsize, int):
+        maxsize = max(maxsize, 0)
+    elif callable(maxsize) and isinstance(typed, bool):
+        return lru_cache(128, typed)(maxsize)
+    elif maxsize is not None:
+        raise TypeError("Expected first argument to be an integer, a callable, or None")
+
+    def decorating_function(function):
+        if not callable(function):
+            raise TypeError("the first argument must be callable")
+        return update_wrapper(_lru_cache_wrapper(function, maxsize, typed), function)
+
+    return decorating_function
+
+
+def cache(function, /):
+    return lru_cache(None)(function)

@@ -56,7 +56,7 @@ fn int_of(machine: &mut Machine, value: Value) -> Result<Value> {
     if let Some(int) = exact_int(&machine.heap, value)? {
         return Ok(int);
     }
-    if let Some(float) = machine.heap.plain(value)?.as_float() {
+    if let Some(float) = machine.heap.float(machine.heap.plain(value)?)? {
         return convert::float_to_int(&mut machine.heap, float);
     }
     if let Some(int) = machine.ask_int(value, "__index__")? {
@@ -87,8 +87,11 @@ fn int_of_text(machine: &mut Machine, value: Value, base: u32) -> Result<Option<
 
 fn new_float(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let ([], [Some(value)]) = args.bind([], [""])? else { return Ok(Value::float(0.0)) };
+    if machine.heap.float(value)?.is_some() {
+        return Ok(value);
+    }
     if let Some(float) = machine.try_real(value)? {
-        return Ok(Value::float(float));
+        return machine.heap.new_float(float);
     }
     let Some(text) = text_to_parse(&machine.heap, &value)? else {
         let class = machine.heap.type_name(value);
@@ -97,7 +100,7 @@ fn new_float(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
         );
     };
     if let Some(float) = parse::float(&text) {
-        return Ok(Value::float(float));
+        return machine.heap.new_float(float);
     }
     Err(value_error(format!("could not convert string to float: {}", quote(machine, value)?)))
 }
@@ -122,7 +125,7 @@ fn abs(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     }
     match Number::of(machine.heap.plain_view(&value)?) {
         Some(Number::Int(_)) => int::absolute(&mut machine.heap, value),
-        Some(Number::Float(float)) => Ok(Value::float(float.abs())),
+        Some(Number::Float(float)) => machine.heap.new_float(float.abs()),
         None => {
             let class = machine.heap.type_name(value);
             Err(type_error(format!("bad operand type for abs(): '{class}'")))

@@ -20,7 +20,7 @@ pub fn has_operator(op: BinaryOp) -> bool {
 
 pub fn binary(heap: &mut Heap, op: BinaryOp, left: f64, right: f64) -> Result<Value> {
     let divisor = |message| if right == 0.0 { Err(zero_division(message)) } else { Ok(right) };
-    Ok(Value::float(match op {
+    let result = match op {
         BinaryOp::Add => left + right,
         BinaryOp::Subtract => left - right,
         BinaryOp::Multiply => left * right,
@@ -30,10 +30,12 @@ pub fn binary(heap: &mut Heap, op: BinaryOp, left: f64, right: f64) -> Result<Va
         BinaryOp::Power => power(left, right)?,
         BinaryOp::DivMod => {
             let (quotient, remainder) = divide(left, divisor("float divmod()")?);
-            return heap.new_tuple([Value::float(quotient), Value::float(remainder)]);
+            let parts = [heap.new_float(quotient)?, heap.new_float(remainder)?];
+            return heap.new_tuple(parts);
         }
         _ => return Err(fault("floats have no such operator")),
-    }))
+    };
+    heap.new_float(result)
 }
 
 /// The remainder is exact, so the quotient comes from it: `floor(a / b)` could be off by one.

@@ -15,10 +15,14 @@ pub const NATIVES: &[Native] = &[
     Native::getter("float.imag", |_, _| Ok(Value::float(0.0))),
     Native::method("float.conjugate", itself),
     Native::method("float.as_integer_ratio", as_integer_ratio),
-    Native::method("float.is_integer", |_, args| Ok(Value::bool(receiver(args)?.fract() == 0.0))),
+    Native::method("float.is_integer", |machine, args| {
+        Ok(Value::bool(receiver(machine, args)?.fract() == 0.0))
+    }),
     Native::method("float.hex", hex),
     Native::static_method("float.fromhex", fromhex),
-    Native::method("float.__abs__", |_, args| Ok(Value::float(receiver(args)?.abs()))),
+    Native::method("float.__abs__", |machine, args| {
+        Ok(Value::float(receiver(machine, args)?.abs()))
+    }),
     Native::method("float.__ceil__", |machine, args| to_int(machine, args, f64::ceil)),
     Native::method("float.__float__", itself),
     Native::method("float.__floor__", |machine, args| to_int(machine, args, f64::floor)),
@@ -28,21 +32,22 @@ pub const NATIVES: &[Native] = &[
 ];
 
 /// The receiver of a method that takes no arguments.
-fn receiver(args: Args<'_>) -> Result<f64> {
+fn receiver(machine: &Machine, args: Args<'_>) -> Result<f64> {
     let [receiver] = args.exactly()?;
-    receiver.as_float().ok_or_else(|| args.error("needs a float"))
+    machine.heap.float(receiver)?.ok_or_else(|| args.error("needs a float"))
 }
 
-fn itself(_: &mut Machine, args: Args<'_>) -> Result<Value> {
-    receiver(args).map(Value::float)
+fn itself(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    receiver(machine, args).map(|_| args.positional[0])
 }
 
 fn to_int(machine: &mut Machine, args: Args<'_>, rounding: fn(f64) -> f64) -> Result<Value> {
-    float_to_int(&mut machine.heap, rounding(receiver(args)?))
+    let whole = rounding(receiver(machine, args)?);
+    float_to_int(&mut machine.heap, whole)
 }
 
 fn as_integer_ratio(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
-    let number = receiver(args)?;
+    let number = receiver(machine, args)?;
     if number.is_nan() {
         return Err(value_error("cannot convert NaN to integer ratio"));
     }
@@ -63,7 +68,7 @@ fn as_integer_ratio(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 }
 
 fn hex(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
-    machine.heap.new_str(float_text::hex(receiver(args)?))
+    machine.heap.new_str(float_text::hex(receiver(machine, args)?))
 }
 
 fn fromhex(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
@@ -76,7 +81,7 @@ fn fromhex(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 
 fn round_method(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let ([receiver], [places]) = args.bind([""], [""])?;
-    let number = receiver.as_float().ok_or_else(|| args.error("needs a float"))?;
+    let number = machine.heap.float(receiver)?.ok_or_else(|| args.error("needs a float"))?;
     round(machine, number, places.filter(|places| !places.is_none()))
 }
 

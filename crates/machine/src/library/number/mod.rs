@@ -149,7 +149,7 @@ pub fn binary(
 pub fn unary(machine: &mut Machine, op: UnaryOp, operand: Value) -> Result<Option<Value>> {
     match (op, Number::of(machine.heap.view(&operand)?)) {
         (_, Some(Number::Int(_))) => int::unary(&mut machine.heap, op, operand).map(Some),
-        (UnaryOp::Negative, Some(Number::Float(float))) => Ok(Some(Value::float(-float))),
+        (UnaryOp::Negative, Some(Number::Float(float))) => machine.heap.new_float(-float).map(Some),
         (UnaryOp::Positive, Some(Number::Float(_))) => Ok(Some(operand)),
         _ => Ok(None),
     }
@@ -215,7 +215,7 @@ impl Machine {
     /// A real number as a float, by `__float__` or `__index__` if need be. May ask.
     #[inline]
     pub(crate) fn real(&mut self, value: Value) -> Result<f64> {
-        if let Some(float) = self.heap.plain(value)?.as_float() {
+        if let Some(float) = self.heap.float(self.heap.plain(value)?)? {
             return Ok(float);
         }
         self.try_real(value)?.ok_or_else(|| {
@@ -225,7 +225,7 @@ impl Machine {
 
     fn try_real(&mut self, value: Value) -> Result<Option<f64>> {
         if let Some(answer) = self.ask_special(value, "__float__", &[])? {
-            return self.heap.plain(answer)?.as_float().map(Some).ok_or_else(|| {
+            return self.heap.float(self.heap.plain(answer)?)?.map(Some).ok_or_else(|| {
                 let class = self.heap.type_name(answer);
                 type_error(format!("__float__ returned non-float (type {class})"))
             });

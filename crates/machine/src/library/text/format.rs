@@ -34,6 +34,29 @@ impl Machine {
         }
     }
 
+    /// Whether the text of a value can change, as it can if it has parts.
+    pub(super) fn has_changing_text(&self, value: Value) -> Result<bool> {
+        let is_flat =
+            matches!(self.heap.view(&value)?, View::Str(_) | View::Bytes(_) | View::BigInt(_));
+        Ok(value.as_object().is_some() && !is_flat)
+    }
+
+    /// A conversion, by asking if `asks` and the text can change. See `with_stable_reads`.
+    pub(super) fn convert_stably(
+        &mut self,
+        value: Value,
+        conversion: Conversion,
+        asks: bool,
+    ) -> Result<Value> {
+        let helper = match conversion {
+            Conversion::Str if asks && self.has_changing_text(value)? => "_format_str",
+            Conversion::Repr if asks && self.has_changing_text(value)? => "_format_repr",
+            Conversion::Ascii if asks && self.has_changing_text(value)? => "_format_ascii",
+            _ => return self.convert(value, conversion),
+        };
+        self.ask(helper, &[value])
+    }
+
     /// What a field's `!s`, `!r` or `!a` does. May ask.
     #[inline]
     pub(super) fn convert(&mut self, value: Value, conversion: Conversion) -> Result<Value> {

@@ -84,6 +84,9 @@ pub fn layout(heap: &Heap, value: Value) -> Result<Option<Layout>> {
     }
 }
 
+/// Just under the 4,300 digits that an integer may print.
+const SHOWN_BOUND_BITS_MAX: u64 = 14_280;
+
 /// The `repr` of anything that has no layout, and is neither a number nor text.
 pub fn label(heap: &Heap, value: Value) -> Result<String> {
     Ok(match heap.view(&value)? {
@@ -92,6 +95,20 @@ pub fn label(heap: &Heap, value: Value) -> Result<String> {
         View::Ellipsis => "Ellipsis".to_owned(),
         View::Range(Range { start, stop, step: 1 }) => format!("range({start}, {stop})"),
         View::Range(Range { start, stop, step }) => format!("range({start}, {stop}, {step})"),
+        View::Other(&Object::WideRange([start, stop, step])) => {
+            let digits = |bound: Value| match heap.view(&bound)? {
+                View::BigInt(number) if number.bits() > SHOWN_BOUND_BITS_MAX => {
+                    Err(crate::error::unsupported("printing a range of thousands of digits"))
+                }
+                View::BigInt(number) => {
+                    heap.charge(number.bits() as usize).map(|()| number.to_string())
+                }
+                _ => Ok(bound.as_int().unwrap_or(0).to_string()),
+            };
+            let step =
+                if step == Value::int(1) { String::new() } else { format!(", {}", digits(step)?) };
+            format!("range({}, {}{step})", digits(start)?, digits(stop)?)
+        }
         View::Instance(Instance { class, .. }) => format!("<{} object>", class_path(heap, *class)?),
         View::Type(_) | View::Other(Object::Class(_)) => {
             format!("<class '{}'>", class_path(heap, value)?)

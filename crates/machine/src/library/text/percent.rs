@@ -8,6 +8,7 @@ use super::bytes::as_bytes;
 use super::convert::{character, short_decimal};
 use super::kind::{Text, charge_units, part, raw};
 use super::sequence::is_index;
+use crate::bytecode::Conversion;
 use crate::error::{Result, key_error, raise, type_error, value_error};
 use crate::heap::{Heap, Object, View};
 use crate::library::number;
@@ -39,6 +40,8 @@ struct Filler<'a, T: ?Sized> {
     mapping: Option<Value>,
     /// The arguments that are left, the next one last.
     arguments: SmallVec<[Value; 8]>,
+    /// See `Machine::with_stable_reads`.
+    asks: bool,
     out: Vec<u8>,
     class: PhantomData<T>,
 }
@@ -48,6 +51,15 @@ pub fn fill<T: Text + ?Sized>(
     machine: &mut Machine,
     template: Value,
     operand: Value,
+) -> Result<Value> {
+    machine.with_stable_reads(|machine, asks| fill_once::<T>(machine, template, operand, asks))
+}
+
+fn fill_once<T: Text + ?Sized>(
+    machine: &mut Machine,
+    template: Value,
+    operand: Value,
+    asks: bool,
 ) -> Result<Value> {
     let heap = &machine.heap;
     let bytes = SmallVec::<[u8; 128]>::from_slice(raw::<T>(heap, &template)?);
@@ -59,7 +71,7 @@ pub fn fill<T: Text + ?Sized>(
     let mapping = is_mapping::<T>(heap, operand)?.then_some(operand);
     let out = Vec::with_capacity(bytes.len() + 32);
     let (bytes, class) = (&bytes[..], PhantomData::<T>);
-    Filler { machine, template, bytes, cursor: 0, mapping, arguments, out, class }.fill()
+    Filler { machine, template, bytes, cursor: 0, mapping, arguments, asks, out, class }.fill()
 }
 
 fn is_mapping<T: Text + ?Sized>(heap: &Heap, operand: Value) -> Result<bool> {
@@ -112,11 +124,13 @@ impl<T: Text + ?Sized> Filler<'_, T> {
             b'd' | b'i' | b'u' | b'o' | b'x' | b'X' => return self.integer(&field, kind, value),
             b'e' | b'E' | b'f' | b'F' | b'g' | b'G' => return self.float(&field, kind, value),
             b'c' => return self.unit(&field, value),
-            b's' if T::IS_STR => self.machine.str(value)?,
-            b'r' if T::IS_STR => self.machine.repr(value)?,
-            b'a' if T::IS_STR => self.machine.ascii(value)?,
+            b's' if T::IS_STR => self.machine.convert_stably(value, Conversion::Str, self.asks)?,
+            b'r' if T::IS_STR => self.machine.convert_stably(value, Conversion::Repr, self.asks)?,
+            b'a' if T::IS_STR => {
+                self.machine.convert_stably(value, Conversion::Ascii, self.asks)?
+            }
             b'r' | b'a' => {
-                let text = self.machine.ascii(value)?;
+                let text = self.machine.convert_stably(value, Conversion::Ascii, self.asks)?;
                 self.machine.heap.str(&text)?.as_bytes().piece().store(&mut self.machine.heap)?
             }
             b's' | b'b' if !T::IS_STR => as_bytes(self.machine, value)?.unwrap_or(value),
@@ -145,7 +159,9 @@ impl<T: Text + ?Sized> Filler<'_, T> {
         let key = part::<T>(&mut self.machine.heap, self.template, start..self.cursor - 1)?;
         let heap = &self.machine.heap;
         match heap.object(mapping)? {
-            Some(Object::Dict(dict)) => heap.lookup(dict, key)?.ok_or_else(|| key_error(key)),
+            Some(Object::Dict(dict)) if !self.asks => {
+                heap.lookup(dict, key)?.ok_or_else(|| key_error(key))
+            }
             _ => self.machine.ask("_format_item", &[mapping, key]),
         }
     }

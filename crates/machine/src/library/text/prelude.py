@@ -39,6 +39,22 @@ def _format_attribute(value, name):
     return getattr(value, name)
 
 
+def _format_str(value):
+    return str(value)
+
+
+def _format_repr(value):
+    return repr(value)
+
+
+def _format_ascii(value):
+    return ascii(value)
+
+
+def _format_value(value, spec):
+    return format(value, spec)
+
+
 def _format_item(value, key):
     return value[key]
 

@@ -27,6 +27,8 @@ struct Filler<'a> {
     /// For `format_map`, which has this in place of the other two.
     mapping: Option<Value>,
     numbering: Numbering,
+    /// See `Machine::with_stable_reads`.
+    asks: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -47,13 +49,19 @@ fn format(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
         return Err(args.error("needs a string"));
     };
     let (keywords, numbering) = (args.keywords, Numbering::Undecided);
-    Filler { machine, positional, keywords, mapping: None, numbering }.fill_whole(*template)
+    machine.with_stable_reads(|machine, asks| {
+        Filler { machine, positional, keywords, mapping: None, numbering, asks }
+            .fill_whole(*template)
+    })
 }
 
 fn format_map(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [template, mapping] = args.exactly()?;
     let (mapping, numbering) = (Some(mapping), Numbering::Undecided);
-    Filler { machine, positional: &[], keywords: &[], mapping, numbering }.fill_whole(template)
+    machine.with_stable_reads(|machine, asks| {
+        Filler { machine, positional: &[], keywords: &[], mapping, numbering, asks }
+            .fill_whole(template)
+    })
 }
 
 impl Filler<'_> {
@@ -102,11 +110,14 @@ impl Filler<'_> {
                 return Err(value_error(format!("Unknown conversion specifier {other}")));
             }
         };
-        let value = self.machine.convert(value, conversion)?;
+        let value = self.machine.convert_stably(value, conversion, self.asks)?;
         let spec = match field.spec.contains('{') {
             true => self.fill(field.spec, nesting + 1)?,
             false => self.machine.heap.new_str(field.spec)?,
         };
+        if self.asks && self.machine.has_changing_text(value)? {
+            return self.machine.ask("_format_value", &[value, spec]);
+        }
         self.machine.format(value, Conversion::None, spec)
     }
 
@@ -144,7 +155,9 @@ impl Filler<'_> {
     fn item(&mut self, container: Value, key: Value) -> Result<Value> {
         let heap = &self.machine.heap;
         match heap.object(container)? {
-            Some(Object::Dict(dict)) => heap.lookup(dict, key)?.ok_or_else(|| key_error(key)),
+            Some(Object::Dict(dict)) if !self.asks => {
+                heap.lookup(dict, key)?.ok_or_else(|| key_error(key))
+            }
             _ => self.machine.ask("_format_item", &[container, key]),
         }
     }

@@ -24,11 +24,46 @@ def _forwards(ring, version, start, stop):
         raise RuntimeError("deque mutated during iteration")
 
 
-def _backwards(ring, version, length):
-    for index in range(length - 1, -1, -1):
-        if ring[_VERSION] != version:
+class _deque_iterator:
+    __module__ = "_collections"
+    __slots__ = ("_ring", "_version", "_left")
+
+    def __init__(self, ring):
+        self._ring, self._version, self._left = ring, ring[_VERSION], ring[_LENGTH]
+
+    def __iter__(self):
+        return self
+
+    def __next__(self):
+        ring, left = self._ring, self._left
+        if ring[_VERSION] != self._version:
+            self._left = 0
             raise RuntimeError("deque mutated during iteration")
-        yield ring[_slot(ring, index)]
+        if not left:
+            raise StopIteration
+        self._left = left - 1
+        return ring[_slot(ring, -left)]
+
+    def __length_hint__(self):
+        return self._left
+
+
+class _deque_reverse_iterator:
+    __module__ = "_collections"
+    __slots__ = ("_ring", "_version", "_left")
+    __init__ = _deque_iterator.__init__
+    __iter__ = _deque_iterator.__iter__
+    __length_hint__ = _deque_iterator.__length_hint__
+
+    def __next__(self):
+        ring, left = self._ring, self._left
+        if not left:
+            raise StopIteration
+        if ring[_VERSION] != self._version:
+            self._left = 0
+            raise RuntimeError("deque mutated during iteration")
+        self._left = left - 1
+        return ring[_slot(ring, left - 1)]
 
 
 def _each(ring):
@@ -139,11 +174,10 @@ class deque:
         return self._ring[_LENGTH]
 
     def __iter__(self):
-        return _each(self._ring)
+        return _deque_iterator(self._ring)
 
     def __reversed__(self):
-        ring = self._ring
-        return _backwards(ring, ring[_VERSION], ring[_LENGTH])
+        return _deque_reverse_iterator(self._ring)
 
     def __contains__(self, value):
         for item in _each(self._ring):

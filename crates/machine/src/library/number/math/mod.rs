@@ -144,14 +144,14 @@ fn binary(machine: &mut Machine, args: Args<'_>, function: fn(f64, f64) -> f64) 
     if result.is_nan() && !x.is_nan() && !y.is_nan() {
         return Err(domain_error());
     }
-    Ok(Value::float(result))
+    machine.heap.new_float(result)
 }
 
 fn pow(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let (x, y) = two_arguments(machine, args)?;
     let result = pxfm::f_pow(x, y);
     if result.is_finite() || !x.is_finite() || !y.is_finite() {
-        return Ok(Value::float(result));
+        return machine.heap.new_float(result);
     }
     Err(if result.is_nan() || x == 0.0 { domain_error() } else { range_error() })
 }
