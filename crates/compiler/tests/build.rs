@@ -55,3 +55,33 @@ fn a_cycle_is_named() {
     let error = built(&[("a.py", "import b"), ("b.py", "import a")]).err().unwrap();
     assert!(error.to_string().contains("Unsupported: a circular import, a -> b -> a"));
 }
+
+#[test]
+fn a_sibling_fails_where_it_is_first_imported() {
+    let Err(BuildError::Failed { output, failure }) = built(&[
+        ("main.py", "print(1)\nimport a\nprint('never')"),
+        ("a.py", "print(2)\nfrom b import x\nprint('never')"),
+        ("b.py", "print(3)\nx = 1 / 0"),
+    ]) else {
+        panic!("the build should fail");
+    };
+    assert_eq!((output.as_str(), failure.kind.as_str()), ("1\n2\n3\n", "ZeroDivisionError"));
+}
+
+#[test]
+fn what_would_differ_from_cpython_is_unsupported() {
+    let cached = ("cached.py", "import functools\n@functools.cache\ndef f(n): return n\nf(1)");
+    for (main, construct) in [
+        ("from typing import ClassVar as Shared", "another name for `ClassVar`"),
+        ("import dataclasses\nSeed = dataclasses.InitVar[int]", "another name for `InitVar`"),
+        ("TYPE_CHECKING = True\nif TYPE_CHECKING:\n import socket", "`TYPE_CHECKING` that is true"),
+        ("import functools\nfunctools.singledispatch", "`functools.singledispatch`"),
+        ("[*range(70), None].sort()", "64 or more items"),
+        ("{range(10**20)}", "a range beyond 64 bits as a key"),
+        ("import math\n[math.sin(math.nan)] == [math.sin(math.nan)]", "the identity of a NaN"),
+        ("from cached import f\nf(1)\nf(2)", "adding to a cache that was frozen"),
+    ] {
+        let error = built(&[("main.py", main), cached]).err().expect(main).to_string();
+        assert!(error.contains("Unsupported") && error.contains(construct), "{error}");
+    }
+}

@@ -1,6 +1,6 @@
 import os.path
 from . import sibling
-from math import sqrt, no_such_function
+from functools import reduce, singledispatch
 
 
 def late():

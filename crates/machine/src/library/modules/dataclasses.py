@@ -1,6 +1,7 @@
 """Dataclasses, whose methods are closures over a description of the fields: see records.rs.
 
 Annotations are never evaluated, so `ClassVar`, `InitVar` and `KW_ONLY` are known by their spelling.
+The compiler refuses to give them other names.
 """
 
 from copy import deepcopy as _deepcopy

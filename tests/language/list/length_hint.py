@@ -1,0 +1,23 @@
+def attempt(action):
+    try:
+        print(repr(action()))
+    except Exception as error:
+        print(type(error).__name__)
+
+
+class Measured:
+    def __init__(self, length):
+        self.length = length
+
+    def __iter__(self):
+        print("iter")
+        return iter([2, 1])
+
+    def __len__(self):
+        print("len")
+        return self.length
+
+
+for use in list, tuple, sorted, lambda x: sorted(set(x)), lambda x: [0, *x], lambda x: [].extend(x), lambda x: max(*x):
+    for length in 5, -1, "wrong":
+        attempt(lambda: use(Measured(length)))
