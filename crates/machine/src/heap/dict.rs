@@ -113,10 +113,15 @@ impl Dict {
         let (_, value) =
             std::mem::replace(&mut self.entries[position], (Value::UNBOUND, Value::NONE));
         self.holes += 1;
+        value
+    }
+
+    /// Lets the next key take the place of the last ones removed. In a dict only `popitem` does
+    /// this, as in CPython: an iterator must meet a key that replaced the one it has just given.
+    pub fn drop_trailing_holes(&mut self) {
         while self.entries.pop_if(|(key, _)| key.is_unbound()).is_some() {
             self.holes -= 1;
         }
-        value
     }
 }
 
@@ -214,7 +219,13 @@ impl Heap {
         let dict = self.dict(table)?;
         let Some(position) = self.find(dict, key)? else { return Ok(None) };
         let hash = self.hash_if_indexed(dict, key)?;
-        Ok(Some(self.dict_mut(table)?.remove_at(position, hash)))
+        let is_dict = matches!(self.view(&table)?, View::Dict(_));
+        let dict = self.dict_mut(table)?;
+        let value = dict.remove_at(position, hash);
+        if !is_dict {
+            dict.drop_trailing_holes();
+        }
+        Ok(Some(value))
     }
 
     fn hash_if_indexed(&self, dict: &Dict, key: Value) -> Result<Option<u32>> {

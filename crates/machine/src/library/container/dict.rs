@@ -205,10 +205,12 @@ fn pop(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 
 fn pop_item(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [dict] = args.exactly()?;
-    let Some((key, value)) = machine.heap.dict(dict)?.iter().next_back() else {
+    let last = Some(machine.heap.dict(dict)?).filter(|table| !table.is_empty());
+    let Some((key, value)) = last.and_then(|table| table.iter().next_back()) else {
         return Err(raise(Type::KeyError, "popitem(): dictionary is empty"));
     };
     machine.heap.remove(dict, key)?;
+    machine.heap.dict_mut(dict)?.drop_trailing_holes();
     machine.heap.new_tuple([key, value])
 }
 
