@@ -258,6 +258,9 @@ impl Machine {
                     class.name()
                 )));
             }
+            View::Other(Object::Generator(_)) if matches!(text, "__name__" | "__qualname__") => {
+                return Err(unsupported("renaming a generator"));
+            }
             _ => return Err(self.no_attribute(object, name)),
         };
         self.change_entry(object, table, name, value)

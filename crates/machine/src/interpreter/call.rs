@@ -148,6 +148,11 @@ impl Machine {
     }
 
     fn instantiate_unusual(&mut self, builtin: Type, call: &Call) -> Result<Flow> {
+        if !call.keywords.is_empty()
+            && matches!(builtin, Type::None | Type::Ellipsis | Type::NotImplemented)
+        {
+            return Err(type_error(format!("{} takes no arguments", builtin.name())));
+        }
         let value = match (builtin, call.positional.as_slice()) {
             (Type::None, []) => Value::NONE,
             (Type::Ellipsis, []) => Value::ELLIPSIS,

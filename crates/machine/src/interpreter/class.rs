@@ -191,6 +191,10 @@ fn object_new(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let (&class, positional) =
         args.positional.split_first().ok_or_else(|| args.error("needs a class"))?;
     let builtin = machine.heap.builtin_ancestor(class)?;
+    if builtin == Type::Bool && args.name == "int.__new__" {
+        // We find the same native for `bool.__new__`, which CPython allows, as for `int.__new__`.
+        return Err(unsupported("`__new__` of `bool`"));
+    }
     let owner = if builtin.is_exception() { Type::BaseException } else { builtin };
     let is_own = args.name.strip_suffix(".__new__") == Some(owner.name());
     // The other built-in classes have no `__new__` of their own here, so they all find `object`'s.
@@ -220,7 +224,10 @@ fn object_new(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let mut keywords = &[][..];
     if !matches!(builtin, Type::List | Type::Dict | Type::Set) {
         arguments.extend(positional);
-        keywords = args.keywords;
+        // These three take no keywords, and leave them to a subclass's own `__init__`.
+        let leaves_keywords = matches!(builtin, Type::Float | Type::Tuple | Type::FrozenSet)
+            && machine.heap.class_attribute(class, "__init__")?.is_some();
+        keywords = if leaves_keywords { &[] } else { args.keywords };
     }
     // A constructor may delegate, and its value is not yet ours, so it is asked for.
     let plain = match arguments.len() + keywords.len() {
@@ -263,6 +270,7 @@ fn type_of(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 
 fn mro(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [class] = args.exactly()?;
+    machine.check_bases_are_faithful(class)?;
     machine.heap.new_list(machine.ancestors(class)?)
 }
 

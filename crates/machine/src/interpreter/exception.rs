@@ -43,6 +43,11 @@ impl Machine {
         {
             return Err(unsupported("an `OSError` with a file name"));
         }
+        if arguments.len() == 2
+            && self.heap.builtin_ancestor(class)?.is_subtype_of(Type::SyntaxError)
+        {
+            return Err(unsupported("a `SyntaxError` with a position"));
+        }
         let exception = Exception {
             arguments: self.heap.new_tuple(arguments)?,
             cause: Value::NONE,
@@ -63,6 +68,14 @@ impl Machine {
     ) -> Result<bool> {
         let fields = ["args", "__cause__", "__context__", "__suppress_context__", "__traceback__"];
         let name = self.heap.str(&name)?;
+        if matches!(name, "encoding" | "object" | "start" | "end" | "reason")
+            && matches!(
+                self.heap.builtin_type_of(exception)?,
+                Type::UnicodeEncodeError | Type::UnicodeDecodeError
+            )
+        {
+            return Err(unsupported(format!("changing `{name}` of a codec's error")));
+        }
         let Some(field) = fields.into_iter().find(|field| *field == name) else { return Ok(false) };
         let value = value.ok_or_else(|| type_error(format!("{field} may not be deleted")))?;
         let is_link = value.is_none() || self.heap.exception(value)?.is_some();

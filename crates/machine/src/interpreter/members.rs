@@ -116,9 +116,11 @@ impl Machine {
                     "__name__" | "__qualname__" | "__module__" | "__doc__" if is_function => {
                         return self.intrinsic_attribute(inner, name);
                     }
+                    "__annotations__" => return Err(unsupported("a function's annotations")),
                     _ => return Ok(None),
                 }
             }
+            (View::Native(_), "__objclass__") => return Err(unsupported("`__objclass__`")),
             (View::Other(Object::Property { get, .. }), "fget") => *get,
             (View::Other(Object::Property { set, .. }), "fset") => *set,
             (View::Other(Object::Property { delete, .. }), "fdel") => *delete,
@@ -180,10 +182,26 @@ impl Machine {
         Ok(value)
     }
 
+    /// The stand-ins for `collections.abc` have other bases than CPython's classes, so only the
+    /// library may look at them.
+    pub(super) fn check_bases_are_faithful(&self, class: Value) -> Result<()> {
+        let program = self.heap.program();
+        let routine = self.frame().routine;
+        let is_library = program.is_builtin_routine(routine)
+            || program.module(program.routine(routine).module).is_library;
+        if !is_library && self.heap.class_attribute(class, "__implements__")?.is_some() {
+            return Err(unsupported("listing the bases of a class from `collections.abc`"));
+        }
+        Ok(())
+    }
+
     /// An attribute that every class has.
     pub(super) fn class_intrinsic(&mut self, class: Value, name: &str) -> Result<Option<Value>> {
         let defined = self.heap.class(class)?;
         let base = self.base_of(class)?;
+        if matches!(name, "__base__" | "__bases__" | "__mro__") {
+            self.check_bases_are_faithful(class)?;
+        }
         Ok(Some(match (name, defined) {
             ("__name__", Some(defined)) => defined.name,
             ("__qualname__", Some(defined)) => defined.qualified_name,

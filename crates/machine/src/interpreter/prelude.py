@@ -41,8 +41,19 @@ def _merge(merged, mapping):
     return merged
 
 
+def _keywords_of(mapping):
+    if isinstance(mapping, dict) or not hasattr(mapping, "keys"):
+        return _merge({}, mapping)
+    keywords = {}
+    for name in list(mapping.keys()):
+        if name in keywords:
+            raise TypeError(f"got multiple values for keyword argument '{name}'")
+        keywords[name] = mapping[name]
+    return keywords
+
+
 def _merge_keywords(merged, mapping):
-    more = mapping if type(mapping) is dict else _merge({}, mapping)
+    more = mapping if type(mapping) is dict else _keywords_of(mapping)
     if merged:
         for name in more:
             if name in merged:
@@ -87,13 +98,41 @@ def _type(name, bases, namespace, module):
         raise TypeError("type() takes a name, a tuple of bases and a dict")
     if len(bases) > 1:
         _unsupported("multiple inheritance")
+    if bases and hasattr(type(bases[0]), "_is_abstract_class"):
+        bases = bases[0].__mro_entries__(bases)
     namespace = dict(namespace)
     namespace.setdefault("__module__", module)
     return _make_class(name, name, bases[0] if bases else object, namespace, None, {})
 
 
+def _slot_names(namespace):
+    slots = namespace.get("__slots__", ())
+    if not isinstance(slots, (str, bytes, tuple, list, dict, set, frozenset)):
+        _unsupported("`__slots__` that is not a collection of names")
+    return [slots] if isinstance(slots, str) else list(slots)
+
+
+def _check_slots(base, namespace):
+    names = _slot_names(namespace)
+    if names and issubclass(base, (int, bytes, tuple)):
+        raise TypeError(f"nonempty __slots__ not supported for subtype of '{base.__name__}'")
+    for name in names:
+        if not (isinstance(name, str) and name.isidentifier()):
+            raise TypeError("__slots__ must be identifiers")
+        if name in ("__dict__", "__weakref__"):
+            inherited = [each.__dict__ for each in base.__mro__ if each.__module__ != "builtins"]
+            if names.count(name) > 1 or any("__slots__" not in it or name in _slot_names(it) for it in inherited):
+                raise TypeError(f"{name} slot disallowed: we already got one")
+        elif name in namespace:
+            raise ValueError(f"{name!r} in __slots__ conflicts with class variable")
+
+
 def _make_class(name, qualified_name, base, namespace, cell, keywords):
     qualified_name = namespace.pop("__qualname__", qualified_name)
+    if "__slots__" in namespace:
+        _check_slots(base, namespace)
+    if "__class__" in namespace and isinstance(namespace["__class__"], (type, property)):
+        _unsupported("a class that poses as another by `__class__`")
     namespace.setdefault("__doc__", None)
     function = type(_make_class)
     if type(namespace.get("__new__")) is function:
@@ -117,6 +156,9 @@ def _make_class(name, qualified_name, base, namespace, cell, keywords):
 def _instantiate(cls, positional, keywords):
     instance = cls.__new__(cls, *positional, **keywords)
     if type(instance) is cls or cls in type(instance).__mro__:
+        if keywords and isinstance(instance, list) and cls.__init__ is list.__init__:
+            # The keywords were for the class's own `__new__`, if it has one.
+            keywords = keywords if cls.__new__ is list.__new__ else {}
         if _special(instance, "__init__")(*positional, **keywords) is not None:
             raise TypeError("__init__() should return None")
     return instance
@@ -261,6 +303,8 @@ def _add_note(error, note):
         raise TypeError("note must be a str")
     if not hasattr(error, "__notes__"):
         error.__notes__ = []
+    if not isinstance(error.__notes__, list):
+        raise TypeError("Cannot add note: __notes__ is not a list")
     error.__notes__.append(note)
 
 

@@ -102,7 +102,8 @@ fn operate(machine: &mut Machine, args: Args<'_>, is_reflected: bool) -> Result<
     let other = if is_formatting { other } else { machine.heap.plain(other)? };
     let is_number =
         matches!(machine.heap.builtin_type_of(receiver)?, Type::Int | Type::Bool | Type::Float);
-    if is_number && !accepts(&machine.heap, receiver, other)? {
+    let needs_own_kind = is_number || (op == BinaryOp::Modulo && is_reflected);
+    if needs_own_kind && !accepts(&machine.heap, receiver, other)? {
         return Ok(Value::NOT_IMPLEMENTED);
     }
     let (left, right) = if is_reflected { (other, receiver) } else { (receiver, other) };

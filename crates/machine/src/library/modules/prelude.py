@@ -29,6 +29,8 @@ class _GenericAlias:
         return self.__origin__(*args, **kwargs)
 
     def __getattr__(self, name):
+        if name in ("__parameters__", "__unpacked__"):
+            _unsupported(f"`{name}` of a generic alias")
         return getattr(self.__origin__, name)
 
     def __getitem__(self, key):

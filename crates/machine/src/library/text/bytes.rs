@@ -58,10 +58,8 @@ fn construct(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     }
     match from_plain_items(machine, source)? {
         Some(bytes) => machine.heap.new_bytes(bytes),
-        None => {
-            let bytes = machine.ask("_bytes_from_items", &[source])?;
-            <[u8]>::of(&machine.heap, &bytes).map(|_| bytes)
-        }
+        // Not asked for: the items may change the list, and a second try would then see another.
+        None => machine.delegate("_bytes_from_items", &[source]),
     }
 }
 
