@@ -5,6 +5,7 @@ The compiler refuses to give them other names.
 """
 
 from copy import deepcopy as _deepcopy
+from _records import is_name as _is_name
 
 _bind = _native("records.bind")
 _store = _native("records.store")
@@ -58,8 +59,16 @@ class Field:
     def type(self):
         _unsupported("the type of a dataclass's field")
 
+    @type.setter
+    def type(self, value):
+        _unsupported("the type of a dataclass's field")
+
     def __repr__(self):
         _unsupported("printing a dataclass's Field")
+
+    def __set_name__(self, owner, name):
+        if set_name := _special(self.default, "__set_name__"):
+            set_name(owner, name)
 
     def __class_getitem__(cls, key):
         return _generic_alias(cls, key)
@@ -69,7 +78,7 @@ class _Metadata:
     """A mapping that cannot be changed."""
 
     def __init__(self, mapping):
-        if not hasattr(mapping, "keys"):
+        if _special(mapping, "__getitem__") is None or isinstance(mapping, (list, tuple)):
             raise TypeError("mappingproxy() argument must be a mapping")
         self._mapping = mapping
 
@@ -95,6 +104,13 @@ class _Metadata:
 
     def __repr__(self):
         return f"mappingproxy({self._mapping!r})"
+
+
+class _Signature:
+    """Stands for the `__doc__` that CPython writes from the values of the annotations."""
+
+    def __get__(self, instance, owner):
+        _unsupported("the generated `__doc__` of a dataclass")
 
 
 class _DataclassParams:
@@ -126,6 +142,13 @@ def dataclass(cls=None, /, *, init=True, repr=True, eq=True, order=False, unsafe
 
 
 def _kind_of(annotation):
+    # Only `make_dataclass` and `type` give us values, rather than source.
+    if annotation is KW_ONLY:
+        return "KW_ONLY"
+    if annotation is InitVar or isinstance(annotation, InitVar):
+        return "InitVar"
+    if type(annotation).__module__ == "typing":
+        annotation = repr(annotation)
     head = annotation.strip("\"' ").partition("[")[0].rpartition(".")[2].strip() if type(annotation) is str else ""
     return head if head in ("ClassVar", "InitVar", "KW_ONLY") else "field"
 
@@ -189,6 +212,8 @@ def _complete(cls, options, match_args, kw_only, slots):
         raise TypeError("frozen and non-frozen dataclasses cannot inherit from each other")
     if options.order and not options.eq:
         raise ValueError("eq must be true if order is true")
+    if not own.get("__doc__"):
+        cls.__doc__ = _Signature()
     cls.__dataclass_params__ = options
     cls.__dataclass_fields__ = gathered
     stored = [each for each in gathered.values() if each._kind == "field"]
@@ -318,13 +343,32 @@ def _with_slots(cls):
     if "__slots__" in namespace:
         raise TypeError(f"{cls.__name__} already specifies __slots__")
     base = cls.__bases__[0]
-    inherited = [name for ancestor in base.__mro__ for name in _namespace(ancestor).get("__slots__", ())]
+    inherited = [name for ancestor in base.__mro__ for name in _slot_names(_namespace(ancestor))]
     names = [each.name for each in fields(cls)]
     namespace = {name: value for name, value in namespace.items() if name not in names}
     namespace["__slots__"] = tuple([name for name in names if name not in inherited])
     slotted = type(cls.__name__, (base,), namespace)
     slotted.__qualname__ = cls.__qualname__
     return slotted
+
+
+def make_dataclass(cls_name, fields, *, bases=(), namespace=None, **options):
+    annotations, defaults = {}, {}
+    for entry in fields:
+        parts = (entry, "typing.Any") if isinstance(entry, str) else entry
+        if len(parts) not in (2, 3):
+            raise TypeError(f"Invalid field: {entry!r}")
+        name, annotation, *default = parts
+        if not _is_name(name) or name in annotations:
+            raise TypeError(f"Field names must be distinct identifiers, and not keywords: {name!r}")
+        annotations[name] = annotation
+        if default:
+            defaults[name] = default[0]
+
+    def body(members):
+        members.update({"__module__": "types", **(namespace or {}), **defaults, "__annotations__": annotations})
+
+    return dataclass(_build_class(body, cls_name, cls_name, *bases), **options)
 
 
 def is_dataclass(obj):

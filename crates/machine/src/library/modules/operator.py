@@ -27,6 +27,15 @@ def _concatenate(left, right):
     return left + right
 
 
+def _index(value):
+    if isinstance(value, int):
+        return int.__index__(value)
+    method = _special(value, "__index__")
+    if method is None or not isinstance(number := method(), int):
+        raise TypeError(f"'{type(value).__name__}' object cannot be interpreted as an integer")
+    return int.__index__(number)
+
+
 def _add_in_place(left, right):
     left += right
     return left
@@ -65,6 +74,13 @@ setitem = _Builtin("setitem", _set_item)
 delitem = _Builtin("delitem", _delete_item)
 concat = _Builtin("concat", _concatenate)
 iadd = _Builtin("iadd", _add_in_place)
+index = _Builtin("index", _index)
+abs = _Builtin("abs", _native("abs"))
+
+__lt__, __le__, __eq__, __ne__, __ge__, __gt__ = lt, le, eq, ne, ge, gt
+__add__, __sub__, __mul__, __truediv__, __floordiv__, __mod__, __pow__ = add, sub, mul, truediv, floordiv, mod, pow
+__and__, __or__, __xor__, __not__, __neg__, __index__ = and_, or_, xor, not_, neg, index
+__contains__, __getitem__, __setitem__, __delitem__ = contains, getitem, setitem, delitem
 
 
 class itemgetter:

@@ -8,6 +8,10 @@ _KEYWORDS = """False None True and as assert async await break class continue de
 for from global if import in is lambda nonlocal not or pass raise return try while with yield""".split()
 
 
+def is_name(name):
+    return isinstance(name, str) and name.isidentifier() and name not in _KEYWORDS
+
+
 def _check_name(name):
     if not name.isidentifier():
         raise ValueError(f"Type names and field names must be valid identifiers: {name!r}")
@@ -48,6 +52,9 @@ def namedtuple(typename, field_names, *, rename=False, defaults=None, module=Non
 
     def __new__(cls, /, *args, **kwargs):
         return tuple.__new__(cls, _bind(signature, args, kwargs))
+
+    if defaults:
+        vars(__new__)["__defaults__"] = defaults
 
     def _make(cls, iterable):
         record = tuple.__new__(cls, iterable)
