@@ -6,21 +6,25 @@ _MATCH_WHOLE = (bool, bytes, dict, float, frozenset, int, list, set, str, tuple)
 
 
 def _match_sequence(subject, count, has_star):
-    if not isinstance(subject, (list, tuple, range)) and not _match_is_deque(type(subject)):
+    if not isinstance(subject, (list, tuple, range)) and not _match_is_library_sequence(type(subject)):
         return False
     return len(subject) >= count if has_star else len(subject) == count
 
 
-def _match_is_deque(cls):
-    # The prelude cannot import the module that defines it.
+def _match_implements(cls, name):
+    return name in getattr(cls, "__implements__", ())
+
+
+def _match_is_library_sequence(cls):
+    # The prelude cannot import the modules that define these.
     for base in cls.__mro__:
         if base.__name__ == "deque" and base.__module__ == "collections":
             return True
-    return False
+    return _match_implements(cls, "Sequence")
 
 
 def _match_mapping(subject, keys, has_rest):
-    if not isinstance(subject, dict) or len(subject) < len(keys):
+    if not (isinstance(subject, dict) or _match_implements(type(subject), "Mapping")) or len(subject) < len(keys):
         return None
     absent = object()
     seen = set()
@@ -42,7 +46,7 @@ def _match_mapping(subject, keys, has_rest):
 
 
 def _match_class(subject, cls, count, keywords):
-    if not isinstance(cls, type):
+    if not isinstance(cls, type) and not hasattr(type(cls), "_is_abstract_class"):
         raise TypeError("called match pattern must be a type")
     if not isinstance(subject, cls):
         return None

@@ -18,11 +18,16 @@ pub const NATIVES: &[&[Native]] = &[
 pub fn source(name: &str) -> Option<&'static str> {
     Some(match name {
         "collections.abc" => include_str!("collections/abc.py"),
+        "_mixins" => concat!(
+            include_str!("collections/mixins.py"),
+            include_str!("collections/mapping_mixins.py")
+        ),
         "_records" => include_str!("records.py"),
         "collections" => concat!(
             include_str!("collections/mappings.py"),
             include_str!("collections/deque.py"),
-            include_str!("collections/ordered.py")
+            include_str!("collections/ordered.py"),
+            include_str!("collections/wrappers.py")
         ),
         "copy" => include_str!("copy.py"),
         "dataclasses" => include_str!("dataclasses.py"),

@@ -1,19 +1,25 @@
-"""`collections.abc`, for annotations and `isinstance`. Without metaclasses these are not classes."""
+"""`collections.abc`, for annotations, `isinstance` and inheriting.
+
+Without metaclasses these are not classes. As a base, each is replaced by its namesake in mixins.py.
+"""
+
+import _mixins
 
 
 def _has(value, method):
     return _special(value, method) is not None
 
 
-def _is_from_collections(value, *names):
+def _descends_from(cls, *names):
     return any(each.__module__ in ("collections", "builtins") and each.__name__ in names
-               for each in type(value).__mro__)
+               for each in cls.__mro__)
 
 
 class _Abstract:
     _is_abstract_class = True
 
-    def __init__(self, name, test):
+    def __init__(self, name, test, class_test=None):
+        self._class_test = class_test
         self.__name__ = name
         self._test = test
 
@@ -21,16 +27,24 @@ class _Abstract:
         return f"<class 'collections.abc.{self.__name__}'>"
 
     def __instancecheck__(self, value):
-        return self._test(value)
+        return self.__name__ in getattr(type(value), "__implements__", ()) or self._test(value)
 
     def __subclasscheck__(self, cls):
-        _unsupported(f"issubclass with collections.abc.{self.__name__}")
+        if not isinstance(cls, type):
+            raise TypeError("issubclass() arg 1 must be a class")
+        if self.__name__ in getattr(cls, "__implements__", ()):
+            return True
+        if self._class_test is None:
+            _unsupported(f"issubclass with collections.abc.{self.__name__}")
+        return self._class_test(cls)
 
     def __mro_entries__(self, bases):
-        _unsupported(f"inheriting from collections.abc.{self.__name__}")
+        if self.__name__ not in _mixins.BY_NAME:
+            _unsupported(f"inheriting from collections.abc.{self.__name__}")
+        return (_mixins.BY_NAME[self.__name__],)
 
     def __getattr__(self, name):
-        if name.startswith("_"):
+        if name.startswith("_") and not hasattr(_mixins.BY_NAME.get(self.__name__), name):
             raise AttributeError(name)
         _unsupported(f"collections.abc.{self.__name__}.{name}")
 
@@ -49,7 +63,7 @@ def _by_methods(name, *methods):
 
 
 def _by_classes(name, *classes):
-    return _Abstract(name, lambda value: _is_from_collections(value, *classes))
+    return _Abstract(name, lambda value: _descends_from(type(value), *classes), lambda cls: _descends_from(cls, *classes))
 
 
 def _is_hashable(value):
@@ -69,12 +83,11 @@ _VALUES = ("dict_values", "odict_values")
 Callable = _Abstract("Callable", callable)
 Hashable = _Abstract("Hashable", _is_hashable)
 Sized = _by_methods("Sized", "__len__")
-Container = _by_methods("Container", "__contains__")
+Container = _Abstract("Container", lambda value: _has(value, "__contains__") or _descends_from(type(value), *_VALUES))
 Iterable = _by_methods("Iterable", "__iter__")
 Iterator = _by_methods("Iterator", "__iter__", "__next__")
 Generator = _by_methods("Generator", "__iter__", "__next__", "send", "throw", "close")
-Collection = _Abstract("Collection", lambda value: _is_from_collections(value, *_VALUES) or all(
-    _has(value, method) for method in ("__len__", "__iter__", "__contains__")))
+Collection = _Abstract("Collection", lambda value: all(isinstance(value, it) for it in (Sized, Iterable, Container)))
 Sequence = _by_classes("Sequence", "list", "tuple", "str", "bytes", "range", "deque")
 Reversible = _Abstract("Reversible", lambda value: isinstance(value, Sequence) or (
     _has(value, "__iter__") and _has(value, "__reversed__")))

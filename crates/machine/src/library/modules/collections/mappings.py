@@ -1,5 +1,6 @@
 """`collections`: this file and the others of its folder, joined. Here are the subclasses of dict."""
 
+import _mixins
 import collections.abc as abc
 from _records import namedtuple
 
@@ -51,8 +52,16 @@ class defaultdict(dict):
         return joined
 
     def __repr__(self):
-        contents = "{...}" if _is_active(defaultdict.__repr__, self) else dict.__repr__(self)
-        return f"{type(self).__name__}({self.default_factory!r}, {contents})"
+        contents = _contents_text(self)
+        return f"{type(self).__name__}({_factory_text(self.default_factory)}, {contents})"
+
+
+def _contents_text(mapping):
+    return "{...}" if _is_active(_contents_text, mapping) else dict.__repr__(mapping)
+
+
+def _factory_text(factory):
+    return "..." if _is_active(_factory_text, factory) else repr(factory)
 
 
 def _second(pair):
@@ -103,7 +112,7 @@ class Counter(dict):
         dict.pop(self, key, None)
 
     def update(self, iterable=None, /, **kwargs):
-        if isinstance(iterable, dict):
+        if _mixins.is_mapping(iterable):
             if self:
                 for item, count in iterable.items():
                     self[item] = count + self.get(item, 0)
@@ -119,7 +128,7 @@ class Counter(dict):
             self.update(kwargs)
 
     def subtract(self, iterable=None, /, **kwargs):
-        if isinstance(iterable, dict):
+        if _mixins.is_mapping(iterable):
             for item, count in iterable.items():
                 self[item] = self.get(item, 0) - count
         elif iterable is not None:
