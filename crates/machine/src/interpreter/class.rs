@@ -16,6 +16,7 @@ pub const NATIVES: &[Native] = &[
     Native::static_method("object.__new__", object_new),
     Native::static_method("BaseException.__new__", object_new),
     Native::static_method("int.__new__", object_new),
+    Native::static_method("bool.__new__", object_new),
     Native::static_method("float.__new__", object_new),
     Native::static_method("str.__new__", object_new),
     Native::static_method("bytes.__new__", object_new),
@@ -191,10 +192,6 @@ fn object_new(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let (&class, positional) =
         args.positional.split_first().ok_or_else(|| args.error("needs a class"))?;
     let builtin = machine.heap.builtin_ancestor(class)?;
-    if builtin == Type::Bool && args.name == "int.__new__" {
-        // We find the same native for `bool.__new__`, which CPython allows, as for `int.__new__`.
-        return Err(unsupported("`__new__` of `bool`"));
-    }
     let owner = if builtin.is_exception() { Type::BaseException } else { builtin };
     let is_own = args.name.strip_suffix(".__new__") == Some(owner.name());
     // The other built-in classes have no `__new__` of their own here, so they all find `object`'s.
@@ -217,7 +214,7 @@ fn object_new(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
         }
         return machine.heap.new_instance(class, Value::UNBOUND);
     }
-    let constructor = library::constructor(builtin).filter(|_| is_data(builtin));
+    let constructor = library::constructor(builtin).filter(|_| has_own);
     let constructor =
         constructor.ok_or_else(|| unsupported(format!("`{}.__new__`", builtin.name())))?;
     let mut arguments = vec![Value::builtin_type(builtin)];
