@@ -3,7 +3,9 @@
     cargo build --release && python3 benchmarks/interpreter.py [--repeats N] [case ...]
 
 A time is the least CPU time of several runs of the whole process, start-up included, which a busy
-machine disturbs less than the clock. The two must print the same.
+machine disturbs less than the clock. The two must print the same. CPython runs without its site
+packages, which only slow its start. Use one that was built with profile-guided optimisation, as a
+distribution's is: one from pyenv is up to a third slower.
 """
 
 import argparse
@@ -35,7 +37,7 @@ def speedup(case, options):
     for _ in range(options.repeats):
         seconds, output = timed([options.waypoint, "run", "--fuel", str(FUEL), path])
         ours.append(seconds)
-        seconds, expected = timed([sys.executable, path])
+        seconds, expected = timed([sys.executable, "-I", "-S", path])
         theirs.append(seconds)
         if output != expected:
             sys.exit(f"{case}: printed {output!r}, but CPython printed {expected!r}")
