@@ -96,11 +96,11 @@ impl Heap {
             bytes += self.str_bytes(part)?.len();
         }
         self.reserve(bytes)?;
-        let mut text = String::with_capacity(bytes);
+        let mut text = Vec::with_capacity(bytes);
         for part in parts {
-            text.push_str(self.str(part)?);
+            text.extend_from_slice(self.str_bytes(part)?);
         }
-        self.new_str(text)
+        self.new_str(String::from_utf8(text).map_err(|_| fault("a string is not UTF-8"))?)
     }
 
     #[inline]

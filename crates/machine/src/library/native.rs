@@ -140,8 +140,9 @@ pub fn member(class: Type, name: &str) -> Option<NativeId> {
 }
 
 /// A shortcut to [`member`], for a method with a short name that the class does not inherit.
-pub fn own_method(class: Type, name: Value) -> Option<Value> {
-    INDEX.methods[class as usize].get(&name).copied().map(Value::native)
+#[inline]
+pub fn own_method(class: Type, name: Value) -> Option<NativeId> {
+    INDEX.methods[class as usize].get(&name).copied()
 }
 
 #[inline]

@@ -61,7 +61,7 @@ impl Sprint<'_> {
             None if object.is_short_str() => Type::Str,
             _ => return of_module(self.program, object, name).map(Attribute::Value),
         };
-        library::own_method(class, name).map(Attribute::Method)
+        Some(Attribute::Method(Value::native(library::own_method(class, name)?)))
     }
 
     #[inline(always)]
@@ -129,7 +129,7 @@ pub(super) fn own_attribute(heap: &Heap, object: Value, name: Value) -> Option<V
 }
 
 fn of_payload(heap: &Heap, instance: &Instance, name: Value) -> Option<Value> {
-    library::own_method(heap.builtin_ancestor(instance.class).ok()?, name)
+    library::own_method(heap.builtin_ancestor(instance.class).ok()?, name).map(Value::native)
 }
 
 fn of_module(program: &Program, module: Value, name: Value) -> Option<Value> {

@@ -109,6 +109,9 @@ impl Dash<'_> {
                 self.push(ONE, field(sprint.heap, self.peek(0)?, sprint.constant(spec)?)?)
             }
             Item => self.give(BOTH, item(sprint.heap, self.peek(1)?, self.peek(0)?)?),
+            ItemConst(key) => {
+                self.give(ONE, item(sprint.heap, self.peek(0)?, sprint.constant(key)?)?)
+            }
             ItemLocalLocal(a, b) => {
                 self.give(NEITHER, item(sprint.heap, self.local(a)?, self.local(b)?)?)
             }

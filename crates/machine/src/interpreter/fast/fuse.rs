@@ -34,6 +34,7 @@ pub enum Fused {
     /// A field of an f-string, whose spec is this constant.
     Field(u32),
     Item,
+    ItemConst(u32),
     ItemLocalLocal(u16, u16),
     ItemLocalConst(u16, u16),
     Attribute(u32),
@@ -95,6 +96,7 @@ fn pair(ops: &[Op]) -> Option<Fused> {
         [LoadLocal(slot), Compare(op), ..] => Fused::CompareLocal(op, narrow(slot)?),
         [Const(index), Compare(op), ..] => Fused::CompareConst(op, narrow(index)?),
         [Const(spec), Format(Conversion::None), ..] => Fused::Field(spec),
+        [Const(key), GetItem, ..] => Fused::ItemConst(key),
         [LoadLocal(slot), GetAttr(name), ..] => Fused::AttributeLocal(narrow(slot)?, narrow(name)?),
         _ => return None,
     })

@@ -46,7 +46,12 @@ impl Sprint<'_> {
 
     #[inline(always)]
     fn get_or(&mut self, pops: usize, dict: Value, key: Value, default: Value) -> Option<()> {
-        let Object::Dict(_) = self.heap.peek(dict)? else { return None };
+        let Object::Dict(table) = self.heap.peek(dict)? else { return None };
+        if self.heap.is_free_key(key)
+            && let Some(value) = self.heap.lookup_bits(table, key)
+        {
+            return self.give(pops, value);
+        }
         self.make(pops, |heap| Ok(heap.lookup(heap.dict(dict)?, key)?.unwrap_or(default)))
     }
 }

@@ -151,20 +151,19 @@ pub fn append(machine: &Machine, out: &mut String, text: &str) -> Result<()> {
 }
 
 /// The digits of an `int`, if they make a short string. This allocates nothing.
-#[inline]
+#[inline(always)]
 pub fn short_decimal(value: Value) -> Option<Value> {
     let number = value.as_int()?;
-    let mut digits = [b'-'; 20];
-    let (mut start, mut rest) = (digits.len(), number.unsigned_abs());
-    loop {
-        start -= 1;
-        digits[start] = b'0' + (rest % 10) as u8;
-        rest /= 10;
-        if rest == 0 {
-            break;
-        }
+    // The digits gather in a register, the last first, for reading them back from memory stalls.
+    let (mut text, mut length, mut rest) = (0u128, 0, number.unsigned_abs());
+    while rest > 0 || length == 0 {
+        text = text << 8 | u128::from(b'0' + (rest % 10) as u8);
+        (length, rest) = (length + 1, rest / 10);
     }
-    Value::short_if_ascii(&digits[start - usize::from(number < 0)..])
+    if number < 0 {
+        (text, length) = (text << 8 | u128::from(b'-'), length + 1);
+    }
+    Value::short_ascii(text.to_le_bytes(), length)
 }
 
 /// A `__str__` may print or raise, and what comes before it must be out by then. So a line is
