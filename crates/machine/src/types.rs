@@ -85,6 +85,8 @@ builtin_types! {
     DictReverseKeyIterator "dict_reversekeyiterator" < Object,
     DictReverseValueIterator "dict_reversevalueiterator" < Object,
     DictReverseItemIterator "dict_reverseitemiterator" < Object,
+    DequeIterator "_deque_iterator" < Object,
+    DequeReverseIterator "_deque_reverse_iterator" < Object,
     SequenceIterator "iterator" < Object,
     CallableIterator "callable_iterator" < Object,
     BaseException "BaseException" < Object,

@@ -75,6 +75,9 @@ pub fn next_native(heap: &mut Heap, iterator: Value) -> Result<Option<Value>> {
             return item.map(|item| numbered(heap, iterator, item)).transpose();
         }
         Type::Zip => return next_of_zip(heap, &state),
+        Type::DequeIterator | Type::DequeReverseIterator => {
+            return crate::library::modules::next_of_deque(heap, iterator, &state);
+        }
         _ if state.source.is_none() => return Ok(None),
         Type::ListIterator
         | Type::TupleIterator

@@ -14,6 +14,7 @@
 //! | dict, reversed | the table | its size at the start | the same, just past the next entry |
 //! | `iterator` | an instance with `__getitem__` | | the next index |
 //! | `iterator`, as a wrapper | an instance with `__next__` | `True` | |
+//! | deque, reversed too | the ring | its version at the start | how many items are left |
 //! | callable | the function | the sentinel | |
 //! | enumerate | an iterator | the next count | |
 //! | zip | a tuple of iterators | whether it is strict | |

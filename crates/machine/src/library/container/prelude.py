@@ -222,10 +222,13 @@ def _list_of_measured(iterable):
 
 
 def _list_extend_measured(items, iterable, result):
-    # `enumerate` calls `__iter__` now, and only once.
-    numbered = enumerate(list.copy(items) if _plain(iterable) is items else iterable)
+    iterator = iter(items.copy() if _plain(iterable) is items else iterable)
     _check_length_hint(iterable)
-    for _, item in numbered:
+    if type(iterator).__module__ == "builtins":
+        items.extend(iterator)
+        return result
+    # A `for` would call the iterator's own `__iter__`.
+    while (item := _next_by_special(iterator)) is not _EXHAUSTED:
         items.append(item)
     return result
 

@@ -5,6 +5,8 @@ mod hashlib;
 pub mod json;
 mod records;
 
+pub use collections::ring::next_of_deque;
+
 use super::Native;
 
 pub const NATIVES: &[&[Native]] = &[

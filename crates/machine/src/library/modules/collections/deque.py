@@ -4,6 +4,8 @@ _push = _native("object._deque_append")
 _push_left = _native("object._deque_appendleft")
 _pop = _native("object._deque_pop")
 _pop_left = _native("object._deque_popleft")
+_iterator = _native("ring.forwards")
+_reverse_iterator = _native("ring.backwards")
 _slot = _native("ring.slot")
 _items = _native("ring.items")
 _rotate = _native("ring.rotate")
@@ -22,48 +24,6 @@ def _forwards(ring, version, start, stop):
         yield ring[_slot(ring, index)]
     if ring[_VERSION] != version:
         raise RuntimeError("deque mutated during iteration")
-
-
-class _deque_iterator:
-    __module__ = "_collections"
-    __slots__ = ("_ring", "_version", "_left")
-
-    def __init__(self, ring):
-        self._ring, self._version, self._left = ring, ring[_VERSION], ring[_LENGTH]
-
-    def __iter__(self):
-        return self
-
-    def __next__(self):
-        ring, left = self._ring, self._left
-        if ring[_VERSION] != self._version:
-            self._left = 0
-            raise RuntimeError("deque mutated during iteration")
-        if not left:
-            raise StopIteration
-        self._left = left - 1
-        return ring[_slot(ring, -left)]
-
-    def __length_hint__(self):
-        return self._left
-
-
-class _deque_reverse_iterator:
-    __module__ = "_collections"
-    __slots__ = ("_ring", "_version", "_left")
-    __init__ = _deque_iterator.__init__
-    __iter__ = _deque_iterator.__iter__
-    __length_hint__ = _deque_iterator.__length_hint__
-
-    def __next__(self):
-        ring, left = self._ring, self._left
-        if not left:
-            raise StopIteration
-        if ring[_VERSION] != self._version:
-            self._left = 0
-            raise RuntimeError("deque mutated during iteration")
-        self._left = left - 1
-        return ring[_slot(ring, left - 1)]
 
 
 def _each(ring):
@@ -174,10 +134,10 @@ class deque:
         return self._ring[_LENGTH]
 
     def __iter__(self):
-        return _deque_iterator(self._ring)
+        return _iterator(self._ring)
 
     def __reversed__(self):
-        return _deque_reverse_iterator(self._ring)
+        return _reverse_iterator(self._ring)
 
     def __contains__(self, value):
         for item in _each(self._ring):

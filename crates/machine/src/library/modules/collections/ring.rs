@@ -4,13 +4,14 @@
 //! `[length, version, maxlen, head]`, and then the slots. The version counts changes, for iterators.
 
 use crate::error::{Result, fault, raise};
-use crate::heap::{Heap, VALUE_BYTES};
+use crate::heap::{Heap, Iter, Object, VALUE_BYTES};
 use crate::library::{Args, Native};
 use crate::machine::Machine;
 use crate::types::Type;
 use crate::value::Value;
 
 const HEADER_VALUES: usize = 4;
+const VERSION: usize = 1;
 const CAPACITY_MIN: usize = 4;
 
 /// Only a method binds to an instance, and only a built-in class has native ones. So the four that
@@ -20,6 +21,10 @@ pub const NATIVES: &[Native] = &[
     Native::method("object._deque_appendleft", |machine, args| push(machine, args, End::Left)),
     Native::method("object._deque_pop", |machine, args| pop(machine, args, End::Right)),
     Native::method("object._deque_popleft", |machine, args| pop(machine, args, End::Left)),
+    Native::function("ring.forwards", |machine, args| iterator(machine, args, Type::DequeIterator)),
+    Native::function("ring.backwards", |machine, args| {
+        iterator(machine, args, Type::DequeReverseIterator)
+    }),
     Native::function("ring.slot", slot),
     Native::function("ring.items", items),
     Native::function("ring.rotate", rotate),
@@ -82,6 +87,34 @@ fn list_of(heap: &Heap, deque: Value) -> Result<Value> {
         None => None,
     };
     list.ok_or_else(|| heap.expected("a deque", deque))
+}
+
+/// An iterator holds the ring, its version, and as its position how many items are left.
+fn iterator(machine: &mut Machine, args: Args<'_>, class: Type) -> Result<Value> {
+    let [source] = args.exactly()?;
+    let heap = &mut machine.heap;
+    let position = Ring::of(heap, source)?.length as i64;
+    let extra = heap.items(source)?[VERSION];
+    heap.allocate(Object::Iterator(Iter { class, source, extra, position }))
+}
+
+pub fn next_of_deque(heap: &mut Heap, iterator: Value, state: &Iter) -> Result<Option<Value>> {
+    let ring = Ring::of(heap, state.source)?;
+    let values = heap.items(state.source)?;
+    let left = usize::try_from(state.position).unwrap_or(0);
+    let is_forwards = state.class == Type::DequeIterator;
+    // As in CPython, only a forward iterator still notices a change once it has ended.
+    let next = if left == 0 && (!is_forwards || values[VERSION] == state.extra) {
+        Ok(None)
+    } else if values[VERSION] != state.extra || left > ring.length {
+        Err(raise(Type::RuntimeError, "deque mutated during iteration"))
+    } else {
+        Ok(Some(values[ring.slot(if is_forwards { ring.length - left } else { left - 1 })]))
+    };
+    if let Some(Object::Iterator(state)) = heap.object_mut(iterator)? {
+        state.position = if matches!(next, Ok(Some(_))) { state.position - 1 } else { 0 };
+    }
+    next
 }
 
 /// `slot(ring, index)`: where in the list that item is.
