@@ -31,11 +31,11 @@ heapq, bisect and copy. It leans on modules of which we promise only the everyda
 | | programs | pass | `Unsupported` | wrong | out of memory | panic |
 |---|---|---|---|---|---|---|
 | before (5d7931c) | 1,950 | 1,684 (86.4%) | 207 | 58 | 1 | 0 |
-| after | 1,950 | 1,781 (91.3%) | 151 | 17 | 1 | 0 |
+| after | 1,950 | 1,792 (91.9%) | 140 | 17 | 1 | 0 |
 | second set, before | 499 | 371 (74.3%) | 115 | 12 | 1 | 0 |
 | second set, after | 499 | 423 (84.8%) | 70 | 5 | 1 | 0 |
 
-"After" includes a review of the object model that landed meanwhile. The programs are not independent: a shared test counts
+"After" includes wide ranges and a review of the object model, which landed meanwhile. The programs are not independent: a shared test counts
 once for each class that runs it.
 
 ## What it found
@@ -68,5 +68,5 @@ Of the 17, six compare an error's wording or an address, which may differ. Eleve
 In the second set, four give `isinstance` or `issubclass` an object that poses as a class by `__bases__`, and one counts the
 entries of `deepcopy`'s memo. The pattern `[x, y, *_]` unpacks the whole subject, so on a huge range it runs out of memory.
 
-The commonest `Unsupported` that remain are a traceback's links (11), ranges beyond 64 bits (11), `__doc__` of a property (10)
+The commonest `Unsupported` that remain are a traceback's links (11), `__doc__` of a property (10)
 or a dataclass (10), subclasses of `enumerate` (9), and the inner modules of `json` (15).
