@@ -4,7 +4,6 @@
 //! The machine does no IO, reads no clock and knows nothing of clusters: [`Machine::run`] returns a
 //! [`Stop`], and the host answers it. The interpreter never re-enters itself, so nothing of a
 //! program is ever on the host's stack.
-#![allow(dead_code, unused_imports)]
 
 mod agent;
 pub mod bytecode;

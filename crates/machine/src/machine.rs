@@ -32,8 +32,6 @@ pub struct Machine {
     /// The globals of the module that is being built, which come after the program's. An agent has
     /// none.
     pub(crate) unfrozen_globals: Vec<Value>,
-    /// More roots, which are saved with the machine. They do not go with a part of it.
-    pub(crate) pinned: Vec<Value>,
     /// The answers of the instruction that is running, and how many it has used. Empty between
     /// instructions, so never saved.
     pub(crate) answers: Vec<Value>,
@@ -79,7 +77,6 @@ impl Machine {
             stack: Stack::default(),
             is_waiting: false,
             unfrozen_globals: Vec::new(),
-            pinned: Vec::new(),
             answers: Vec::new(),
             answers_used: 0,
             undelivered: None,

@@ -37,7 +37,6 @@ pub struct LinkedModule {
     /// Indices into the program's globals.
     pub globals: HashMap<String, u32>,
     pub top_level: RoutineId,
-    pub first_global: u32,
 }
 
 /// A [`Code`] whose globals, imports and functions are numbered across the whole program.
@@ -47,7 +46,6 @@ pub struct Routine {
     pub constants: Vec<Value>,
     /// How many operands there are before each op, or `None` if nothing leads to it.
     pub depths: Vec<Option<u32>>,
-    pub depth_max: u32,
     pub fused: Box<[Fused]>,
 }
 
@@ -121,9 +119,9 @@ impl Program {
                 }
             }
             let constants = self.add_constants(&code.constants)?;
-            let (depths, depth_max) = (depths.before, depths.max);
+            let depths = depths.before;
             let fused = fuse(&code.ops);
-            self.routines.push(Routine { module, code, constants, depths, depth_max, fused });
+            self.routines.push(Routine { module, code, constants, depths, fused });
         }
         self.modules.push(LinkedModule {
             name: unit.name,
@@ -132,7 +130,6 @@ impl Program {
             is_library: unit.is_library,
             globals: unit.globals.iter().cloned().zip(first_global..).collect(),
             top_level: RoutineId(first_routine),
-            first_global,
         });
         self.global_names.extend(unit.globals);
         Ok(module)

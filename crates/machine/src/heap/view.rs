@@ -11,8 +11,6 @@ use crate::value::{Unpacked, Value};
 
 /// No honest chain of base classes is longer, so a cycle in a hostile image cannot hang a lookup.
 pub const INHERITANCE_DEPTH_MAX: usize = 200;
-/// A lookup through this many classes is part of its instruction. Each one beyond costs fuel.
-const INHERITANCE_DEPTH_FREE: usize = 4;
 
 /// A value with its storage hidden. The data types have variants of their own.
 #[derive(Clone, Copy, Debug)]

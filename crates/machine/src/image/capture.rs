@@ -34,7 +34,7 @@ impl Machine {
         let stack_start = bottom.ok_or_else(|| fault("a capture starts at no boundary"))?.base - 1;
         let stack = &self.stack[stack_start as usize..];
         let globals = &self.unfrozen_globals;
-        let roots = Continuation { frames, stack_start, stack, globals, pinned: &[] };
+        let roots = Continuation { frames, stack_start, stack, globals };
         let mut encoder = self.encoder(Magic::Image);
         self.write_image(&mut encoder, &roots, None)?;
         let generators = frames.iter().filter(|frame| frame.role == Role::Generator);

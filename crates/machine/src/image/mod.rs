@@ -19,7 +19,6 @@ mod save;
 #[cfg(test)]
 mod tests;
 
-pub use capture::Captured;
 pub use codec::{Arena, Context, Encoder, Externals, Locals, Names};
 pub use save::History;
 

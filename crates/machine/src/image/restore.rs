@@ -39,7 +39,6 @@ impl Machine {
         machine.frames = frames::read(&mut roots)?;
         machine.stack = roots.sequence()?.into();
         machine.unfrozen_globals = roots.sequence()?;
-        machine.pinned = roots.sequence()?;
         let marks = read_marks(&mut roots)?;
         let history = History { traced_bytes: roots.input.size()?, credit: roots.input.size()? };
         roots.input.finish()?;

@@ -41,7 +41,6 @@ pub(super) struct Continuation<'a> {
     pub stack_start: u32,
     pub stack: &'a [Value],
     pub globals: &'a [Value],
-    pub pinned: &'a [Value],
 }
 
 impl Machine {
@@ -88,7 +87,6 @@ impl Machine {
             stack_start: 0,
             stack: &self.stack,
             globals: &self.unfrozen_globals,
-            pinned: &self.pinned,
         }
     }
 
@@ -100,7 +98,7 @@ impl Machine {
     ) -> Result<()> {
         encoder.output.byte(self.is_waiting.into());
         frames::write(encoder, roots.frames, roots.stack_start);
-        let sequences = [roots.stack, roots.globals, roots.pinned];
+        let sequences = [roots.stack, roots.globals];
         sequences.into_iter().for_each(|values| encoder.sequence(values));
         encoder.trace()?;
         let roots_bytes = sequences.iter().map(|values| values.len() * VALUE_BYTES).sum::<usize>();

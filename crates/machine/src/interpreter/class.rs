@@ -3,7 +3,7 @@
 use super::attribute::UNSUPPORTED_METHODS;
 use super::dispatch::name_error;
 use crate::error::{Result, fault, raise, type_error, unsupported};
-use crate::heap::{Class, INHERITANCE_DEPTH_MAX, Instance, Object, View};
+use crate::heap::{Class, INHERITANCE_DEPTH_MAX, Object, View};
 use crate::library::{self, Args, Native};
 use crate::machine::Machine;
 use crate::types::Type;

@@ -6,7 +6,7 @@
 use super::attribute::Found;
 use super::{Flow, Resumption};
 use crate::bytecode::Op;
-use crate::error::{Interrupt, Result, fault, raise, type_error, value_error};
+use crate::error::{Interrupt, Result, fault, raise, value_error};
 use crate::heap::{Dict, Function, Object, frozen};
 use crate::machine::{Machine, Output};
 use crate::program::{ModuleId, Routine, RoutineId};

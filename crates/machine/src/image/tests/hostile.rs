@@ -54,7 +54,7 @@ fn a_forged_parcel_causes_no_panic() {
     let mut machine = busy_machine();
     let parcel = machine.capture_value(state(&machine)).unwrap().bytes;
     for forged in mutants(&parcel).map(header::seal) {
-        machine.pinned = machine.unpack(&forged).into_iter().collect();
+        machine.unfrozen_globals[0] = machine.unpack(&forged).unwrap_or(Value::NONE);
         collect(&mut machine).unwrap();
     }
 }

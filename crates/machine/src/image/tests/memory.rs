@@ -32,13 +32,13 @@ fn restored_objects_count_while_they_live_and_no_longer() {
 
     let old = state(&restored);
     let mut replaced = with_records(restored, 3000);
-    replaced.pinned.push(old);
+    replaced.stack[0] = old;
     assert_eq!(replaced.save(), Err(ImageError::OverBudget));
     assert!(collect(&mut replaced).is_err());
 
     let young = record(&mut replaced.heap, 0);
     replaced.heap.append(old, young).unwrap();
-    replaced.pinned.clear();
+    replaced.stack[0] = Value::NONE;
     collect(&mut replaced).unwrap();
     assert_eq!(replaced.heap.used_bytes(), original.heap.used_bytes());
     assert_eq!(replaced.save(), original.save());

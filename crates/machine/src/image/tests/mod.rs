@@ -76,7 +76,7 @@ fn hop(machine: &Machine) -> Machine {
 }
 
 fn collect(machine: &mut Machine) -> crate::error::Result<()> {
-    machine.heap.collect(&[&machine.stack, &machine.unfrozen_globals, &machine.pinned])
+    machine.heap.collect(&[&machine.stack, &machine.unfrozen_globals])
 }
 
 fn state(machine: &Machine) -> Value {
@@ -230,9 +230,9 @@ fn large_bytes_share_the_image() {
 #[test]
 fn a_dropped_blob_goes_at_the_next_save() {
     let mut machine = with_records(machine(), 200);
-    machine.pinned = vec![machine.heap.new_bytes(vec![7; 1 << 20]).unwrap()];
+    machine.stack[0] = machine.heap.new_bytes(vec![7; 1 << 20]).unwrap();
     let mut machine = hop(&machine);
-    machine.pinned.clear();
+    machine.stack[0] = Value::NONE;
     assert_eq!(machine.save(), machine.save_exact());
 }
 

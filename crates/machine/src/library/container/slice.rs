@@ -17,7 +17,6 @@ pub enum Selection {
 #[derive(Clone, Copy, Debug)]
 pub struct Span {
     pub start: i64,
-    pub stop: i64,
     pub step: i64,
     pub count: usize,
 }
@@ -69,6 +68,6 @@ impl Machine {
         let start = bound(start, if step > 0 { lowest } else { highest })?;
         let stop = bound(stop, if step > 0 { highest } else { lowest })?;
         let count = crate::heap::Range { start, stop, step }.len() as usize;
-        Ok(Span { start, stop, step, count })
+        Ok(Span { start, step, count })
     }
 }

@@ -20,7 +20,6 @@ pub mod spec;
 use std::borrow::Cow;
 use std::cmp::Ordering;
 
-pub use float_text::float_repr;
 pub use format::{format, format_with, repr};
 pub use int::small_binary;
 use num_bigint::BigInt;
