@@ -1,0 +1,160 @@
+//! What outside clients ask of a place. Every command can be repeated without harm.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use waypoint_machine::{Answer, Failure, ProgramHash, TableOperation};
+
+use crate::ids::{LaunchKey, Name, PlaceId, SessionId};
+use crate::resident::Terms;
+
+/// Pairs a reply with its command. The caller chooses it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Ticket(pub u64);
+
+/// Each says what replies to it. [`Reply::Rejected`] can reply to any.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Command {
+    /// `Done`, once the place has shown that it can commit.
+    Ping,
+    /// `Done`.
+    SetCapacity(u64),
+    /// `Done`.
+    CreateTable(Name),
+    /// `Session`. One that is never used is forgotten in time.
+    OpenSession,
+    /// `Answers`. The operations are one atomic step. Any that writes needs `once`.
+    Table { name: Name, operations: Vec<TableOperation>, once: Option<Once> },
+
+    // The rest go to a home.
+    /// `Done`, once it is durable, or if a launch with its key exists already.
+    Launch(NewLaunch),
+    /// `Results`: the outcomes from position `from` on, in the order in which they ended. Without
+    /// `wait` it is current. With it, it comes when there is news or after a pause, and its count of
+    /// running launches may be stale.
+    Results { batch: Name, from: u64, wait: bool },
+    /// `Progress`: the output from byte `from` on. It comes when there is news or after a pause.
+    Follow { launch: LaunchKey, from: u64 },
+    /// `Done`.
+    Cancel(LaunchKey),
+    /// `Done`. Every place must be told, not only the homes.
+    CancelBatch(Name),
+    /// `Done`. Every place must be told, not only the homes.
+    Forget(Name),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct NewLaunch {
+    pub terms: Arc<Terms>,
+    pub start: PlaceId,
+    /// A JSON array.
+    pub arguments: Bytes,
+}
+
+/// Names a write, so that it applies once however often it is sent. A session has one write under
+/// way at a time, and numbers them upwards from 1.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Once {
+    pub session: SessionId,
+    pub number: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Reply {
+    Done,
+    Session(SessionId),
+    /// One for each operation: `Done`, `Missing` or `Json`.
+    Answers(Vec<Answer>),
+    Results(Results),
+    Progress {
+        output: String,
+        outcome: Option<Arc<Outcome>>,
+    },
+    Rejected(Rejection),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Results {
+    pub outcomes: Vec<Arc<Outcome>>,
+    /// How many of the batch's launches have ended at this home, in all.
+    pub ended: u64,
+    pub running: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Rejection {
+    /// Nothing was done. Try again shortly.
+    #[error("the place is busy")]
+    Busy,
+    #[error("there is no table `{0}`")]
+    NoSuchTable(Name),
+    #[error("there is no such launch")]
+    NoSuchLaunch,
+    #[error("the batch `{0}` has been forgotten, and its name cannot be used again")]
+    Forgotten(Name),
+    #[error("{0} of the batch's launches are still running here")]
+    StillRunning(u64),
+    /// Whether the write applied cannot be known.
+    #[error("the session has expired")]
+    SessionExpired,
+    /// A later write of the session has applied, so this one is a stray copy.
+    #[error("the session has gone past this write")]
+    Superseded,
+    #[error("{0}")]
+    Invalid(String),
+}
+
+/// How a launch ended.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Outcome {
+    pub id: Name,
+    /// The JSON that `main` returned, or why it did not.
+    pub result: Result<String, Box<Report>>,
+    pub output: String,
+    /// Of its other agents.
+    pub failures: Vec<Report>,
+    pub dead_letters: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    pub failure: Failure,
+    pub place: PlaceId,
+    pub hops: u64,
+}
+
+impl Command {
+    /// The code that the place's node must have before it hands this to the place.
+    pub fn program(&self) -> Option<ProgramHash> {
+        match self {
+            Command::Launch(launch) => Some(launch.terms.program),
+            _ => None,
+        }
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        let contents = match self {
+            Command::Launch(launch) => launch.arguments.len(),
+            Command::Table { operations, .. } => {
+                operations.iter().map(crate::tables::operation_bytes).sum()
+            }
+            _ => 0,
+        };
+        size_of::<Command>() + contents
+    }
+}
+
+impl Report {
+    /// For an agent that has no frames to show.
+    pub(crate) fn bare(kind: &str, message: &str, place: PlaceId, hops: u64) -> Report {
+        let failure = Failure {
+            kind: kind.to_owned(),
+            message: message.to_owned(),
+            traceback: format!("{kind}: {message}\n"),
+            frames: Vec::new(),
+            is_exception: false,
+        };
+        Report { failure, place, hops }
+    }
+}

@@ -1,0 +1,93 @@
+//! What a place knows of the others: their names, and whether they are open. It may be out of date.
+
+use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{LaunchKey, PlaceId};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listing {
+    pub name: String,
+    pub standing: Standing,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    Open,
+    /// It refuses arrivals, but still has replicas.
+    Retiring,
+    /// It is gone, and the successor answers for it. A successor is never itself retired: when it
+    /// retires, everything that named it is rewritten.
+    Retired {
+        successor: PlaceId,
+    },
+}
+
+#[derive(Debug)]
+pub struct Directory {
+    listings: Vec<Listing>,
+    homes: u32,
+    by_name: HashMap<String, PlaceId>,
+    open_names_json: String,
+}
+
+impl Directory {
+    /// Launches have their homes among the first `homes` places: those that the cluster began with.
+    pub fn new(listings: Vec<Listing>, homes: u32) -> Directory {
+        let by_name =
+            listings.iter().zip(0..).map(|(each, id)| (each.name.clone(), PlaceId(id))).collect();
+        let open = listings.iter().filter(|each| each.standing == Standing::Open);
+        let mut open_names: Vec<&str> = open.map(|each| each.name.as_str()).collect();
+        open_names.sort_unstable();
+        let open_names_json = serde_json::Value::from(open_names).to_string();
+        Directory { listings, homes: homes.max(1), by_name, open_names_json }
+    }
+
+    pub fn find(&self, name: &str) -> Option<PlaceId> {
+        self.by_name.get(name).copied()
+    }
+
+    pub fn listing(&self, place: PlaceId) -> Option<&Listing> {
+        self.listings.get(place.0 as usize)
+    }
+
+    pub fn name(&self, place: PlaceId) -> &str {
+        self.listing(place).map_or("?", |listing| &listing.name)
+    }
+
+    pub fn standing(&self, place: PlaceId) -> Standing {
+        self.listing(place).map_or(Standing::Open, |listing| listing.standing)
+    }
+
+    /// The place whose replicas answer for this one.
+    pub fn resolve(&self, place: PlaceId) -> PlaceId {
+        match self.standing(place) {
+            Standing::Retired { successor } => successor,
+            Standing::Open | Standing::Retiring => place,
+        }
+    }
+
+    /// The places that have replicas.
+    pub fn living(&self) -> impl Iterator<Item = PlaceId> + '_ {
+        (0..self.listings.len() as u32).map(PlaceId).filter(|place| self.resolve(*place) == *place)
+    }
+
+    /// Every place that can be a home, retired or not.
+    pub fn homes(&self) -> impl Iterator<Item = PlaceId> + use<> {
+        (0..self.homes).map(PlaceId)
+    }
+
+    /// It depends on nothing that changes, so a launch that is tried again meets its first record.
+    pub fn home_of(&self, launch: &LaunchKey) -> PlaceId {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(launch.batch.as_bytes()).update(&[0xff]).update(launch.id.as_bytes());
+        let bits = u64::from_le_bytes(
+            *hasher.finalize().as_bytes().first_chunk().expect("a hash is 32 bytes"),
+        );
+        PlaceId((bits % u64::from(self.homes)) as u32)
+    }
+
+    pub(crate) fn open_names_json(&self) -> &str {
+        &self.open_names_json
+    }
+}

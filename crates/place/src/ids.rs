@@ -1,0 +1,88 @@
+//! Names, numbers and times, each a type of its own.
+
+use std::ops::Add;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+/// The name of a batch, a launch, a table or a row. Cheap to copy.
+pub type Name = Arc<str>;
+
+macro_rules! numbers {
+    ($($(#[$doc:meta])* $name:ident($inner:ty);)*) => {$(
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Serialize, Deserialize)]
+        pub struct $name(pub $inner);
+    )*};
+}
+
+numbers! {
+    /// A position in the [`Directory`](crate::Directory). Never reused.
+    PlaceId(u32);
+    /// The number of an offer or a letter on the channel from one place to another.
+    Sequence(u64);
+    /// One stay of one machine at one place. An agent that comes back has a new one, which is why a
+    /// late verdict on its departure cannot touch it.
+    ResidentId(u64);
+    /// An agent or a server, within its launch.
+    AgentId(u128);
+    /// An outside client, as one place knows it.
+    SessionId(u64);
+    /// Microseconds since 1970 by a place's clock. Agents see it, but safety never rests on it.
+    Timestamp(u64);
+    /// Microseconds on a host's steady clock, since any start. It times retries, and is never stored.
+    Moment(u64);
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LaunchKey {
+    pub batch: Name,
+    pub id: Name,
+}
+
+impl AgentId {
+    /// The agent that runs `main`.
+    pub const FIRST: AgentId = AgentId(0);
+
+    /// Derived rather than counted, so that a step needs nothing from its place to name a child.
+    pub(crate) fn child(self, number: u64) -> AgentId {
+        let hash = blake3::Hasher::new()
+            .update(&self.0.to_le_bytes())
+            .update(&number.to_le_bytes())
+            .finalize();
+        AgentId(u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is 32 bytes")))
+    }
+
+    /// As the machine holds it. Leading zeros are left out, so the first agent's is empty.
+    pub(crate) fn to_handle(self) -> Bytes {
+        Bytes::copy_from_slice(&self.0.to_be_bytes()[self.0.leading_zeros() as usize / 8..])
+    }
+
+    pub(crate) fn from_handle(handle: &[u8]) -> AgentId {
+        AgentId(handle.iter().fold(0, |id, byte| id << 8 | u128::from(*byte)))
+    }
+}
+
+impl Timestamp {
+    /// Rounded up, so that a wait is never cut short.
+    pub(crate) fn after_seconds(self, seconds: f64) -> Timestamp {
+        Timestamp(self.0.saturating_add((seconds * 1e6).ceil() as u64))
+    }
+}
+
+impl Moment {
+    pub fn since(self, earlier: Moment) -> Duration {
+        Duration::from_micros(self.0.saturating_sub(earlier.0))
+    }
+}
+
+impl Add<Duration> for Moment {
+    type Output = Moment;
+
+    fn add(self, duration: Duration) -> Moment {
+        Moment(self.0.saturating_add(u64::try_from(duration.as_micros()).unwrap_or(u64::MAX)))
+    }
+}

@@ -1,0 +1,165 @@
+//! The destination's end of a handoff: one verdict for each offer, committed before it is told.
+
+use std::time::Duration;
+
+use waypoint_machine::RefusalReason;
+
+use super::draft::Held;
+use super::{Input, Leader};
+use crate::directory::Standing;
+use crate::ids::{Moment, PlaceId, Sequence};
+use crate::message::{Body, Cargo, Claim, Message, Verdict};
+use crate::place::{Context, Output};
+use crate::record::Change;
+use crate::state::{Known, State};
+
+/// Launches may fill the upper half of a place no faster than this.
+const UPPER_HALF_FILL_TIME: Duration = Duration::from_secs(2);
+/// Longer than the longest backoff of `travel`.
+const REFUSAL_MEMORY: Duration = Duration::from_secs(3);
+const CROWDING_MEMORY: Duration = Duration::from_millis(200);
+
+/// Whether to let a launch start. Two full places can refuse each other's agents for ever, so
+/// launches give way long before hops are refused.
+#[derive(Default)]
+pub struct Admission {
+    /// Until then, some agent here is taken to be waiting for room elsewhere.
+    blocked_until: Moment,
+    /// Until then, some place that agents go to from here is taken to be over half full.
+    crowded_until: Moment,
+    next_paced_launch: Moment,
+}
+
+impl Admission {
+    pub fn hear_of_neighbour(&mut self, now: Moment, was_full: bool, is_crowded: bool) {
+        if was_full {
+            self.blocked_until = now + REFUSAL_MEMORY;
+        }
+        if is_crowded {
+            self.crowded_until = now + CROWDING_MEMORY;
+        }
+    }
+
+    fn admits_launch(&self, state: &State, context: Context<'_>) -> bool {
+        let half = state.capacity.div_ceil(2);
+        let is_jammed = is_crowded(state) && context.now < self.blocked_until;
+        let is_paced = is_crowded(state) || context.now < self.crowded_until;
+        let is_too_soon = is_paced && context.now < self.next_paced_launch;
+        !(context.is_congested || is_jammed || is_too_soon || state.residents.in_doubt() >= half)
+    }
+
+    /// A little unused allowance is kept, since launches come in bursts.
+    fn count_launch(&mut self, state: &State, now: Moment) {
+        let gap = UPPER_HALF_FILL_TIME.div_f64(state.capacity.div_ceil(2).max(1) as f64);
+        let earliest = Moment(now.0.saturating_sub(CROWDING_MEMORY.as_micros() as u64));
+        self.next_paced_launch = self.next_paced_launch.clamp(earliest, now) + gap;
+    }
+}
+
+fn is_crowded(state: &State) -> bool {
+    state.residents.agents() >= state.capacity.div_ceil(2)
+}
+
+fn known(state: &State, message: &Message) -> Option<Known> {
+    Some(state.homes.get(&message.to)?.inbound.known(message.from, message.sequence))
+}
+
+fn answer(to: &Message, body: Body) -> Message {
+    Message { from: to.to, to: to.from, sequence: to.sequence, body }
+}
+
+impl Leader {
+    /// An offer or a probe.
+    pub(super) fn handle_offer(
+        &mut self,
+        committed: &State,
+        context: Context<'_>,
+        message: Message,
+    ) {
+        if let Some(Known::Decided(verdict)) = known(committed, &message) {
+            let message = answer(&message, Body::Verdict { verdict, is_crowded: false });
+            return self.outputs.push_back(Output::Send { message, is_retry: false });
+        }
+        // A verdict that is still on its way to being committed will be told when it is.
+        let key = (message.to, message.from, message.sequence);
+        if known(self.draft.state(), &message) != Some(Known::New)
+            || self.queued_offers.contains(&key)
+        {
+            return;
+        }
+        match message.body {
+            Body::Probe { floor, claim, attempt, .. } => {
+                match self.judge(context, message.to, claim) {
+                    Verdict::Accepted => {
+                        let message = answer(&message, Body::Want { attempt });
+                        self.outputs.push_back(Output::Send { message, is_retry: false });
+                    }
+                    refusal => self.pronounce(&message, floor, claim, refusal),
+                }
+            }
+            _ => {
+                if self.enqueue(Input::Offer(message)) {
+                    self.queued_offers.insert(key);
+                }
+            }
+        }
+    }
+
+    fn judge(&self, context: Context<'_>, at: PlaceId, claim: Claim) -> Verdict {
+        let state = self.draft.state();
+        if claim == Claim::Letter {
+            Verdict::Accepted
+        } else if at != state.id || context.directory.standing(at) != Standing::Open {
+            Verdict::Refused(RefusalReason::Retired)
+        } else if state.residents.agents() >= state.capacity
+            || (claim == Claim::Launch && !self.admission.admits_launch(state, context))
+        {
+            Verdict::Refused(RefusalReason::Full)
+        } else {
+            Verdict::Accepted
+        }
+    }
+
+    fn pronounce(&mut self, offer: &Message, floor: Sequence, claim: Claim, verdict: Verdict) {
+        let Message { from, to: at, sequence, .. } = *offer;
+        self.draft.change(Change::Decide { at, from, sequence, floor, verdict });
+        let is_crowded = is_crowded(self.draft.state());
+        self.draft.hold(Held::Verdict(answer(offer, Body::Verdict { verdict, is_crowded })));
+        let counters = self.draft.counters();
+        match (claim, verdict) {
+            (Claim::Hop, Verdict::Accepted) => counters.hops += 1,
+            (Claim::Hop, Verdict::Refused(_)) => counters.refusals += 1,
+            (Claim::Letter, _) => counters.letters += 1,
+            (Claim::Launch, _) => {}
+        }
+    }
+
+    /// An offer's turn has come.
+    pub(super) fn decide(&mut self, context: Context<'_>, message: Message) {
+        self.queued_offers.remove(&(message.to, message.from, message.sequence));
+        let Body::Offer { floor, ref cargo } = message.body else { return };
+        let has_code =
+            message.program().is_none_or(|program| context.programs.contains_key(&program));
+        if known(self.draft.state(), &message) != Some(Known::New) || !has_code {
+            return;
+        }
+        let claim = cargo.claim();
+        let verdict = self.judge(context, message.to, claim);
+        self.pronounce(&message, floor, claim, verdict);
+        match message.body {
+            _ if verdict != Verdict::Accepted => {}
+            Body::Offer { cargo: Cargo::Agent(traveller), .. } => {
+                if claim == Claim::Launch {
+                    self.admission.count_launch(self.draft.state(), context.now);
+                }
+                self.receive_agent(context, traveller.arrive());
+            }
+            Body::Offer { cargo: Cargo::Letter(letter), .. } => {
+                // A timeout that it sets counts from now.
+                self.draft.change(Change::Clock(self.clock.now()));
+                self.draft.change(Change::Read { at: message.to, from: message.from, letter });
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,225 @@
+//! Obeying outside clients.
+
+use std::time::Duration;
+
+use waypoint_machine::{Answer, TableOperation};
+
+use super::Leader;
+use super::draft::Held;
+use crate::command::{Command, NewLaunch, Once, Rejection, Reply, Ticket};
+use crate::ids::{LaunchKey, Moment, Name, PlaceId};
+use crate::place::{Context, Output};
+use crate::record::Change;
+use crate::state::{Home, Recalled, State};
+use crate::tables::{Transaction, is_write};
+
+/// A home with more launches than this waiting for room takes no more.
+const WAITING_LAUNCHES_MAX: usize = 16_384;
+const WAITING_BYTES_MAX: usize = 32 << 20;
+/// A client that waits for news is told that there is none after this long.
+const WATCH_TIME: Duration = Duration::from_secs(1);
+const WATCHERS_MAX: usize = 4096;
+
+/// A command that waits for news. It is answered from the committed state, in which output and
+/// outcomes only ever grow, so it needs no proof that this is still the leader.
+pub struct Watcher {
+    ticket: Ticket,
+    at: PlaceId,
+    command: Command,
+    pub due: Moment,
+}
+
+type Obeyed = Result<Reply, Rejection>;
+
+impl Leader {
+    pub(super) fn obey(
+        &mut self,
+        committed: &State,
+        context: Context<'_>,
+        ticket: Ticket,
+        at: PlaceId,
+        command: Command,
+    ) {
+        if let Some((reply, is_news)) = watch(committed, at, &command) {
+            match is_news || self.watchers.len() >= WATCHERS_MAX {
+                true => self.outputs.push_back(Output::Reply { ticket, reply }),
+                false => self.watchers.push(Watcher {
+                    ticket,
+                    at,
+                    command,
+                    due: context.now + WATCH_TIME,
+                }),
+            }
+            return;
+        }
+        match self.perform(context, at, command).unwrap_or_else(Reply::Rejected) {
+            // It says nothing about the state, and a flood of them must not cost a record each.
+            reply @ Reply::Rejected(Rejection::Busy) => {
+                self.outputs.push_back(Output::Reply { ticket, reply })
+            }
+            reply => self.draft.hold(Held::Reply(ticket, reply)),
+        }
+    }
+
+    pub(super) fn answer_watchers(&mut self, committed: &State, now: Moment, has_news: bool) {
+        self.watchers.retain(|watcher| {
+            let is_due = watcher.due <= now;
+            if !is_due && !has_news {
+                return true;
+            }
+            let watched = watch(committed, watcher.at, &watcher.command);
+            let (reply, is_news) = watched.unwrap_or((Reply::Rejected(Rejection::Busy), true));
+            if is_due || is_news {
+                self.outputs.push_back(Output::Reply { ticket: watcher.ticket, reply });
+            }
+            !is_due && !is_news
+        });
+    }
+
+    fn perform(&mut self, context: Context<'_>, at: PlaceId, command: Command) -> Obeyed {
+        let state = self.draft.state();
+        let change = match command {
+            Command::Ping => return Ok(Reply::Done),
+            Command::SetCapacity(capacity) => {
+                own(state, at).map(|()| Change::SetCapacity(capacity))?
+            }
+            Command::CreateTable(name) => Change::CreateTable(name),
+            Command::OpenSession => {
+                own(state, at)?;
+                self.draft.change(Change::OpenSession);
+                return Ok(Reply::Session(self.draft.state().sessions.newest()));
+            }
+            Command::Table { name, operations, once } => {
+                own(state, at)?;
+                return self.use_table(name, &operations, once);
+            }
+            Command::Launch(launch) => return self.launch(context, at, launch),
+            Command::Results { batch, from, .. } => {
+                return Ok(Reply::Results(home(state, at, &batch)?.results(&batch, from)));
+            }
+            Command::Follow { launch, from } => return progress(state, at, &launch, from),
+            Command::Cancel(launch) => {
+                progress(state, at, &launch, u64::MAX)?;
+                Change::Cancel { home: at, launch }
+            }
+            Command::CancelBatch(batch) if state.forgotten.contains(&batch) => {
+                return Ok(Reply::Done);
+            }
+            Command::CancelBatch(batch) => Change::CancelBatch(batch),
+            Command::Forget(batch) => {
+                match state.homes.values().map(|home| home.running_in(&batch)).sum() {
+                    0 => Change::Forget(batch),
+                    running => return Err(Rejection::StillRunning(running)),
+                }
+            }
+        };
+        self.draft.change(change);
+        Ok(Reply::Done)
+    }
+
+    fn launch(&mut self, context: Context<'_>, at: PlaceId, launch: NewLaunch) -> Obeyed {
+        let (state, key) = (self.draft.state(), &launch.terms.launch);
+        if context.directory.home_of(key) != at {
+            return Err(Rejection::Invalid("the launch was sent to the wrong home".to_owned()));
+        }
+        if home(state, at, &key.batch)?.progress(key).is_some() {
+            return Ok(Reply::Done);
+        }
+        let is_full = state.queue.len() >= WAITING_LAUNCHES_MAX
+            || state.queue.size_bytes() >= WAITING_BYTES_MAX;
+        if is_full
+            || context.is_short_of_room
+            || !context.programs.contains_key(&launch.terms.program)
+        {
+            return Err(Rejection::Busy);
+        }
+        self.draft.change(Change::Launch { home: at, launch });
+        Ok(Reply::Done)
+    }
+
+    fn use_table(
+        &mut self,
+        name: Name,
+        operations: &[TableOperation],
+        once: Option<Once>,
+    ) -> Obeyed {
+        let state = self.draft.state();
+        match once.map(|once| state.sessions.recall(once)) {
+            None if operations.iter().any(is_write) => {
+                return Err(Rejection::Invalid("a write needs a session".to_owned()));
+            }
+            None | Some(Recalled::New) => {}
+            Some(Recalled::Applied(answers)) => return answered(answers),
+            Some(Recalled::Superseded) => return Err(Rejection::Superseded),
+            Some(Recalled::Expired) => return Err(Rejection::SessionExpired),
+        }
+        let mut transaction = Transaction::new(&state.tables);
+        let mut answers: Vec<Answer> =
+            operations.iter().map(|each| transaction.perform(&name, each)).collect();
+        let mut writes = transaction.into_writes();
+        // A failure is remembered too, or a stray copy of the write could succeed later.
+        let error = answers.iter().find(|answer| matches!(answer, Answer::Error(..))).cloned();
+        if !state.tables.exists(&name) {
+            (answers, writes) = (
+                vec![Answer::Error(waypoint_machine::Problem::NoSuchResource, name.to_string())],
+                Vec::new(),
+            );
+        } else if let Some(error) = error {
+            (answers, writes) = (vec![error], Vec::new());
+        }
+        writes.into_iter().for_each(|write| self.draft.change(Change::Write(write)));
+        if let Some(once) = once {
+            self.draft.change(Change::Remember { once, answers: answers.clone() });
+        }
+        answered(answers)
+    }
+}
+
+fn answered(answers: Vec<Answer>) -> Obeyed {
+    match answers.first() {
+        Some(Answer::Error(waypoint_machine::Problem::NoSuchResource, name)) => {
+            Err(Rejection::NoSuchTable(name.as_str().into()))
+        }
+        Some(Answer::Error(_, message)) => Err(Rejection::Invalid(message.clone())),
+        _ => Ok(Reply::Answers(answers)),
+    }
+}
+
+/// A successor answers for a retired place's launches, but not for its tables.
+fn own(state: &State, at: PlaceId) -> Result<(), Rejection> {
+    (at == state.id)
+        .then_some(())
+        .ok_or_else(|| Rejection::Invalid("the place has been retired".to_owned()))
+}
+
+fn home<'a>(state: &'a State, at: PlaceId, batch: &Name) -> Result<&'a Home, Rejection> {
+    if state.forgotten.contains(batch) {
+        return Err(Rejection::Forgotten(batch.clone()));
+    }
+    state.homes.get(&at).ok_or(Rejection::Busy)
+}
+
+fn progress(state: &State, at: PlaceId, launch: &LaunchKey, from: u64) -> Obeyed {
+    let (output, outcome) =
+        home(state, at, &launch.batch)?.progress(launch).ok_or(Rejection::NoSuchLaunch)?;
+    let output = output.get(from as usize..).unwrap_or_default().to_owned();
+    Ok(Reply::Progress { output, outcome: outcome.cloned() })
+}
+
+/// For a command that may wait: its reply as things stand, and whether that is worth sending. Any
+/// rejection is left to the ordinary path, which makes sure that it is current.
+fn watch(committed: &State, at: PlaceId, command: &Command) -> Option<(Reply, bool)> {
+    let reply = match command {
+        Command::Results { batch, from, wait: true } => {
+            Reply::Results(home(committed, at, batch).ok()?.results(batch, *from))
+        }
+        Command::Follow { launch, from } => progress(committed, at, launch, *from).ok()?,
+        _ => return None,
+    };
+    let is_news = match &reply {
+        Reply::Results(results) => !results.outcomes.is_empty(),
+        Reply::Progress { output, outcome } => !output.is_empty() || outcome.is_some(),
+        _ => true,
+    };
+    Some((reply, is_news))
+}

@@ -1,0 +1,123 @@
+//! What a home sends unasked: waiting launches to their first places, and dooms to every place.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use super::draft::Draft;
+use crate::ids::{Moment, PlaceId};
+use crate::letter::Letter;
+use crate::place::Context;
+use crate::record::Change;
+use crate::state::{Item, State};
+
+/// How many launches may be on offer to one place at once.
+const WINDOW_MAX: usize = 64;
+const FIRST_PAUSE: Duration = Duration::from_millis(20);
+const PAUSE_MAX: Duration = Duration::from_millis(500);
+const ANNOUNCE_EVERY: Duration = Duration::from_millis(100);
+
+pub struct Dispatcher {
+    /// Only for places that have launches waiting or on offer.
+    gates: BTreeMap<PlaceId, Gate>,
+    gates_due: Option<Moment>,
+    /// The version of the dooms that every place has been sent.
+    announced_version: u64,
+    next_announcement: Moment,
+    is_announcing: bool,
+}
+
+/// A refusal closes it for a while and leaves it one launch wide. Acceptances widen it again.
+struct Gate {
+    on_offer: usize,
+    window: usize,
+    closed_until: Moment,
+    pause: Duration,
+}
+
+impl Default for Gate {
+    fn default() -> Gate {
+        Gate { on_offer: 0, window: WINDOW_MAX / 8, closed_until: Moment(0), pause: FIRST_PAUSE }
+    }
+}
+
+impl Dispatcher {
+    pub fn new(committed: &State) -> Dispatcher {
+        let mut gates: BTreeMap<PlaceId, Gate> =
+            committed.queue.starts().map(|start| (start, Gate::default())).collect();
+        for (to, _, _) in
+            committed.outbox.iter().filter(|(_, _, item)| matches!(item, Item::Launch(_)))
+        {
+            gates.entry(to).or_default().on_offer += 1;
+        }
+        let now = Moment(0);
+        Dispatcher {
+            gates,
+            gates_due: Some(now),
+            announced_version: 0,
+            next_announcement: now,
+            is_announcing: false,
+        }
+    }
+
+    pub fn notice(&mut self, start: PlaceId) {
+        self.gates.entry(start).or_default();
+        self.gates_due = Some(Moment(0));
+    }
+
+    pub fn hear_verdict(&mut self, now: Moment, start: PlaceId, was_full: bool) {
+        let gate = self.gates.entry(start).or_default();
+        gate.on_offer = gate.on_offer.saturating_sub(1);
+        if !was_full {
+            (gate.window, gate.pause) = ((gate.window + 1).min(WINDOW_MAX), FIRST_PAUSE);
+        } else if gate.closed_until <= now {
+            (gate.window, gate.closed_until) = (1, now + gate.pause);
+            gate.pause = (2 * gate.pause).min(PAUSE_MAX);
+        }
+        self.gates_due = Some(Moment(0));
+    }
+
+    pub fn next_deadline(&self) -> Option<Moment> {
+        self.gates_due.into_iter().chain(self.is_announcing.then_some(self.next_announcement)).min()
+    }
+
+    pub fn advance(&mut self, draft: &mut Draft, context: Context<'_>) {
+        if self.gates_due.is_some_and(|due| due <= context.now) {
+            self.dispatch(draft, context.now);
+        }
+        if draft.state().dooms.version() != self.announced_version
+            && self.next_announcement <= context.now
+        {
+            self.announce(draft, context);
+        }
+        self.is_announcing = draft.state().dooms.version() != self.announced_version;
+    }
+
+    fn dispatch(&mut self, draft: &mut Draft, now: Moment) {
+        for (to, gate) in self.gates.iter_mut().filter(|(_, gate)| gate.closed_until <= now) {
+            while gate.on_offer < gate.window && draft.state().queue.has_any_for(*to) {
+                draft.change(Change::Dispatch { to: *to });
+                gate.on_offer += 1;
+            }
+        }
+        self.gates
+            .retain(|start, gate| gate.on_offer > 0 || draft.state().queue.has_any_for(*start));
+        self.gates_due =
+            self.gates.values().map(|gate| gate.closed_until).filter(|until| *until > now).min();
+    }
+
+    /// A place that has yet to accept one list is sent no other, so a silent place costs one letter.
+    fn announce(&mut self, draft: &mut Draft, context: Context<'_>) {
+        let state = draft.state();
+        let is_dooms = |(_, item): (_, &Item)| matches!(item, Item::Letter(Letter::Dooms { .. }));
+        let behind = context.directory.living().filter(|place| state.dooms.is_behind(*place));
+        let (busy, free): (Vec<_>, Vec<_>) =
+            behind.partition(|place| state.outbox.towards(*place).any(is_dooms));
+        if busy.is_empty() {
+            self.announced_version = state.dooms.version();
+        }
+        if !free.is_empty() {
+            draft.change(Change::Announce(free));
+        }
+        self.next_announcement = context.now + ANNOUNCE_EVERY;
+    }
+}

@@ -1,0 +1,135 @@
+//! The records that are not committed yet, and the state that they will lead to.
+//!
+//! This is where "nothing leaves before its record is committed" is kept. What is [`Held`] goes in
+//! with a record, and the only way to get it out is [`Draft::commit`].
+
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use waypoint_machine::ProgramHash;
+
+use crate::command::{Reply, Ticket};
+use crate::ids::Moment;
+use crate::message::Message;
+use crate::place::{Counters, Proposal};
+use crate::record::Change;
+use crate::state::{self, Event, State};
+
+/// With this many records under way, changes gather in the next one. That is the place's own group
+/// commit: the busier it is, the larger its records.
+const RECORDS_UNDER_WAY_MAX: usize = 4;
+/// No more work is taken on while the open record is over either of these.
+const OPEN_BYTES_MAX: usize = 2 << 20;
+const OPEN_CHANGES_MAX: usize = 4096;
+/// How long a change that nobody waits for may wait for a record to ride on.
+const RIDE_WAIT: Duration = Duration::from_millis(100);
+
+/// Something that tells the outside what the speculative state says.
+pub enum Held {
+    Verdict(Message),
+    Reply(Ticket, Reply),
+}
+
+#[derive(Default)]
+struct Record {
+    changes: Vec<Change>,
+    bytes: usize,
+    programs: BTreeSet<ProgramHash>,
+    held: Vec<Held>,
+    counters: Counters,
+}
+
+pub struct Draft {
+    state: State,
+    events: Vec<Event>,
+    open: Record,
+    /// When the open record must be proposed, if it has anything in it.
+    due: Option<Moment>,
+    /// Oldest first, each with its encoded length.
+    proposed: VecDeque<(Record, usize)>,
+}
+
+impl Draft {
+    pub fn new(state: State) -> Draft {
+        Draft {
+            state,
+            events: Vec::new(),
+            open: Record::default(),
+            due: None,
+            proposed: VecDeque::new(),
+        }
+    }
+
+    pub fn state(&self) -> &State {
+        &self.state
+    }
+
+    pub fn counters(&mut self) -> &mut Counters {
+        &mut self.open.counters
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.open.bytes < OPEN_BYTES_MAX && self.open.changes.len() < OPEN_CHANGES_MAX
+    }
+
+    pub fn drain_events(&mut self) -> impl Iterator<Item = Event> {
+        self.events.drain(..)
+    }
+
+    pub fn change(&mut self, change: Change) {
+        self.due = Some(Moment(0));
+        self.apply(change);
+    }
+
+    /// For a change that nobody waits for.
+    pub fn change_at_leisure(&mut self, change: Change, now: Moment) {
+        self.due = self.due.or(Some(now + RIDE_WAIT));
+        self.apply(change);
+    }
+
+    fn apply(&mut self, change: Change) {
+        match &change {
+            Change::Put { resident, .. } => self.open.programs.insert(resident.terms.program),
+            Change::Launch { launch, .. } => self.open.programs.insert(launch.terms.program),
+            _ => false,
+        };
+        self.open.bytes += change.size_bytes();
+        self.state.apply(change.clone(), &mut self.events);
+        self.open.changes.push(change);
+    }
+
+    /// Lets it out once all that has been decided so far is committed. Even if nothing has been, a
+    /// record is committed first, which proves that this is still the leader and makes a read current.
+    pub fn hold(&mut self, held: Held) {
+        self.due = Some(Moment(0));
+        self.open.held.push(held);
+    }
+
+    pub fn next_deadline(&self, now: Moment) -> Option<Moment> {
+        self.due.filter(|_| self.proposed.len() < RECORDS_UNDER_WAY_MAX).map(|due| due.max(now))
+    }
+
+    pub fn poll_proposal(&mut self, now: Moment) -> Option<Proposal> {
+        self.next_deadline(now).filter(|due| *due <= now)?;
+        self.due = None;
+        let mut open = std::mem::take(&mut self.open);
+        let record = Bytes::from(state::encode(&open.changes, open.bytes));
+        let programs = std::mem::take(&mut open.programs);
+        self.proposed.push_back((open, record.len()));
+        Some(Proposal { record, programs })
+    }
+
+    /// Applies the oldest proposal to the committed state, and gives up what it held.
+    pub fn commit(
+        &mut self,
+        record: &Bytes,
+        committed: &mut State,
+        events: &mut Vec<Event>,
+    ) -> (Vec<Held>, Counters) {
+        let oldest = self.proposed.pop_front().filter(|(_, length)| *length == record.len());
+        let (oldest, _) = oldest.expect("a leader commits only its own records, in order");
+        oldest.changes.into_iter().for_each(|change| committed.apply(change, events));
+        (oldest.held, oldest.counters)
+    }
+}

@@ -1,0 +1,230 @@
+//! What only the leader of a place does: decide, run agents, and send.
+//!
+//! All that is here is lost when it is deposed, and the next leader rebuilds what matters from the
+//! committed state. Every decision goes through [`Draft::change`], so that the speculative state is
+//! always exactly what the committed one will be.
+
+mod arrive;
+mod clock;
+mod command;
+mod dispatch;
+mod draft;
+mod schedule;
+mod transmit;
+
+use std::collections::{BTreeSet, VecDeque};
+
+use bytes::Bytes;
+
+use self::arrive::Admission;
+use self::clock::Clock;
+use self::command::Watcher;
+use self::dispatch::Dispatcher;
+use self::draft::{Draft, Held};
+use self::schedule::Scheduler;
+use self::transmit::Transmitter;
+use crate::command::{Command, Rejection, Reply, Ticket};
+use crate::ids::{Moment, PlaceId, Sequence};
+use crate::message::{Body, Message};
+use crate::place::{Context, Counters, Output, Proposal};
+use crate::record::Change;
+use crate::state::{Event, State};
+
+/// One call of `advance` does at most this many things, so that a busy place cannot starve the
+/// others of its node.
+const WORK_PER_TURN_MAX: usize = 64;
+/// Inputs beyond this are dropped or rejected, and their senders try again.
+const QUEUED_BYTES_MAX: usize = 64 << 20;
+
+pub struct Leader {
+    draft: Draft,
+    clock: Clock,
+    inputs: VecDeque<Input>,
+    input_bytes: usize,
+    /// The offers among the inputs, each by its destination, source and number.
+    queued_offers: BTreeSet<(PlaceId, PlaceId, Sequence)>,
+    admission: Admission,
+    scheduler: Scheduler,
+    dispatcher: Dispatcher,
+    transmitter: Transmitter,
+    watchers: Vec<Watcher>,
+    outputs: VecDeque<Output>,
+}
+
+enum Input {
+    Offer(Message),
+    Command { ticket: Ticket, at: PlaceId, command: Command },
+}
+
+impl Input {
+    fn size_bytes(&self) -> usize {
+        match self {
+            Input::Offer(message) => message.cargo_bytes(),
+            Input::Command { command, .. } => command.size_bytes(),
+        }
+    }
+}
+
+impl Leader {
+    pub fn new(committed: &State, context: Context<'_>, seed: [u8; 32]) -> Leader {
+        Leader {
+            draft: Draft::new(committed.clone()),
+            clock: Clock::new(committed.clock, context),
+            inputs: VecDeque::new(),
+            input_bytes: 0,
+            queued_offers: BTreeSet::new(),
+            admission: Admission::default(),
+            scheduler: Scheduler::new(committed, seed),
+            dispatcher: Dispatcher::new(committed),
+            transmitter: Transmitter::new(committed, context.now),
+            watchers: Vec::new(),
+            outputs: VecDeque::new(),
+        }
+    }
+
+    pub fn speculative(&self) -> &State {
+        self.draft.state()
+    }
+
+    pub fn agents_under_way(&self) -> usize {
+        self.transmitter.fresh_agents() + self.scheduler.len() + self.queued_offers.len()
+    }
+
+    pub fn handle_message(&mut self, committed: &State, context: Context<'_>, message: Message) {
+        let Message { from, sequence, .. } = message;
+        match message.body {
+            Body::Offer { .. } | Body::Probe { .. } => {
+                self.handle_offer(committed, context, message)
+            }
+            Body::Want { attempt } => {
+                self.outputs.extend(self.transmitter.handle_want(
+                    committed,
+                    context.now,
+                    from,
+                    sequence,
+                    attempt,
+                ));
+            }
+            Body::Verdict { verdict, is_crowded } => {
+                self.settle(context.now, from, sequence, verdict, is_crowded)
+            }
+        }
+    }
+
+    pub fn handle_command(&mut self, ticket: Ticket, at: PlaceId, command: Command) {
+        if !self.enqueue(Input::Command { ticket, at, command }) {
+            self.outputs
+                .push_back(Output::Reply { ticket, reply: Reply::Rejected(Rejection::Busy) });
+        }
+    }
+
+    pub fn handle_rerouted(&mut self, context: Context<'_>, place: PlaceId) {
+        self.transmitter.hasten(context, place);
+    }
+
+    /// Says whether there was room.
+    fn enqueue(&mut self, input: Input) -> bool {
+        let has_room = self.input_bytes < QUEUED_BYTES_MAX;
+        if has_room {
+            self.input_bytes += input.size_bytes();
+            self.inputs.push_back(input);
+        }
+        has_room
+    }
+
+    pub fn advance(&mut self, committed: &State, context: Context<'_>) {
+        self.clock.observe(context);
+        if self.can_work()
+            && self.draft.state().next_alarm().is_some_and(|due| due <= self.clock.now())
+        {
+            self.draft.change(Change::Clock(self.clock.now()));
+        }
+        self.take_events();
+        for _ in 0..WORK_PER_TURN_MAX / 2 {
+            let did_input = self.can_work() && self.take_input(committed, context);
+            let did_step = self.can_work() && self.run_next(context);
+            self.take_events();
+            if !did_input && !did_step {
+                break;
+            }
+        }
+        self.dispatcher.advance(&mut self.draft, context);
+        self.transmitter.retry(committed, context.now, &mut self.outputs);
+        self.answer_watchers(committed, context.now, false);
+    }
+
+    fn can_work(&self) -> bool {
+        self.draft.has_room() && !self.scheduler.is_exclusive()
+    }
+
+    fn take_input(&mut self, committed: &State, context: Context<'_>) -> bool {
+        let Some(input) = self.inputs.pop_front() else { return false };
+        self.input_bytes -= input.size_bytes();
+        match input {
+            Input::Offer(message) => self.decide(context, message),
+            Input::Command { ticket, at, command } => {
+                self.obey(committed, context, ticket, at, command)
+            }
+        }
+        true
+    }
+
+    /// Acts on what the speculative state has reported. None of it is seen outside the place.
+    fn take_events(&mut self) {
+        for event in self.draft.drain_events() {
+            match event {
+                Event::Runnable(id) => self.scheduler.wake(id),
+                Event::Queued { start } => self.dispatcher.notice(start),
+                Event::Outbound { .. } | Event::News => {}
+            }
+        }
+    }
+
+    pub fn poll_proposal(&mut self, now: Moment) -> Option<Proposal> {
+        self.draft.poll_proposal(now)
+    }
+
+    pub fn handle_committed(
+        &mut self,
+        committed: &mut State,
+        context: Context<'_>,
+        record: &Bytes,
+    ) -> Counters {
+        let mut events = Vec::new();
+        let (held, counters) = self.draft.commit(record, committed, &mut events);
+        for held in held {
+            self.outputs.push_back(match held {
+                Held::Verdict(message) => Output::Send { message, is_retry: false },
+                Held::Reply(ticket, reply) => Output::Reply { ticket, reply },
+            });
+        }
+        for event in &events {
+            if let Event::Outbound { to, sequence } = *event {
+                self.outputs.extend(self.transmitter.offer(committed, context.now, to, sequence));
+            }
+        }
+        if events.contains(&Event::News) {
+            self.answer_watchers(committed, context.now, true);
+        }
+        counters
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    pub fn next_deadline(&self, now: Moment) -> Option<Moment> {
+        let has_work = !self.inputs.is_empty() || self.scheduler.can_start();
+        let alarm = self.draft.state().next_alarm().map(|due| self.clock.moment_of(due));
+        let work = if has_work { Some(now) } else { alarm };
+        let watcher = self.watchers.iter().map(|watcher| watcher.due).min();
+        let deadlines = [
+            work.filter(|_| self.can_work()),
+            self.draft.next_deadline(now),
+            self.dispatcher.next_deadline(),
+            self.transmitter.next_deadline(),
+            watcher,
+        ];
+        deadlines.into_iter().flatten().min()
+    }
+}

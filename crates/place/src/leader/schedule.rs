@@ -1,0 +1,214 @@
+//! Running steps, and turning what they did into changes.
+//!
+//! A step is first tried on the spot with a little fuel, which is enough for nearly all. One that
+//! needs more is run again on another thread, against a copy of the tables, while the place goes
+//! on. It commits if its table calls would still get the same answers. If not, it is run once more
+//! with the place held still, so that it cannot lose for ever.
+
+use std::collections::VecDeque;
+
+use super::Leader;
+use crate::ids::ResidentId;
+use crate::letter::{Address, Letter, Posts};
+use crate::place::{Context, Output};
+use crate::record::Change;
+use crate::resident::{Resident, Wait};
+use crate::state::State;
+use crate::step::{Effects, Step, Stepped, TableCall};
+
+/// About a third of a millisecond.
+const TRIAL_FUEL: u64 = 100_000;
+/// Merely restoring and saving a larger image is too long for the place's own thread.
+const TRIAL_BYTES_MAX: usize = 6 << 20;
+const LONG_STEPS_AT_ONCE_MAX: usize = 4;
+
+pub struct Scheduler {
+    /// Tells this leader's steps from those of an earlier one on the same node.
+    tenure: u64,
+    seed: [u8; 32],
+    steps: u64,
+    runnable: VecDeque<ResidentId>,
+    /// Those whose trial was too short.
+    long: VecDeque<ResidentId>,
+    /// Those whose long step lost a race for a table.
+    contended: VecDeque<ResidentId>,
+    running: usize,
+    exclusive: Option<ResidentId>,
+}
+
+impl Scheduler {
+    pub fn new(committed: &State, seed: [u8; 32]) -> Scheduler {
+        let runnable = committed
+            .residents
+            .iter()
+            .filter(|(_, resident)| matches!(resident.wait, Wait::Over(_)));
+        Scheduler {
+            tenure: u64::from_le_bytes(*seed.first_chunk().expect("a seed is 32 bytes")),
+            seed,
+            steps: 0,
+            runnable: runnable.map(|(id, _)| id).collect(),
+            long: VecDeque::new(),
+            contended: VecDeque::new(),
+            running: 0,
+            exclusive: None,
+        }
+    }
+
+    pub fn wake(&mut self, id: ResidentId) {
+        self.runnable.push_back(id);
+    }
+
+    pub fn len(&self) -> usize {
+        self.runnable.len() + self.long.len() + self.contended.len() + self.running
+    }
+
+    pub fn is_exclusive(&self) -> bool {
+        self.exclusive.is_some()
+    }
+
+    pub fn can_start(&self) -> bool {
+        !self.runnable.is_empty() || !self.contended.is_empty() || self.can_start_long()
+    }
+
+    fn can_start_long(&self) -> bool {
+        !self.long.is_empty() && self.running < LONG_STEPS_AT_ONCE_MAX
+    }
+
+    /// No two steps share a seed, and hashing it is left to the few that want randomness.
+    fn next_seed(&mut self) -> [u8; 32] {
+        self.steps += 1;
+        let mut seed = self.seed;
+        seed.iter_mut().zip(self.steps.to_le_bytes()).for_each(|(byte, count)| *byte ^= count);
+        seed
+    }
+}
+
+impl Leader {
+    /// If the arrival's step is short, the agent is stored only as it stands after it.
+    pub(super) fn receive_agent(&mut self, context: Context<'_>, resident: Resident) {
+        let id = self.draft.state().residents.next_id();
+        if self.try_step(context, id, resident.clone()) {
+            return;
+        }
+        self.take_events();
+        self.draft.change(Change::Put { id, resident });
+        // The one event is that it can run, and it has had its trial.
+        self.draft.drain_events().for_each(drop);
+        self.scheduler.long.push_back(id);
+    }
+
+    /// Says whether there was anything to run.
+    pub(super) fn run_next(&mut self, context: Context<'_>) -> bool {
+        if let Some(id) = self.scheduler.contended.pop_front() {
+            self.scheduler.exclusive = Some(id);
+            self.start_long(context, id);
+        } else if self.scheduler.can_start_long()
+            && let Some(id) = self.scheduler.long.pop_front()
+        {
+            self.start_long(context, id);
+        } else if let Some(id) = self.scheduler.runnable.pop_front() {
+            if !self.try_step(context, id, self.runnable(id)) {
+                self.scheduler.long.push_back(id);
+            }
+        } else {
+            return false;
+        }
+        true
+    }
+
+    fn runnable(&self, id: ResidentId) -> Resident {
+        let resident = self
+            .draft
+            .state()
+            .residents
+            .get(id)
+            .filter(|resident| matches!(resident.wait, Wait::Over(_)));
+        resident.expect("only its own step changes a machine whose wait is over").clone()
+    }
+
+    fn prepare(&mut self, context: Context<'_>, id: ResidentId, resident: Resident) -> Step {
+        let state = self.draft.state();
+        let program = context.programs.get(&resident.terms.program);
+        Step {
+            tenure: self.scheduler.tenure,
+            place: state.id,
+            id,
+            program: program.expect("a replica has the code that its state names").clone(),
+            directory: context.directory.clone(),
+            tables: state.tables.clone(),
+            clock: self.clock.now(),
+            seed: self.scheduler.next_seed(),
+            doom: state.doom_of(&resident),
+            resident,
+        }
+    }
+
+    /// Says whether the step was short enough.
+    fn try_step(&mut self, context: Context<'_>, id: ResidentId, resident: Resident) -> bool {
+        if resident.size_bytes() > TRIAL_BYTES_MAX {
+            return false;
+        }
+        // The step's copy of the tables is gone by the time they change, so they change in place.
+        let Some((effects, _)) = self.prepare(context, id, resident).attempt(TRIAL_FUEL) else {
+            return false;
+        };
+        self.record_step(context.directory, id, effects);
+        true
+    }
+
+    fn start_long(&mut self, context: Context<'_>, id: ResidentId) {
+        self.scheduler.running += 1;
+        let step = self.prepare(context, id, self.runnable(id));
+        self.outputs.push_back(Output::Run(Box::new(step)));
+    }
+
+    pub fn handle_stepped(&mut self, context: Context<'_>, stepped: Stepped) {
+        if stepped.tenure != self.scheduler.tenure {
+            return;
+        }
+        self.scheduler.running -= 1;
+        self.scheduler.exclusive.take_if(|id| *id == stepped.id);
+        let would_disturb = self.scheduler.is_exclusive() && !stepped.effects.writes.is_empty();
+        if would_disturb || !stepped.reads.still_hold(&self.draft.state().tables) {
+            return self.scheduler.contended.push_back(stepped.id);
+        }
+        self.draft.counters().long_steps += 1;
+        self.record_step(context.directory, stepped.id, stepped.effects);
+    }
+
+    fn record_step(&mut self, directory: &crate::Directory, id: ResidentId, effects: Effects) {
+        let Effects { writes, posts, spawned, mut resident, table_call, clock, machine } = effects;
+        let address = Address { place: self.draft.state().id, resident: id };
+        self.clock.reach(clock);
+        self.draft.counters().steps += 1;
+        self.draft.change(Change::Clock(clock));
+        writes.into_iter().for_each(|write| self.draft.change(Change::Write(write)));
+        if !posts.is_empty() {
+            let launch = resident.terms.launch.clone();
+            let to = directory.home_of(&launch);
+            let letter = Letter::Posts(Posts {
+                launch,
+                machine,
+                number: resident.letters_sent,
+                address,
+                posts,
+            });
+            resident.letters_sent += 1;
+            self.draft.change(Change::Mail { to, letter });
+        }
+        if let Some(TableCall { place, table, operation }) = table_call {
+            let letter = Letter::TableCall { reply_to: address, table, operation };
+            self.draft.change(Change::Mail { to: place, letter });
+        }
+        let has_ended = resident.boundaries.is_empty();
+        self.draft.change(if has_ended {
+            Change::Remove { id }
+        } else {
+            Change::Put { id, resident }
+        });
+        for resident in spawned {
+            let id = self.draft.state().residents.next_id();
+            self.draft.change(Change::Put { id, resident });
+        }
+    }
+}

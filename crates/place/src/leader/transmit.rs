@@ -1,0 +1,216 @@
+//! The source's end of a handoff: offering until there is a verdict, and then settling.
+//!
+//! The transmitter is only ever shown the committed state, so it cannot offer what might be undone.
+//! No timer here ends anything: silence only ever leads to asking again.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use waypoint_machine::RefusalReason;
+
+use super::Leader;
+use crate::ids::{AgentId, Moment, PlaceId, Sequence};
+use crate::message::{Body, Cargo, Claim, Message, Verdict};
+use crate::place::{Context, Output};
+use crate::record::Change;
+use crate::resident::{Boundary, Form, Traveller, Wait};
+use crate::state::{Item, State};
+
+/// A larger cargo is announced first, so that a full place can refuse it unseen.
+const UNANNOUNCED_BYTES_MAX: usize = 256 << 10;
+const FIRST_RETRY_AFTER: Duration = Duration::from_millis(500);
+const RETRY_AFTER_MAX: Duration = Duration::from_secs(2);
+/// An agent that has been retried this often no longer counts as work under way.
+const FRESH_ATTEMPTS_MAX: u32 = 3;
+const RETRIES_PER_TURN_MAX: usize = 256;
+
+type Key = (PlaceId, Sequence);
+
+#[derive(Default)]
+pub struct Transmitter {
+    unsettled: BTreeMap<Key, Attempts>,
+    timers: BTreeSet<(Moment, Key)>,
+    fresh_agents: usize,
+}
+
+#[derive(Clone, Copy)]
+struct Attempts {
+    due: Moment,
+    probes: u32,
+    /// How many probes had gone when the cargo last went.
+    probes_before_cargo: u32,
+    is_agent: bool,
+}
+
+impl Attempts {
+    fn is_fresh_agent(&self) -> bool {
+        self.is_agent && self.probes < FRESH_ATTEMPTS_MAX
+    }
+}
+
+impl Transmitter {
+    /// An earlier leader may or may not have sent what is in the outbox, so all of it is asked about.
+    pub fn new(committed: &State, now: Moment) -> Transmitter {
+        let mut transmitter = Transmitter::default();
+        for (to, sequence, item) in committed.outbox.iter() {
+            let is_agent = !matches!(item, Item::Letter(_));
+            transmitter.track(
+                (to, sequence),
+                Attempts { due: now, probes: 0, probes_before_cargo: 0, is_agent },
+            );
+        }
+        transmitter
+    }
+
+    pub fn fresh_agents(&self) -> usize {
+        self.fresh_agents
+    }
+
+    pub fn next_deadline(&self) -> Option<Moment> {
+        self.timers.first().map(|(due, _)| *due)
+    }
+
+    fn track(&mut self, key: Key, attempts: Attempts) {
+        self.fresh_agents += usize::from(attempts.is_fresh_agent());
+        self.timers.insert((attempts.due, key));
+        self.unsettled.insert(key, attempts);
+    }
+
+    fn untrack(&mut self, key: Key) -> Option<Attempts> {
+        let attempts = self.unsettled.remove(&key)?;
+        self.fresh_agents -= usize::from(attempts.is_fresh_agent());
+        self.timers.remove(&(attempts.due, key));
+        Some(attempts)
+    }
+
+    /// The first try for something that has just been committed.
+    pub fn offer(
+        &mut self,
+        committed: &State,
+        now: Moment,
+        to: PlaceId,
+        sequence: Sequence,
+    ) -> Option<Output> {
+        let key = (to, sequence);
+        let cargo = cargo(committed, key)?;
+        let is_large = cargo.size_bytes() > UNANNOUNCED_BYTES_MAX;
+        let (due, is_agent) = (now + FIRST_RETRY_AFTER, cargo.claim() != Claim::Letter);
+        self.track(
+            key,
+            Attempts { due, probes: u32::from(is_large), probes_before_cargo: 0, is_agent },
+        );
+        let message =
+            if is_large { probe(committed, key, &cargo, 1) } else { offer(committed, key, cargo) };
+        Some(Output::Send { message, is_retry: false })
+    }
+
+    pub fn handle_want(
+        &mut self,
+        committed: &State,
+        now: Moment,
+        to: PlaceId,
+        sequence: Sequence,
+        attempt: u32,
+    ) -> Option<Output> {
+        let key = (to, sequence);
+        // The answer to a probe that went before the cargo says nothing about that cargo.
+        self.unsettled.get(&key).filter(|attempts| attempt > attempts.probes_before_cargo)?;
+        let message = offer(committed, key, cargo(committed, key)?);
+        let attempts = self.untrack(key)?;
+        self.track(
+            key,
+            Attempts {
+                due: now + FIRST_RETRY_AFTER,
+                probes_before_cargo: attempts.probes,
+                ..attempts
+            },
+        );
+        Some(Output::Send { message, is_retry: false })
+    }
+
+    pub fn retry(&mut self, committed: &State, now: Moment, outputs: &mut VecDeque<Output>) {
+        for _ in 0..RETRIES_PER_TURN_MAX {
+            let Some(&(_, key)) = self.timers.first().filter(|(due, _)| *due <= now) else {
+                return;
+            };
+            let attempts = self.untrack(key).expect("each timer has its attempts");
+            let cargo = cargo(committed, key).expect("what is unsettled is in the outbox");
+            let probes = attempts.probes.saturating_add(1);
+            let pause = FIRST_RETRY_AFTER.saturating_mul(probes).min(RETRY_AFTER_MAX);
+            self.track(key, Attempts { due: now + pause, probes, ..attempts });
+            outputs.push_back(Output::Send {
+                message: probe(committed, key, &cargo, probes),
+                is_retry: true,
+            });
+        }
+    }
+
+    pub fn hasten(&mut self, context: Context<'_>, place: PlaceId) {
+        let affected =
+            self.unsettled.keys().filter(|(to, _)| context.directory.resolve(*to) == place);
+        for key in affected.copied().collect::<Vec<Key>>() {
+            let attempts = self.untrack(key).expect("it was just seen");
+            self.track(key, Attempts { due: context.now, ..attempts });
+        }
+    }
+}
+
+fn cargo(committed: &State, (to, sequence): Key) -> Option<Cargo> {
+    Some(match committed.outbox.get(to, sequence)? {
+        Item::Letter(letter) => Cargo::Letter(letter.clone()),
+        Item::Launch(queued) => Cargo::Agent(Traveller {
+            terms: queued.launch.terms.clone(),
+            boundary: Boundary::new(AgentId::FIRST, false),
+            letters_sent: 0,
+            form: Form::Arguments(queued.launch.arguments.clone()),
+        }),
+        Item::Hop(id) => {
+            let resident = committed.residents.get(*id)?;
+            let Wait::Hop { traveller, .. } = &resident.wait else { return None };
+            Cargo::Agent(resident.traveller(traveller.as_ref())?)
+        }
+    })
+}
+
+fn offer(committed: &State, (to, sequence): Key, cargo: Cargo) -> Message {
+    Message {
+        from: committed.id,
+        to,
+        sequence,
+        body: Body::Offer { floor: committed.outbox.floor(to), cargo },
+    }
+}
+
+fn probe(committed: &State, (to, sequence): Key, cargo: &Cargo, attempt: u32) -> Message {
+    let (floor, cargo_bytes) = (committed.outbox.floor(to), cargo.size_bytes() as u64);
+    Message {
+        from: committed.id,
+        to,
+        sequence,
+        body: Body::Probe { floor, claim: cargo.claim(), cargo_bytes, attempt },
+    }
+}
+
+impl Leader {
+    pub(super) fn settle(
+        &mut self,
+        now: Moment,
+        to: PlaceId,
+        sequence: Sequence,
+        verdict: Verdict,
+        is_crowded: bool,
+    ) {
+        if self.transmitter.untrack((to, sequence)).is_none() {
+            return;
+        }
+        let was_full = verdict == Verdict::Refused(RefusalReason::Full);
+        match self.draft.state().outbox.get(to, sequence) {
+            Some(Item::Hop(_)) => self.admission.hear_of_neighbour(now, was_full, is_crowded),
+            Some(Item::Launch(_)) => self.dispatcher.hear_verdict(now, to, was_full),
+            _ => {}
+        }
+        // Whoever waits for this is woken, and then its own step makes the record urgent.
+        let change = Change::Settle { to, sequence, verdict };
+        self.draft.change_at_leisure(change, now);
+    }
+}

@@ -1,0 +1,160 @@
+//! Letters: all that crosses between places other than agents. Each arrives exactly once, in no
+//! particular order.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use waypoint_machine::TableOperation;
+
+use crate::command::Report;
+use crate::ids::{AgentId, LaunchKey, PlaceId, ResidentId};
+use crate::resident::Wakeup;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Letter {
+    /// From a machine to its launch's home.
+    Posts(Posts),
+    /// To a resident that waits for a letter.
+    Wakeup { resident: ResidentId, wakeup: Wakeup },
+    /// A call through a `resource` handle.
+    TableCall { reply_to: Address, table: String, operation: TableOperation },
+    /// All that the sender wants stopped. It replaces any earlier version from that sender.
+    Dooms { version: u64, dooms: Vec<(Target, Doom)> },
+}
+
+/// What one step has to tell the home.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Posts {
+    pub launch: LaunchKey,
+    /// The machine's outermost agent. With `number` it lets the home restore the order.
+    pub machine: AgentId,
+    pub number: u64,
+    pub address: Address,
+    pub posts: Vec<Post>,
+}
+
+/// Where a waiting machine is. It cannot move until it is answered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Address {
+    pub place: PlaceId,
+    pub resident: ResidentId,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Post {
+    Output(String),
+    Born {
+        agent: AgentId,
+        is_server: bool,
+    },
+    /// This agent now has a machine of its own, whose letters come after this post.
+    Parted {
+        agent: AgentId,
+    },
+    Send {
+        to: AgentId,
+        message: Bytes,
+    },
+    Reply {
+        server: AgentId,
+        reply: Bytes,
+    },
+    Await {
+        agent: AgentId,
+        awaited: Awaited,
+    },
+    /// `unreceived` counts the messages left in its inbox.
+    Ended {
+        agent: AgentId,
+        end: End,
+        unreceived: u64,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Awaited {
+    Message { timeout_seconds: Option<f64> },
+    End { agent: AgentId },
+    Reply { server: AgentId, call: Bytes },
+    Call,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum End {
+    Json(String),
+    Parcel(Bytes),
+    Failed(Box<Report>),
+    /// A server that was stopped through no fault of its own.
+    Closed,
+}
+
+/// A whole launch, or one of its agents.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Target {
+    pub launch: LaunchKey,
+    pub agent: Option<AgentId>,
+}
+
+/// Why an agent is to be stopped at its next wait that is not in doubt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Doom {
+    Cancelled,
+    MainFailed,
+    /// Only servers are left.
+    LaunchEnded,
+    TooManyAgents,
+    TooMuchOutput,
+    /// The only one that spares the launch's other agents.
+    MailboxFull,
+}
+
+impl Doom {
+    /// The type and the message of the report.
+    pub fn describe(self) -> (&'static str, &'static str) {
+        match self {
+            Doom::Cancelled => ("Cancelled", "the launch was cancelled by its owner"),
+            Doom::MainFailed => ("Cancelled", "the launch's first agent failed"),
+            Doom::LaunchEnded => ("Cancelled", "the launch has ended"),
+            Doom::TooManyAgents => (
+                "BudgetExceeded",
+                "the launch has too many agents at once: join some, or raise --max-children",
+            ),
+            Doom::TooMuchOutput => ("BudgetExceeded", "the launch has printed too much"),
+            Doom::MailboxFull => (
+                "BudgetExceeded",
+                "the agent's mailbox is full: receive sooner, or raise --max-mailbox",
+            ),
+        }
+    }
+}
+
+impl Post {
+    pub fn size_bytes(&self) -> usize {
+        let contents = match self {
+            Post::Output(text) | Post::Ended { end: End::Json(text), .. } => text.len(),
+            Post::Send { message: parcel, .. }
+            | Post::Reply { reply: parcel, .. }
+            | Post::Await { awaited: Awaited::Reply { call: parcel, .. }, .. }
+            | Post::Ended { end: End::Parcel(parcel), .. } => parcel.len(),
+            _ => 0,
+        };
+        size_of::<Post>() + contents
+    }
+}
+
+impl Letter {
+    pub fn size_bytes(&self) -> usize {
+        use waypoint_machine::Answer::{Json, Parcel};
+        let contents = match self {
+            Letter::Posts(letter) => letter.posts.iter().map(Post::size_bytes).sum(),
+            Letter::Wakeup { wakeup: Wakeup::Messages(all), .. } => {
+                all.iter().map(Bytes::len).sum()
+            }
+            Letter::Wakeup { wakeup: Wakeup::Answer(Parcel(parcel)), .. } => parcel.len(),
+            Letter::Wakeup { wakeup: Wakeup::Answer(Json(text)), .. } => text.len(),
+            Letter::TableCall { operation: TableOperation::Put { value, .. }, .. } => value.len(),
+            Letter::Dooms { dooms, .. } => dooms.len() * size_of::<Target>(),
+            _ => 0,
+        };
+        size_of::<Letter>() + contents
+    }
+}

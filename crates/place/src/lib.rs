@@ -1,0 +1,35 @@
+//! One place: its agents and tables, its end of every handoff, and the launches whose home it is.
+//!
+//! A place is a replicated state machine that knows nothing of how it is replicated. Every replica
+//! applies the same committed *records* to its [`State`]. Only the leader runs agents, and a record
+//! holds the outcomes of their steps, so followers need neither code nor fuel.
+//!
+//! The leader does not wait for one record before it builds the next. It keeps a second, speculative
+//! state that is ahead of the committed one, and throws it away if it is deposed. **Nothing leaves a
+//! place before the record that caused it is committed:** offers and letters are read from the
+//! committed state alone, and verdicts and replies are locked up with their record until it is.
+//!
+//! There is no IO here, and no clock, thread or randomness: inputs are `handle_*`, and outputs are
+//! `poll_*`.
+
+mod command;
+mod directory;
+mod ids;
+mod leader;
+mod letter;
+mod message;
+mod place;
+mod record;
+mod resident;
+mod state;
+mod step;
+mod tables;
+
+pub use command::{Command, NewLaunch, Once, Outcome, Rejection, Reply, Report, Results, Ticket};
+pub use directory::{Directory, Listing, Standing};
+pub use ids::{AgentId, LaunchKey, Moment, Name, PlaceId, Sequence, SessionId, Timestamp};
+pub use message::{Body, Cargo, Claim, Message, Verdict};
+pub use place::{Context, Counters, Output, Place, Proposal};
+pub use resident::{Limits, Terms};
+pub use state::{Malformed, State, Summary};
+pub use step::{Step, Stepped};

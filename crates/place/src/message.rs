@@ -1,0 +1,91 @@
+//! What places say to each other.
+//!
+//! Between each two places runs a channel in each direction. The source numbers each agent or
+//! letter that it has committed to send, and repeats it until it hears a verdict. The destination
+//! commits one verdict for each number, and repeats that until the source's committed floor has
+//! passed it. Messages may be lost, repeated or reordered, and nothing waits for what came before.
+
+use serde::{Deserialize, Serialize};
+use waypoint_machine::{ProgramHash, RefusalReason};
+
+use crate::ids::{PlaceId, Sequence};
+use crate::letter::Letter;
+use crate::resident::{Form, Traveller};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Message {
+    pub from: PlaceId,
+    /// It may be a retired place, for which a successor answers.
+    pub to: PlaceId,
+    pub sequence: Sequence,
+    pub body: Body,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Body {
+    /// The source has committed the verdicts on everything below `floor`.
+    Offer { floor: Sequence, cargo: Cargo },
+    /// An offer without its cargo: every retry is one, and so is the first try of a large cargo.
+    Probe { floor: Sequence, claim: Claim, cargo_bytes: u64, attempt: u32 },
+    /// The answer to a probe that is no verdict: send the cargo.
+    Want { attempt: u32 },
+    /// `is_crowded` is advice to slow launches down.
+    Verdict { verdict: Verdict, is_crowded: bool },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Cargo {
+    Agent(Traveller),
+    Letter(Letter),
+}
+
+/// What a cargo asks of its destination.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Claim {
+    Hop,
+    Launch,
+    Letter,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verdict {
+    Accepted,
+    Refused(RefusalReason),
+}
+
+impl Cargo {
+    pub fn claim(&self) -> Claim {
+        match self {
+            Cargo::Agent(Traveller { form: Form::Arguments(_), .. }) => Claim::Launch,
+            Cargo::Agent(_) => Claim::Hop,
+            Cargo::Letter(_) => Claim::Letter,
+        }
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        match self {
+            Cargo::Agent(traveller) => size_of::<Traveller>() + traveller.form.bytes().len(),
+            Cargo::Letter(letter) => letter.size_bytes(),
+        }
+    }
+}
+
+impl Message {
+    /// The code that the destination's node must have before it hands this to the place.
+    pub fn program(&self) -> Option<ProgramHash> {
+        match &self.body {
+            Body::Offer { cargo: Cargo::Agent(traveller), .. } => Some(traveller.terms.program),
+            _ => None,
+        }
+    }
+
+    /// The size of the cargo that it carries or asks about. A transport that keeps large messages
+    /// apart should go by this, so that a probe does not overtake its own offer.
+    pub fn cargo_bytes(&self) -> usize {
+        match &self.body {
+            Body::Offer { cargo, .. } => cargo.size_bytes(),
+            Body::Probe { cargo_bytes, .. } => *cargo_bytes as usize,
+            Body::Want { .. } | Body::Verdict { .. } => 0,
+        }
+    }
+}

@@ -1,0 +1,182 @@
+//! One replica of a place, as its node drives it.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use waypoint_machine::{Program, ProgramHash};
+
+use crate::command::{Command, Reply, Ticket};
+use crate::directory::Directory;
+use crate::ids::{Moment, PlaceId, Timestamp};
+use crate::leader::Leader;
+use crate::message::Message;
+use crate::record::Change;
+use crate::state::{self, Malformed, State, Summary};
+use crate::step::{Step, Stepped};
+
+/// What a leader needs to know of the world around it.
+#[derive(Clone, Copy)]
+pub struct Context<'a> {
+    pub now: Moment,
+    pub wall_clock: Timestamp,
+    pub directory: &'a Arc<Directory>,
+    /// It must hold all that the place's state names, and that of each message and command given.
+    pub programs: &'a HashMap<ProgramHash, Arc<Program>>,
+    /// Whether the node has as many agents under way as is good for it. No launch starts here then.
+    pub is_congested: bool,
+    /// Whether the node is short of memory or disk. No launch is recorded here then.
+    pub is_short_of_room: bool,
+}
+
+pub enum Output {
+    /// For the leader of the place that answers for `message.to`. A retry is a sign that the
+    /// message has been going to the wrong node.
+    Send {
+        message: Message,
+        is_retry: bool,
+    },
+    Reply {
+        ticket: Ticket,
+        reply: Reply,
+    },
+    Run(Box<Step>),
+}
+
+/// A record to replicate. Once it is polled it must be committed next, or the place deposed.
+pub struct Proposal {
+    pub record: Bytes,
+    /// The code that it brings to the place, which a replica must store before it stores the record.
+    pub programs: BTreeSet<ProgramHash>,
+}
+
+/// What this replica has committed as a leader.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Counters {
+    /// Agents accepted from another place.
+    pub hops: u64,
+    /// Agents refused here.
+    pub refusals: u64,
+    pub steps: u64,
+    /// Those that were too long for the place's own thread.
+    pub long_steps: u64,
+    pub letters: u64,
+}
+
+impl std::ops::AddAssign for Counters {
+    fn add_assign(&mut self, other: Counters) {
+        self.hops += other.hops;
+        self.refusals += other.refusals;
+        self.steps += other.steps;
+        self.long_steps += other.long_steps;
+        self.letters += other.letters;
+    }
+}
+
+/// Inputs for a leader are ignored by a replica that does not lead. After any input, call
+/// [`Place::advance`], then poll for a proposal and for outputs, then ask for the next deadline.
+pub struct Place {
+    committed: State,
+    leader: Option<Box<Leader>>,
+}
+
+impl Place {
+    pub fn new(state: State) -> Place {
+        Place { committed: state, leader: None }
+    }
+
+    /// The committed state.
+    pub fn state(&self) -> &State {
+        &self.committed
+    }
+
+    pub fn is_leading(&self) -> bool {
+        self.leader.is_some()
+    }
+
+    /// Call it once every record of earlier leaders has been applied. The seed must be new each time.
+    pub fn lead(&mut self, context: Context<'_>, seed: [u8; 32]) {
+        self.leader = Some(Box::new(Leader::new(&self.committed, context, seed)));
+    }
+
+    /// Drops all that was not committed. Commands that have no reply yet will get none from here.
+    pub fn depose(&mut self) {
+        self.leader = None;
+    }
+
+    /// Applies the next record. At a leader, it is always that leader's own oldest proposal.
+    pub fn handle_committed(
+        &mut self,
+        context: Context<'_>,
+        record: &Bytes,
+    ) -> Result<Counters, Malformed> {
+        if let Some(leader) = &mut self.leader {
+            return Ok(leader.handle_committed(&mut self.committed, context, record));
+        }
+        let mut events = Vec::new();
+        for change in state::decode::<Vec<Change>>(record)? {
+            self.committed.apply(change, &mut events);
+            events.clear();
+        }
+        Ok(Counters::default())
+    }
+
+    pub fn handle_message(&mut self, context: Context<'_>, message: Message) {
+        if let Some(leader) = &mut self.leader {
+            leader.handle_message(&self.committed, context, message);
+        }
+    }
+
+    /// `at` is this place, or a retired one that it answers for.
+    pub fn handle_command(&mut self, ticket: Ticket, at: PlaceId, command: Command) {
+        if let Some(leader) = &mut self.leader {
+            leader.handle_command(ticket, at, command);
+        }
+    }
+
+    pub fn handle_stepped(&mut self, context: Context<'_>, stepped: Stepped) {
+        if let Some(leader) = &mut self.leader {
+            leader.handle_stepped(context, stepped);
+        }
+    }
+
+    /// What was sent to this place, or to those that it answers for, may have been lost: it has a
+    /// new leader, or a connection to it broke. This only hastens the retries.
+    pub fn handle_rerouted(&mut self, context: Context<'_>, place: PlaceId) {
+        if let Some(leader) = &mut self.leader {
+            leader.handle_rerouted(context, place);
+        }
+    }
+
+    /// Does what is due, and a bounded amount of the work that waits.
+    pub fn advance(&mut self, context: Context<'_>) {
+        if let Some(leader) = &mut self.leader {
+            leader.advance(&self.committed, context);
+        }
+    }
+
+    pub fn poll_proposal(&mut self, now: Moment) -> Option<Proposal> {
+        self.leader.as_mut()?.poll_proposal(now)
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.leader.as_mut()?.poll_output()
+    }
+
+    /// When it next has something to do without any input. It may be now.
+    pub fn next_deadline(&self, now: Moment) -> Option<Moment> {
+        self.leader.as_ref()?.next_deadline(now)
+    }
+
+    /// How many agents it has recently offered or has yet to run: a measure of the work under way
+    /// that leaves out sleepers, and those in doubt towards a place that has long been silent.
+    pub fn agents_under_way(&self) -> usize {
+        self.leader.as_ref().map_or(0, |leader| leader.agents_under_way())
+    }
+
+    /// For display only: a leader's includes what it has yet to commit.
+    pub fn summary(&self) -> Summary {
+        self.leader.as_ref().map_or(&self.committed, |leader| leader.speculative()).summary()
+    }
+}

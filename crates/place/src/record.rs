@@ -1,0 +1,99 @@
+//! What replicas agree on. A record is a list of changes, applied in order and all at once.
+//!
+//! A plain hop is three changes in one record at each place: the verdict on the arrival, the visit's
+//! writes, and the agent as it stands when it asks to leave. So its image is stored once.
+
+use serde::{Deserialize, Serialize};
+use waypoint_machine::Answer;
+
+use crate::command::{NewLaunch, Once};
+use crate::ids::{LaunchKey, Name, PlaceId, ResidentId, Sequence, Timestamp};
+use crate::letter::Letter;
+use crate::message::Verdict;
+use crate::resident::Resident;
+use crate::tables::Write;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Change {
+    /// The place's clock has reached this, and the alarms up to it go off.
+    Clock(Timestamp),
+
+    // The outcome of a step.
+    Write(Write),
+    /// If it waits for a hop, this is its departure: from here on it is in doubt.
+    Put {
+        id: ResidentId,
+        resident: Resident,
+    },
+    Remove {
+        id: ResidentId,
+    },
+    Mail {
+        to: PlaceId,
+        letter: Letter,
+    },
+
+    // Channels.
+    /// The verdict on an offer that came to `at`: this place, or one that it answers for.
+    Decide {
+        at: PlaceId,
+        from: PlaceId,
+        sequence: Sequence,
+        floor: Sequence,
+        verdict: Verdict,
+    },
+    /// What an accepted letter says.
+    Read {
+        at: PlaceId,
+        from: PlaceId,
+        letter: Letter,
+    },
+    /// The verdict on an offer that went out.
+    Settle {
+        to: PlaceId,
+        sequence: Sequence,
+        verdict: Verdict,
+    },
+
+    // Launches.
+    Launch {
+        home: PlaceId,
+        launch: NewLaunch,
+    },
+    /// Offers the launch that has waited longest for room at this place.
+    Dispatch {
+        to: PlaceId,
+    },
+    Cancel {
+        home: PlaceId,
+        launch: LaunchKey,
+    },
+    CancelBatch(Name),
+    Forget(Name),
+    /// Sends the current dooms to these places.
+    Announce(Vec<PlaceId>),
+
+    // Operators and outside clients.
+    SetCapacity(u64),
+    CreateTable(Name),
+    OpenSession,
+    /// The answers to a client's write, for when it is sent again.
+    Remember {
+        once: Once,
+        answers: Vec<Answer>,
+    },
+}
+
+impl Change {
+    /// Roughly what it adds to a record.
+    pub fn size_bytes(&self) -> usize {
+        let contents = match self {
+            Change::Write(write) => write.key.len() + write.value.as_deref().map_or(0, str::len),
+            Change::Put { resident, .. } => resident.size_bytes(),
+            Change::Mail { letter, .. } | Change::Read { letter, .. } => letter.size_bytes(),
+            Change::Launch { launch, .. } => size_of::<NewLaunch>() + launch.arguments.len(),
+            _ => 0,
+        };
+        32 + contents
+    }
+}

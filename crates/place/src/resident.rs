@@ -1,0 +1,158 @@
+//! An agent between steps, as a place stores it and as it travels.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use waypoint_machine::{Answer, Budget, ProgramHash};
+
+use crate::ids::{AgentId, LaunchKey, Name, PlaceId, Timestamp};
+use crate::letter::Doom;
+
+/// What was settled when a launch was made. All its agents share it for life.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Terms {
+    pub launch: LaunchKey,
+    pub program: ProgramHash,
+    pub limits: Limits,
+    /// The only tables that it may use, if its owner is so limited.
+    pub tables: Option<Vec<Name>>,
+}
+
+/// The budget of each agent of a launch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Limits {
+    pub fuel: u64,
+    pub memory_bytes: u64,
+    pub children: u64,
+    pub mailbox: u64,
+}
+
+impl Default for Limits {
+    fn default() -> Limits {
+        let Budget { fuel, memory_bytes } = Budget::default();
+        Limits { fuel, memory_bytes, children: 100_000, mailbox: 100_000 }
+    }
+}
+
+/// One machine, with what the runtime knows of the agents in it. There is one agent, unless some
+/// are inside others by `agent(f)` and have not left yet.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Resident {
+    pub terms: Arc<Terms>,
+    /// Outermost first, and never empty.
+    pub boundaries: Vec<Boundary>,
+    /// How many letters this machine has sent to its launch's home.
+    pub letters_sent: u64,
+    pub form: Form,
+    pub wait: Wait,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Boundary {
+    pub agent: AgentId,
+    pub is_server: bool,
+    pub hops: u64,
+    pub children: u64,
+    /// Messages that the mailbox has handed over ahead of need.
+    pub inbox: VecDeque<Bytes>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Form {
+    /// It has yet to call `main` with this JSON array.
+    Arguments(Bytes),
+    /// It has yet to start what `spawn` or `ref` captured.
+    Task(Bytes),
+    Image(Bytes),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Wait {
+    /// It can take its next step.
+    Over(Wakeup),
+    /// In doubt. `traveller` is the image of the innermost boundary, if that is not the whole.
+    Hop {
+        to: PlaceId,
+        traveller: Option<Bytes>,
+    },
+    Sleep {
+        until: Timestamp,
+    },
+    /// For exactly one letter, from its home or from a remote table.
+    Letter,
+}
+
+/// How a step begins.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Wakeup {
+    Start,
+    Answer(Answer),
+    /// The first is received now, and the rest go into the inbox.
+    Messages(Vec<Bytes>),
+    /// This agent, which was the innermost boundary, has left. Its frames are still in the image.
+    Parted(AgentId),
+    Doomed(Doom),
+}
+
+/// An agent on its way to a place.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Traveller {
+    pub terms: Arc<Terms>,
+    pub boundary: Boundary,
+    pub letters_sent: u64,
+    pub form: Form,
+}
+
+impl Boundary {
+    pub fn new(agent: AgentId, is_server: bool) -> Boundary {
+        Boundary { agent, is_server, hops: 0, children: 0, inbox: VecDeque::new() }
+    }
+}
+
+impl Form {
+    pub fn bytes(&self) -> &Bytes {
+        let (Form::Arguments(bytes) | Form::Task(bytes) | Form::Image(bytes)) = self;
+        bytes
+    }
+}
+
+impl Resident {
+    /// The agent that names this machine to the home.
+    pub fn outermost(&self) -> AgentId {
+        self.boundaries.first().map_or(AgentId::FIRST, |boundary| boundary.agent)
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        let traveller = match &self.wait {
+            Wait::Hop { traveller: Some(image), .. } => image.len(),
+            _ => 0,
+        };
+        size_of::<Resident>() + self.form.bytes().len() + traveller
+    }
+
+    /// The innermost boundary as it would leave, given its image if it leaves a caller behind.
+    pub fn traveller(&self, image: Option<&Bytes>) -> Option<Traveller> {
+        Some(Traveller {
+            terms: self.terms.clone(),
+            boundary: self.boundaries.last()?.clone(),
+            letters_sent: if image.is_some() { 0 } else { self.letters_sent },
+            form: image.map_or_else(|| self.form.clone(), |image| Form::Image(image.clone())),
+        })
+    }
+}
+
+impl Traveller {
+    pub fn arrive(mut self) -> Resident {
+        let wakeup = match self.form {
+            Form::Image(_) => {
+                self.boundary.hops = self.boundary.hops.saturating_add(1);
+                Wakeup::Answer(Answer::Arrived)
+            }
+            Form::Arguments(_) | Form::Task(_) => Wakeup::Start,
+        };
+        let Traveller { terms, boundary, letters_sent, form } = self;
+        Resident { terms, boundaries: vec![boundary], letters_sent, form, wait: Wait::Over(wakeup) }
+    }
+}

@@ -1,0 +1,114 @@
+//! The two ends of the channels between places. What they remember grows with the peers and with
+//! what is in flight, never with what has been.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use waypoint_machine::ProgramHash;
+
+use super::Event;
+use super::home::Queued;
+use crate::ids::{PlaceId, ResidentId, Sequence};
+use crate::letter::{Address, Letter};
+use crate::message::Verdict;
+use crate::resident::Wakeup;
+
+/// What this place has committed to send, and has no verdict on.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Outbox {
+    next: BTreeMap<PlaceId, Sequence>,
+    items: BTreeMap<(PlaceId, Sequence), Item>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Item {
+    Hop(ResidentId),
+    Launch(Queued),
+    Letter(Letter),
+}
+
+impl Outbox {
+    pub fn push(&mut self, to: PlaceId, item: Item, events: &mut Vec<Event>) {
+        let next = self.next.entry(to).or_default();
+        let sequence = std::mem::replace(next, Sequence(next.0 + 1));
+        self.items.insert((to, sequence), item);
+        events.push(Event::Outbound { to, sequence });
+    }
+
+    /// Ends the wait of the machine at this address.
+    pub fn answer(&mut self, address: Address, wakeup: Wakeup, events: &mut Vec<Event>) {
+        let letter = Letter::Wakeup { resident: address.resident, wakeup };
+        self.push(address.place, Item::Letter(letter), events);
+    }
+
+    pub fn remove(&mut self, to: PlaceId, sequence: Sequence) -> Option<Item> {
+        self.items.remove(&(to, sequence))
+    }
+
+    pub fn get(&self, to: PlaceId, sequence: Sequence) -> Option<&Item> {
+        self.items.get(&(to, sequence))
+    }
+
+    pub fn len(&self) -> usize {
+        self.items.len()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (PlaceId, Sequence, &Item)> {
+        self.items.iter().map(|((to, sequence), item)| (*to, *sequence, item))
+    }
+
+    pub fn towards(&self, to: PlaceId) -> impl Iterator<Item = (Sequence, &Item)> {
+        let range = self.items.range((to, Sequence(0))..=(to, Sequence(u64::MAX)));
+        range.map(|((_, sequence), item)| (*sequence, item))
+    }
+
+    /// Everything below this has been settled.
+    pub fn floor(&self, to: PlaceId) -> Sequence {
+        let oldest = self.towards(to).next().map(|(sequence, _)| sequence);
+        oldest.or_else(|| self.next.get(&to).copied()).unwrap_or_default()
+    }
+
+    pub fn programs(&self) -> impl Iterator<Item = ProgramHash> {
+        self.items.values().filter_map(|item| match item {
+            Item::Launch(queued) => Some(queued.launch.terms.program),
+            _ => None,
+        })
+    }
+}
+
+/// The verdicts that their sources may still ask for. A mere high-water mark would forget which of
+/// them were refusals, and so drop or double an agent.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Inbound {
+    floors: BTreeMap<PlaceId, Sequence>,
+    verdicts: BTreeMap<(PlaceId, Sequence), Verdict>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Known {
+    New,
+    Decided(Verdict),
+    /// The source has committed its verdict, so this offer is a stray copy.
+    Settled,
+}
+
+impl Inbound {
+    pub fn known(&self, from: PlaceId, sequence: Sequence) -> Known {
+        if self.floors.get(&from).is_some_and(|floor| sequence < *floor) {
+            return Known::Settled;
+        }
+        self.verdicts.get(&(from, sequence)).map_or(Known::New, |verdict| Known::Decided(*verdict))
+    }
+
+    pub fn decide(&mut self, from: PlaceId, sequence: Sequence, floor: Sequence, verdict: Verdict) {
+        assert_eq!(self.known(from, sequence), Known::New, "an offer is decided twice");
+        self.verdicts.insert((from, sequence), verdict);
+        let known_floor = self.floors.entry(from).or_default();
+        if floor > *known_floor {
+            self.verdicts
+                .extract_if((from, *known_floor)..(from, floor), |_, _| true)
+                .for_each(drop);
+            *known_floor = floor;
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! Stopping agents whose whereabouts nobody knows.
+//!
+//! A hop tells its home nothing, so a home that wants an agent stopped tells every place. It sends
+//! its whole list, numbered, and each list replaces the last: a burst of failures is one letter to
+//! each place, and an ended launch drops out of every list by itself.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use super::{Event, Item, State};
+use crate::ids::{AgentId, LaunchKey, Name, PlaceId};
+use crate::letter::{Doom, Letter, Target};
+use crate::resident::{Resident, Wait};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Dooms {
+    pub cancelled_batches: BTreeSet<Name>,
+    issued: BTreeMap<Target, Doom>,
+    version: u64,
+    /// The version that each place was last sent.
+    announced: BTreeMap<PlaceId, u64>,
+    heard_versions: BTreeMap<PlaceId, u64>,
+    /// Each with the place that it came from.
+    heard: BTreeMap<Target, (Doom, PlaceId)>,
+}
+
+impl Dooms {
+    pub fn issue(&mut self, target: Target, doom: Doom) {
+        self.issued.insert(target, doom);
+        self.version += 1;
+    }
+
+    pub fn withdraw(&mut self, launch: &LaunchKey) {
+        let first = Target { launch: launch.clone(), agent: None };
+        let last = Target { launch: launch.clone(), agent: Some(AgentId(u128::MAX)) };
+        if self.issued.extract_if(first..=last, |_, _| true).count() > 0 {
+            self.version += 1;
+        }
+    }
+
+    pub fn hear(&mut self, from: PlaceId, version: u64, dooms: Vec<(Target, Doom)>) {
+        let heard_version = self.heard_versions.entry(from).or_default();
+        if version > *heard_version {
+            *heard_version = version;
+            self.heard.retain(|_, (_, source)| *source != from);
+            self.heard.extend(dooms.into_iter().map(|(target, doom)| (target, (doom, from))));
+        }
+    }
+
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    pub fn is_behind(&self, place: PlaceId) -> bool {
+        self.announced.get(&place).copied().unwrap_or(0) < self.version
+    }
+}
+
+impl State {
+    /// Why this machine's innermost agent must stop, if it must.
+    pub(crate) fn doom_of(&self, resident: &Resident) -> Option<Doom> {
+        let launch = &resident.terms.launch;
+        if self.dooms.cancelled_batches.contains(&launch.batch) {
+            return Some(Doom::Cancelled);
+        }
+        if self.dooms.heard.is_empty() {
+            return None;
+        }
+        let heard = |agent| self.dooms.heard.get(&Target { launch: launch.clone(), agent });
+        let innermost = resident.boundaries.last().map(|boundary| boundary.agent);
+        heard(None).or_else(|| heard(innermost)).map(|(doom, _)| *doom)
+    }
+
+    /// Cuts their sleep short. Every other wait ends by itself, and the next step sees the doom.
+    pub(super) fn wake_the_doomed(&mut self, events: &mut Vec<Event>) {
+        let sleepers = self
+            .residents
+            .iter()
+            .filter(|(_, resident)| matches!(resident.wait, Wait::Sleep { .. }));
+        let doomed = sleepers.filter(|(_, resident)| self.doom_of(resident).is_some());
+        for id in doomed.map(|(id, _)| id).collect::<Vec<_>>() {
+            self.end_sleep(id, events);
+        }
+    }
+
+    pub(super) fn announce(&mut self, places: &[PlaceId], events: &mut Vec<Event>) {
+        let version = self.dooms.version;
+        let dooms: Vec<_> =
+            self.dooms.issued.iter().map(|(target, doom)| (target.clone(), *doom)).collect();
+        for place in places {
+            self.dooms.announced.insert(*place, version);
+            self.outbox.push(
+                *place,
+                Item::Letter(Letter::Dooms { version, dooms: dooms.clone() }),
+                events,
+            );
+        }
+    }
+}

@@ -1,0 +1,289 @@
+//! A place as the home of launches: it records each one, holds it until its first place has room,
+//! and keeps its outcome until the batch is forgotten.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use waypoint_machine::{ProgramHash, RefusalReason};
+
+use super::launch::{Effects, Launch};
+use super::{Alarm, Event, Inbound, Item, State};
+use crate::command::{NewLaunch, Outcome, Report, Results};
+use crate::ids::{LaunchKey, Name, PlaceId};
+use crate::letter::{Doom, Target};
+use crate::message::Verdict;
+
+/// One reply holds outcomes up to about this size, and always at least one.
+const RESULTS_BYTES_MAX: usize = 1 << 20;
+
+/// All that other places and clients may want of a place even after it has retired.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Home {
+    pub inbound: Inbound,
+    batches: BTreeMap<Name, Batch>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Batch {
+    running: BTreeMap<Name, Launch>,
+    /// In the order in which they ended.
+    outcomes: imbl::Vector<Arc<Outcome>>,
+    positions: imbl::OrdMap<Name, u64>,
+}
+
+impl Home {
+    pub fn running(&self) -> impl Iterator<Item = &Launch> {
+        self.batches.values().flat_map(|batch| batch.running.values())
+    }
+
+    pub fn running_in(&self, batch: &str) -> u64 {
+        self.batches.get(batch).map_or(0, |batch| batch.running.len() as u64)
+    }
+
+    /// A launch's output so far, and its outcome if it has one.
+    pub fn progress(&self, key: &LaunchKey) -> Option<(&str, Option<&Arc<Outcome>>)> {
+        let batch = self.batches.get(&key.batch)?;
+        if let Some(launch) = batch.running.get(&key.id) {
+            return Some((launch.output(), None));
+        }
+        let outcome = batch.outcomes.get(*batch.positions.get(&key.id)? as usize)?;
+        Some((&outcome.output, Some(outcome)))
+    }
+
+    pub fn results(&self, batch: &str, from: u64) -> Results {
+        let Some(batch) = self.batches.get(batch) else {
+            return Results { outcomes: Vec::new(), ended: 0, running: 0 };
+        };
+        let mut bytes = 0;
+        let later = (from as usize..batch.outcomes.len()).map(|position| &batch.outcomes[position]);
+        let page = later.take_while(|outcome| {
+            let fits = bytes < RESULTS_BYTES_MAX;
+            bytes += outcome_bytes(outcome);
+            fits
+        });
+        Results {
+            outcomes: page.cloned().collect(),
+            ended: batch.outcomes.len() as u64,
+            running: batch.running.len() as u64,
+        }
+    }
+}
+
+fn outcome_bytes(outcome: &Outcome) -> usize {
+    let report_bytes = |report: &Report| 4 * report.failure.traceback.len();
+    let result = outcome.result.as_ref().map_or_else(|report| report_bytes(report), String::len);
+    size_of::<Outcome>()
+        + result
+        + outcome.output.len()
+        + outcome.failures.iter().map(report_bytes).sum::<usize>()
+}
+
+/// The launches that wait for room, by their first place and then oldest first.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Queue {
+    waiting: BTreeMap<(PlaceId, u64), Queued>,
+    admitted: u64,
+    bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Queued {
+    home: PlaceId,
+    order: u64,
+    pub launch: NewLaunch,
+}
+
+impl Queue {
+    pub fn len(&self) -> usize {
+        self.waiting.len()
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.bytes as usize
+    }
+
+    pub fn has_any_for(&self, start: PlaceId) -> bool {
+        self.waiting.range((start, 0)..=(start, u64::MAX)).next().is_some()
+    }
+
+    pub fn starts(&self) -> impl Iterator<Item = PlaceId> {
+        self.waiting.keys().map(|(start, _)| *start)
+    }
+
+    pub fn programs(&self) -> impl Iterator<Item = ProgramHash> {
+        self.waiting.values().map(|queued| queued.launch.terms.program)
+    }
+
+    fn push(&mut self, queued: Queued, events: &mut Vec<Event>) {
+        events.push(Event::Queued { start: queued.launch.start });
+        self.bytes += queued.launch.arguments.len() as u64;
+        self.waiting.insert((queued.launch.start, queued.order), queued);
+    }
+
+    fn pop(&mut self, start: PlaceId) -> Option<Queued> {
+        let (_, queued) =
+            self.waiting.extract_if((start, 0)..=(start, u64::MAX), |_, _| true).next()?;
+        self.bytes -= queued.launch.arguments.len() as u64;
+        Some(queued)
+    }
+
+    fn remove_all(&mut self, matches: impl Fn(&LaunchKey) -> bool) -> Vec<Queued> {
+        let removed = self.waiting.extract_if(.., |_, queued| matches(&queued.launch.terms.launch));
+        let removed: Vec<Queued> = removed.map(|(_, queued)| queued).collect();
+        self.bytes -=
+            removed.iter().map(|queued| queued.launch.arguments.len() as u64).sum::<u64>();
+        removed
+    }
+}
+
+impl State {
+    pub(super) fn launch(&mut self, home: PlaceId, launch: NewLaunch, events: &mut Vec<Event>) {
+        let key = &launch.terms.launch;
+        let batch =
+            self.homes.entry(home).or_default().batches.entry(key.batch.clone()).or_default();
+        let earlier = batch.running.insert(key.id.clone(), Launch::new(launch.terms.limits));
+        assert!(
+            earlier.is_none() && !batch.positions.contains_key(&key.id),
+            "a launch is made twice"
+        );
+        self.queue.admitted += 1;
+        self.enqueue(Queued { home, order: self.queue.admitted, launch }, events);
+    }
+
+    fn enqueue(&mut self, queued: Queued, events: &mut Vec<Event>) {
+        let key = &queued.launch.terms.launch;
+        let launch = self
+            .homes
+            .get(&queued.home)
+            .and_then(|home| home.batches.get(&key.batch)?.running.get(&key.id));
+        if self.dooms.cancelled_batches.contains(&key.batch)
+            || launch.is_some_and(Launch::is_doomed)
+        {
+            return self.abandon(&queued, Doom::Cancelled.describe(), events);
+        }
+        self.queue.push(queued, events);
+    }
+
+    /// Ends a launch that never began.
+    fn abandon(&mut self, queued: &Queued, (kind, message): (&str, &str), events: &mut Vec<Event>) {
+        let report = Report::bare(kind, message, queued.launch.start, 0);
+        self.with_launch(queued.home, &queued.launch.terms.launch, events, |launch, effects| {
+            launch.abandon(report, effects);
+        });
+    }
+
+    pub(super) fn dispatch(&mut self, to: PlaceId, events: &mut Vec<Event>) {
+        if let Some(queued) = self.queue.pop(to) {
+            self.outbox.push(to, Item::Launch(queued), events);
+        }
+    }
+
+    pub(super) fn settle_launch(
+        &mut self,
+        queued: Queued,
+        verdict: Verdict,
+        events: &mut Vec<Event>,
+    ) {
+        match verdict {
+            Verdict::Accepted => {}
+            Verdict::Refused(RefusalReason::Full) => self.enqueue(queued, events),
+            Verdict::Refused(reason) => {
+                let message = format!("the launch's first place refused it: {}", reason.name());
+                self.abandon(&queued, ("Refused", &message), events);
+            }
+        }
+    }
+
+    pub(super) fn cancel(&mut self, home: PlaceId, key: &LaunchKey, events: &mut Vec<Event>) {
+        for queued in self.queue.remove_all(|each| each == key) {
+            self.abandon(&queued, Doom::Cancelled.describe(), events);
+        }
+        self.with_launch(home, key, events, |launch, effects| {
+            launch.doom(Doom::Cancelled, effects)
+        });
+    }
+
+    pub(super) fn cancel_batch(&mut self, name: Name, events: &mut Vec<Event>) {
+        self.dooms.cancelled_batches.insert(name.clone());
+        for queued in self.queue.remove_all(|key| key.batch == name) {
+            self.abandon(&queued, Doom::Cancelled.describe(), events);
+        }
+        let mut running = Vec::new();
+        for (id, home) in &self.homes {
+            let launches =
+                home.batches.get(&name).into_iter().flat_map(|batch| batch.running.keys());
+            running.extend(
+                launches.map(|launch| (*id, LaunchKey { batch: name.clone(), id: launch.clone() })),
+            );
+        }
+        for (home, key) in running {
+            self.with_launch(home, &key, events, |launch, effects| {
+                launch.doom(Doom::Cancelled, effects)
+            });
+        }
+        self.wake_the_doomed(events);
+    }
+
+    pub(super) fn forget(&mut self, batch: Name) {
+        self.homes.values_mut().for_each(|home| drop(home.batches.remove(&batch)));
+        self.dooms.cancelled_batches.remove(&batch);
+        self.forgotten.insert(batch);
+    }
+
+    /// Lets a running launch act, carries out what it asks for, and files its outcome if it has ended.
+    pub(super) fn with_launch(
+        &mut self,
+        home: PlaceId,
+        key: &LaunchKey,
+        events: &mut Vec<Event>,
+        act: impl FnOnce(&mut Launch, &mut Effects),
+    ) {
+        let Some(batch) =
+            self.homes.get_mut(&home).and_then(|home| home.batches.get_mut(&key.batch))
+        else {
+            return;
+        };
+        let Some(launch) = batch.running.get_mut(&key.id) else { return };
+        let mut effects = Effects::new(self.clock);
+        act(launch, &mut effects);
+        let has_ended = launch.has_ended();
+        if has_ended && let Some(launch) = batch.running.remove(&key.id) {
+            batch.positions.insert(key.id.clone(), batch.outcomes.len() as u64);
+            batch.outcomes.push_back(Arc::new(launch.into_outcome(key.id.clone())));
+        }
+        if has_ended || effects.has_printed {
+            events.push(Event::News);
+        }
+        self.carry_out(home, key, effects, events);
+        if has_ended {
+            self.dooms.withdraw(key);
+        }
+    }
+
+    fn carry_out(
+        &mut self,
+        home: PlaceId,
+        key: &LaunchKey,
+        effects: Effects,
+        events: &mut Vec<Event>,
+    ) {
+        for (address, wakeup) in effects.wakeups {
+            self.outbox.answer(address, wakeup, events);
+        }
+        for (agent, due, is_set) in effects.alarms {
+            let alarm = (due, Alarm::Receive { home, launch: key.clone(), agent });
+            if is_set {
+                self.alarms.insert(alarm)
+            } else {
+                self.alarms.remove(&alarm)
+            };
+        }
+        // Every place hears of a cancelled batch from the client.
+        if !self.dooms.cancelled_batches.contains(&key.batch) {
+            for (agent, doom) in effects.dooms {
+                self.dooms.issue(Target { launch: key.clone(), agent }, doom);
+            }
+        }
+    }
+}

@@ -1,0 +1,226 @@
+//! One running launch, at its home.
+//!
+//! Everything that its agents say to each other or to their owner passes through here. Each machine
+//! numbers its letters, and the home reads them in that order wherever they were posted. A new
+//! machine's letters are read only after the post that announced it. So the home sees the launch in
+//! an order that respects cause, and knowing when it has ended takes no more than counting.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::mailbox::Member;
+use crate::command::{Outcome, Report};
+use crate::ids::{AgentId, Name, Timestamp};
+use crate::letter::{Address, Doom, End, Post, Posts};
+use crate::resident::{Limits, Wakeup};
+
+const OUTPUT_BYTES_MAX: usize = 64 << 20;
+/// A budget of children does not stop children that each have a few, so the launch has one too:
+/// this many at once, on top of one agent's budget.
+const AGENTS_SPARE: u64 = 100_000;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Launch {
+    pub(super) limits: Limits,
+    /// By their outermost agents.
+    pub(super) machines: BTreeMap<AgentId, Correspondent>,
+    pub(super) members: BTreeMap<AgentId, Member>,
+    pub(super) doom: Option<Doom>,
+    pub(super) dead_letters: u64,
+    live_agents: u64,
+    live_servers: u64,
+    output: String,
+    result: Option<Result<String, Box<Report>>>,
+    failures: Vec<Report>,
+}
+
+/// A machine, as its home knows it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Correspondent {
+    is_announced: bool,
+    letters_read: u64,
+    early: BTreeMap<u64, (Address, Vec<Post>)>,
+    /// The server whose reply it waits for.
+    pub calling: Option<AgentId>,
+}
+
+/// What a launch asks of its place.
+pub struct Effects {
+    pub clock: Timestamp,
+    pub wakeups: Vec<(Address, Wakeup)>,
+    /// Each with whether it is to be set or cleared.
+    pub alarms: Vec<(AgentId, Timestamp, bool)>,
+    pub dooms: Vec<(Option<AgentId>, Doom)>,
+    pub has_printed: bool,
+}
+
+impl Effects {
+    pub fn new(clock: Timestamp) -> Effects {
+        Effects {
+            clock,
+            wakeups: Vec::new(),
+            alarms: Vec::new(),
+            dooms: Vec::new(),
+            has_printed: false,
+        }
+    }
+}
+
+impl Launch {
+    pub fn new(limits: Limits) -> Launch {
+        Launch {
+            limits,
+            machines: BTreeMap::new(),
+            members: BTreeMap::new(),
+            doom: None,
+            dead_letters: 0,
+            live_agents: 1,
+            live_servers: 0,
+            output: String::new(),
+            result: None,
+            failures: Vec::new(),
+        }
+    }
+
+    pub fn output(&self) -> &str {
+        &self.output
+    }
+
+    pub fn is_doomed(&self) -> bool {
+        self.doom.is_some()
+    }
+
+    pub fn has_ended(&self) -> bool {
+        self.live_agents + self.live_servers == 0
+    }
+
+    pub fn mailboxes(&self) -> u64 {
+        self.members.values().filter(|member| member.has_mailbox()).count() as u64
+    }
+
+    pub fn into_outcome(self, id: Name) -> Outcome {
+        let Launch { result, output, failures, dead_letters, .. } = self;
+        Outcome {
+            id,
+            result: result.expect("the first agent has ended"),
+            output,
+            failures,
+            dead_letters,
+        }
+    }
+
+    pub fn abandon(&mut self, report: Report, effects: &mut Effects) {
+        self.meet_first_agent();
+        self.end(AgentId::FIRST, End::Failed(Box::new(report)), effects);
+    }
+
+    /// Most launches say nothing until they end, so nothing is kept for them until they do.
+    fn meet_first_agent(&mut self) {
+        if self.members.is_empty() {
+            self.members.insert(AgentId::FIRST, Member::new(false));
+            self.machines.entry(AgentId::FIRST).or_default().is_announced = true;
+        }
+    }
+
+    pub fn read(&mut self, letter: Posts, effects: &mut Effects) {
+        self.meet_first_agent();
+        let correspondent = self.machines.entry(letter.machine).or_default();
+        correspondent.early.insert(letter.number, (letter.address, letter.posts));
+        let mut readable = vec![letter.machine];
+        while let Some(machine) = readable.pop() {
+            while let Some((address, posts)) = self.next_letter(machine) {
+                for post in posts {
+                    readable.extend(self.read_post(machine, address, post, effects));
+                }
+            }
+        }
+        if self.live_agents == 0 {
+            self.doom(Doom::LaunchEnded, effects);
+        }
+    }
+
+    fn next_letter(&mut self, machine: AgentId) -> Option<(Address, Vec<Post>)> {
+        let correspondent = self.machines.get_mut(&machine).filter(|each| each.is_announced)?;
+        let letter = correspondent.early.remove(&correspondent.letters_read)?;
+        correspondent.letters_read += 1;
+        Some(letter)
+    }
+
+    /// Returns a machine whose letters may now be read.
+    fn read_post(
+        &mut self,
+        machine: AgentId,
+        address: Address,
+        post: Post,
+        effects: &mut Effects,
+    ) -> Option<AgentId> {
+        match post {
+            Post::Output(text) => self.print(&text, effects),
+            Post::Born { agent, is_server } => self.admit(agent, is_server, effects),
+            Post::Parted { agent } => {
+                self.machines.entry(agent).or_default().is_announced = true;
+                return Some(agent);
+            }
+            Post::Send { to, message } => self.deposit(to, message, effects),
+            Post::Reply { server, reply } => self.reply(server, reply, effects),
+            Post::Await { agent, awaited } => self.wait(agent, machine, address, awaited, effects),
+            Post::Ended { agent, end, unreceived } => {
+                self.dead_letters += unreceived;
+                self.end(agent, end, effects);
+            }
+        }
+        None
+    }
+
+    fn print(&mut self, text: &str, effects: &mut Effects) {
+        if self.output.len() > OUTPUT_BYTES_MAX {
+            return self.doom(Doom::TooMuchOutput, effects);
+        }
+        self.output += text;
+        effects.has_printed = true;
+    }
+
+    fn admit(&mut self, agent: AgentId, is_server: bool, effects: &mut Effects) {
+        self.members.insert(agent, Member::new(is_server));
+        *(if is_server { &mut self.live_servers } else { &mut self.live_agents }) += 1;
+        if self.live_agents + self.live_servers > self.limits.children.saturating_add(AGENTS_SPARE)
+        {
+            self.doom(Doom::TooManyAgents, effects);
+        }
+    }
+
+    fn end(&mut self, agent: AgentId, end: End, effects: &mut Effects) {
+        let Some(is_server) = self.close_mailbox(agent, &end, effects) else { return };
+        *(if is_server { &mut self.live_servers } else { &mut self.live_agents }) -= 1;
+        self.machines.remove(&agent);
+        match end {
+            End::Failed(report) if agent == AgentId::FIRST => {
+                self.result = Some(Err(report));
+                self.doom(Doom::MainFailed, effects);
+            }
+            End::Failed(report) => self.failures.push(*report),
+            End::Json(value) if agent == AgentId::FIRST => self.result = Some(Ok(value)),
+            _ if agent == AgentId::FIRST => self.result = Some(Ok("null".to_owned())),
+            _ => {}
+        }
+    }
+
+    /// Stops every agent. Those that wait here are told at once, and the rest must be found.
+    pub fn doom(&mut self, doom: Doom, effects: &mut Effects) {
+        if self.doom.is_some() || self.has_ended() {
+            return;
+        }
+        self.doom = Some(doom);
+        let waiting = self.members.iter().filter(|(_, member)| member.is_waiting());
+        let waiting: Vec<AgentId> = waiting.map(|(agent, _)| *agent).collect();
+        let is_everyone = waiting.len() as u64 == self.live_agents + self.live_servers;
+        for agent in waiting {
+            self.wake(agent, Wakeup::Doomed(doom), effects);
+        }
+        // With no agent left to call it, a server is on its way to wait here.
+        if !is_everyone && doom != Doom::LaunchEnded {
+            effects.dooms.push((None, doom));
+        }
+    }
+}

@@ -1,0 +1,260 @@
+//! Mailboxes, calls and joins, all at the launch's home.
+//!
+//! A handle names an agent and says nothing of where it is. An agent that wants something asks here
+//! and gives its address, and it cannot move until it is answered. So nothing is ever forwarded,
+//! nothing chases an agent, and a hop costs the home nothing.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use waypoint_machine::{Answer, Problem};
+
+use super::launch::{Effects, Launch};
+use crate::ids::{AgentId, Timestamp};
+use crate::letter::{Address, Awaited, Doom, End};
+use crate::resident::Wakeup;
+
+/// A receiver is handed up to this much at once, to spare it a round trip for each message.
+const HANDED_MESSAGES_MAX: usize = 32;
+const HANDED_BYTES_MAX: usize = 16 << 10;
+
+/// An agent or a server, as its home knows it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Member {
+    is_server: bool,
+    messages: VecDeque<Bytes>,
+    message_bytes: u64,
+    has_overflowed: bool,
+    /// Each with its caller.
+    calls: VecDeque<(AgentId, Bytes)>,
+    /// The caller of the call that is running.
+    serving: Option<AgentId>,
+    waiter: Option<Waiter>,
+    joiners: Vec<AgentId>,
+    /// What `join` gives, once it has ended.
+    end: Option<Answer>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Waiter {
+    machine: AgentId,
+    address: Address,
+    wants: Wants,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+enum Wants {
+    Message {
+        due: Option<Timestamp>,
+    },
+    Call,
+    /// The end of another agent, or a reply. That other member remembers it.
+    Other,
+}
+
+impl Member {
+    pub fn new(is_server: bool) -> Member {
+        Member { is_server, ..Member::default() }
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        self.waiter.is_some()
+    }
+
+    pub fn has_mailbox(&self) -> bool {
+        self.end.is_none()
+    }
+
+    fn wants(&self) -> Option<Wants> {
+        self.waiter.as_ref().map(|waiter| waiter.wants)
+    }
+
+    fn take_messages(&mut self) -> Vec<Bytes> {
+        let (mut handed, mut bytes) = (Vec::new(), 0);
+        while handed.len() < HANDED_MESSAGES_MAX
+            && let Some(message) = self
+                .messages
+                .pop_front_if(|next| handed.is_empty() || bytes + next.len() <= HANDED_BYTES_MAX)
+        {
+            bytes += message.len();
+            handed.push(message);
+        }
+        self.message_bytes -= bytes as u64;
+        handed
+    }
+}
+
+fn gone() -> Answer {
+    Answer::Error(Problem::Gone, "the server has failed".to_owned())
+}
+
+impl Launch {
+    /// Ends an agent's wait, if it is waiting.
+    pub(super) fn wake(&mut self, agent: AgentId, wakeup: Wakeup, effects: &mut Effects) {
+        let Some(waiter) = self.members.get_mut(&agent).and_then(|member| member.waiter.take())
+        else {
+            return;
+        };
+        if let Wants::Message { due: Some(due) } = waiter.wants {
+            effects.alarms.push((agent, due, false));
+        }
+        if let Some(machine) = self.machines.get_mut(&waiter.machine) {
+            machine.calling = None;
+        }
+        effects.wakeups.push((waiter.address, wakeup));
+    }
+
+    fn answer(&mut self, agent: AgentId, answer: Answer, effects: &mut Effects) {
+        self.wake(agent, Wakeup::Answer(answer), effects);
+    }
+
+    pub(super) fn wait(
+        &mut self,
+        agent: AgentId,
+        machine: AgentId,
+        address: Address,
+        awaited: Awaited,
+        effects: &mut Effects,
+    ) {
+        let Some(member) = self.members.get_mut(&agent) else { return };
+        let wants = match awaited {
+            Awaited::Message { timeout_seconds } => {
+                let due = timeout_seconds.map(|seconds| effects.clock.after_seconds(seconds));
+                effects.alarms.extend(due.map(|due| (agent, due, true)));
+                Wants::Message { due }
+            }
+            Awaited::Call => Wants::Call,
+            Awaited::End { .. } | Awaited::Reply { .. } => Wants::Other,
+        };
+        member.waiter = Some(Waiter { machine, address, wants });
+        if let Some(doom) = self.doom.or(member.has_overflowed.then_some(Doom::MailboxFull)) {
+            return self.wake(agent, Wakeup::Doomed(doom), effects);
+        }
+        match awaited {
+            Awaited::Message { .. } | Awaited::Call => self.hand_over(agent, effects),
+            Awaited::End { agent: other } => self.join(agent, other, effects),
+            Awaited::Reply { server, call } => self.call(agent, machine, server, call, effects),
+        }
+    }
+
+    /// Gives a waiting member the message or the call that it wants, if there is one.
+    fn hand_over(&mut self, agent: AgentId, effects: &mut Effects) {
+        let Some(member) = self.members.get_mut(&agent) else { return };
+        match member.wants() {
+            Some(Wants::Message { .. }) if !member.messages.is_empty() => {
+                let messages = member.take_messages();
+                self.wake(agent, Wakeup::Messages(messages), effects);
+            }
+            Some(Wants::Call) => {
+                let Some((caller, call)) = member.calls.pop_front() else { return };
+                member.serving = Some(caller);
+                self.answer(agent, Answer::Parcel(call), effects);
+            }
+            _ => {}
+        }
+    }
+
+    pub(super) fn time_out(&mut self, agent: AgentId, effects: &mut Effects) {
+        self.answer(agent, Answer::Missing, effects);
+    }
+
+    pub(super) fn deposit(&mut self, to: AgentId, message: Bytes, effects: &mut Effects) {
+        let open = self
+            .members
+            .get_mut(&to)
+            .filter(|member| member.end.is_none() && !member.has_overflowed);
+        let Some(member) = open else {
+            self.dead_letters += 1;
+            return;
+        };
+        member.message_bytes += message.len() as u64;
+        member.messages.push_back(message);
+        self.hand_over(to, effects);
+        let Some(member) = self.members.get_mut(&to) else { return };
+        if member.messages.len() as u64 > self.limits.mailbox
+            || member.message_bytes > self.limits.memory_bytes
+        {
+            member.has_overflowed = true;
+            match member.is_waiting() {
+                true => self.wake(to, Wakeup::Doomed(Doom::MailboxFull), effects),
+                false => effects.dooms.push((Some(to), Doom::MailboxFull)),
+            }
+        }
+    }
+
+    fn join(&mut self, agent: AgentId, other: AgentId, effects: &mut Effects) {
+        match self.members.get_mut(&other) {
+            Some(Member { end: Some(end), .. }) => {
+                let end = end.clone();
+                self.answer(agent, end, effects);
+            }
+            Some(member) => member.joiners.push(agent),
+            None => self.answer(agent, gone(), effects),
+        }
+    }
+
+    fn call(
+        &mut self,
+        agent: AgentId,
+        machine: AgentId,
+        server: AgentId,
+        call: Bytes,
+        effects: &mut Effects,
+    ) {
+        // No cycle is ever let in, so this walk ends.
+        let mut chain =
+            std::iter::successors(Some(server), |each| self.machines.get(each)?.calling);
+        if chain.any(|each| each == machine) {
+            let message = "the server is itself waiting for this caller".to_owned();
+            return self.answer(agent, Answer::Error(Problem::Deadlock, message), effects);
+        }
+        let Some(member) =
+            self.members.get_mut(&server).filter(|each| each.is_server && each.end.is_none())
+        else {
+            return self.answer(agent, gone(), effects);
+        };
+        member.calls.push_back((agent, call));
+        self.machines.entry(machine).or_default().calling = Some(server);
+        self.hand_over(server, effects);
+    }
+
+    pub(super) fn reply(&mut self, server: AgentId, reply: Bytes, effects: &mut Effects) {
+        if let Some(caller) = self.members.get_mut(&server).and_then(|member| member.serving.take())
+        {
+            self.answer(caller, Answer::Parcel(reply), effects);
+        }
+    }
+
+    /// Tells all who wait for a member that it has ended, and says whether it was a server.
+    pub(super) fn close_mailbox(
+        &mut self,
+        agent: AgentId,
+        end: &End,
+        effects: &mut Effects,
+    ) -> Option<bool> {
+        let answer = match end {
+            End::Json(value) => Answer::Json(value.clone()),
+            End::Parcel(value) => Answer::Parcel(value.clone()),
+            End::Failed(report) => Answer::Error(
+                Problem::AgentFailed,
+                format!("{}: {}", report.failure.kind, report.failure.message),
+            ),
+            End::Closed => gone(),
+        };
+        let member = self.members.get_mut(&agent).filter(|member| member.end.is_none())?;
+        let ended = Member { end: Some(answer.clone()), ..Member::new(member.is_server) };
+        let member = std::mem::replace(member, ended);
+        self.dead_letters += member.messages.len() as u64;
+        // If the first agent has failed, those who wait for it are stopped rather than told.
+        if agent != AgentId::FIRST || !matches!(end, End::Failed(_)) {
+            member.joiners.iter().for_each(|joiner| self.answer(*joiner, answer.clone(), effects));
+        }
+        for caller in
+            member.serving.into_iter().chain(member.calls.iter().map(|(caller, _)| *caller))
+        {
+            self.answer(caller, gone(), effects);
+        }
+        Some(member.is_server)
+    }
+}

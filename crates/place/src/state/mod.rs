@@ -1,0 +1,234 @@
+//! The replicated state of a place, and how each change applies to it.
+//!
+//! Applying is deterministic and cannot fail. Besides changing the state it reports [`Event`]s,
+//! which only a leader has a use for.
+
+mod channel;
+mod doom;
+mod home;
+mod launch;
+mod mailbox;
+mod residents;
+mod session;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use waypoint_machine::ProgramHash;
+
+pub use channel::{Inbound, Item, Known, Outbox};
+use doom::Dooms;
+pub use home::{Home, Queue};
+use residents::Residents;
+pub use session::{Recalled, Sessions};
+
+use crate::ids::{AgentId, LaunchKey, Name, PlaceId, ResidentId, Sequence, Timestamp};
+use crate::letter::Letter;
+use crate::record::Change;
+use crate::tables::Tables;
+
+/// The first byte of an encoded state or record.
+pub const FORMAT_VERSION: u8 = 1;
+
+/// A copy is cheap enough for every checkpoint: tables, outcomes and images are shared.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct State {
+    pub(crate) id: PlaceId,
+    pub(crate) capacity: u64,
+    pub(crate) clock: Timestamp,
+    pub(crate) tables: Tables,
+    pub(crate) residents: Residents,
+    pub(crate) alarms: BTreeSet<(Timestamp, Alarm)>,
+    pub(crate) outbox: Outbox,
+    /// Its own, and those of the retired places that it answers for.
+    pub(crate) homes: BTreeMap<PlaceId, Home>,
+    pub(crate) queue: Queue,
+    pub(crate) dooms: Dooms,
+    pub(crate) forgotten: imbl::OrdSet<Name>,
+    pub(crate) sessions: Sessions,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Alarm {
+    Sleep(ResidentId),
+    Receive { home: PlaceId, launch: LaunchKey, agent: AgentId },
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Event {
+    /// Its wait is over.
+    Runnable(ResidentId),
+    /// There is something new in the outbox.
+    Outbound { to: PlaceId, sequence: Sequence },
+    /// A launch waits for room at this place.
+    Queued { start: PlaceId },
+    /// A launch has printed or ended.
+    News,
+}
+
+/// A place in numbers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    pub capacity: u64,
+    /// Those in doubt included, and servers not.
+    pub agents: u64,
+    pub in_doubt: u64,
+    pub servers: u64,
+    pub mailboxes: u64,
+    /// Launches whose home this is, and that have not ended.
+    pub launches_running: u64,
+    /// Those of them that wait for room at their first place.
+    pub launches_waiting: u64,
+    /// Offers and letters that have no verdict yet.
+    pub unsettled: u64,
+    pub rows: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a place's stored bytes cannot be read: {0}")]
+pub struct Malformed(String);
+
+impl State {
+    /// A place as it begins. Every replica must be given the same.
+    pub fn new(id: PlaceId, capacity: u64, tables: &[Name]) -> State {
+        let mut state = State {
+            id,
+            capacity,
+            clock: Timestamp::default(),
+            tables: Tables::default(),
+            residents: Residents::default(),
+            alarms: BTreeSet::new(),
+            outbox: Outbox::default(),
+            homes: BTreeMap::from([(id, Home::default())]),
+            queue: Queue::default(),
+            dooms: Dooms::default(),
+            forgotten: imbl::OrdSet::new(),
+            sessions: Sessions::default(),
+        };
+        tables.iter().for_each(|name| state.tables.create(name.clone()));
+        state
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        encode(self, 0)
+    }
+
+    pub fn decode(bytes: &[u8]) -> Result<State, Malformed> {
+        decode(bytes)
+    }
+
+    /// The code that a replica must have if it holds this state.
+    pub fn programs(&self) -> BTreeSet<ProgramHash> {
+        let of_residents = self.residents.iter().map(|(_, resident)| resident.terms.program);
+        of_residents.chain(self.queue.programs()).chain(self.outbox.programs()).collect()
+    }
+
+    /// The memory held by agents and by launches that wait, which is what a flood would fill.
+    pub fn load_bytes(&self) -> usize {
+        self.residents.size_bytes() + self.queue.size_bytes()
+    }
+
+    pub fn summary(&self) -> Summary {
+        let launches = || self.homes.values().flat_map(Home::running);
+        Summary {
+            capacity: self.capacity,
+            agents: self.residents.agents(),
+            in_doubt: self.residents.in_doubt(),
+            servers: self.residents.servers(),
+            mailboxes: launches().map(launch::Launch::mailboxes).sum(),
+            launches_running: launches().count() as u64,
+            launches_waiting: self.queue.len() as u64,
+            unsettled: self.outbox.len() as u64,
+            rows: self.tables.rows(),
+        }
+    }
+
+    pub(crate) fn apply(&mut self, change: Change, events: &mut Vec<Event>) {
+        match change {
+            Change::Clock(clock) => self.advance_clock(clock, events),
+            Change::Write(write) => self.tables.write(write),
+            Change::Put { id, resident } => self.put(id, resident, events),
+            Change::Remove { id } => drop(self.take(id)),
+            Change::Mail { to, letter } => self.outbox.push(to, Item::Letter(letter), events),
+            Change::Decide { at, from, sequence, floor, verdict } => {
+                self.homes.entry(at).or_default().inbound.decide(from, sequence, floor, verdict);
+            }
+            Change::Read { at, from, letter } => self.read(at, from, letter, events),
+            Change::Settle { to, sequence, verdict } => match self.outbox.remove(to, sequence) {
+                Some(Item::Hop(id)) => self.settle_hop(id, verdict, events),
+                Some(Item::Launch(queued)) => self.settle_launch(queued, verdict, events),
+                Some(Item::Letter(_)) | None => {}
+            },
+            Change::Launch { home, launch } => self.launch(home, launch, events),
+            Change::Dispatch { to } => self.dispatch(to, events),
+            Change::Cancel { home, launch } => self.cancel(home, &launch, events),
+            Change::CancelBatch(batch) => self.cancel_batch(batch, events),
+            Change::Forget(batch) => self.forget(batch),
+            Change::Announce(places) => self.announce(&places, events),
+            Change::SetCapacity(capacity) => self.capacity = capacity,
+            Change::CreateTable(name) => self.tables.create(name),
+            Change::OpenSession => self.sessions.open(),
+            Change::Remember { once, answers } => self.sessions.remember(once, answers),
+        }
+    }
+
+    fn read(&mut self, at: PlaceId, from: PlaceId, letter: Letter, events: &mut Vec<Event>) {
+        match letter {
+            Letter::Posts(posts) => {
+                let key = posts.launch.clone();
+                self.with_launch(at, &key, events, |launch, effects| launch.read(posts, effects));
+            }
+            Letter::Wakeup { resident, wakeup } if at == self.id => {
+                self.wake_by_letter(resident, wakeup, events)
+            }
+            Letter::Wakeup { .. } => {}
+            Letter::TableCall { reply_to, table, operation } => {
+                let mut transaction = crate::tables::Transaction::new(&self.tables);
+                let answer = match at == self.id {
+                    true => transaction.perform(&table, &operation),
+                    false => crate::tables::no_such_table(&table),
+                };
+                transaction.into_writes().into_iter().for_each(|write| self.tables.write(write));
+                self.outbox.answer(reply_to, crate::resident::Wakeup::Answer(answer), events);
+            }
+            Letter::Dooms { version, dooms } => {
+                self.dooms.hear(from, version, dooms);
+                self.wake_the_doomed(events);
+            }
+        }
+    }
+
+    fn advance_clock(&mut self, clock: Timestamp, events: &mut Vec<Event>) {
+        self.clock = self.clock.max(clock);
+        while self.next_alarm().is_some_and(|due| due <= self.clock) {
+            match self.alarms.pop_first() {
+                Some((_, Alarm::Sleep(id))) => self.end_sleep(id, events),
+                Some((_, Alarm::Receive { home, launch, agent })) => {
+                    self.with_launch(home, &launch, events, |launch, effects| {
+                        launch.time_out(agent, effects)
+                    });
+                }
+                None => {}
+            }
+        }
+    }
+
+    pub(crate) fn next_alarm(&self) -> Option<Timestamp> {
+        self.alarms.first().map(|(due, _)| *due)
+    }
+}
+
+pub fn encode(value: &impl Serialize, size_hint: usize) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(size_hint + 1);
+    bytes.push(FORMAT_VERSION);
+    postcard::to_io(value, bytes).expect("writing to a vector cannot fail")
+}
+
+pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Malformed> {
+    match bytes.split_first() {
+        Some((&FORMAT_VERSION, rest)) => {
+            postcard::from_bytes(rest).map_err(|error| Malformed(error.to_string()))
+        }
+        _ => Err(Malformed("another version of Waypoint wrote them".to_owned())),
+    }
+}

@@ -1,0 +1,139 @@
+//! The machines that are at this place, and what ends their waits.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use waypoint_machine::Answer;
+
+use super::{Alarm, Event, Item, State};
+use crate::ids::ResidentId;
+use crate::message::Verdict;
+use crate::resident::{Resident, Wait, Wakeup};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Residents {
+    all: BTreeMap<ResidentId, Resident>,
+    next_id: ResidentId,
+    totals: Totals,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Totals {
+    agents: u64,
+    servers: u64,
+    in_doubt: u64,
+    bytes: u64,
+}
+
+impl Totals {
+    fn count(&mut self, resident: &Resident, change: fn(u64, u64) -> u64) {
+        let servers =
+            resident.boundaries.iter().filter(|boundary| boundary.is_server).count() as u64;
+        self.servers = change(self.servers, servers);
+        self.agents = change(self.agents, resident.boundaries.len() as u64 - servers);
+        self.in_doubt = change(self.in_doubt, u64::from(matches!(resident.wait, Wait::Hop { .. })));
+        self.bytes = change(self.bytes, resident.size_bytes() as u64);
+    }
+}
+
+impl Residents {
+    pub fn get(&self, id: ResidentId) -> Option<&Resident> {
+        self.all.get(&id)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (ResidentId, &Resident)> {
+        self.all.iter().map(|(id, resident)| (*id, resident))
+    }
+
+    /// The lowest id that no resident has ever had.
+    pub fn next_id(&self) -> ResidentId {
+        self.next_id
+    }
+
+    pub fn agents(&self) -> u64 {
+        self.totals.agents
+    }
+
+    pub fn servers(&self) -> u64 {
+        self.totals.servers
+    }
+
+    pub fn in_doubt(&self) -> u64 {
+        self.totals.in_doubt
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.totals.bytes as usize
+    }
+}
+
+impl State {
+    pub(super) fn put(&mut self, id: ResidentId, mut resident: Resident, events: &mut Vec<Event>) {
+        let earlier = self.take(id);
+        assert!(
+            !earlier.is_some_and(|earlier| matches!(earlier.wait, Wait::Hop { .. })),
+            "an agent in doubt has taken a step"
+        );
+        if let Wait::Sleep { until } = resident.wait
+            && (until <= self.clock || self.doom_of(&resident).is_some())
+        {
+            resident.wait = Wait::Over(Wakeup::Answer(Answer::Done));
+        }
+        match resident.wait {
+            Wait::Over(_) => events.push(Event::Runnable(id)),
+            Wait::Hop { to, .. } => self.outbox.push(to, Item::Hop(id), events),
+            Wait::Sleep { until } => drop(self.alarms.insert((until, Alarm::Sleep(id)))),
+            Wait::Letter => {}
+        }
+        let residents = &mut self.residents;
+        residents.next_id = residents.next_id.max(ResidentId(id.0 + 1));
+        residents.totals.count(&resident, u64::saturating_add);
+        residents.all.insert(id, resident);
+    }
+
+    pub(super) fn take(&mut self, id: ResidentId) -> Option<Resident> {
+        let resident = self.residents.all.remove(&id)?;
+        self.residents.totals.count(&resident, u64::saturating_sub);
+        if let Wait::Sleep { until } = resident.wait {
+            self.alarms.remove(&(until, Alarm::Sleep(id)));
+        }
+        Some(resident)
+    }
+
+    fn wake(&mut self, id: ResidentId, wakeup: Wakeup, events: &mut Vec<Event>) {
+        if let Some(resident) = self.take(id) {
+            self.put(id, Resident { wait: Wait::Over(wakeup), ..resident }, events);
+        }
+    }
+
+    pub(super) fn end_sleep(&mut self, id: ResidentId, events: &mut Vec<Event>) {
+        self.wake(id, Wakeup::Answer(Answer::Done), events);
+    }
+
+    pub(super) fn wake_by_letter(
+        &mut self,
+        id: ResidentId,
+        wakeup: Wakeup,
+        events: &mut Vec<Event>,
+    ) {
+        if self.residents.get(id).is_some_and(|resident| resident.wait == Wait::Letter) {
+            self.wake(id, wakeup, events);
+        }
+    }
+
+    /// The only way out of doubt.
+    pub(super) fn settle_hop(&mut self, id: ResidentId, verdict: Verdict, events: &mut Vec<Event>) {
+        let in_doubt = self.take(id).filter(|resident| matches!(resident.wait, Wait::Hop { .. }));
+        let mut resident = in_doubt.expect("a verdict is for an agent in doubt");
+        let wakeup = match verdict {
+            Verdict::Refused(reason) => Wakeup::Answer(Answer::Refused(reason)),
+            Verdict::Accepted => match resident.boundaries.pop() {
+                Some(traveller) if !resident.boundaries.is_empty() => {
+                    Wakeup::Parted(traveller.agent)
+                }
+                _ => return,
+            },
+        };
+        self.put(id, Resident { wait: Wait::Over(wakeup), ..resident }, events);
+    }
+}

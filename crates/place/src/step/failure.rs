@@ -1,0 +1,94 @@
+//! Failing an agent without running it: when it is doomed, or when its step has been dropped. The
+//! report holds its state as it last stood.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use waypoint_machine::{Answer, Failure, Machine};
+
+use super::{Dropped, Effects, Step};
+use crate::command::Report;
+use crate::letter::{Doom, End, Post};
+use crate::resident::{Form, Wait, Wakeup};
+
+pub(super) fn dropped(kind: &str, message: &str) -> Dropped {
+    Dropped::Failed(Box::new(Report::bare(kind, message, Default::default(), 0).failure))
+}
+
+impl Step {
+    pub(super) fn doomed(&self, doom: Doom) -> Effects {
+        let (kind, message) = doom.describe();
+        let spares_others = doom == Doom::MailboxFull;
+        self.fail(spares_others, |machine, is_server| match machine {
+            _ if is_server && !spares_others => None,
+            Some(machine) => Some(machine.failure(kind, message)),
+            None => Some(Report::bare(kind, message, self.place, 0).failure),
+        })
+    }
+
+    /// The traceback shows where the step broke off, and the frames show the state before it.
+    pub(super) fn dropped(&self, failure: Failure) -> Effects {
+        self.fail(true, |machine, _| {
+            Some(Failure {
+                frames: machine.map(Machine::frame_reports).unwrap_or_default(),
+                ..failure.clone()
+            })
+        })
+    }
+
+    /// Fails the innermost boundary, and unless its callers are spared, each of those in turn.
+    fn fail(
+        &self,
+        spares_callers: bool,
+        describe: impl Fn(Option<&Machine>, bool) -> Option<Failure>,
+    ) -> Effects {
+        let with_state = || self.fail_from(self.machine_before(), spares_callers, &describe);
+        catch_unwind(AssertUnwindSafe(with_state))
+            .unwrap_or_else(|_| self.fail_from(None, false, &describe))
+    }
+
+    fn fail_from(
+        &self,
+        mut machine: Option<Machine>,
+        spares_callers: bool,
+        describe: impl Fn(Option<&Machine>, bool) -> Option<Failure>,
+    ) -> Effects {
+        let mut effects = self.no_effects();
+        while let Some(boundary) = effects.resident.boundaries.pop() {
+            let report =
+                |failure| Box::new(Report { failure, place: self.place, hops: boundary.hops });
+            let end = describe(machine.as_ref(), boundary.is_server)
+                .map(report)
+                .map_or(End::Closed, End::Failed);
+            effects.posts.push(Post::Ended {
+                agent: boundary.agent,
+                end,
+                unreceived: boundary.inbox.len() as u64,
+            });
+            let Some(machine) = machine.as_mut().filter(|machine| machine.has_caller()) else {
+                continue;
+            };
+            if spares_callers && let Ok(image) = machine.save() {
+                effects.resident.form = Form::Image(image);
+                effects.resident.wait = Wait::Over(Wakeup::Answer(Answer::Ended));
+                break;
+            }
+            machine.resume(Answer::Ended);
+            machine.step();
+        }
+        effects
+    }
+
+    /// The machine as the step finds it, less any boundary that has left or ended.
+    fn machine_before(&self) -> Option<Machine> {
+        let Form::Image(image) = &self.resident.form else { return None };
+        let mut machine =
+            Machine::restore(self.program.clone(), image.clone(), self.budget(u64::MAX)).ok()?;
+        match self.resident.wait {
+            Wait::Over(Wakeup::Parted(_)) => machine.resume(Answer::Departed),
+            Wait::Over(Wakeup::Answer(Answer::Ended)) => machine.resume(Answer::Ended),
+            _ => return Some(machine),
+        }
+        machine.step();
+        Some(machine)
+    }
+}

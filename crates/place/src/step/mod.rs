@@ -1,0 +1,140 @@
+//! One step of one machine: from the answer that ends a wait to the request that begins the next.
+//!
+//! A step is a pure function of what it is given, and changes nothing: it returns what should
+//! change. So it can be dropped, run again, or run on another thread while its place carries on.
+
+mod failure;
+mod run;
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+
+use waypoint_machine::{Answer, Program, TableOperation};
+
+use crate::directory::Directory;
+use crate::ids::{AgentId, PlaceId, ResidentId, Timestamp};
+use crate::letter::{Doom, Post};
+use crate::resident::{Resident, Wait, Wakeup};
+use crate::tables::{Tables, Transaction, Write};
+
+/// A step that is too long for the place's own thread. Call [`Step::run`] on another.
+pub struct Step {
+    pub(crate) tenure: u64,
+    pub(crate) place: PlaceId,
+    pub(crate) id: ResidentId,
+    pub(crate) resident: Resident,
+    pub(crate) program: Arc<Program>,
+    pub(crate) directory: Arc<Directory>,
+    pub(crate) tables: Tables,
+    pub(crate) clock: Timestamp,
+    pub(crate) seed: [u8; 32],
+    pub(crate) doom: Option<Doom>,
+}
+
+/// What a [`Step`] did. Give it to [`Place::handle_stepped`](crate::Place::handle_stepped).
+pub struct Stepped {
+    pub(crate) tenure: u64,
+    pub(crate) id: ResidentId,
+    pub(crate) effects: Effects,
+    pub(crate) reads: Reads,
+}
+
+/// What a step wants committed.
+pub struct Effects {
+    pub writes: Vec<Write>,
+    pub posts: Vec<Post>,
+    /// New machines at this place.
+    pub spawned: Vec<Resident>,
+    /// Its outermost agent, in whose name the posts go.
+    pub machine: AgentId,
+    /// The machine afterwards. With no boundaries it is no more.
+    pub resident: Resident,
+    pub table_call: Option<TableCall>,
+    /// The latest time that it saw.
+    pub clock: Timestamp,
+}
+
+pub struct TableCall {
+    pub place: PlaceId,
+    pub table: String,
+    pub operation: TableOperation,
+}
+
+/// What a step learned from the tables, for checking that it would still learn the same.
+#[derive(Default)]
+pub struct Reads {
+    version: u64,
+    /// `None` if there were too many to keep.
+    calls: Option<Vec<(String, TableOperation, Answer)>>,
+}
+
+impl Reads {
+    /// Whether the step would do just the same if it ran now, and so can commit as if it had.
+    pub fn still_hold(&self, tables: &Tables) -> bool {
+        let mut transaction = Transaction::new(tables);
+        let repeats = |(name, operation, answer): &(String, TableOperation, Answer)| {
+            transaction.perform(name, operation) == *answer
+        };
+        tables.version() == self.version
+            || self.calls.as_ref().is_some_and(|calls| calls.iter().all(repeats))
+    }
+}
+
+/// Why a step has no effects of its own.
+enum Dropped {
+    /// It has used up a trial allowance of fuel, not its budget.
+    Unfinished,
+    Failed(Box<waypoint_machine::Failure>),
+}
+
+impl Step {
+    /// Runs it with all the fuel of its budget.
+    pub fn run(self) -> Stepped {
+        let (effects, reads) = self.attempt(u64::MAX).expect("only a trial is left unfinished");
+        Stepped { tenure: self.tenure, id: self.id, effects, reads }
+    }
+
+    /// Runs it with at most so much fuel, or gives `None` if that is too little.
+    pub(crate) fn attempt(&self, fuel: u64) -> Option<(Effects, Reads)> {
+        let doom = match self.resident.wait {
+            Wait::Over(Wakeup::Doomed(doom)) => Some(doom),
+            _ => self.doom,
+        };
+        let unread = Reads { version: 0, calls: Some(Vec::new()) };
+        if let Some(doom) = doom {
+            return Some((self.doomed(doom), unread));
+        }
+        // A bug in the machine must not kill each new leader in turn.
+        let ran = catch_unwind(AssertUnwindSafe(|| run::run(self, fuel)));
+        match ran.unwrap_or_else(|_| Err(failure::dropped("MachineFault", "the machine panicked")))
+        {
+            Ok(done) => Some(done),
+            Err(Dropped::Unfinished) => None,
+            // No read can be held against a step that leaves no trace: it failed as of its start.
+            Err(Dropped::Failed(failure)) => Some((self.dropped(*failure), unread)),
+        }
+    }
+
+    /// The effects of a step that does nothing.
+    fn no_effects(&self) -> Effects {
+        let mut resident = self.resident.clone();
+        let mut posts = Vec::new();
+        if let Wait::Over(Wakeup::Messages(messages)) = &resident.wait
+            && let Some(boundary) = resident.boundaries.last_mut()
+        {
+            boundary.inbox.extend(messages.iter().cloned());
+        }
+        if let Wait::Over(Wakeup::Parted(agent)) = resident.wait {
+            posts.push(Post::Parted { agent });
+        }
+        Effects {
+            writes: Vec::new(),
+            posts,
+            spawned: Vec::new(),
+            machine: resident.outermost(),
+            resident,
+            table_call: None,
+            clock: self.clock,
+        }
+    }
+}

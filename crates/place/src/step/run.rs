@@ -1,0 +1,401 @@
+//! Running the machine, and answering its requests until one of them is a wait.
+
+use bytes::Bytes;
+use waypoint_machine::{
+    Answer, Budget, Ending, Failure, ImageError, Machine, Output, Problem, RefusalReason, Request,
+    Stop, TableOperation,
+};
+
+use super::failure::dropped;
+use super::{Dropped, Effects, Reads, Step, TableCall};
+use crate::command::Report;
+use crate::directory::Standing;
+use crate::ids::{AgentId, Timestamp};
+use crate::letter::{Awaited, End, Post};
+use crate::resident::{Boundary, Form, Resident, Wait, Wakeup};
+use crate::tables::{Transaction, no_such_table, operation_bytes};
+
+/// A larger image is refused as `too_large`.
+const HOP_BYTES_MAX: usize = 16 << 20;
+/// What one step may ask its place to store, whatever its budget.
+const EFFECT_BYTES_MAX: u64 = 256 << 20;
+const READS_KEPT_BYTES_MAX: usize = 8 << 20;
+/// What a request costs, in instructions, besides its bytes.
+const REQUEST_FUEL: u64 = 100;
+const BYTES_PER_FUEL: usize = 8;
+/// Within a step the clock moves with the fuel, and slower than any real machine would make it.
+const FUEL_PER_MICROSECOND: u64 = 1000;
+
+const BUDGET_EXCEEDED: &str = "BudgetExceeded";
+
+struct Run<'a> {
+    step: &'a Step,
+    machine: Machine,
+    fuel: u64,
+    effects: Effects,
+    transaction: Transaction<'a>,
+    reads: Reads,
+    read_bytes: usize,
+    posted_bytes: usize,
+    /// How many boundaries there were when the step began.
+    first_depth: usize,
+    random: Option<blake3::OutputReader>,
+}
+
+enum Next {
+    Continue,
+    Wait(Wait),
+    /// The machine is no more.
+    Finish,
+}
+
+impl Step {
+    pub(super) fn budget(&self, fuel: u64) -> Budget {
+        Budget { fuel, memory_bytes: self.resident.terms.limits.memory_bytes }
+    }
+}
+
+pub(super) fn run(step: &Step, allowance: u64) -> Result<(Effects, Reads), Dropped> {
+    let fuel = allowance.min(step.resident.terms.limits.fuel);
+    let mut effects = step.no_effects();
+    let machine = start(step, &mut effects.resident, step.budget(fuel))?;
+    let mut run = Run {
+        step,
+        machine,
+        fuel,
+        first_depth: effects.resident.boundaries.len(),
+        effects,
+        transaction: Transaction::new(&step.tables),
+        reads: Reads { version: step.tables.version(), calls: Some(Vec::new()) },
+        read_bytes: 0,
+        posted_bytes: 0,
+        random: None,
+    };
+    match run.until_wait() {
+        Ok(()) => Ok((Effects { writes: run.transaction.into_writes(), ..run.effects }, run.reads)),
+        Err(_) if run.machine.fuel_left() == 0 && fuel < step.resident.terms.limits.fuel => {
+            Err(Dropped::Unfinished)
+        }
+        Err(dropped) => Err(dropped),
+    }
+}
+
+fn start(step: &Step, resident: &mut Resident, budget: Budget) -> Result<Machine, Dropped> {
+    let (program, handle) = (step.program.clone(), resident.outermost().to_handle());
+    // Starting copies no more than it was given, so it is not held against a trial's fuel.
+    let unhurried = Budget { fuel: u64::MAX, ..budget };
+    let failed = |failure| Dropped::Failed(Box::new(failure));
+    let mut machine = match &resident.form {
+        Form::Arguments(json) => {
+            Machine::launch(program, &String::from_utf8_lossy(json), &handle, unhurried)
+                .map_err(failed)?
+        }
+        Form::Task(task) => {
+            Machine::spawn(program, task.clone(), &handle, unhurried).map_err(failed)?
+        }
+        Form::Image(image) => {
+            Machine::restore(program, image.clone(), unhurried).map_err(unusable)?
+        }
+    };
+    machine.refuel(budget.fuel);
+    match std::mem::replace(&mut resident.wait, Wait::Letter) {
+        Wait::Over(Wakeup::Answer(answer)) => machine.resume(answer),
+        Wait::Over(Wakeup::Parted(_)) => machine.resume(Answer::Departed),
+        Wait::Over(Wakeup::Messages(_)) => {
+            let first =
+                resident.boundaries.last_mut().and_then(|boundary| boundary.inbox.pop_front());
+            machine.resume(first.map_or(Answer::Missing, Answer::Parcel));
+        }
+        _ => {}
+    }
+    Ok(machine)
+}
+
+fn unusable(error: ImageError) -> Dropped {
+    let kind = if error == ImageError::OverBudget { BUDGET_EXCEEDED } else { "MachineFault" };
+    dropped(kind, &error.to_string())
+}
+
+impl Run<'_> {
+    fn until_wait(&mut self) -> Result<(), Dropped> {
+        loop {
+            let stop = self.machine.run();
+            self.post_output();
+            let next = match stop {
+                Stop::Request(request) => self.request(request)?,
+                Stop::Ended(Ending::Json(value)) => self.end(End::Json(value))?,
+                Stop::Ended(Ending::Parcel(value)) => self.end(End::Parcel(value))?,
+                Stop::Failed(failure) => self.fail(failure)?,
+                Stop::Paused | Stop::Built => {
+                    return Err(dropped("MachineFault", "an agent stopped for no reason"));
+                }
+            };
+            let limit_bytes = self.step.resident.terms.limits.memory_bytes.min(EFFECT_BYTES_MAX);
+            if (self.posted_bytes + self.transaction.written_bytes()) as u64 > limit_bytes {
+                return Err(
+                    self.over_budget("this step writes, sends and prints more than --max-memory")
+                );
+            }
+            match next {
+                Next::Continue => {}
+                Next::Wait(wait) => return self.suspend(wait),
+                Next::Finish => return Ok(()),
+            }
+        }
+    }
+
+    fn over_budget(&self, message: &str) -> Dropped {
+        Dropped::Failed(Box::new(self.machine.failure(BUDGET_EXCEEDED, message)))
+    }
+
+    fn suspend(&mut self, wait: Wait) -> Result<(), Dropped> {
+        if !matches!(wait, Wait::Hop { traveller: None, .. }) {
+            let image = self.machine.save().map_err(unusable)?;
+            if image.len() as u64 > EFFECT_BYTES_MAX {
+                return Err(self.over_budget("the agent's state is too large to store"));
+            }
+            self.effects.resident.form = Form::Image(image);
+        }
+        self.effects.resident.wait = wait;
+        Ok(())
+    }
+
+    fn post(&mut self, post: Post) {
+        self.posted_bytes += post.size_bytes();
+        self.effects.posts.push(post);
+    }
+
+    fn post_output(&mut self) {
+        for output in self.machine.take_output() {
+            if let Output::Text(text) = output {
+                self.post(Post::Output(text));
+            }
+        }
+    }
+
+    fn innermost(&mut self) -> Result<&mut Boundary, Dropped> {
+        let boundary = self.effects.resident.boundaries.last_mut();
+        boundary
+            .ok_or_else(|| dropped("MachineFault", "the machine has a boundary that nobody made"))
+    }
+
+    /// What the program did wrong itself ends its step like any other end. The rest drops the step.
+    fn fail(&mut self, failure: Failure) -> Result<Next, Dropped> {
+        if !failure.is_exception && failure.kind != "Unsupported" {
+            return Err(Dropped::Failed(Box::new(failure)));
+        }
+        let report = Report { failure, place: self.step.place, hops: self.innermost()?.hops };
+        self.end(End::Failed(Box::new(report)))
+    }
+
+    fn end(&mut self, end: End) -> Result<Next, Dropped> {
+        let Boundary { agent, ref inbox, .. } = *self.innermost()?;
+        let unreceived = inbox.len() as u64;
+        self.post(Post::Ended { agent, end, unreceived });
+        self.effects.resident.boundaries.pop();
+        Ok(match self.effects.resident.boundaries.len() {
+            0 => Next::Finish,
+            // The caller's step is its own, with its own fuel and its own blame.
+            depth if depth < self.first_depth => {
+                Next::Wait(Wait::Over(Wakeup::Answer(Answer::Ended)))
+            }
+            _ => {
+                self.machine.resume(Answer::Ended);
+                Next::Continue
+            }
+        })
+    }
+
+    fn request(&mut self, request: Request) -> Result<Next, Dropped> {
+        self.charge(REQUEST_FUEL);
+        let answer = match request {
+            Request::Here => Answer::Text(self.step.directory.name(self.step.place).to_owned()),
+            Request::Places => Answer::Json(self.step.directory.open_names_json().to_owned()),
+            Request::Now => Answer::Number(self.now().0 as f64 / 1e6),
+            Request::Random { bytes } => Answer::Bytes(self.random(bytes)),
+            Request::Table { name, operation } => self.table(name, operation),
+            Request::NewHandle => {
+                let child = self.new_child(false)?;
+                self.effects.resident.boundaries.push(Boundary::new(child, false));
+                Answer::Bytes(child.to_handle())
+            }
+            Request::Spawn { task, is_server } => {
+                Answer::Bytes(self.spawn(task, is_server)?.to_handle())
+            }
+            Request::Send { to, message } => {
+                self.post(Post::Send { to: AgentId::from_handle(&to), message });
+                Answer::Done
+            }
+            Request::Reply { reply } => {
+                let server = self.innermost()?.agent;
+                self.post(Post::Reply { server, reply });
+                Answer::Done
+            }
+            Request::Go { place } => return self.go(&place),
+            Request::Sleep { seconds } => {
+                return Ok(Next::Wait(Wait::Sleep { until: self.now().after_seconds(seconds) }));
+            }
+            Request::Receive { timeout_seconds } => match self.innermost()?.inbox.is_empty() {
+                true => return self.ask_home(Awaited::Message { timeout_seconds }),
+                false => return Ok(Next::Wait(Wait::Over(Wakeup::Messages(Vec::new())))),
+            },
+            Request::Join { agent } => return self.join(AgentId::from_handle(&agent)),
+            Request::Call { server, call } => {
+                return self
+                    .ask_home(Awaited::Reply { server: AgentId::from_handle(&server), call });
+            }
+            Request::TakeCall => return self.ask_home(Awaited::Call),
+            Request::RemoteTable { place, name, operation } => {
+                return Ok(self.remote_table(&place, name, operation));
+            }
+        };
+        self.machine.resume(answer);
+        Ok(Next::Continue)
+    }
+
+    fn charge(&mut self, fuel: u64) {
+        self.machine.refuel(self.machine.fuel_left().saturating_sub(fuel));
+    }
+
+    fn now(&mut self) -> Timestamp {
+        let spent = self.fuel - self.machine.fuel_left();
+        self.effects.clock =
+            Timestamp(self.step.clock.0.saturating_add(spent / FUEL_PER_MICROSECOND));
+        self.effects.clock
+    }
+
+    fn random(&mut self, count: usize) -> Bytes {
+        let stream = self
+            .random
+            .get_or_insert_with(|| blake3::Hasher::new_keyed(&self.step.seed).finalize_xof());
+        let mut bytes = vec![0; count];
+        stream.fill(&mut bytes);
+        bytes.into()
+    }
+
+    fn may_use(&self, table: &str) -> bool {
+        let allowed = self.step.resident.terms.tables.as_ref();
+        allowed.is_none_or(|allowed| allowed.iter().any(|name| **name == *table))
+    }
+
+    fn table(&mut self, name: String, operation: TableOperation) -> Answer {
+        if !self.may_use(&name) {
+            return no_such_table(&name);
+        }
+        let answer = self.transaction.perform(&name, &operation);
+        let bytes = operation_bytes(&operation)
+            + if let Answer::Json(json) = &answer { json.len() } else { 0 };
+        self.charge((bytes / BYTES_PER_FUEL) as u64);
+        self.read_bytes += bytes;
+        match &mut self.reads.calls {
+            Some(calls) if self.read_bytes <= READS_KEPT_BYTES_MAX => {
+                calls.push((name, operation, answer.clone()))
+            }
+            calls => *calls = None,
+        }
+        answer
+    }
+
+    fn remote_table(&mut self, place: &str, table: String, operation: TableOperation) -> Next {
+        let Some(place) = self.step.directory.find(place).filter(|_| self.may_use(&table)) else {
+            return Next::Wait(Wait::Over(Wakeup::Answer(no_such_table(&table))));
+        };
+        self.effects.table_call = Some(TableCall { place, table, operation });
+        Next::Wait(Wait::Letter)
+    }
+
+    fn new_child(&mut self, is_server: bool) -> Result<AgentId, Dropped> {
+        let children_max = self.step.resident.terms.limits.children;
+        let parent = self.innermost()?;
+        parent.children += 1;
+        let (agent, is_too_many) =
+            (parent.agent.child(parent.children), parent.children > children_max);
+        if is_too_many {
+            return Err(self.over_budget(
+                "the agent has made too many children: make fewer, or raise --max-children",
+            ));
+        }
+        self.post(Post::Born { agent, is_server });
+        Ok(agent)
+    }
+
+    fn spawn(&mut self, task: Bytes, is_server: bool) -> Result<AgentId, Dropped> {
+        let agent = self.new_child(is_server)?;
+        self.post(Post::Parted { agent });
+        self.posted_bytes += task.len();
+        self.effects.spawned.push(Resident {
+            terms: self.step.resident.terms.clone(),
+            boundaries: vec![Boundary::new(agent, is_server)],
+            letters_sent: 0,
+            form: Form::Task(task),
+            wait: Wait::Over(Wakeup::Start),
+        });
+        Ok(agent)
+    }
+
+    fn ask_home(&mut self, awaited: Awaited) -> Result<Next, Dropped> {
+        let agent = self.innermost()?.agent;
+        self.post(Post::Await { agent, awaited });
+        Ok(Next::Wait(Wait::Letter))
+    }
+
+    fn join(&mut self, agent: AgentId) -> Result<Next, Dropped> {
+        if self.effects.resident.boundaries.iter().any(|boundary| boundary.agent == agent) {
+            let message = "that agent is waiting for this one to leave or end".to_owned();
+            self.machine.resume(Answer::Error(Problem::Deadlock, message));
+            return Ok(Next::Continue);
+        }
+        self.ask_home(Awaited::End { agent })
+    }
+
+    /// The source may refuse by itself only here, before it has committed the departure.
+    fn go(&mut self, name: &str) -> Result<Next, Dropped> {
+        let refused = |reason| Ok(Next::Wait(Wait::Over(Wakeup::Answer(Answer::Refused(reason)))));
+        let Some(to) = self.step.directory.find(name) else {
+            return refused(RefusalReason::Unknown);
+        };
+        let is_here = to == self.step.place;
+        if !is_here && self.step.directory.standing(to) != Standing::Open {
+            return refused(RefusalReason::Retired);
+        }
+        let has_caller = self.machine.has_caller();
+        let image = match has_caller {
+            true => self.machine.capture_traveller(),
+            false => Some(self.whole_image()?),
+        };
+        // The capture has raised in the agent.
+        let Some(image) = image else { return Ok(Next::Continue) };
+        if is_here {
+            return Ok(self.go_nowhere(image, has_caller));
+        }
+        if image.len() > HOP_BYTES_MAX {
+            return refused(RefusalReason::TooLarge);
+        }
+        if !has_caller {
+            self.effects.resident.form = Form::Image(image.clone());
+        }
+        Ok(Next::Wait(Wait::Hop { to, traveller: has_caller.then_some(image) }))
+    }
+
+    /// Garbage must never be why a hop is refused.
+    fn whole_image(&self) -> Result<Bytes, Dropped> {
+        let image = self.machine.save().map_err(unusable)?;
+        if image.len() > HOP_BYTES_MAX {
+            self.machine.save_exact().map_err(unusable)
+        } else {
+            Ok(image)
+        }
+    }
+
+    /// `go(here())`, which needs no verdict.
+    fn go_nowhere(&mut self, image: Bytes, has_caller: bool) -> Next {
+        let resident = &mut self.effects.resident;
+        let Some(traveller) = resident.traveller(Some(&image)).filter(|_| has_caller) else {
+            return Next::Wait(Wait::Over(Wakeup::Answer(Answer::Arrived)));
+        };
+        let agent = traveller.boundary.agent;
+        resident.boundaries.pop();
+        self.effects.spawned.push(traveller.arrive());
+        Next::Wait(Wait::Over(Wakeup::Parted(agent)))
+    }
+}

@@ -1,0 +1,202 @@
+//! A place's tables: persistent maps, so that a copy costs nothing. A step changes a copy, and is
+//! dropped by dropping it.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+use waypoint_machine::{Answer, Problem, TableOperation, add_json};
+
+use crate::ids::Name;
+
+/// Values are JSON text.
+type Rows = OrdMap<Name, Name>;
+
+/// The most that one scan may return.
+const SCAN_BYTES_MAX: usize = 512 << 20;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Tables {
+    tables: OrdMap<Name, Rows>,
+    /// Counts the changes.
+    version: u64,
+}
+
+/// Sets a row, or with `None` deletes it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Write {
+    pub table: Name,
+    pub key: Name,
+    pub value: Option<Name>,
+}
+
+impl Tables {
+    pub fn create(&mut self, name: Name) {
+        self.tables.entry(name).or_default();
+        self.version += 1;
+    }
+
+    pub fn exists(&self, name: &str) -> bool {
+        self.tables.contains_key(name)
+    }
+
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    pub fn rows(&self) -> u64 {
+        self.tables.values().map(|rows| rows.len() as u64).sum()
+    }
+
+    pub fn write(&mut self, Write { table, key, value }: Write) {
+        let Some(rows) = self.tables.get_mut(&table) else { return };
+        match value {
+            Some(value) => rows.insert(key, value),
+            None => rows.remove(&key),
+        };
+        self.version += 1;
+    }
+}
+
+/// Operations on top of some tables, which stay as they were.
+pub struct Transaction<'a> {
+    tables: &'a Tables,
+    changed: BTreeMap<Name, BTreeMap<Name, Option<Name>>>,
+    written_bytes: usize,
+}
+
+impl<'a> Transaction<'a> {
+    pub fn new(tables: &'a Tables) -> Transaction<'a> {
+        Transaction { tables, changed: BTreeMap::new(), written_bytes: 0 }
+    }
+
+    pub fn written_bytes(&self) -> usize {
+        self.written_bytes
+    }
+
+    pub fn perform(&mut self, name: &str, operation: &TableOperation) -> Answer {
+        let Some((name, rows)) = self.tables.tables.get_key_value(name) else {
+            return no_such_table(name);
+        };
+        match operation {
+            TableOperation::Check => Answer::Done,
+            TableOperation::Get { key } => self
+                .get(name, rows, key)
+                .map_or(Answer::Missing, |value| Answer::Json(value.to_owned())),
+            TableOperation::Put { key, value } => self.set(name, key, Some(value)),
+            TableOperation::Delete { key } => self.set(name, key, None),
+            TableOperation::Add { key, amount } => {
+                match add_json(self.get(name, rows, key).unwrap_or("0"), amount) {
+                    Ok(sum) => {
+                        self.set(name, key, Some(&sum));
+                        Answer::Json(sum)
+                    }
+                    Err((problem, message)) => Answer::Error(problem, message),
+                }
+            }
+            TableOperation::Scan { prefix, after, limit } => {
+                let start = match after {
+                    Some(after) if after >= prefix => Bound::Excluded(after.as_str()),
+                    _ => Bound::Included(prefix.as_str()),
+                };
+                let found = self
+                    .rows_from(name, rows, start)
+                    .take_while(|(key, _)| key.starts_with(prefix));
+                rows_as_json(found.take(limit.map_or(usize::MAX, |limit| limit as usize)))
+            }
+        }
+    }
+
+    pub fn into_writes(self) -> Vec<Write> {
+        let in_table = |(table, rows): (Name, BTreeMap<Name, Option<Name>>)| {
+            rows.into_iter().map(move |(key, value)| Write { table: table.clone(), key, value })
+        };
+        self.changed.into_iter().flat_map(in_table).collect()
+    }
+
+    fn get<'s>(&'s self, name: &str, rows: &'s Rows, key: &str) -> Option<&'s str> {
+        match self.changed.get(name).and_then(|changed| changed.get(key)) {
+            Some(value) => value.as_deref(),
+            None => rows.get(key).map(|value| &**value),
+        }
+    }
+
+    fn set(&mut self, name: &Name, key: &str, value: Option<&str>) -> Answer {
+        let size = |value: Option<&str>| size_of::<Write>() + key.len() + value.map_or(0, str::len);
+        let earlier =
+            self.changed.entry(name.clone()).or_default().insert(key.into(), value.map(Name::from));
+        self.written_bytes += size(value);
+        self.written_bytes -= earlier.map_or(0, |earlier| size(earlier.as_deref()));
+        Answer::Done
+    }
+
+    /// The stored rows merged with the changed ones, in order.
+    fn rows_from<'s>(
+        &'s self,
+        name: &str,
+        rows: &'s Rows,
+        start: Bound<&'s str>,
+    ) -> impl Iterator<Item = (&'s str, &'s str)> {
+        let range = (start, Bound::Unbounded);
+        let mut stored = rows.range::<_, str>(range).peekable();
+        let mut changed = self
+            .changed
+            .get(name)
+            .map(|rows| rows.range::<str, _>(range))
+            .unwrap_or_default()
+            .peekable();
+        let merged = std::iter::from_fn(move || {
+            let limit = changed.peek().map(|(key, _)| *key);
+            if let Some((key, value)) =
+                stored.next_if(|(key, _)| limit.is_none_or(|limit| *key < limit))
+            {
+                return Some(Some((&**key, &**value)));
+            }
+            let (key, value) = changed.next()?;
+            stored.next_if(|(hidden, _)| *hidden == key);
+            Some(value.as_deref().map(|value| (&**key, value)))
+        });
+        merged.flatten()
+    }
+}
+
+fn rows_as_json<'a>(rows: impl Iterator<Item = (&'a str, &'a str)>) -> Answer {
+    let mut json = String::from("[");
+    for (key, value) in rows {
+        if json.len() + key.len() + value.len() > SCAN_BYTES_MAX {
+            return Answer::Error(
+                Problem::ValueError,
+                "the scan is too large: give it a limit".to_owned(),
+            );
+        }
+        let separator = if json.len() > 1 { ",[" } else { "[" };
+        json.extend([separator, &serde_json::Value::from(key).to_string(), ",", value, "]"]);
+    }
+    Answer::Json(json + "]")
+}
+
+pub fn no_such_table(name: &str) -> Answer {
+    Answer::Error(Problem::NoSuchResource, format!("this place has no resource named '{name}'"))
+}
+
+pub fn is_write(operation: &TableOperation) -> bool {
+    matches!(
+        operation,
+        TableOperation::Put { .. } | TableOperation::Add { .. } | TableOperation::Delete { .. }
+    )
+}
+
+pub fn operation_bytes(operation: &TableOperation) -> usize {
+    let contents = match operation {
+        TableOperation::Check => 0,
+        TableOperation::Get { key } | TableOperation::Delete { key } => key.len(),
+        TableOperation::Put { key, value } | TableOperation::Add { key, amount: value } => {
+            key.len() + value.len()
+        }
+        TableOperation::Scan { prefix, after, .. } => {
+            prefix.len() + after.as_ref().map_or(0, String::len)
+        }
+    };
+    size_of::<TableOperation>() + contents
+}
