@@ -1,0 +1,150 @@
+//! What a node asks its disk to keep, and what it expects to find there when it starts.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use waypoint_machine::{ModuleHash, ProgramHash};
+use waypoint_place::PlaceId;
+
+use crate::map::NodeId;
+
+/// A Raft group. A place's has the number of the place.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct GroupId(pub u32);
+
+/// Counts a node's batches of writes, from 1 at each start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct WriteNumber(pub u64);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Write {
+    /// They are consecutive, and replace all of the group's entries from the first one's index on.
+    Entries {
+        group: GroupId,
+        entries: Vec<Entry>,
+    },
+    HardState {
+        group: GroupId,
+        term: u64,
+        vote: Option<NodeId>,
+        commit: u64,
+    },
+    /// Replaces the group's checkpoint, and drops its entries up to and including `index`; or, with
+    /// `discards_log`, all of them.
+    Checkpoint {
+        group: GroupId,
+        index: u64,
+        term: u64,
+        data: Bytes,
+        discards_log: bool,
+    },
+    DropGroup {
+        group: GroupId,
+    },
+    PutBlob {
+        key: BlobKey,
+        data: Bytes,
+    },
+    DropBlob {
+        key: BlobKey,
+    },
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub index: u64,
+    pub term: u64,
+    /// A place's record, or nothing for the entry with which a leader begins its term.
+    pub data: Bytes,
+    /// The code that the record brings to the place.
+    pub programs: Vec<ProgramHash>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum BlobKey {
+    Manifest(ProgramHash),
+    Module(ModuleHash),
+}
+
+/// What a series of writes amounts to.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Stored {
+    pub groups: BTreeMap<GroupId, StoredGroup>,
+    pub blobs: BTreeMap<BlobKey, Bytes>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct StoredGroup {
+    pub term: u64,
+    pub vote: Option<NodeId>,
+    /// It may be out of date.
+    pub commit: u64,
+    pub checkpoint: Option<Checkpoint>,
+    /// Consecutive, from just after the checkpoint.
+    pub entries: Vec<Entry>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub index: u64,
+    pub term: u64,
+    pub data: Bytes,
+}
+
+impl Stored {
+    pub fn apply(&mut self, write: Write) {
+        match write {
+            Write::Entries { group, entries } => {
+                let Some(first) = entries.first() else { return };
+                let log = &mut self.groups.entry(group).or_default().entries;
+                log.truncate(log.partition_point(|entry| entry.index < first.index));
+                log.extend(entries);
+            }
+            Write::HardState { group, term, vote, commit } => {
+                let stored = self.groups.entry(group).or_default();
+                (stored.term, stored.vote, stored.commit) = (term, vote, commit);
+            }
+            Write::Checkpoint { group, index, term, data, discards_log } => {
+                let stored = self.groups.entry(group).or_default();
+                stored.entries.retain(|entry| !discards_log && entry.index > index);
+                stored.checkpoint = Some(Checkpoint { index, term, data });
+            }
+            Write::DropGroup { group } => drop(self.groups.remove(&group)),
+            Write::PutBlob { key, data } => drop(self.blobs.insert(key, data)),
+            Write::DropBlob { key } => drop(self.blobs.remove(&key)),
+        }
+    }
+}
+
+impl Write {
+    /// Roughly what it takes on disk.
+    pub fn size_bytes(&self) -> usize {
+        let contents = match self {
+            Write::Entries { entries, .. } => entries.iter().map(Entry::size_bytes).sum(),
+            Write::Checkpoint { data, .. } | Write::PutBlob { data, .. } => data.len(),
+            Write::HardState { .. } | Write::DropGroup { .. } | Write::DropBlob { .. } => 0,
+        };
+        size_of::<Write>() + contents
+    }
+}
+
+impl Entry {
+    pub fn size_bytes(&self) -> usize {
+        size_of::<Entry>() + self.data.len() + size_of_val(self.programs.as_slice())
+    }
+}
+
+impl From<PlaceId> for GroupId {
+    fn from(place: PlaceId) -> GroupId {
+        GroupId(place.0)
+    }
+}
+
+impl GroupId {
+    pub fn place(self) -> PlaceId {
+        PlaceId(self.0)
+    }
+}

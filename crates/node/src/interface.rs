@@ -1,0 +1,139 @@
+//! What passes between a node and its host.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use waypoint_machine::{Manifest, ProgramHash};
+use waypoint_place::{Command, Moment, PlaceId, Reply, Summary, Timestamp};
+
+use crate::disk::{GroupId, Write, WriteNumber};
+use crate::job::Job;
+use crate::map::NodeId;
+use crate::packet::{Lane, Packet};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Now {
+    /// It must never go back while the node runs.
+    pub moment: Moment,
+    pub wall_clock: Timestamp,
+}
+
+#[derive(Debug)]
+pub enum Output {
+    /// It may be lost. Never to the node itself.
+    Send {
+        to: NodeId,
+        lane: Lane,
+        packet: Packet,
+    },
+    /// To be stored all or not at all, and after every batch with a lower number. Report it with
+    /// [`Node::handle_synced`](crate::Node::handle_synced).
+    Store {
+        number: WriteNumber,
+        writes: Vec<Write>,
+    },
+    /// To be run on another thread. Every job must come back.
+    Job(Job),
+    Respond {
+        id: RequestId,
+        response: Response,
+    },
+}
+
+/// The host chooses it, and never uses it twice in one run.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct RequestId(pub u64);
+
+/// Each says what responds to it.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Request {
+    /// `Reply`, however many failovers that takes; or at once `UnknownPlace`, or `UnknownProgram` for
+    /// a launch whose code this node lacks.
+    Command { place: PlaceId, command: Command },
+    /// `ProgramStored` or `InvalidProgram`. Modules that the node has may be left
+    /// out. It is kept for a while after its last use.
+    PutProgram { manifest: Manifest, modules: Vec<Bytes> },
+    /// `Status`, at once.
+    Status,
+    /// `Status`, or `Unreachable`. While the peer is merely silent it is asked again.
+    PeerStatus(NodeId),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Response {
+    Reply(Reply),
+    UnknownPlace,
+    UnknownProgram(ProgramHash),
+    ProgramStored { program: ProgramHash, has_main: bool },
+    InvalidProgram(String),
+    Status(Box<Status>),
+    Unreachable,
+}
+
+/// One node's own view.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Status {
+    pub node: NodeId,
+    pub replicas: u64,
+    /// How many of its replicas may not vote yet.
+    pub recovering: u64,
+    /// The places that it leads. Should two nodes claim one, the higher term is right.
+    pub led: Vec<LedPlace>,
+    pub counters: Counters,
+    /// How many programs it holds.
+    pub programs: u64,
+    /// The size of the log entries that it holds in memory.
+    pub retained_bytes: u64,
+    pub is_congested: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LedPlace {
+    pub place: PlaceId,
+    pub term: u64,
+    pub summary: Summary,
+}
+
+/// Since the node started. The first five count what it committed as a leader.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Counters {
+    pub hops: u64,
+    pub refusals: u64,
+    pub steps: u64,
+    pub long_steps: u64,
+    pub letters: u64,
+    /// Records that it proposed.
+    pub records: u64,
+    /// Modules that it had to get from another node.
+    pub code_fetches: u64,
+    pub code_bytes: u64,
+    /// Those that it won.
+    pub elections: u64,
+    pub snapshots_sent: u64,
+    pub snapshots_installed: u64,
+    pub checkpoints: u64,
+    pub packets_sent: u64,
+    pub packets_received: u64,
+}
+
+impl Counters {
+    pub(crate) fn add_place(&mut self, place: waypoint_place::Counters) {
+        self.hops += place.hops;
+        self.refusals += place.refusals;
+        self.steps += place.steps;
+        self.long_steps += place.long_steps;
+        self.letters += place.letters;
+    }
+}
+
+/// Why a node cannot start.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum StartError {
+    /// The map does not list it.
+    #[error("the cluster has no node {0}")]
+    UnknownNode(NodeId),
+    /// What was stored for a group is not what a node writes.
+    #[error("the stored replica of place {} cannot be used: {reason}", group.0)]
+    DamagedGroup { group: GroupId, reason: String },
+}

@@ -1,0 +1,105 @@
+//! Every timeout and bound of a node. None of them bears on safety.
+
+use std::time::Duration;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Settings {
+    /// A neighbour that has been sent nothing for this long gets a ping.
+    pub ping_interval: Duration,
+    /// A neighbour that has been silent for this long is taken for dead.
+    pub dead_after: Duration,
+    /// How much later than the rank before it a follower stands for election.
+    pub election_stagger: Duration,
+    /// A failed election is tried again after this, doubled with each failure.
+    pub election_retry: Duration,
+    pub election_retry_max: Duration,
+    /// How often a leader prods a follower that is behind and making no progress.
+    pub heartbeat_interval: Duration,
+    /// How long a place's first replica must have been alive before it is given the lead back.
+    pub stable_after: Duration,
+    pub transfer_timeout: Duration,
+    pub transfers_max: usize,
+    /// Until it is answered, a rejoin question, a request for code or for status is repeated so often.
+    pub ask_again_after: Duration,
+    /// A place's replicas are asked who leads it no more often than this.
+    pub search_interval: Duration,
+    /// A command without a reply is sent again after this, doubled each time up to eight times as long.
+    pub request_retry: Duration,
+    pub requests_max: usize,
+
+    /// The most that one append carries, unless a single entry is larger.
+    pub append_bytes_max: usize,
+    /// No append goes to a follower that has this many bytes of one group unacknowledged.
+    pub group_flight_bytes_max: usize,
+    /// The same for all the groups that a peer follows.
+    pub peer_flight_bytes_max: usize,
+    /// Anything larger goes by the bulk lane.
+    pub bulk_bytes_min: usize,
+
+    /// Applied entries stay in memory for followers that lag, up to this size for the whole node.
+    pub retained_bytes_max: usize,
+    /// And for no longer than this.
+    pub retained_age_max: Duration,
+    pub snapshots_max: usize,
+    /// A snapshot is given up for lost after this, and a second more for each 4 MiB.
+    pub snapshot_timeout: Duration,
+    /// A busy group does not checkpoint before its log is this large.
+    pub checkpoint_log_bytes_min: usize,
+    /// A group that has applied nothing for this long is quiet.
+    pub quiet_after: Duration,
+    /// A quiet group does not checkpoint for a smaller log, unless that would free code.
+    pub quiet_log_bytes_min: usize,
+    pub checkpoints_max: usize,
+
+    /// How long code that no replica names is kept after its last use.
+    pub code_kept_for: Duration,
+    /// What waits for code beyond this is dropped, and its sender tries again.
+    pub parked_bytes_max: usize,
+
+    /// With more agents under way than this, the node starts no launches.
+    pub agents_under_way_max: usize,
+    /// Nor with more bytes than this waiting to be synced.
+    pub unsynced_bytes_max: usize,
+    /// With more than this held by agents and waiting launches, it records no launches either.
+    pub load_bytes_max: usize,
+    /// How many leaders get a turn in one call of `advance`, which bounds how long the call takes.
+    pub turns_per_advance_max: usize,
+}
+
+impl Default for Settings {
+    fn default() -> Settings {
+        Settings {
+            ping_interval: Duration::from_millis(150),
+            dead_after: Duration::from_millis(600),
+            election_stagger: Duration::from_millis(100),
+            election_retry: Duration::from_millis(250),
+            election_retry_max: Duration::from_secs(2),
+            heartbeat_interval: Duration::from_millis(100),
+            stable_after: Duration::from_secs(3),
+            transfer_timeout: Duration::from_secs(1),
+            transfers_max: 8,
+            ask_again_after: Duration::from_millis(300),
+            search_interval: Duration::from_millis(100),
+            request_retry: Duration::from_secs(1),
+            requests_max: 1 << 17,
+            append_bytes_max: 1 << 20,
+            group_flight_bytes_max: 8 << 20,
+            peer_flight_bytes_max: 32 << 20,
+            bulk_bytes_min: 128 << 10,
+            retained_bytes_max: 256 << 20,
+            retained_age_max: Duration::from_secs(20),
+            snapshots_max: 4,
+            snapshot_timeout: Duration::from_secs(3),
+            checkpoint_log_bytes_min: 4 << 20,
+            quiet_after: Duration::from_secs(5),
+            quiet_log_bytes_min: 16 << 10,
+            checkpoints_max: 2,
+            code_kept_for: Duration::from_secs(60),
+            parked_bytes_max: 64 << 20,
+            agents_under_way_max: 2000,
+            unsynced_bytes_max: 64 << 20,
+            load_bytes_max: 1 << 30,
+            turns_per_advance_max: 128,
+        }
+    }
+}
