@@ -1,0 +1,144 @@
+//! Nodes that outlive the command that started them: `cluster up` and `cluster down`.
+//!
+//! `DIR/NODE.pid` is written for people and scripts, and never believed, for a pid may have been
+//! recycled. A node is running if some process's command line is `… serve DIR NODE`, which also
+//! finds one that was started by hand.
+
+use std::collections::BTreeMap;
+use std::ffi::OsString;
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::time::{Duration, Instant};
+
+use sysinfo::{Pid, Process, ProcessRefreshKind, ProcessStatus, ProcessesToUpdate};
+use sysinfo::{Signal, System, UpdateKind};
+
+use crate::error::{Error, cannot};
+use crate::serve::{NEW_GROUP, Serve};
+
+/// How long a node has to obey each signal.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
+const EXIT_POLL: Duration = Duration::from_millis(10);
+
+pub struct Detached {
+    directory: PathBuf,
+    system: System,
+    /// The nodes that were running already.
+    found: BTreeMap<Pid, String>,
+    started: Vec<Serve>,
+}
+
+impl Detached {
+    /// Finds the cluster's nodes that are running on this machine.
+    pub fn find(directory: &Path) -> Result<Detached, Error> {
+        let opening = cannot(format!("open {}", directory.display()));
+        let directory = directory.canonicalize().map_err(opening)?;
+        let mut system = System::new();
+        let details = ProcessRefreshKind::nothing().without_tasks();
+        let details = details.with_cmd(UpdateKind::Always).with_cwd(UpdateKind::Always);
+        system.refresh_processes_specifics(ProcessesToUpdate::All, true, details);
+        let found = (system.processes().iter())
+            .filter_map(|(pid, process)| Some((*pid, node_served_by(process, &directory)?)))
+            .collect();
+        Ok(Detached { directory, system, found, started: Vec::new() })
+    }
+
+    /// Starts those of `nodes` that are not running, and does not wait for them to serve.
+    pub fn start(&mut self, binary: &Path, nodes: &[String]) -> Result<(), Error> {
+        for node in nodes {
+            let pid = match self.found.iter().find(|(_, name)| *name == node) {
+                Some((pid, _)) => pid.as_u32(),
+                None => self.spawn(binary, node)?,
+            };
+            self.write_pid(node, pid)?;
+        }
+        Ok(())
+    }
+
+    /// Fails, with the end of its log, if a node that was started has died. One that was found and
+    /// has gone since was already dying, and is started now.
+    pub fn check(&mut self, binary: &Path) -> Result<(), Error> {
+        for node in self.take_ended() {
+            self.start(binary, &[node])?;
+        }
+        self.started.iter_mut().try_for_each(Serve::check)
+    }
+
+    pub fn started_count(&self) -> usize {
+        self.started.len()
+    }
+
+    /// Stops the nodes that were found, and returns how many they were, once they are gone.
+    pub fn stop(mut self, nodes: &[String]) -> Result<usize, Error> {
+        let count = self.found.len();
+        // A paused node must be woken to hear that it should stop.
+        self.signal_and_wait(&[Signal::Term, Signal::Continue]);
+        self.signal_and_wait(&[Signal::Kill]);
+        if !self.found.is_empty() {
+            return Err(Error::Stuck(self.found.into_values().collect()));
+        }
+        for node in nodes {
+            // There may be none, and one that stays misleads nothing here.
+            let _ = std::fs::remove_file(self.pid_path(node));
+        }
+        Ok(count)
+    }
+
+    fn spawn(&mut self, binary: &Path, node: &str) -> Result<u32, Error> {
+        let serve = Serve::spawn(binary, &self.directory, node, NEW_GROUP, Stdio::null())?;
+        let pid = serve.child.id();
+        self.started.push(serve);
+        Ok(pid)
+    }
+
+    fn write_pid(&self, node: &str, pid: u32) -> Result<(), Error> {
+        let path = self.pid_path(node);
+        std::fs::write(&path, format!("{pid}\n"))
+            .map_err(cannot(format!("write {}", path.display())))
+    }
+
+    fn pid_path(&self, node: &str) -> PathBuf {
+        self.directory.join(format!("{node}.pid"))
+    }
+
+    fn signal_and_wait(&mut self, signals: &[Signal]) {
+        for process in self.found.keys().filter_map(|pid| self.system.process(*pid)) {
+            for signal in signals {
+                process.kill_with(*signal);
+            }
+        }
+        let deadline = Instant::now() + EXIT_TIMEOUT;
+        while !self.found.is_empty() && Instant::now() < deadline {
+            std::thread::sleep(EXIT_POLL);
+            self.take_ended();
+        }
+    }
+
+    /// Forgets the nodes that were found and have ended since, and names them.
+    fn take_ended(&mut self) -> Vec<String> {
+        let pids: Vec<Pid> = self.found.keys().copied().collect();
+        let details = ProcessRefreshKind::nothing().with_tasks();
+        self.system.refresh_processes_specifics(ProcessesToUpdate::Some(&pids), true, details);
+        let ended = pids.iter().filter(|pid| self.system.process(**pid).is_none_or(has_ended));
+        ended.filter_map(|pid| self.found.remove(pid)).collect()
+    }
+}
+
+/// A zombie holds its ports and its lock until the last of its threads has gone.
+fn has_ended(process: &Process) -> bool {
+    let is_dead = matches!(process.status(), ProcessStatus::Zombie | ProcessStatus::Dead);
+    is_dead && process.tasks().is_none_or(|tasks| tasks.iter().all(|task| *task == process.pid()))
+}
+
+fn node_served_by(process: &Process, directory: &Path) -> Option<String> {
+    let (named, node) = serve_arguments(process.cmd())?;
+    let named = process.cwd().unwrap_or(Path::new("/")).join(named).canonicalize().ok()?;
+    (named == directory).then(|| node.to_string_lossy().into_owned())
+}
+
+fn serve_arguments(command_line: &[OsString]) -> Option<(&OsString, &OsString)> {
+    match command_line {
+        [_, serve, directory, node, ..] if serve == "serve" => Some((directory, node)),
+        _ => None,
+    }
+}

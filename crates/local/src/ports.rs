@@ -1,0 +1,65 @@
+//! Finds a run of free ports, and keeps other throwaway clusters off it.
+//!
+//! That a port is free now is not enough: a node binds its ports later, and gives them up whenever
+//! it is killed. So ports are claimed in blocks, by binding the *UDP* port with the block's first
+//! number. Nodes use only TCP, so the claim is not in their way; it works between users; and the
+//! kernel drops it when its owner dies.
+
+use std::net::{Ipv4Addr, TcpStream, UdpSocket};
+
+use crate::error::Error;
+
+/// The blocks end below the ports that systems give to outgoing connections.
+const FIRST_PORT: usize = 10_240;
+const BLOCKS: usize = 300;
+const PORTS_PER_BLOCK: usize = 32;
+const PORTS_PER_NODE: usize = 4;
+
+pub(crate) struct Ports {
+    pub first: u16,
+    _claims: Vec<UdpSocket>,
+}
+
+impl Ports {
+    pub fn claim(nodes: usize) -> Result<Ports, Error> {
+        let blocks = nodes.saturating_mul(PORTS_PER_NODE).div_ceil(PORTS_PER_BLOCK);
+        let starts = (BLOCKS + 1).saturating_sub(blocks);
+        // Processes that start together would otherwise all contend for the same block.
+        let offset = std::process::id() as usize;
+        (0..starts)
+            .find_map(|attempt| Ports::claim_at((offset + attempt) % starts, blocks))
+            .ok_or(Error::NoPorts { nodes })
+    }
+
+    fn claim_at(first_block: usize, blocks: usize) -> Option<Ports> {
+        let first = u16::try_from(FIRST_PORT + first_block * PORTS_PER_BLOCK).ok()?;
+        let mut ports = (first..).take(blocks * PORTS_PER_BLOCK);
+        let claim = |port| UdpSocket::bind((Ipv4Addr::LOCALHOST, port)).ok();
+        let claims = ports.clone().step_by(PORTS_PER_BLOCK).map(claim).collect::<Option<_>>()?;
+        ports.all(is_free).then_some(Ports { first, _claims: claims })
+    }
+}
+
+/// Connecting disturbs nobody. Binding could: a child forked by another thread at that instant
+/// would hold the port until its `exec`.
+fn is_free(port: u16) -> bool {
+    TcpStream::connect((Ipv4Addr::LOCALHOST, port)).is_err()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn claims_do_not_overlap() {
+        let claims: Vec<Ports> = (0..5).map(|_| Ports::claim(16).unwrap()).collect();
+        let mut firsts: Vec<u16> = claims.iter().map(|ports| ports.first).collect();
+        firsts.sort();
+        assert!(firsts.windows(2).all(|pair| pair[1] - pair[0] >= 64), "{firsts:?}");
+    }
+
+    #[test]
+    fn too_many_nodes_is_an_error() {
+        assert!(Ports::claim(usize::MAX).is_err());
+    }
+}

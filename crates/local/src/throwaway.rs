@@ -1,0 +1,149 @@
+//! A cluster on free ports in a temporary directory, whose nodes can be killed, paused and restarted.
+//!
+//! When it has been dropped, no process and no data is left. If its owner dies instead, they go a
+//! moment later: see [`crate::sweeper`].
+
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use rustix::process::{Pid, Signal, kill_process};
+
+use crate::error::{Error, cannot};
+use crate::ports::Ports;
+use crate::serve::Serve;
+use crate::sweeper::Sweeper;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Shape {
+    pub nodes: usize,
+    pub places: usize,
+    /// How many agents a place holds before it refuses, if not the default.
+    pub capacity: Option<u64>,
+}
+
+/// Nodes are known by their numbers: 2 is `n2`.
+pub struct Throwaway {
+    binary: PathBuf,
+    directory: PathBuf,
+    /// `None` for a node that has been killed.
+    nodes: Vec<Option<Serve>>,
+    sweeper: Sweeper,
+    _ports: Ports,
+}
+
+impl Throwaway {
+    /// Starts every node, and does not wait for them to serve. `binary` is `waypoint`.
+    pub fn start(binary: &Path, shape: Shape) -> Result<Throwaway, Error> {
+        let mut cluster = Throwaway::init(binary, shape)?;
+        (0..shape.nodes).try_for_each(|node| cluster.start_node(node))?;
+        Ok(cluster)
+    }
+
+    /// Writes the configuration, and starts no node.
+    pub fn init(binary: &Path, shape: Shape) -> Result<Throwaway, Error> {
+        let ports = Ports::claim(shape.nodes)?;
+        let root = tempfile::Builder::new().prefix("waypoint-").tempdir();
+        let root = root.map_err(cannot("make a temporary directory"))?;
+        let sweeper = Sweeper::start(root.path()).map_err(cannot("start /bin/sh"))?;
+        let directory = root.keep().join("cluster");
+
+        let mut init = Command::new(binary);
+        init.args(["cluster", "init"]).arg(&directory);
+        init.arg(format!("--nodes={}", shape.nodes)).arg(format!("--places={}", shape.places));
+        init.arg(format!("--base-port={}", ports.first));
+        init.args(shape.capacity.map(|capacity| format!("--capacity={capacity}")));
+        let output = sweeper.token().and_then(|token| init.stdin(token).output());
+        let output = output.map_err(cannot(format!("run {}", binary.display())))?;
+        if !output.status.success() {
+            let said = String::from_utf8_lossy(&output.stderr);
+            return Err(Error::Init(said.trim().trim_start_matches("error: ").to_owned()));
+        }
+        let nodes = (0..shape.nodes).map(|_| None).collect();
+        Ok(Throwaway { binary: binary.to_owned(), directory, nodes, sweeper, _ports: ports })
+    }
+
+    /// What `--cluster` takes.
+    pub fn directory(&self) -> &Path {
+        &self.directory
+    }
+
+    pub fn node_count(&self) -> usize {
+        self.nodes.len()
+    }
+
+    /// `None` if the node has been killed.
+    pub fn pid(&self, node: usize) -> Option<u32> {
+        Some(self.nodes.get(node)?.as_ref()?.child.id())
+    }
+
+    /// Starts a node on whatever data it has, unless it is running.
+    pub fn start_node(&mut self, node: usize) -> Result<(), Error> {
+        let slot = self.nodes.get_mut(node).ok_or(Error::NoSuchNode(node))?;
+        if slot.is_none() {
+            let token: Stdio = self.sweeper.token().map_err(cannot("copy a pipe"))?;
+            let (name, group) = (format!("n{node}"), self.sweeper.group());
+            *slot = Some(Serve::spawn(&self.binary, &self.directory, &name, group, token)?);
+        }
+        Ok(())
+    }
+
+    /// SIGKILL, and returns when the process is gone. Fails if it had died by itself.
+    pub fn kill(&mut self, node: usize) -> Result<(), Error> {
+        self.signal(node, Signal::KILL)?;
+        self.reap(node)
+    }
+
+    /// Kills every node before it waits for any, as a power cut would.
+    pub fn kill_all(&mut self) -> Result<(), Error> {
+        (0..self.nodes.len()).try_for_each(|node| self.signal(node, Signal::KILL))?;
+        (0..self.nodes.len()).try_for_each(|node| self.reap(node))
+    }
+
+    pub fn restart(&mut self, node: usize) -> Result<(), Error> {
+        self.kill(node)?;
+        self.start_node(node)
+    }
+
+    pub fn pause(&mut self, node: usize) -> Result<(), Error> {
+        self.signal(node, Signal::STOP)
+    }
+
+    pub fn resume(&mut self, node: usize) -> Result<(), Error> {
+        self.signal(node, Signal::CONT)
+    }
+
+    /// Fails, with the end of its log, if a node has died by itself.
+    pub fn check(&mut self) -> Result<(), Error> {
+        self.nodes.iter_mut().flatten().try_for_each(Serve::check)
+    }
+
+    fn signal(&mut self, node: usize, signal: Signal) -> Result<(), Error> {
+        let Some(serve) = self.nodes.get_mut(node).ok_or(Error::NoSuchNode(node))? else {
+            return Ok(());
+        };
+        // Once a child has been reaped, its pid may be another's.
+        serve.check()?;
+        kill_process(Pid::from_child(&serve.child), signal)
+            .map_err(|error| cannot(format!("signal node n{node}"))(error.into()))
+    }
+
+    fn reap(&mut self, node: usize) -> Result<(), Error> {
+        if let Some(mut serve) = self.nodes.get_mut(node).and_then(Option::take) {
+            serve.child.wait().map_err(cannot(format!("wait for node n{node}")))?;
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Throwaway {
+    /// The sweeper would kill the nodes too, but only their parent can reap them.
+    fn drop(&mut self) {
+        // These fail only for a process that is gone already.
+        for serve in self.nodes.iter_mut().flatten() {
+            let _ = serve.child.kill();
+        }
+        for serve in self.nodes.iter_mut().flatten() {
+            let _ = serve.child.wait();
+        }
+    }
+}
