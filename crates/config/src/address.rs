@@ -1,0 +1,43 @@
+//! Hosts, which are names or addresses, and where a node on one listens.
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
+
+use rustls::pki_types::ServerName;
+
+use crate::Error;
+
+/// Judged by its spelling alone, so that every machine comes to the same answer.
+pub fn is_loopback(host: &str) -> bool {
+    host == "localhost" || host.parse::<IpAddr>().is_ok_and(|ip| ip.is_loopback())
+}
+
+/// The spelling that the map and the certificates use.
+pub(crate) fn normalise_host(given: &str) -> Result<String, Error> {
+    let host = given.trim().trim_start_matches('[').trim_end_matches(']').to_ascii_lowercase();
+    let is_wildcard = host.parse::<IpAddr>().is_ok_and(|ip| ip.is_unspecified());
+    let is_reserved = host.ends_with(crate::tls::NODE_NAME_SUFFIX);
+    if is_wildcard || is_reserved || ServerName::try_from(host.as_str()).is_err() {
+        return Err(Error::BadOptions(format!(
+            "{given:?} cannot be a host: give --hosts the names or IP addresses at which the \
+             machines reach each other, without ports"
+        )));
+    }
+    Ok(host)
+}
+
+pub(crate) fn join(host: &str, port: u16) -> String {
+    if host.contains(':') { format!("[{host}]:{port}") } else { format!("{host}:{port}") }
+}
+
+/// Off loopback a node listens on every interface: behind address translation, the address that
+/// others dial belongs to none of them.
+pub(crate) fn to_listen_on(host: &str, address: &str) -> Option<SocketAddr> {
+    let port = address.rsplit_once(':')?.1.parse().ok()?;
+    let ip = match host.parse::<IpAddr>() {
+        Ok(ip) if ip.is_loopback() => ip,
+        Ok(IpAddr::V6(_)) => Ipv6Addr::UNSPECIFIED.into(),
+        _ if is_loopback(host) => Ipv4Addr::LOCALHOST.into(),
+        _ => Ipv4Addr::UNSPECIFIED.into(),
+    };
+    Some(SocketAddr::new(ip, port))
+}

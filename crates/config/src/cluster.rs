@@ -1,0 +1,189 @@
+//! Makes a cluster directory, and opens one.
+
+use std::fs::{self, DirBuilder};
+use std::io::ErrorKind;
+use std::net::SocketAddr;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
+use std::{fmt, str};
+
+use serde::{Deserialize, Serialize};
+use waypoint_node::{ClusterMap, NodeEntry, NodeId};
+
+use crate::files::{self, Layout, PUBLIC};
+use crate::{Error, InitOptions, Token, address, credentials};
+
+const FORMAT: u32 = 1;
+
+/// Drawn at random by `init`. It tells this cluster's peers and data from any other's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "String", try_from = "String")]
+pub struct ClusterId(pub u128);
+
+/// The contents of `cluster.json`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct Description {
+    format: u32,
+    id: ClusterId,
+    map: ClusterMap,
+}
+
+#[derive(Clone, Debug)]
+pub struct Cluster {
+    pub(crate) layout: Layout,
+    description: Description,
+}
+
+impl Cluster {
+    /// The directory must be new or empty.
+    pub fn init(dir: &Path, options: &InitOptions) -> Result<Cluster, Error> {
+        let map = options.to_map()?;
+        let id = ClusterId(credentials::random_bits()?);
+        let layout = Layout { root: dir.to_owned() };
+        let cluster = Cluster { layout, description: Description { format: FORMAT, id, map } };
+        cluster.claim_directory()?;
+        cluster.write().inspect_err(|_| {
+            // Leaves the directory empty, so that `init` can be tried again.
+            let _ = fs::remove_file(cluster.layout.description());
+            let _ = fs::remove_dir_all(cluster.layout.credentials());
+        })?;
+        Ok(cluster)
+    }
+
+    pub fn open(dir: &Path) -> Result<Cluster, Error> {
+        let layout = Layout { root: dir.to_owned() };
+        let path = layout.description();
+        let json = fs::read(&path).map_err(|cause| match cause.kind() {
+            ErrorKind::NotFound | ErrorKind::NotADirectory => Error::NotACluster(dir.to_owned()),
+            _ => Error::io("read", &path, cause),
+        })?;
+        let description: Description =
+            serde_json::from_slice(&json).map_err(|error| Error::damaged(&path, error))?;
+        description.check().map_err(|reason| Error::damaged(&path, reason))?;
+        Ok(Cluster { layout, description })
+    }
+
+    /// Whether `init` has finished in this directory.
+    pub fn exists(dir: &Path) -> bool {
+        Layout { root: dir.to_owned() }.description().exists()
+    }
+
+    pub fn dir(&self) -> &Path {
+        &self.layout.root
+    }
+
+    pub fn id(&self) -> ClusterId {
+        self.description.id
+    }
+
+    /// The map as `init` made it.
+    pub fn map(&self) -> &ClusterMap {
+        &self.description.map
+    }
+
+    pub fn find_node(&self, name: &str) -> Result<NodeId, Error> {
+        self.map().find_node(name).ok_or_else(|| self.unknown_node(name))
+    }
+
+    pub fn node(&self, node: NodeId) -> Result<&NodeEntry, Error> {
+        self.map().node(node).ok_or_else(|| self.unknown_node(&node.to_string()))
+    }
+
+    pub fn peer_listen_address(&self, node: NodeId) -> Result<SocketAddr, Error> {
+        let node = self.node(node)?;
+        self.listen_address(&node.host, &node.peer_address)
+    }
+
+    pub fn http_listen_address(&self, node: NodeId) -> Result<SocketAddr, Error> {
+        let node = self.node(node)?;
+        self.listen_address(&node.host, &node.http_address)
+    }
+
+    /// The HTTP API is plain on loopback, and over TLS everywhere else.
+    pub fn http_uses_tls(&self, node: NodeId) -> bool {
+        !self.node(node).is_ok_and(|node| address::is_loopback(&node.host))
+    }
+
+    /// The operator's token.
+    pub fn token(&self) -> Result<Token, Error> {
+        let path = self.layout.token();
+        match str::from_utf8(&files::read(&path)?).map(str::trim) {
+            Ok(text) if !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_graphic()) => {
+                Ok(Token(text.to_owned()))
+            }
+            _ => Err(Error::damaged(&path, "it holds no token")),
+        }
+    }
+
+    fn listen_address(&self, host: &str, address: &str) -> Result<SocketAddr, Error> {
+        address::to_listen_on(host, address).ok_or_else(|| {
+            Error::damaged(&self.layout.description(), format!("{address:?} has no port"))
+        })
+    }
+
+    fn unknown_node(&self, name: &str) -> Error {
+        Error::UnknownNode { name: name.to_owned(), last: self.map().nodes.len() - 1 }
+    }
+
+    /// Of two `init`s at once, only one can create the directory of credentials.
+    fn claim_directory(&self) -> Result<(), Error> {
+        let dir = self.dir();
+        if Cluster::exists(dir) {
+            return Err(Error::AlreadyInitialised(dir.to_owned()));
+        }
+        fs::create_dir_all(dir).map_err(|cause| Error::io("create", dir, cause))?;
+        let entries = fs::read_dir(dir).map_err(|cause| Error::io("list", dir, cause))?;
+        // The root of a fresh file system counts as empty.
+        if entries.flatten().any(|entry| entry.file_name() != "lost+found") {
+            return Err(Error::NotEmpty(dir.to_owned()));
+        }
+        let path = self.layout.credentials();
+        DirBuilder::new().mode(0o700).create(&path).map_err(|e| Error::io("create", &path, e))
+    }
+
+    /// `cluster.json` comes last, so a directory that has it is complete.
+    fn write(&self) -> Result<(), Error> {
+        credentials::write(&self.layout, self.id(), self.map())?;
+        let json = serde_json::to_string_pretty(&self.description).expect("a map is plain data");
+        files::create(&self.layout.description(), PUBLIC, &(json + "\n"))?;
+        files::sync_directory(self.dir())
+    }
+}
+
+impl Description {
+    /// People edit this file, and everything downstream indexes by what it says.
+    fn check(&self) -> Result<(), String> {
+        let map = &self.map;
+        if self.format != FORMAT {
+            return Err(format!("it has format {}, and this version reads {FORMAT}", self.format));
+        }
+        if map.nodes.is_empty() || !(1..=map.places.len()).contains(&(map.homes as usize)) {
+            return Err("it lacks nodes or places".to_owned());
+        }
+        let mut replicas = map.places.iter().flat_map(|place| &place.replicas);
+        match replicas.find(|node| node.0 as usize >= map.nodes.len()) {
+            Some(node) => Err(format!("a replica is on n{}, which is not listed", node.0)),
+            None => Ok(()),
+        }
+    }
+}
+
+impl fmt::Display for ClusterId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{:032x}", self.0)
+    }
+}
+
+impl From<ClusterId> for String {
+    fn from(id: ClusterId) -> String {
+        id.to_string()
+    }
+}
+
+impl TryFrom<String> for ClusterId {
+    type Error = std::num::ParseIntError;
+
+    fn try_from(text: String) -> Result<ClusterId, Self::Error> {
+        u128::from_str_radix(&text, 16).map(ClusterId)
+    }
+}

@@ -1,0 +1,102 @@
+//! Makes a cluster's secrets: its certificate authority, a certificate for each node, and a token.
+
+use std::fmt;
+use std::thread;
+
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    KeyUsagePurpose, date_time_ymd,
+};
+use subtle::ConstantTimeEq;
+use waypoint_node::{ClusterMap, NodeId};
+
+use crate::files::{self, Layout, PUBLIC, SECRET};
+use crate::{ClusterId, Error, tls};
+
+/// Each node's file is synced, and a disk serves syncs that wait together as one.
+const MAX_WRITER_THREADS: usize = 32;
+
+/// A bearer token. It never shows itself by accident.
+#[derive(Clone)]
+pub struct Token(pub(crate) String);
+
+impl Token {
+    pub fn expose(&self) -> &str {
+        &self.0
+    }
+
+    /// Takes the same time wherever the first difference lies.
+    pub fn matches(&self, offered: &str) -> bool {
+        self.0.as_bytes().ct_eq(offered.as_bytes()).into()
+    }
+}
+
+impl fmt::Debug for Token {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("Token(hidden)")
+    }
+}
+
+pub(crate) fn random_bits() -> Result<u128, Error> {
+    let mut bytes = [0; 16];
+    getrandom::fill(&mut bytes).map_err(|error| Error::Credentials(error.to_string()))?;
+    Ok(u128::from_le_bytes(bytes))
+}
+
+pub(crate) fn write(layout: &Layout, id: ClusterId, map: &ClusterMap) -> Result<(), Error> {
+    let token = format!("{:032x}{:032x}\n", random_bits()?, random_bits()?);
+    files::create(&layout.token(), SECRET, &token)?;
+    let authority = &write_authority(layout, id)?;
+    let nodes: Vec<_> = map.nodes.iter().zip((0..).map(NodeId)).collect();
+    thread::scope(|scope| {
+        let shares = nodes.chunks(nodes.len().div_ceil(MAX_WRITER_THREADS));
+        let writers: Vec<_> = shares
+            .map(|share| {
+                scope.spawn(move || {
+                    let mut share = share.iter();
+                    share.try_for_each(|(at, node)| write_node(layout, authority, *node, &at.host))
+                })
+            })
+            .collect();
+        writers.into_iter().try_for_each(|writer| writer.join().expect("a writer does not panic"))
+    })?;
+    files::sync_directory(&layout.credentials())
+}
+
+fn write_authority(layout: &Layout, id: ClusterId) -> Result<Issuer<'static, KeyPair>, Error> {
+    let mut params = timeless_params(format!("Waypoint cluster {id}"), Vec::new())?;
+    params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+    params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    let key = KeyPair::generate()?;
+    files::create(&layout.authority_certificate(), PUBLIC, &params.self_signed(&key)?.pem())?;
+    files::create(&layout.authority_key(), SECRET, &key.serialize_pem())?;
+    Ok(Issuer::new(params, key))
+}
+
+/// Peers check the node's own name. The host's is there for outside clients, such as `curl`.
+fn write_node(
+    layout: &Layout,
+    authority: &Issuer<'_, KeyPair>,
+    node: NodeId,
+    host: &str,
+) -> Result<(), Error> {
+    let mut names = vec![tls::node_name(node), host.to_owned()];
+    names.extend(["localhost", "127.0.0.1"].into_iter().filter(|n| *n != host).map(String::from));
+    let mut params = timeless_params(tls::node_name(node), names)?;
+    params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+    params.extended_key_usages =
+        vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+    params.use_authority_key_identifier_extension = true;
+    let key = KeyPair::generate()?;
+    let pem = params.signed_by(&key, authority)?.pem() + &key.serialize_pem();
+    files::create(&layout.identity(node), SECRET, &pem)
+}
+
+/// Valid at any time that a clock can show: a wrong clock must not cut a node off.
+fn timeless_params(common_name: String, names: Vec<String>) -> Result<CertificateParams, Error> {
+    let mut params = CertificateParams::new(names)?;
+    params.distinguished_name.push(DnType::CommonName, common_name);
+    params.not_before = date_time_ymd(1970, 1, 1);
+    params.not_after = date_time_ymd(9999, 12, 31);
+    Ok(params)
+}

@@ -1,0 +1,51 @@
+//! What can be wrong with a cluster directory, or with the request to make one.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    /// The options of `init` make no cluster.
+    #[error("{0}")]
+    BadOptions(String),
+    /// `init` would replace the credentials of a cluster that may hold data.
+    #[error("{0} already holds a cluster; use it as it is, or name a new directory")]
+    AlreadyInitialised(PathBuf),
+    /// `init` would mix its files with someone else's.
+    #[error("{0} is not empty, and is not a cluster directory; name a new or empty directory")]
+    NotEmpty(PathBuf),
+    /// There is no `cluster.json`.
+    #[error(
+        "{0} is not a cluster directory (it has no cluster.json); \
+         make one with `waypoint cluster init`"
+    )]
+    NotACluster(PathBuf),
+    /// A file was read, but makes no sense.
+    #[error("{path} is damaged: {reason}; copy it again from where the cluster was made")]
+    Damaged { path: PathBuf, reason: String },
+    /// The map has no node of this name.
+    #[error("this cluster has no node named {name:?}; its nodes are n0 to n{last}")]
+    UnknownNode { name: String, last: usize },
+    /// The operating system refused.
+    #[error("cannot {action} {path}: {cause}")]
+    Io { action: &'static str, path: PathBuf, cause: io::Error },
+    /// No key or certificate could be made.
+    #[error("cannot make the cluster's credentials: {0}")]
+    Credentials(String),
+}
+
+impl Error {
+    pub(crate) fn io(action: &'static str, path: &Path, cause: io::Error) -> Error {
+        Error::Io { action, path: path.to_owned(), cause }
+    }
+
+    pub(crate) fn damaged(path: &Path, reason: impl ToString) -> Error {
+        Error::Damaged { path: path.to_owned(), reason: reason.to_string() }
+    }
+}
+
+impl From<rcgen::Error> for Error {
+    fn from(error: rcgen::Error) -> Error {
+        Error::Credentials(error.to_string())
+    }
+}

@@ -1,0 +1,62 @@
+//! Where each file lies in a cluster directory, and how it is written.
+
+use std::fs::{self, File, OpenOptions};
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+
+use waypoint_node::NodeId;
+
+use crate::Error;
+
+pub(crate) const SECRET: u32 = 0o600;
+pub(crate) const PUBLIC: u32 = 0o644;
+
+#[derive(Clone, Debug)]
+pub(crate) struct Layout {
+    pub(crate) root: PathBuf,
+}
+
+impl Layout {
+    pub(crate) fn description(&self) -> PathBuf {
+        self.root.join("cluster.json")
+    }
+
+    pub(crate) fn credentials(&self) -> PathBuf {
+        self.root.join("credentials")
+    }
+
+    pub(crate) fn authority_certificate(&self) -> PathBuf {
+        self.credentials().join("ca.pem")
+    }
+
+    pub(crate) fn authority_key(&self) -> PathBuf {
+        self.credentials().join("ca.key")
+    }
+
+    pub(crate) fn identity(&self, node: NodeId) -> PathBuf {
+        self.credentials().join(format!("n{}.pem", node.0))
+    }
+
+    pub(crate) fn token(&self) -> PathBuf {
+        self.credentials().join("operator.token")
+    }
+}
+
+pub(crate) fn read(path: &Path) -> Result<Vec<u8>, Error> {
+    fs::read(path).map_err(|cause| Error::io("read", path, cause))
+}
+
+/// Synced, because a node's log is of no use after a power cut if its key is gone.
+pub(crate) fn create(path: &Path, mode: u32, text: &str) -> Result<(), Error> {
+    let write = || {
+        let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(path)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()
+    };
+    write().map_err(|cause| Error::io("write", path, cause))
+}
+
+pub(crate) fn sync_directory(path: &Path) -> Result<(), Error> {
+    File::open(path).and_then(|file| file.sync_all()).map_err(|e| Error::io("sync", path, e))
+}

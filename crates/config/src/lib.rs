@@ -1,0 +1,28 @@
+//! The cluster directory: all that a node or a client needs in order to find and trust the others.
+//!
+//! ```text
+//! DIR/cluster.json                   the cluster's id and its first map
+//! DIR/credentials/ca.pem             the certificate that nodes and clients trust
+//! DIR/credentials/ca.key             secret: signs the nodes' certificates
+//! DIR/credentials/n0.pem, n1.pem, …  secret: each node's certificate and key
+//! DIR/credentials/operator.token     secret: the bearer token of the HTTP API
+//! DIR/n0/, DIR/n0.pid, …             each node's data, by default; not this crate's concern
+//! ```
+//!
+//! Nothing in it names a path, so it can be copied as it is to other hosts. A secret is read only
+//! when it is asked for, so a client's copy can leave out the keys.
+
+mod address;
+mod cluster;
+mod credentials;
+mod error;
+mod files;
+mod options;
+mod tls;
+
+pub use address::is_loopback;
+pub use cluster::{Cluster, ClusterId};
+pub use credentials::Token;
+pub use error::Error;
+pub use options::{DEFAULT_BASE_PORT, DEFAULT_CAPACITY, InitOptions};
+pub use tls::{PeerTls, certificate_names, server_name};

@@ -1,0 +1,79 @@
+//! The flags of `waypoint cluster init`, and the map that they describe.
+
+use waypoint_node::{ClusterMap, NodeEntry};
+
+use crate::{Error, address};
+
+pub const DEFAULT_BASE_PORT: u16 = 7400;
+pub const DEFAULT_CAPACITY: u64 = 100_000;
+
+/// One for peers, and the next for HTTP.
+const PORTS_PER_NODE: u64 = 2;
+/// Every node holds the whole map, so a slip of the keyboard must not make it enormous.
+const MAX_PLACES: u32 = 100_000;
+
+#[derive(Clone, Debug)]
+pub struct InitOptions {
+    pub nodes: u32,
+    pub places: u32,
+    /// Names or addresses, over which the nodes are dealt out in turn. Empty means loopback.
+    pub hosts: Vec<String>,
+    pub base_port: u16,
+    /// How many agents a place holds before it refuses.
+    pub capacity: u64,
+}
+
+impl InitOptions {
+    pub fn new(nodes: u32, places: u32) -> InitOptions {
+        InitOptions {
+            nodes,
+            places,
+            hosts: Vec::new(),
+            base_port: DEFAULT_BASE_PORT,
+            capacity: DEFAULT_CAPACITY,
+        }
+    }
+
+    pub(crate) fn to_map(&self) -> Result<ClusterMap, Error> {
+        self.check().map_err(Error::BadOptions)?;
+        let hosts = self.normalised_hosts()?;
+        // No two nodes share a port even on different hosts, which may be one machine's aliases.
+        let ports = (self.base_port..u16::MAX).step_by(PORTS_PER_NODE as usize);
+        let nodes = (0..self.nodes).zip(hosts.iter().cycle()).zip(ports);
+        let nodes = nodes.map(|((id, host), port)| NodeEntry {
+            name: format!("n{id}"),
+            host: host.clone(),
+            peer_address: address::join(host, port),
+            http_address: address::join(host, port + 1),
+        });
+        Ok(ClusterMap::new(nodes.collect(), self.places, self.capacity))
+    }
+
+    fn check(&self) -> Result<(), String> {
+        if self.nodes == 0 {
+            return Err("--nodes must be at least 1".to_owned());
+        }
+        if !(1..=MAX_PLACES).contains(&self.places) {
+            return Err(format!("--places must be from 1 to {MAX_PLACES}"));
+        }
+        if self.base_port == 0 {
+            return Err("--base-port must be at least 1".to_owned());
+        }
+        let last_port = u64::from(self.base_port) + u64::from(self.nodes) * PORTS_PER_NODE - 1;
+        if last_port > u64::from(u16::MAX) {
+            return Err(format!(
+                "{} nodes need ports {} to {last_port}, but the highest is 65535; \
+                 lower --base-port or --nodes",
+                self.nodes, self.base_port
+            ));
+        }
+        Ok(())
+    }
+
+    fn normalised_hosts(&self) -> Result<Vec<String>, Error> {
+        if self.hosts.is_empty() {
+            return Ok(vec!["127.0.0.1".to_owned()]);
+        }
+        self.hosts.iter().map(|host| address::normalise_host(host)).collect()
+    }
+}

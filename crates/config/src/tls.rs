@@ -1,0 +1,124 @@
+//! TLS settings for peers, HTTP servers and clients: TLS 1.3, trusting the cluster's authority alone.
+//!
+//! A node is known by a name in its certificate, `n3.node.waypoint.invalid`, and not by its
+//! address, so it keeps its identity when it moves and cannot pose as another on the same host.
+
+use std::sync::Arc;
+
+use rustls::client::{Resumption, verify_server_name};
+use rustls::crypto::{CryptoProvider, ring};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::version::TLS13;
+use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig, WantsVerifier};
+use waypoint_node::NodeId;
+
+use crate::{Cluster, Error, files};
+
+pub(crate) const NODE_NAME_SUFFIX: &str = ".node.waypoint.invalid";
+
+/// Both ends of a node's connections with its peers. Each end must show its certificate.
+#[derive(Clone)]
+pub struct PeerTls {
+    pub server: Arc<ServerConfig>,
+    pub client: Arc<ClientConfig>,
+}
+
+pub(crate) fn node_name(node: NodeId) -> String {
+    format!("n{}{NODE_NAME_SUFFIX}", node.0)
+}
+
+/// The name to expect when dialling this node, on either of its ports.
+pub fn server_name(node: NodeId) -> ServerName<'static> {
+    ServerName::try_from(node_name(node)).expect("a node's name is a valid DNS name")
+}
+
+/// Whether a certificate, already verified by a handshake, is this node's.
+pub fn certificate_names(certificate: &CertificateDer<'_>, node: NodeId) -> bool {
+    ParsedCertificate::try_from(certificate)
+        .is_ok_and(|parsed| verify_server_name(&parsed, &server_name(node)).is_ok())
+}
+
+impl Cluster {
+    pub fn peer_tls(&self, node: NodeId) -> Result<PeerTls, Error> {
+        let path = self.layout.identity(node);
+        let roots = self.roots()?;
+        let (chain, key) = self.identity(node)?;
+        let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider())
+            .build()
+            .map_err(|error| Error::damaged(&self.layout.authority_certificate(), error))?;
+        let mut server = server_builder()
+            .with_client_cert_verifier(verifier)
+            .with_single_cert(chain.clone(), key.clone_key())
+            .map_err(|error| Error::damaged(&path, error))?;
+        let mut client = client_builder()
+            .with_root_certificates(roots)
+            .with_client_auth_cert(chain, key)
+            .map_err(|error| Error::damaged(&path, error))?;
+        // Peers mostly reconnect after a restart, when no session is left to resume.
+        server.send_tls13_tickets = 0;
+        client.resumption = Resumption::disabled();
+        Ok(PeerTls { server: Arc::new(server), client: Arc::new(client) })
+    }
+
+    /// Asks for no certificate, since clients show a token. The caller chooses ALPN protocols.
+    pub fn http_server_tls(&self, node: NodeId) -> Result<ServerConfig, Error> {
+        let (chain, key) = self.identity(node)?;
+        server_builder()
+            .with_no_client_auth()
+            .with_single_cert(chain, key)
+            .map_err(|error| Error::damaged(&self.layout.identity(node), error))
+    }
+
+    /// A node's certificate is good for its host as well as for its [`server_name`].
+    pub fn http_client_tls(&self) -> Result<ClientConfig, Error> {
+        Ok(client_builder().with_root_certificates(self.roots()?).with_no_client_auth())
+    }
+
+    fn roots(&self) -> Result<Arc<RootCertStore>, Error> {
+        let path = self.layout.authority_certificate();
+        let certificate = CertificateDer::from_pem_slice(&files::read(&path)?)
+            .map_err(|error| Error::damaged(&path, error))?;
+        let mut roots = RootCertStore::empty();
+        roots.add(certificate).map_err(|error| Error::damaged(&path, error))?;
+        Ok(Arc::new(roots))
+    }
+
+    fn identity(
+        &self,
+        node: NodeId,
+    ) -> Result<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>), Error> {
+        let path = self.layout.identity(node);
+        let pem = files::read(&path)?;
+        // The parser's own message could quote a line of the key.
+        let certificate = CertificateDer::from_pem_slice(&pem)
+            .map_err(|_| Error::damaged(&path, "it holds no certificate"))?;
+        let key = PrivateKeyDer::from_pem_slice(&pem)
+            .map_err(|_| Error::damaged(&path, "it holds no key"))?;
+        if !certificate_names(&certificate, node) {
+            return Err(Error::damaged(&path, "its certificate is another node's"));
+        }
+        Ok((vec![certificate], key))
+    }
+}
+
+/// AES-128 comes first: it has fewer rounds than AES-256, and matches the strength of the keys.
+fn provider() -> Arc<CryptoProvider> {
+    let cipher_suites = vec![
+        ring::cipher_suite::TLS13_AES_128_GCM_SHA256,
+        ring::cipher_suite::TLS13_AES_256_GCM_SHA384,
+        ring::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
+    ];
+    Arc::new(CryptoProvider { cipher_suites, ..ring::default_provider() })
+}
+
+fn server_builder() -> ConfigBuilder<ServerConfig, WantsVerifier> {
+    let builder = ServerConfig::builder_with_provider(provider());
+    builder.with_protocol_versions(&[&TLS13]).expect("the cipher suites are those of TLS 1.3")
+}
+
+fn client_builder() -> ConfigBuilder<ClientConfig, WantsVerifier> {
+    let builder = ClientConfig::builder_with_provider(provider());
+    builder.with_protocol_versions(&[&TLS13]).expect("the cipher suites are those of TLS 1.3")
+}
