@@ -1,0 +1,78 @@
+//! Programs, and launches of them.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Code, Json, Problem, check_name, check_size, parse_object};
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Upload {
+    /// Compiled modules in base64, each after those that it depends on.
+    pub modules: Vec<String>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Uploaded {
+    /// Its hash, in hexadecimal.
+    pub program: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Launch {
+    pub id: String,
+    pub place: String,
+    /// An array.
+    #[serde(default = "no_arguments")]
+    pub args: Json,
+}
+
+/// The budget of each agent of a launch. What is left out has its default.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Limits {
+    pub fuel: Option<u64>,
+    pub memory_bytes: Option<u64>,
+    pub children: Option<u64>,
+    pub mailbox: Option<u64>,
+}
+
+/// `L` is a [`Launch`], or a reference to one for a sender that must keep them.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Launches<L = Launch> {
+    pub program: String,
+    #[serde(default)]
+    pub limits: Limits,
+    pub launches: Vec<L>,
+}
+
+/// Without an error, the launch is durable.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Verdict {
+    /// Its position in the request, from 0.
+    pub index: usize,
+    pub id: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub error: Option<Problem>,
+}
+
+impl Launch {
+    pub fn parse(line: &[u8]) -> Result<Launch, Problem> {
+        let launch: Launch = parse_object(line)?;
+        launch.check().map(|()| launch)
+    }
+
+    /// Everything but whether its place exists.
+    pub fn check(&self) -> Result<(), Problem> {
+        check_name("a launch's id", &self.id)?;
+        if !self.args.text().starts_with('[') {
+            return Err(Problem::new(Code::Invalid, "`args` must be an array"));
+        }
+        check_size("`args`", self.args.text().len())
+    }
+}
+
+fn no_arguments() -> Json {
+    Json::parse("[]").expect("an empty array is JSON")
+}

@@ -1,0 +1,59 @@
+//! What goes over HTTP, as `docs/api.md` describes it. The server and the client share these types
+//! and their checks, so the client can refuse bad input before it sends any.
+
+mod json;
+mod launch;
+mod outcome;
+mod problem;
+mod status;
+mod table;
+
+pub use json::Json;
+pub use launch::{Launch, Launches, Limits, Upload, Uploaded, Verdict};
+pub use outcome::{
+    Cursor, Ending, Fault, Frame, Outcome, Page, Progress, Read, Report, State, Until,
+};
+pub use problem::{Code, Problem, Refusal};
+pub use status::{Capacity, NodeStatus, PlaceStatus, Status, Totals, Usage};
+pub use table::{Answer, Answers, Once, Operation, Row, Session, Transaction};
+
+/// Names the cluster that a request is meant for. Optional.
+pub const CLUSTER_HEADER: &str = "waypoint-cluster";
+/// How many seconds a node may wait for a place before it answers `unavailable`. Optional.
+pub const TIMEOUT_HEADER: &str = "waypoint-timeout";
+
+/// Of a batch, a launch or a table. Each hop carries the first two.
+pub const NAME_BYTES_MAX: usize = 256;
+/// Of a launch's arguments, or of a row.
+pub const VALUE_BYTES_MAX: usize = 33 << 20;
+pub const BODY_BYTES_MAX: usize = 40 << 20;
+/// Of launches or operations in one request.
+pub const ITEMS_MAX: usize = 16_384;
+
+/// `what` is how a message would call it, such as "a batch's name".
+pub fn check_name(what: &str, name: &str) -> Result<(), Problem> {
+    if name.is_empty() || name.len() > NAME_BYTES_MAX {
+        let message = format!("{what} must have 1 to {NAME_BYTES_MAX} bytes, not {}", name.len());
+        return Err(Problem::new(Code::Invalid, message));
+    }
+    Ok(())
+}
+
+fn check_size(what: &str, bytes: usize) -> Result<(), Problem> {
+    if bytes > VALUE_BYTES_MAX {
+        let message = format!("{what} may have {VALUE_BYTES_MAX} bytes at most, not {bytes}");
+        return Err(Problem::new(Code::TooLarge, message));
+    }
+    Ok(())
+}
+
+/// Reads one JSON object. Left to itself, serde would also take an array of the fields.
+pub fn parse_object<T: serde::de::DeserializeOwned>(text: &[u8]) -> Result<T, Problem> {
+    if !text.trim_ascii_start().starts_with(b"{") {
+        return Err(Problem::new(Code::Invalid, "expected a JSON object"));
+    }
+    serde_json::from_slice(text).map_err(|error| {
+        // Input is usually one line of many, and the caller knows which.
+        Problem::new(Code::Invalid, error.to_string().replace(" at line 1 column ", " at column "))
+    })
+}

@@ -1,0 +1,125 @@
+//! How launches ended, and the cursors by which that is read.
+
+use indexmap::IndexMap;
+use serde::{Deserialize, Serialize};
+
+use super::{Json, Problem};
+
+/// It has `result` if it is done, and `error`, `place` and `state` if it failed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Outcome {
+    pub id: String,
+    pub status: Ending,
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "Json::present")]
+    pub result: Option<Json>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub error: Option<Fault>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub place: Option<String>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub state: Option<State>,
+    pub output: Vec<String>,
+    /// Of its other agents.
+    pub failures: Vec<Report>,
+    pub dead_letters: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Ending {
+    Done,
+    Failed,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    pub error: Fault,
+    pub place: String,
+    pub state: State,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Fault {
+    /// The exception's class, or `Unsupported`, `BudgetExceeded`, `Cancelled` or `PlaceLost`.
+    #[serde(rename = "type")]
+    pub kind: String,
+    pub message: String,
+    pub traceback: String,
+}
+
+/// Where an agent stood when it failed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct State {
+    /// Outermost first.
+    pub frames: Vec<Frame>,
+    pub place: String,
+    pub hops: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Frame {
+    pub file: String,
+    pub line: u32,
+    pub function: String,
+    pub source: String,
+    /// The start of each one's `repr`.
+    pub variables: IndexMap<String, String>,
+}
+
+/// What one launch has printed since the last time, and its outcome once it has one.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Progress {
+    pub output: String,
+    pub outcome: Option<Outcome>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Read {
+    pub cursors: Vec<Cursor>,
+    #[serde(default)]
+    pub until: Until,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Cursor {
+    pub home: String,
+    /// How many of this home's outcomes the reader has had.
+    pub from: u64,
+}
+
+/// When the reading of a home is finished.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Until {
+    /// After the outcomes that it has now.
+    #[default]
+    Now,
+    /// After its last outcome, once a current read shows nothing running.
+    Ended,
+    /// Never: the reader hangs up.
+    Closed,
+}
+
+/// The next outcomes of one home. Its last page has `finished` or an `error`.
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Page {
+    pub home: String,
+    pub from: u64,
+    pub outcomes: Vec<Outcome>,
+    pub finished: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub error: Option<Problem>,
+}
+
+impl Outcome {
+    /// The report on `main`, if it failed.
+    pub fn report(&self) -> Option<Report> {
+        Some(Report {
+            error: self.error.clone()?,
+            place: self.place.clone()?,
+            state: self.state.clone()?,
+        })
+    }
+}

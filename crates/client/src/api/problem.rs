@@ -1,0 +1,103 @@
+//! Errors as the API gives them: a stable code, what happened, and what to do next.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct Problem {
+    pub code: Code,
+    pub message: String,
+    pub remedy: String,
+}
+
+/// The body of every response that is not a success.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Refusal {
+    pub error: Problem,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Code {
+    /// The request is malformed, or cannot be carried out as it stands.
+    Invalid,
+    TooLarge,
+    /// The bearer token is missing or wrong.
+    Unauthorized,
+    /// The request names a cluster that is not this node's.
+    WrongCluster,
+    NoSuchRoute,
+    NoSuchPlace,
+    NoSuchTable,
+    NoSuchLaunch,
+    /// This node does not have the program.
+    UnknownProgram,
+    /// The batch has been forgotten.
+    Forgotten,
+    /// The batch cannot be forgotten yet.
+    StillRunning,
+    /// Whether the write applied cannot be known.
+    SessionExpired,
+    /// A later write of the session has applied.
+    Superseded,
+    /// Nothing was done, for lack of room.
+    Busy,
+    /// A place did not answer in time. The request may yet take effect.
+    Unavailable,
+    /// A fault in Waypoint, or a code that is newer than this build.
+    #[serde(other)]
+    Internal,
+}
+
+impl Problem {
+    pub fn new(code: Code, message: impl Into<String>) -> Problem {
+        Problem { code, message: message.into(), remedy: code.remedy().to_owned() }
+    }
+
+    pub fn no_such_place(name: &str) -> Problem {
+        Problem::new(Code::NoSuchPlace, format!("there is no place `{name:.80}`"))
+    }
+}
+
+impl Code {
+    pub fn http_status(self) -> u16 {
+        match self {
+            Code::Invalid => 400,
+            Code::Unauthorized => 401,
+            Code::NoSuchRoute | Code::NoSuchPlace | Code::NoSuchTable | Code::NoSuchLaunch => 404,
+            Code::UnknownProgram | Code::StillRunning | Code::Superseded => 409,
+            Code::Forgotten | Code::SessionExpired => 410,
+            Code::TooLarge => 413,
+            Code::WrongCluster => 421,
+            Code::Busy => 429,
+            Code::Internal => 500,
+            Code::Unavailable => 503,
+        }
+    }
+
+    /// Whether the same request may succeed later.
+    pub fn is_transient(self) -> bool {
+        matches!(self, Code::Busy | Code::Unavailable)
+    }
+
+    fn remedy(self) -> &'static str {
+        match self {
+            Code::Invalid => "correct the input, and send it again",
+            Code::TooLarge => "send less at a time",
+            Code::Unauthorized => "use the token in the directory that the nodes were started from",
+            Code::WrongCluster => "use this cluster's directory, or stop the other cluster",
+            Code::NoSuchRoute => "see docs/api.md for the methods and paths",
+            Code::NoSuchPlace => "`waypoint status` lists the places",
+            Code::NoSuchTable => "create it with `waypoint table create`",
+            Code::NoSuchLaunch => "check the batch and the id",
+            Code::UnknownProgram => "upload the program to this node, and try again",
+            Code::Forgotten => "use another name for the batch",
+            Code::StillRunning => "wait for the batch to end, or cancel it",
+            Code::SessionExpired => "read the rows to see whether the write applied",
+            Code::Superseded => "number a session's writes upwards, and send one at a time",
+            Code::Busy => "try again after a pause",
+            Code::Unavailable => "try again, at any node; `waypoint status` shows what is down",
+            Code::Internal => "please report this, with the node's log",
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! Reading and changing a place's tables from outside.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Json, Problem, check_size, parse_object};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Row {
+    pub place: String,
+    pub key: String,
+    pub value: Json,
+}
+
+/// One atomic step: if an operation fails, none applies.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Transaction {
+    pub operations: Vec<Operation>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub once: Option<Once>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum Operation {
+    Get {
+        key: String,
+    },
+    Put {
+        key: String,
+        value: Json,
+    },
+    Add {
+        key: String,
+        amount: Json,
+    },
+    Delete {
+        key: String,
+    },
+    Scan {
+        #[serde(default)]
+        prefix: String,
+        after: Option<String>,
+        limit: Option<u64>,
+    },
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Session {
+    pub session: u64,
+}
+
+/// Names a write, so that it applies once however often it is sent, and to whichever nodes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Once {
+    pub session: u64,
+    /// Upwards from 1, with one write under way at a time.
+    pub number: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Answers {
+    pub answers: Vec<Answer>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Answer {
+    /// The row that `get` found, the sum of `add`, or the `[key, value]` pairs of `scan`.
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "Json::present")]
+    pub value: Option<Json>,
+}
+
+impl Row {
+    pub fn parse(line: &[u8]) -> Result<Row, Problem> {
+        let row: Row = parse_object(line)?;
+        row.check().map(|()| row)
+    }
+
+    /// Everything but whether its place exists.
+    pub fn check(&self) -> Result<(), Problem> {
+        check_size("a row", self.size_bytes())
+    }
+
+    /// At most, as JSON: a byte of the key can take six when it is escaped.
+    pub(crate) fn size_bytes(&self) -> usize {
+        6 * self.key.len() + self.value.text().len()
+    }
+}
+
+impl Operation {
+    pub fn is_write(&self) -> bool {
+        matches!(self, Operation::Put { .. } | Operation::Add { .. } | Operation::Delete { .. })
+    }
+}

@@ -1,0 +1,37 @@
+//! Why a call gave up. A node or a place that is down is never a reason: the client waits for it.
+
+use crate::api::{Code, Problem};
+
+pub type Result<T> = std::result::Result<T, Error>;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Error {
+    /// The cluster's directory cannot be used.
+    #[error("{0}")]
+    Directory(String),
+    /// The request cannot succeed, as a node or the client's own checks found.
+    #[error("{}: {}", .0.message, .0.remedy)]
+    Refused(#[from] Problem),
+    /// An item of an input stream is bad. All that came before it stand.
+    #[error("line {number}: {problem}")]
+    BadLine {
+        /// From 1.
+        number: u64,
+        problem: Problem,
+    },
+}
+
+impl Error {
+    pub fn code(&self) -> Option<Code> {
+        match self {
+            Error::Directory(_) => None,
+            Error::Refused(problem) | Error::BadLine { problem, .. } => Some(problem.code),
+        }
+    }
+
+    /// Whether the caller asked for something wrong, as opposed to the work having failed.
+    pub fn is_bad_input(&self) -> bool {
+        use Code::{Internal, SessionExpired, StillRunning, Superseded};
+        !matches!(self.code(), Some(StillRunning | SessionExpired | Superseded | Internal))
+    }
+}
