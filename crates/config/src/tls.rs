@@ -104,6 +104,7 @@ impl Cluster {
 }
 
 /// AES-128 comes first: it has fewer rounds than AES-256, and matches the strength of the keys.
+#[allow(deprecated, reason = "ring has no post-quantum key exchange, but is quick to build")]
 fn provider() -> Arc<CryptoProvider> {
     let cipher_suites = vec![
         ring::cipher_suite::TLS13_AES_128_GCM_SHA256,

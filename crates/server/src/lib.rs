@@ -1,6 +1,7 @@
 //! Runs one node on real sockets, a real disk and a real clock.
 
 mod error;
+pub mod transport;
 mod usage;
 
 use std::path::Path;

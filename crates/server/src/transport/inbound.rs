@@ -1,0 +1,235 @@
+//! Accepts connections, learns whose they are, and hands what they carry to the sink.
+
+use std::cell::RefCell;
+use std::future::poll_fn;
+use std::io::{self, BufRead, ErrorKind};
+use std::pin::{Pin, pin};
+use std::sync::Arc;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use rustls::ServerConnection;
+use tokio::io::{AsyncRead, AsyncWriteExt, ReadBuf};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{Mutex, Notify, OwnedSemaphorePermit, Semaphore, watch};
+use tokio::task::yield_now;
+use tokio::time::{Instant, sleep};
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::server::TlsStream;
+use waypoint_config::certificate_names;
+use waypoint_node::Lane;
+
+use super::frame::{Assembler, Batch};
+use super::greeting::{Greeting, refusal};
+use super::peers::Peer;
+use super::socket::within;
+use super::{Event, Payload, Receipt, Shared, count};
+
+const READ_BYTES: usize = 256 << 10;
+/// After a failure to accept, most likely for want of file descriptors.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(250);
+/// The dialler closes an idle connection within two periods. After this many, it is gone.
+const SILENT_PERIODS: u32 = 3;
+
+thread_local! {
+    /// One for each thread rather than each connection, of which there may be thousands. TLS left
+    /// to itself would read a few kilobytes to a system call.
+    static CIPHERTEXT: RefCell<Vec<u8>> = RefCell::new(vec![0; READ_BYTES]);
+}
+
+/// The right to read one lane of one peer. The newest connection has it, and waits for the one
+/// before to stop, which keeps the lane in order and leaves a peer no way to pile up connections.
+#[derive(Default)]
+pub(super) struct Seat {
+    newest: watch::Sender<u64>,
+    occupied: Mutex<()>,
+}
+
+struct Connection<P> {
+    shared: Arc<Shared<P>>,
+    peer: Arc<Peer<P>>,
+    lane: Lane,
+    stream: TlsStream<TcpStream>,
+}
+
+enum Progress {
+    CaughtUp,
+    /// The read filled its buffer.
+    Behind,
+    /// The peer closed the connection in good order.
+    Closed,
+}
+
+pub(super) async fn accept_all<P: Payload>(shared: Arc<Shared<P>>, listener: TcpListener) {
+    let slots = Arc::new(Semaphore::new(shared.limits.accepts));
+    let crowded = Arc::new(Notify::new());
+    for number in 1.. {
+        let tcp = accept(&listener).await;
+        if slots.available_permits() == 0 {
+            crowded.notify_one();
+        }
+        let slot = slots.clone().acquire_owned().await.expect("it is never closed");
+        tokio::spawn(serve(shared.clone(), tcp, number, slot, crowded.clone()));
+    }
+}
+
+async fn accept(listener: &TcpListener) -> TcpStream {
+    loop {
+        match listener.accept().await {
+            Ok((tcp, _)) => return tcp,
+            Err(error) if error.kind() == ErrorKind::ConnectionAborted => {}
+            Err(error) => {
+                tracing::warn!("cannot accept a peer's connection: {error}");
+                sleep(ACCEPT_PAUSE).await;
+            }
+        }
+    }
+}
+
+async fn serve<P: Payload>(
+    shared: Arc<Shared<P>>,
+    tcp: TcpStream,
+    number: u64,
+    slot: OwnedSemaphorePermit,
+    crowded: Arc<Notify>,
+) {
+    let address = tcp.peer_addr().ok();
+    // Strangers who connect and say nothing must not keep the peers out.
+    let evicted = async {
+        sleep(shared.limits.handshake_grace).await;
+        crowded.notified().await;
+    };
+    let handshake = Box::pin(within(shared.limits.handshake_timeout, shake_hands(&shared, tcp)));
+    let outcome = tokio::select! {
+        biased;
+        outcome = handshake => outcome,
+        () = evicted => Err(io::Error::other("it was slow, and others were waiting")),
+    };
+    drop(slot);
+    match outcome {
+        Ok(connection) => connection.run(number).await,
+        // Anyone can cause this, so it must not fill the log.
+        Err(error) => tracing::debug!(?address, "turned a connection away: {error}"),
+    }
+}
+
+async fn shake_hands<P>(shared: &Arc<Shared<P>>, tcp: TcpStream) -> io::Result<Connection<P>> {
+    tcp.set_nodelay(true)?;
+    let mut stream = TlsAcceptor::from(shared.tls.server.clone()).accept(tcp).await?;
+    let greeting = Greeting::read(&mut stream).await?;
+    let Greeting { from, lane, .. } = greeting;
+    let certificate = stream.get_ref().1.peer_certificates().and_then(|chain| chain.first());
+    if !certificate.is_some_and(|certificate| certificate_names(certificate, from)) {
+        return Err(refusal(format!("it claims to be {from}, but has another's certificate")));
+    }
+    let peer = shared.peers.find(from).ok_or_else(|| refusal(format!("{from} is not a peer")))?;
+    // Answered before it is checked, so that the dialler too can say what the mismatch is.
+    Greeting::new(shared.cluster, shared.me, lane).write(&mut stream).await?;
+    greeting.check(shared.cluster)?;
+    Ok(Connection { shared: shared.clone(), peer, lane, stream })
+}
+
+impl<P: Payload> Connection<P> {
+    /// Connections are numbered in the order in which they were accepted.
+    async fn run(mut self, number: u64) {
+        let peer = self.peer.clone();
+        let seat = peer.seat(self.lane);
+        seat.newest.send_modify(|newest| *newest = number.max(*newest));
+        let mut newest = seat.newest.subscribe();
+        let _occupied = seat.occupied.lock().await;
+        peer.returned.notify_waiters();
+        let outcome = tokio::select! {
+            biased;
+            _ = peer.removed.wait() => return,
+            _ = newest.wait_for(|newest| *newest != number) => return,
+            outcome = self.receive_all() => outcome,
+        };
+        let Err(error) = outcome else { return };
+        if matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::Other) {
+            tracing::warn!(lane = ?self.lane, "{} sent what cannot be read: {error}", peer.id);
+        }
+        (self.shared.sink)(Event::Unreachable(peer.id));
+    }
+
+    async fn receive_all(&mut self) -> io::Result<()> {
+        let mut assembler = Assembler::new(self.shared.limits.frame_bytes);
+        let longest_silence = self.shared.limits.idle_period * SILENT_PERIODS;
+        let mut period = pin!(sleep(longest_silence));
+        let mut was_used = false;
+        loop {
+            let progress = tokio::select! {
+                biased;
+                progress = poll_fn(|context| self.poll_read(context, &mut assembler)) => progress?,
+                () = &mut period => {
+                    if !std::mem::take(&mut was_used) {
+                        return Err(ErrorKind::TimedOut.into());
+                    }
+                    period.as_mut().reset(Instant::now() + longest_silence);
+                    continue;
+                }
+            };
+            was_used = true;
+            if let Some(batch) = assembler.take_batch() {
+                self.deliver(batch).await;
+            }
+            match progress {
+                Progress::CaughtUp => {}
+                Progress::Behind => yield_now().await,
+                Progress::Closed => return self.stream.shutdown().await,
+            }
+        }
+    }
+
+    fn poll_read(
+        &mut self,
+        context: &mut Context<'_>,
+        assembler: &mut Assembler<P>,
+    ) -> Poll<io::Result<Progress>> {
+        let (tcp, tls) = self.stream.get_mut();
+        CIPHERTEXT.with_borrow_mut(|buffer| {
+            let mut buffer = ReadBuf::new(buffer);
+            ready!(Pin::new(tcp).poll_read(context, &mut buffer))?;
+            Poll::Ready(decrypt(tls, buffer.filled(), assembler))
+        })
+    }
+
+    /// While this waits the socket is not read, and TCP slows the peer down.
+    async fn deliver(&self, Batch { packets, bytes }: Batch<P>) {
+        let (shared, lane) = (&self.shared, self.lane as usize);
+        count(&shared.counters.packets_received, packets.len());
+        count(&shared.counters.bytes_received, bytes);
+        // A batch that is larger than the whole allowance takes all of it.
+        let cost = bytes + packets.capacity() * size_of::<P>();
+        let cost = cost.min(shared.limits.unhandled_bytes[lane]) as u32;
+        let allowance = shared.allowances[lane].clone().acquire_many_owned(cost).await;
+        let receipt = Receipt { _allowance: allowance.expect("it is never closed") };
+        (shared.sink)(Event::Packets { from: self.peer.id, packets, receipt });
+    }
+}
+
+/// No ciphertext at all means that the socket has ended.
+fn decrypt<P: Payload>(
+    tls: &mut ServerConnection,
+    mut ciphertext: &[u8],
+    assembler: &mut Assembler<P>,
+) -> io::Result<Progress> {
+    let progress =
+        if ciphertext.len() == READ_BYTES { Progress::Behind } else { Progress::CaughtUp };
+    loop {
+        tls.read_tls(&mut ciphertext)?;
+        tls.process_new_packets().map_err(io::Error::other)?;
+        loop {
+            let mut plaintext = tls.reader();
+            let length = match plaintext.fill_buf() {
+                Ok([]) => return Ok(Progress::Closed),
+                Ok(chunk) => assembler.feed(chunk).map(|()| chunk.len())?,
+                Err(error) if error.kind() == ErrorKind::WouldBlock => break,
+                Err(error) => return Err(error),
+            };
+            plaintext.consume(length);
+        }
+        if ciphertext.is_empty() {
+            return Ok(progress);
+        }
+    }
+}

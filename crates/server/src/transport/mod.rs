@@ -1,0 +1,217 @@
+//! Carries packets between nodes, over TCP and mutual TLS.
+//!
+//! There is one connection for each peer, lane and direction, so a snapshot never delays a vote
+//! and two nodes that dial at once have nothing to settle. A connection is dialled by the first
+//! packet that needs it, and closed when it has long been idle.
+//!
+//! A lane keeps its packets in order and never repeats one, but may lose some: when a connection
+//! fails, or when too much is waiting for it. Either way the sender is told that the peer was
+//! [`Event::Unreachable`]. Nothing is sent again from here, since only the node knows what is
+//! still worth sending.
+//!
+//! The node's thread only queues packets and takes batches of them. Encoding, encryption and
+//! system calls happen on the runtime's threads, where whatever has piled up goes in one write.
+
+mod backoff;
+mod frame;
+mod greeting;
+mod inbound;
+mod limits;
+mod outbound;
+mod outbox;
+mod peers;
+mod socket;
+#[cfg(test)]
+mod tests;
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use tokio::runtime::Handle;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::task::JoinHandle;
+use waypoint_config::{Cluster, ClusterId, PeerTls};
+use waypoint_node::{ClusterMap, Lane, NodeId, Packet};
+
+use limits::Limits;
+use peers::Peers;
+
+/// What the transport needs of a packet. The tests use plain bytes, of any size they like.
+pub trait Payload: Sized + Send + 'static {
+    /// Roughly its encoded size.
+    fn size_bytes(&self) -> usize;
+    fn encode_into(&self, buffer: &mut Vec<u8>);
+    fn decode(bytes: Bytes) -> io::Result<Self>;
+}
+
+impl Payload for Packet {
+    fn size_bytes(&self) -> usize {
+        Packet::size_bytes(self)
+    }
+
+    fn encode_into(&self, buffer: &mut Vec<u8>) {
+        Packet::encode_into(self, buffer);
+    }
+
+    fn decode(bytes: Bytes) -> io::Result<Packet> {
+        Packet::decode(bytes).map_err(io::Error::other)
+    }
+}
+
+#[derive(Debug)]
+pub enum Event<P = Packet> {
+    /// Keep the receipt until the packets have been handled.
+    Packets { from: NodeId, packets: Vec<P>, receipt: Receipt },
+    /// Packets to or from this peer may have been lost.
+    Unreachable(NodeId),
+}
+
+/// Counts its packets against their lane's allowance until it is dropped. A lane whose allowance is
+/// used up is not read, so the sink needs no bound of its own.
+#[derive(Debug)]
+pub struct Receipt {
+    _allowance: OwnedSemaphorePermit,
+}
+
+/// Totals since the start. Bytes are those of frames, before encryption.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Traffic {
+    pub bytes_sent: u64,
+    pub packets_sent: u64,
+    pub bytes_received: u64,
+    pub packets_received: u64,
+    /// Those that were never written: the queue was full, or the peer could not be dialled.
+    pub packets_dropped: u64,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum TransportError {
+    /// The node's address or credentials could not be read.
+    #[error(transparent)]
+    Config(#[from] waypoint_config::Error),
+    /// Another process listens on the node's port.
+    #[error(
+        "cannot listen for peers on {0}: the port is taken; stop what is using it (is this node \
+         running already?), or make the cluster with another --base-port"
+    )]
+    PortTaken(SocketAddr),
+    /// The operating system refused for another reason.
+    #[error("cannot listen for peers on {address}: {cause}")]
+    Listen { address: SocketAddr, cause: io::Error },
+}
+
+/// Dropping it closes the port and every connection.
+pub struct Transport<P: Payload = Packet> {
+    shared: Arc<Shared<P>>,
+    listener: JoinHandle<()>,
+}
+
+/// What every connection's task needs.
+struct Shared<P> {
+    me: NodeId,
+    cluster: ClusterId,
+    tls: PeerTls,
+    limits: Limits,
+    runtime: Handle,
+    sink: Box<dyn Fn(Event<P>) + Send + Sync>,
+    peers: Peers<P>,
+    dial_slots: Semaphore,
+    /// By lane: how many more bytes may be handed to the sink.
+    allowances: [Arc<Semaphore>; Lane::ALL.len()],
+    counters: Counters,
+}
+
+#[derive(Default)]
+struct Counters {
+    bytes_sent: AtomicU64,
+    packets_sent: AtomicU64,
+    bytes_received: AtomicU64,
+    packets_received: AtomicU64,
+    packets_dropped: AtomicU64,
+}
+
+fn count(counter: &AtomicU64, amount: usize) {
+    counter.fetch_add(amount as u64, Ordering::Relaxed);
+}
+
+impl<P: Payload> Transport<P> {
+    /// Call it within a tokio runtime. The sink runs on that runtime's threads, and must not block.
+    pub fn start(
+        cluster: &Cluster,
+        me: NodeId,
+        sink: impl Fn(Event<P>) + Send + Sync + 'static,
+    ) -> Result<Transport<P>, TransportError> {
+        Transport::start_with_limits(cluster, me, Limits::default(), sink)
+    }
+
+    fn start_with_limits(
+        cluster: &Cluster,
+        me: NodeId,
+        limits: Limits,
+        sink: impl Fn(Event<P>) + Send + Sync + 'static,
+    ) -> Result<Transport<P>, TransportError> {
+        let address = cluster.peer_listen_address(me)?;
+        let listener = socket::listen(address).map_err(|cause| match cause.kind() {
+            io::ErrorKind::AddrInUse => TransportError::PortTaken(address),
+            _ => TransportError::Listen { address, cause },
+        })?;
+        let shared = Arc::new(Shared {
+            me,
+            cluster: cluster.id(),
+            tls: cluster.peer_tls(me)?,
+            runtime: Handle::current(),
+            sink: Box::new(sink),
+            peers: Peers::new(),
+            dial_slots: Semaphore::new(limits.dials),
+            allowances: limits.unhandled_bytes.map(|bytes| Arc::new(Semaphore::new(bytes))),
+            counters: Counters::default(),
+            limits,
+        });
+        shared.peers.replace(addresses_in(cluster.map()));
+        let listener = tokio::spawn(inbound::accept_all(shared.clone(), listener));
+        Ok(Transport { shared, listener })
+    }
+
+    /// Queues the packet, or drops it. It never blocks, and any thread may call it.
+    pub fn send(&self, to: NodeId, lane: Lane, packet: P) {
+        let shared = &self.shared;
+        let is_queued = shared.peers.find(to).is_some_and(|peer| {
+            let outbox = peer.outbox(lane, || outbound::spawn(shared, &peer, lane));
+            outbox.push(packet, shared.limits.queued_bytes[lane as usize])
+        });
+        if !is_queued {
+            count(&shared.counters.packets_dropped, 1);
+        }
+    }
+
+    /// Replaces the peers and their `host:port` addresses, which begin as those of the cluster's
+    /// first map. Connections with a peer that is gone or has moved are closed, and the rest stay.
+    pub fn set_peers(&self, peers: impl IntoIterator<Item = (NodeId, String)>) {
+        self.shared.peers.replace(peers);
+    }
+
+    pub fn traffic(&self) -> Traffic {
+        let counters = &self.shared.counters;
+        Traffic {
+            bytes_sent: counters.bytes_sent.load(Ordering::Relaxed),
+            packets_sent: counters.packets_sent.load(Ordering::Relaxed),
+            bytes_received: counters.bytes_received.load(Ordering::Relaxed),
+            packets_received: counters.packets_received.load(Ordering::Relaxed),
+            packets_dropped: counters.packets_dropped.load(Ordering::Relaxed),
+        }
+    }
+}
+
+impl<P: Payload> Drop for Transport<P> {
+    fn drop(&mut self) {
+        self.listener.abort();
+        self.set_peers([]);
+    }
+}
+
+fn addresses_in(map: &ClusterMap) -> impl Iterator<Item = (NodeId, String)> + '_ {
+    map.node_ids().zip(map.nodes.iter().map(|node| node.peer_address.clone()))
+}

@@ -1,0 +1,214 @@
+//! The task that dials one lane of one peer, and writes what is in its outbox.
+
+use std::io;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+use std::vec;
+
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::task::{spawn_blocking, yield_now};
+use tokio::time::{Instant, sleep, timeout};
+use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
+use waypoint_config::server_name;
+use waypoint_node::Lane;
+
+use super::backoff::Backoff;
+use super::greeting::Greeting;
+use super::outbox::Outbox;
+use super::peers::Peer;
+use super::socket::{self, within};
+use super::{Event, Payload, Shared, count, frame};
+
+/// About this much is encoded, encrypted and written at a time, and then other tasks get a turn.
+const PIECE_BYTES: usize = 256 << 10;
+/// A larger packet is encoded on a thread of its own, where it delays no other connection.
+const MAX_INLINE_PACKET_BYTES: usize = 8 << 20;
+/// A connection that lasted this long was sound, so its end starts the backoff afresh.
+const SOUND_AFTER: Duration = Duration::from_secs(1);
+
+type Stream = TlsStream<TcpStream>;
+
+struct Link<P> {
+    shared: Arc<Shared<P>>,
+    peer: Arc<Peer<P>>,
+    lane: Lane,
+    outbox: Arc<Outbox<P>>,
+}
+
+pub(super) fn spawn<P: Payload>(
+    shared: &Arc<Shared<P>>,
+    peer: &Arc<Peer<P>>,
+    lane: Lane,
+) -> Arc<Outbox<P>> {
+    let outbox = Arc::new(Outbox::new());
+    let link = Link { shared: shared.clone(), peer: peer.clone(), lane, outbox: outbox.clone() };
+    shared.runtime.spawn(async move {
+        tokio::select! {
+            biased;
+            _ = link.peer.removed.wait() => link.report_unreachable(),
+            () = link.run() => {}
+        }
+    });
+    outbox
+}
+
+impl<P: Payload> Link<P> {
+    async fn run(&self) {
+        let mut backoff = Backoff::default();
+        loop {
+            self.outbox.wait_for_packets().await;
+            let returned = self.peer.returned.notified();
+            // Boxed, so that a link without a connection takes little memory.
+            let Err(error) = Box::pin(self.connect_and_send(&mut backoff)).await else { continue };
+            self.log_failure(&error, backoff.is_fresh());
+            self.report_unreachable();
+            let _ = timeout(backoff.next_wait(), returned).await;
+        }
+    }
+
+    /// Succeeds when the connection has been closed for being idle, with nothing lost.
+    async fn connect_and_send(&self, backoff: &mut Backoff) -> io::Result<()> {
+        let mut stream = self.dial().await.inspect_err(|_| {
+            count(&self.shared.counters.packets_dropped, self.outbox.take().packets.len());
+        })?;
+        let connected_at = Instant::now();
+        let outcome = self.send_until_idle(&mut stream).await;
+        if outcome.is_ok() || connected_at.elapsed() >= SOUND_AFTER {
+            *backoff = Backoff::default();
+        }
+        outcome?;
+        within(self.shared.limits.delivery_timeout, close(stream)).await
+    }
+
+    async fn dial(&self) -> io::Result<Stream> {
+        let limits = &self.shared.limits;
+        let tcp = socket::connect(&self.peer.address, limits).await?;
+        let slot = self.shared.dial_slots.acquire().await;
+        let mut handshake = pin!(within(limits.handshake_timeout, self.shake_hands(tcp)));
+        if let Ok(outcome) = timeout(limits.handshake_grace, &mut handshake).await {
+            return outcome;
+        }
+        // Paused peers accept and then say nothing. They must not keep us from the living.
+        drop(slot);
+        handshake.await
+    }
+
+    async fn shake_hands(&self, tcp: TcpStream) -> io::Result<Stream> {
+        let shared = &self.shared;
+        let connector = TlsConnector::from(shared.tls.client.clone());
+        let mut stream = connector.connect(server_name(self.peer.id), tcp).await?;
+        Greeting::new(shared.cluster, shared.me, self.lane).write(&mut stream).await?;
+        Greeting::read(&mut stream).await?.check(shared.cluster)?;
+        // `write` bounds what TLS holds, and a piece should leave in one system call.
+        stream.get_mut().1.set_buffer_limit(None);
+        Ok(stream)
+    }
+
+    async fn send_until_idle(&self, stream: &mut Stream) -> io::Result<()> {
+        let idle_period = self.shared.limits.idle_period;
+        // One timer a period, since setting one for each write would cost more than it tells.
+        let mut period = pin!(sleep(idle_period));
+        let mut was_used = false;
+        loop {
+            tokio::select! {
+                biased;
+                // The peer sends nothing after its greeting, so this is how we learn that it died.
+                outcome = stream.read_u8() => {
+                    return Err(outcome.err().unwrap_or(io::Error::other("it spoke out of turn")));
+                }
+                () = self.outbox.wait_for_packets() => {
+                    was_used = true;
+                    self.send_queued(stream).await?;
+                }
+                () = &mut period => {
+                    if !std::mem::take(&mut was_used) {
+                        return Ok(());
+                    }
+                    period.as_mut().reset(Instant::now() + idle_period);
+                }
+            }
+        }
+    }
+
+    async fn send_queued(&self, stream: &mut Stream) -> io::Result<()> {
+        let queue = self.outbox.take();
+        if queue.has_overflowed {
+            // Told now rather than at each drop: this is when there is room to send again.
+            self.report_unreachable();
+        }
+        let mut packets = queue.packets.into_iter();
+        while packets.len() > 0 {
+            let frames = self.encode_piece(&mut packets, queue.bytes.min(PIECE_BYTES)).await?;
+            self.write(stream, &frames).await?;
+        }
+        Ok(())
+    }
+
+    async fn encode_piece(
+        &self,
+        packets: &mut vec::IntoIter<P>,
+        capacity: usize,
+    ) -> io::Result<Vec<u8>> {
+        let (counters, max_bytes) = (&self.shared.counters, self.shared.limits.frame_bytes);
+        let mut frames = Vec::with_capacity(capacity);
+        let mut encoded = 0;
+        while frames.len() < PIECE_BYTES
+            && let Some(packet) = packets.next()
+        {
+            let size = packet.size_bytes();
+            let is_large = size > MAX_INLINE_PACKET_BYTES;
+            let append = move || (frame::append(&mut frames, &packet, max_bytes), frames);
+            let fits;
+            (fits, frames) = if is_large { spawn_blocking(append).await? } else { append() };
+            if fits {
+                encoded += 1;
+            } else {
+                tracing::error!(peer = %self.peer.id, size, "dropped a packet too large to send");
+                count(&counters.packets_dropped, 1);
+                self.report_unreachable();
+            }
+        }
+        count(&counters.packets_sent, encoded);
+        count(&counters.bytes_sent, frames.len());
+        Ok(frames)
+    }
+
+    async fn write(&self, stream: &mut Stream, frames: &[u8]) -> io::Result<()> {
+        // Twice a piece, because the last packet of a piece overshoots it.
+        for chunk in frames.chunks(2 * PIECE_BYTES) {
+            let write = async {
+                stream.write_all(chunk).await?;
+                stream.flush().await
+            };
+            within(self.shared.limits.write_timeout, write).await?;
+            if chunk.len() >= PIECE_BYTES {
+                yield_now().await;
+            }
+        }
+        Ok(())
+    }
+
+    fn report_unreachable(&self) {
+        (self.shared.sink)(Event::Unreachable(self.peer.id));
+    }
+
+    /// A peer that is away is ordinary. One that is wrong needs an operator, who is told once.
+    fn log_failure(&self, error: &io::Error, is_first: bool) {
+        let Peer { id, address, .. } = &*self.peer;
+        if is_first && error.kind() == io::ErrorKind::InvalidData {
+            tracing::warn!("what answers at {address} cannot be accepted as {id}: {error}");
+        } else {
+            tracing::debug!(lane = ?self.lane, "cannot reach {id} at {address}: {error}");
+        }
+    }
+}
+
+/// The peer answers a close when it has read all that came before, so the next connection cannot
+/// overtake this one.
+async fn close(mut stream: Stream) -> io::Result<()> {
+    stream.shutdown().await?;
+    stream.read(&mut [0]).await.map(drop)
+}

@@ -1,0 +1,68 @@
+//! The packets that wait for one connection: the only thing that the node's thread touches.
+
+use std::mem;
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+use tokio::sync::Notify;
+
+use super::Payload;
+
+pub(super) struct Outbox<P> {
+    queue: Mutex<Queue<P>>,
+    filled: Notify,
+}
+
+pub(super) struct Queue<P> {
+    pub packets: Vec<P>,
+    pub bytes: usize,
+    /// Whether a packet was dropped for want of room.
+    pub has_overflowed: bool,
+    largest_bytes: usize,
+}
+
+impl<P> Default for Queue<P> {
+    fn default() -> Queue<P> {
+        Queue { packets: Vec::new(), bytes: 0, has_overflowed: false, largest_bytes: 0 }
+    }
+}
+
+impl<P: Payload> Outbox<P> {
+    pub fn new() -> Outbox<P> {
+        Outbox { queue: Mutex::default(), filled: Notify::new() }
+    }
+
+    /// Returns false if there was no room. The largest packet does not count against the bound, so
+    /// one of any size can be sent, and does not crowd out the small ones behind it.
+    pub fn push(&self, packet: P, max_bytes: usize) -> bool {
+        let size = packet.size_bytes() + size_of::<P>();
+        let mut queue = self.lock();
+        let largest_bytes = queue.largest_bytes.max(size);
+        if queue.bytes + size - largest_bytes > max_bytes {
+            queue.has_overflowed = true;
+            return false;
+        }
+        let was_empty = queue.packets.is_empty();
+        queue.packets.push(packet);
+        queue.bytes += size;
+        queue.largest_bytes = largest_bytes;
+        drop(queue);
+        if was_empty {
+            self.filled.notify_one();
+        }
+        true
+    }
+
+    pub async fn wait_for_packets(&self) {
+        while self.lock().packets.is_empty() {
+            self.filled.notified().await;
+        }
+    }
+
+    pub fn take(&self) -> Queue<P> {
+        mem::take(&mut self.lock())
+    }
+
+    fn lock(&self) -> MutexGuard<'_, Queue<P>> {
+        self.queue.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}

@@ -1,0 +1,67 @@
+//! The peers that this node will talk to, and what it keeps for each.
+
+use std::sync::{Arc, OnceLock, PoisonError, RwLock};
+
+use foldhash::HashMap;
+use tokio::sync::{Notify, SetOnce};
+use waypoint_node::{Lane, NodeId};
+
+use super::inbound::Seat;
+use super::outbox::Outbox;
+
+pub(super) struct Peers<P> {
+    by_id: RwLock<HashMap<NodeId, Arc<Peer<P>>>>,
+}
+
+pub(super) struct Peer<P> {
+    pub id: NodeId,
+    pub address: String,
+    /// Set when it leaves the list, which ends its tasks.
+    pub removed: SetOnce<()>,
+    /// Signalled when it dials us: it is back, so there is no need to wait before dialling it.
+    pub returned: Notify,
+    outboxes: [OnceLock<Arc<Outbox<P>>>; Lane::ALL.len()],
+    seats: [OnceLock<Seat>; Lane::ALL.len()],
+}
+
+impl<P> Peers<P> {
+    pub fn new() -> Peers<P> {
+        Peers { by_id: RwLock::default() }
+    }
+
+    pub fn find(&self, id: NodeId) -> Option<Arc<Peer<P>>> {
+        self.by_id.read().unwrap_or_else(PoisonError::into_inner).get(&id).cloned()
+    }
+
+    pub fn replace(&self, addresses: impl IntoIterator<Item = (NodeId, String)>) {
+        let mut addresses: HashMap<NodeId, String> = addresses.into_iter().collect();
+        let mut by_id = self.by_id.write().unwrap_or_else(PoisonError::into_inner);
+        for (_, peer) in by_id.extract_if(|id, peer| addresses.get(id) != Some(&peer.address)) {
+            let _ = peer.removed.set(());
+        }
+        addresses.retain(|id, _| !by_id.contains_key(id));
+        by_id.extend(addresses.into_iter().map(|(id, address)| (id, Peer::new(id, address))));
+    }
+}
+
+impl<P> Peer<P> {
+    fn new(id: NodeId, address: String) -> Arc<Peer<P>> {
+        Arc::new(Peer {
+            id,
+            address,
+            removed: SetOnce::new(),
+            returned: Notify::new(),
+            outboxes: Default::default(),
+            seats: Default::default(),
+        })
+    }
+
+    /// `open` is called for a lane's first packet only.
+    pub fn outbox(&self, lane: Lane, open: impl FnOnce() -> Arc<Outbox<P>>) -> &Outbox<P> {
+        self.outboxes[lane as usize].get_or_init(open)
+    }
+
+    pub fn seat(&self, lane: Lane) -> &Seat {
+        self.seats[lane as usize].get_or_init(Seat::default)
+    }
+}
