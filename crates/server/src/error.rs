@@ -1,16 +1,72 @@
 //! Why a node could not start.
 
+use std::io;
+use std::path::PathBuf;
+
+use waypoint_node::StartError;
+
+use crate::log::LogError;
+use crate::transport::TransportError;
+
 /// Why a node could not start.
 #[derive(Debug, thiserror::Error)]
 pub enum ServeError {
-    /// This build has no server.
-    #[error("this build cannot serve yet")]
-    NotBuilt,
+    /// The cluster directory cannot be read, or has no such node.
+    #[error(transparent)]
+    Cluster(#[from] waypoint_config::Error),
+    /// The operating system refused something in the data directory.
+    #[error("cannot use {path} as a data directory: {source}")]
+    DataUnusable { path: PathBuf, source: io::Error },
+    /// Another process holds the data directory's lock.
+    #[error(
+        "the data directory {path} is in use by another process; \
+         stop that one first, or name another directory with --data"
+    )]
+    DataInUse { path: PathBuf },
+    /// The data directory belongs to a node of another cluster.
+    #[error(
+        "the data directory {path} belongs to another cluster ({cluster}), and was left as it is; \
+         name this node's own directory, or an empty one, with --data"
+    )]
+    DataOfAnotherCluster { path: PathBuf, cluster: String },
+    /// The data directory belongs to another node of this cluster.
+    #[error(
+        "the data directory {path} belongs to node {node}, and was left as it is; \
+         name this node's own directory, or an empty one, with --data"
+    )]
+    DataOfAnotherNode { path: PathBuf, node: String },
+    /// The data directory was written by a release with another layout.
+    #[error(
+        "the data directory {path} is in format {format}, which this version cannot read; \
+         run the version that wrote it"
+    )]
+    DataOfAnotherVersion { path: PathBuf, format: u32 },
+    /// There is a log, but nothing readable says whose.
+    #[error(
+        "the data directory {path} has no readable identity.json, so it may be another node's; \
+         move it aside, and this node will catch up from the other replicas"
+    )]
+    DataUnidentified { path: PathBuf },
+    /// The log is damaged somewhere before its last record.
+    #[error(
+        "the log in {path} cannot be read: {source}; if it is damaged, move the data directory \
+         aside, and this node will catch up from the other replicas"
+    )]
+    LogUnreadable { path: PathBuf, source: LogError },
+    /// The log was read, but the node cannot start from it.
+    #[error(transparent)]
+    Node(#[from] StartError),
+    /// The port for peers cannot be opened.
+    #[error(transparent)]
+    Transport(#[from] TransportError),
+    /// The operating system refused a thread, a signal handler or randomness.
+    #[error("cannot start the node: {0}")]
+    System(#[from] io::Error),
 }
 
 impl ServeError {
     /// Whether the operator asked for something that cannot work, as opposed to the work failing.
     pub fn is_bad_input(&self) -> bool {
-        false
+        !matches!(self, Self::LogUnreadable { .. } | Self::Node(_) | Self::System(_))
     }
 }

@@ -1,16 +1,33 @@
-//! Runs one node on real sockets, a real disk and a real clock.
+//! Runs one node on real sockets, a real disk and a real clock. It is thin: every decision is the
+//! node's, which the simulator can therefore test without this crate.
+//!
+//! ```text
+//!   peers ── transport ──┐                      ┌── transport ── peers
+//! clients ── http ───────┼─► inbox ─► driver ───┼── http ─────── clients
+//!                        │          (the node)  ├── log ───┐
+//!                        │                      └── pools ─┤
+//!                        └─────────────────────────────────┘
+//! ```
+//!
+//! The node has one thread to itself, and the log another. The transport and the HTTP API are tasks
+//! on a small `tokio` runtime. Stopping cleanly saves nothing: a node must survive being killed at
+//! any moment, so that is the only way of starting again that there is.
 
+mod clock;
+mod data_directory;
+mod driver;
 mod error;
+mod handle;
+mod inbox;
+mod log;
+mod pool;
+mod process;
+mod serve;
 pub mod transport;
 mod usage;
 
-use std::path::Path;
-
 pub use error::ServeError;
+pub use handle::NodeHandle;
+pub use log::LogError;
+pub use serve::serve;
 pub use usage::Usage;
-
-/// Runs the node named `node` of the cluster in `cluster_directory`, with all of its state under
-/// `data_path`, until SIGTERM or SIGINT.
-pub fn serve(_cluster_directory: &Path, _node: &str, _data_path: &Path) -> Result<(), ServeError> {
-    Err(ServeError::NotBuilt)
-}

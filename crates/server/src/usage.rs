@@ -1,15 +1,22 @@
 //! What this process has used since it started.
 
+use std::fs;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
+
+use crate::transport::Traffic;
 
 /// What this process has used since it started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Usage {
     /// User and system time of all threads.
     pub cpu_micros: u64,
-    /// The most memory that was ever resident.
+    /// The most memory that was ever resident. It is 0 on systems other than Linux.
     pub peak_memory_bytes: u64,
-    /// Bytes written to the log.
+    /// Bytes appended to the log, without those copied out of old files.
     pub disk_bytes: u64,
     /// Syncs of the log.
     pub syncs: u64,
@@ -17,4 +24,37 @@ pub struct Usage {
     pub wire_bytes: u64,
     /// Packets sent to peers.
     pub packets: u64,
+}
+
+/// What the log has cost so far.
+#[derive(Default)]
+pub(crate) struct Meters {
+    disk_bytes: AtomicU64,
+    syncs: AtomicU64,
+}
+
+impl Meters {
+    pub(crate) fn count_sync(&self, written_bytes: usize) {
+        self.disk_bytes.fetch_add(written_bytes as u64, Relaxed);
+        self.syncs.fetch_add(1, Relaxed);
+    }
+
+    pub(crate) fn usage(&self, traffic: Traffic) -> Usage {
+        let cpu = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
+        Usage {
+            cpu_micros: cpu.as_micros() as u64,
+            peak_memory_bytes: peak_memory_bytes().unwrap_or(0),
+            disk_bytes: self.disk_bytes.load(Relaxed),
+            syncs: self.syncs.load(Relaxed),
+            wire_bytes: traffic.bytes_sent,
+            packets: traffic.packets_sent,
+        }
+    }
+}
+
+fn peak_memory_bytes() -> Option<u64> {
+    let status = fs::read_to_string("/proc/self/status").ok()?;
+    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
+    let kibibytes: u64 = line.split_whitespace().next()?.parse().ok()?;
+    Some(kibibytes * 1024)
 }

@@ -1,0 +1,162 @@
+//! The directory that holds all of one node's state.
+//!
+//! ```text
+//! identity.json   which node of which cluster this is; written once, before anything else
+//! log/            the shared log
+//! ```
+//!
+//! Two processes on one log, or one node on another's log, would break every promise, so both are
+//! refused before anything is changed. The lock is the kernel's, taken on the directory itself: it
+//! needs no file, and it ends with the process however that ends.
+
+use std::fs::{self, File, TryLockError};
+use std::io::{self, ErrorKind, Write};
+use std::path::{Path, PathBuf};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
+
+use crate::error::ServeError;
+
+const IDENTITY_FILE: &str = "identity.json";
+const IDENTITY_DRAFT_FILE: &str = "identity.json.new";
+const LOG_DIRECTORY: &str = "log";
+
+/// The version of the layout and of the log's contents.
+const FORMAT: u32 = 1;
+
+/// A process that was killed a moment ago holds its lock until the kernel has freed its memory.
+const LOCK_PATIENCE: Duration = Duration::from_secs(2);
+const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Whose state a data directory holds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Identity {
+    format: u32,
+    cluster: String,
+    node: String,
+}
+
+impl Identity {
+    pub fn new(cluster: String, node: String) -> Identity {
+        Identity { format: FORMAT, cluster, node }
+    }
+}
+
+/// A data directory that is this node's, and that no other process can claim while this lives.
+#[derive(Debug)]
+pub struct DataDirectory {
+    path: PathBuf,
+    locked: File,
+}
+
+impl DataDirectory {
+    /// Locks the directory, and makes it this node's if it is missing or holds no node's state.
+    pub fn claim(path: &Path, identity: &Identity) -> Result<DataDirectory, ServeError> {
+        let unusable = |source| ServeError::DataUnusable { path: path.to_owned(), source };
+        create_durably(path).map_err(unusable)?;
+        let locked = File::open(path).map_err(unusable)?;
+        if !lock(&locked).map_err(unusable)? {
+            return Err(ServeError::DataInUse { path: path.to_owned() });
+        }
+
+        let directory = DataDirectory { path: path.to_owned(), locked };
+        match fs::read(path.join(IDENTITY_FILE)) {
+            Ok(found) => directory.check_identity(&found, identity)?,
+            Err(error) if error.kind() != ErrorKind::NotFound => return Err(unusable(error)),
+            Err(_) if directory.log_path().exists() => return Err(directory.unidentified()),
+            Err(_) => directory.write_identity(identity).map_err(unusable)?,
+        }
+        create_durably(&directory.log_path()).map_err(unusable)?;
+        Ok(directory)
+    }
+
+    pub fn log_path(&self) -> PathBuf {
+        self.path.join(LOG_DIRECTORY)
+    }
+
+    fn check_identity(&self, found: &[u8], expected: &Identity) -> Result<(), ServeError> {
+        let found: Identity = serde_json::from_slice(found).map_err(|_| self.unidentified())?;
+        let path = self.path.clone();
+        if found.cluster != expected.cluster {
+            return Err(ServeError::DataOfAnotherCluster { path, cluster: found.cluster });
+        }
+        if found.node != expected.node {
+            return Err(ServeError::DataOfAnotherNode { path, node: found.node });
+        }
+        if found.format != expected.format {
+            return Err(ServeError::DataOfAnotherVersion { path, format: found.format });
+        }
+        Ok(())
+    }
+
+    fn unidentified(&self) -> ServeError {
+        ServeError::DataUnidentified { path: self.path.clone() }
+    }
+
+    /// Writes aside and renames, so that a power cut leaves the whole identity or none.
+    fn write_identity(&self, identity: &Identity) -> io::Result<()> {
+        let draft_path = self.path.join(IDENTITY_DRAFT_FILE);
+        let mut draft = File::create(&draft_path)?;
+        writeln!(draft, "{}", serde_json::to_string(identity)?)?;
+        draft.sync_all()?;
+        fs::rename(draft_path, self.path.join(IDENTITY_FILE))?;
+        self.locked.sync_all()
+    }
+}
+
+/// Returns false if another process keeps the lock.
+fn lock(directory: &File) -> io::Result<bool> {
+    let started = Instant::now();
+    loop {
+        match directory.try_lock() {
+            Ok(()) => return Ok(true),
+            Err(TryLockError::Error(error)) => return Err(error),
+            Err(TryLockError::WouldBlock) if started.elapsed() > LOCK_PATIENCE => return Ok(false),
+            Err(TryLockError::WouldBlock) => thread::sleep(LOCK_RETRY_INTERVAL),
+        }
+    }
+}
+
+/// Creates a directory and those above it. A synced file is still lost in a power cut if the entry
+/// of a directory on its path was not synced.
+fn create_durably(path: &Path) -> io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
+    create_durably(parent)?;
+    fs::create_dir_all(&path)?;
+    File::open(parent)?.sync_all()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn claim(path: &Path, cluster: &str, node: &str) -> Result<DataDirectory, ServeError> {
+        DataDirectory::claim(path, &Identity::new(cluster.into(), node.into()))
+    }
+
+    #[test]
+    fn a_directory_serves_one_process_at_a_time() {
+        let root = tempfile::tempdir().unwrap();
+        let path = root.path().join("deep/n0");
+        let first = claim(&path, "c", "n0").unwrap();
+        assert!(matches!(claim(&path, "c", "n0"), Err(ServeError::DataInUse { .. })));
+        drop(first);
+        claim(&path, "c", "n0").unwrap();
+    }
+
+    #[test]
+    fn a_strangers_directory_is_refused_and_left_as_it_was() {
+        let root = tempfile::tempdir().unwrap();
+        let path = root.path();
+        drop(claim(path, "c", "n0").unwrap());
+        assert!(matches!(claim(path, "d", "n0"), Err(ServeError::DataOfAnotherCluster { .. })));
+        assert!(matches!(claim(path, "c", "n1"), Err(ServeError::DataOfAnotherNode { .. })));
+        drop(claim(path, "c", "n0").unwrap());
+
+        fs::remove_file(path.join(IDENTITY_FILE)).unwrap();
+        assert!(matches!(claim(path, "c", "n0"), Err(ServeError::DataUnidentified { .. })));
+    }
+}

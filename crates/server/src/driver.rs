@@ -1,0 +1,117 @@
+//! The node's thread: it feeds the node its inputs, and carries out its outputs.
+//!
+//! It never waits for a disk, a socket or a long step. Whatever came in while it was busy is handled
+//! before the next `advance`, so under load each record, write and packet carries more.
+
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use tokio::sync::oneshot;
+use waypoint_node::{Job, Node, Now, Output, RequestId, Response};
+
+use crate::clock::Clock;
+use crate::inbox::{Inbox, Input};
+use crate::log::LogWriter;
+use crate::pool::Pool;
+use crate::transport::{Event, Transport};
+
+/// So that a flood of inputs cannot hold back the node's pings and acknowledgements.
+const INPUTS_PER_ADVANCE_MAX: usize = 1024;
+
+/// Long steps give way to the threads that keep the node alive, and to checkpoints.
+const STEP_NICENESS: i32 = 5;
+const CHECKPOINT_NICENESS: i32 = 1;
+const CHECKPOINT_THREADS_MAX: usize = 2;
+
+/// Steps and checkpoints have a pool each, so that endless agents cannot keep the log from being
+/// trimmed.
+pub struct Workers {
+    steps: Pool,
+    checkpoints: Pool,
+}
+
+impl Workers {
+    pub fn new(step_threads_max: usize) -> Workers {
+        let checkpoint_threads_max = step_threads_max.min(CHECKPOINT_THREADS_MAX);
+        Workers {
+            steps: Pool::new("step", step_threads_max, STEP_NICENESS),
+            checkpoints: Pool::new("checkpoint", checkpoint_threads_max, CHECKPOINT_NICENESS),
+        }
+    }
+
+    fn run(&self, job: Job, inbox: Arc<Inbox>) {
+        let pool = if job.is_step() { &self.steps } else { &self.checkpoints };
+        pool.run(move || inbox.push(Input::JobDone(job.run())));
+    }
+}
+
+pub struct Driver {
+    pub node: Node,
+    pub clock: Clock,
+    pub inbox: Arc<Inbox>,
+    pub log: LogWriter,
+    pub transport: Arc<Transport>,
+    pub workers: Workers,
+    pub responders: HashMap<RequestId, oneshot::Sender<Response>>,
+}
+
+impl Driver {
+    /// Returns after [`Input::Stop`], when the log is closed.
+    pub fn run(mut self) {
+        let mut batch = Vec::new();
+        loop {
+            self.node.advance(self.clock.now());
+            self.dispatch_outputs();
+
+            let deadline = self.node.next_deadline().and_then(|moment| self.clock.instant(moment));
+            self.inbox.take(&mut batch, INPUTS_PER_ADVANCE_MAX, deadline);
+            if batch.iter().any(|input| matches!(input, Input::Stop)) {
+                return self.log.finish();
+            }
+            let now = self.clock.now();
+            for input in batch.drain(..) {
+                self.handle(now, input);
+            }
+        }
+    }
+
+    fn handle(&mut self, now: Now, input: Input) {
+        match input {
+            Input::Transport(Event::Packets { from, packets, receipt }) => {
+                for packet in packets {
+                    self.node.handle_packet(now, from, packet);
+                }
+                drop(receipt);
+            }
+            Input::Transport(Event::Unreachable(peer)) => self.node.handle_unreachable(now, peer),
+            Input::Synced(number) => self.node.handle_synced(now, number),
+            Input::JobDone(done) => self.node.handle_job_done(now, done),
+            Input::Request { id, request, responder } => {
+                self.responders.insert(id, responder);
+                self.node.handle_request(now, id, request);
+            }
+            Input::CancelRequest(id) => {
+                self.responders.remove(&id);
+                self.node.cancel_request(id);
+            }
+            Input::CheckpointsWanted(groups) => self.node.handle_checkpoints_wanted(groups),
+            Input::Stop => {}
+        }
+    }
+
+    fn dispatch_outputs(&mut self) {
+        while let Some(output) = self.node.poll_output() {
+            match output {
+                Output::Send { to, lane, packet } => self.transport.send(to, lane, packet),
+                Output::Store { number, writes } => self.log.store(number, writes),
+                Output::Job(job) => self.workers.run(job, Arc::clone(&self.inbox)),
+                Output::Respond { id, response } => {
+                    if let Some(responder) = self.responders.remove(&id) {
+                        // The caller may have given up a moment ago.
+                        let _ = responder.send(response);
+                    }
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,96 @@
+//! How tasks ask things of the node, which lives on a thread of its own.
+
+use std::future;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use tokio::sync::{Semaphore, oneshot};
+use waypoint_node::{ClusterMap, NodeId, Request, RequestId, Response};
+
+use crate::inbox::{Inbox, Input};
+use crate::transport::Transport;
+use crate::usage::{Meters, Usage};
+
+/// Further requests wait until one of these is answered or dropped.
+const OPEN_REQUESTS_MAX: usize = 1 << 16;
+
+/// The way to this process's node. It is cheap to clone.
+#[derive(Clone)]
+pub struct NodeHandle {
+    shared: Arc<Shared>,
+}
+
+struct Shared {
+    id: NodeId,
+    map: Arc<ClusterMap>,
+    inbox: Arc<Inbox>,
+    meters: Arc<Meters>,
+    transport: Arc<Transport>,
+    permits: Semaphore,
+    next_request: AtomicU64,
+}
+
+/// Cancels its request if it is dropped before the response.
+struct OpenRequest<'a> {
+    id: RequestId,
+    inbox: &'a Inbox,
+    is_answered: bool,
+}
+
+impl NodeHandle {
+    pub(crate) fn new(
+        id: NodeId,
+        map: Arc<ClusterMap>,
+        inbox: Arc<Inbox>,
+        meters: Arc<Meters>,
+        transport: Arc<Transport>,
+    ) -> NodeHandle {
+        let permits = Semaphore::new(OPEN_REQUESTS_MAX);
+        let next_request = AtomicU64::new(1);
+        NodeHandle {
+            shared: Arc::new(Shared { id, map, inbox, meters, transport, permits, next_request }),
+        }
+    }
+
+    pub fn id(&self) -> NodeId {
+        self.shared.id
+    }
+
+    pub fn map(&self) -> Arc<ClusterMap> {
+        Arc::clone(&self.shared.map)
+    }
+
+    pub fn usage(&self) -> Usage {
+        self.shared.meters.usage(self.shared.transport.traffic())
+    }
+
+    /// Waits for as long as it takes. Dropping the future stops the node from trying further, though
+    /// a command may still take effect.
+    pub async fn request(&self, request: Request) -> Response {
+        let shared = &*self.shared;
+        let _permit = shared.permits.acquire().await;
+        let id = RequestId(shared.next_request.fetch_add(1, Ordering::Relaxed));
+        let (responder, response) = oneshot::channel();
+        shared.inbox.push(Input::Request { id, request, responder });
+
+        let mut open = OpenRequest { id, inbox: &shared.inbox, is_answered: false };
+        // Without a response the node has stopped, and the client's connection is about to close.
+        let Ok(response) = response.await else { return future::pending().await };
+        open.mark_answered();
+        response
+    }
+}
+
+impl OpenRequest<'_> {
+    fn mark_answered(&mut self) {
+        self.is_answered = true;
+    }
+}
+
+impl Drop for OpenRequest<'_> {
+    fn drop(&mut self) {
+        if !self.is_answered {
+            self.inbox.push(Input::CancelRequest(self.id));
+        }
+    }
+}

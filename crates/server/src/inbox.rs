@@ -1,0 +1,60 @@
+//! The one queue through which everything reaches the node's thread.
+//!
+//! Pushing never blocks, so no thread can wait for the node while the node waits for it. Each kind of
+//! input has its own bound instead: a lane is not read while too many of its packets are here;
+//! requests wait for a permit in [`NodeHandle`](crate::NodeHandle); and there is at most one report
+//! for each write and job that the node asked for.
+
+use std::collections::VecDeque;
+use std::time::Instant;
+
+use parking_lot::{Condvar, Mutex};
+use tokio::sync::oneshot;
+use waypoint_node::{GroupId, JobDone, Request, RequestId, Response, WriteNumber};
+
+use crate::transport::Event;
+
+pub enum Input {
+    Transport(Event),
+    Synced(WriteNumber),
+    JobDone(JobDone),
+    Request { id: RequestId, request: Request, responder: oneshot::Sender<Response> },
+    CancelRequest(RequestId),
+    CheckpointsWanted(Vec<GroupId>),
+    Stop,
+}
+
+#[derive(Default)]
+pub struct Inbox {
+    queue: Mutex<VecDeque<Input>>,
+    pushed: Condvar,
+}
+
+impl Inbox {
+    pub fn push(&self, input: Input) {
+        self.queue.lock().push_back(input);
+        self.pushed.notify_one();
+    }
+
+    /// Waits until there is an input or the deadline passes, then moves the oldest inputs to `batch`
+    /// until it has `count_max`, where each packet counts as one.
+    pub fn take(&self, batch: &mut Vec<Input>, count_max: usize, deadline: Option<Instant>) {
+        let mut queue = self.queue.lock();
+        let is_empty = |queue: &mut VecDeque<Input>| queue.is_empty();
+        match deadline {
+            Some(deadline) => _ = self.pushed.wait_while_until(&mut queue, is_empty, deadline),
+            None => self.pushed.wait_while(&mut queue, is_empty),
+        }
+
+        let mut count = 0;
+        while count < count_max
+            && let Some(input) = queue.pop_front()
+        {
+            count += match &input {
+                Input::Transport(Event::Packets { packets, .. }) => packets.len(),
+                _ => 1,
+            };
+            batch.push(input);
+        }
+    }
+}

@@ -1,0 +1,273 @@
+//! The log's files, kept by `raft-engine`. Nothing outside `log` knows of that crate.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use raft_engine::{Command, Config, Engine, LogBatch, ReadableSize, RecoveryMode};
+use waypoint_node::{BlobKey, Entry, GroupId, Stored, Write};
+
+use super::region::{Envelope, HARD_STATE_KEY, ONLY_INDEX, Region};
+
+/// Old files are purged once the log is this large for each replica, within the bounds below. It is
+/// twice the log at which a group checkpoints, so most of an old file is dead by then.
+const PURGE_BYTES_PER_REPLICA: u64 = 8 << 20;
+const PURGE_BYTES_MIN: u64 = 32 << 20;
+const PURGE_BYTES_MAX: u64 = 1 << 30;
+const FILES_BEFORE_PURGE: u64 = 16;
+
+/// Less garbage than this is not worth waking an idle node for.
+const GARBAGE_BYTES_MIN: usize = 1 << 20;
+
+/// Why the log cannot be read or written.
+#[derive(Debug, thiserror::Error)]
+pub enum LogError {
+    /// The disk failed, or a record that is not the last has a wrong checksum.
+    #[error(transparent)]
+    Engine(#[from] raft_engine::Error),
+    /// The disk failed.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+    /// A record has the right checksum, but is not one that this version writes.
+    #[error("a record makes no sense: {0}")]
+    Malformed(#[from] postcard::Error),
+    /// A path that is not Unicode cannot be given to the engine.
+    #[error("its path is not valid UTF-8")]
+    PathNotUnicode,
+}
+
+pub struct Log {
+    engine: Arc<Engine>,
+    batch: LogBatch,
+    purge_bytes: usize,
+    blobs: BTreeMap<BlobKey, Region>,
+    next_blob_number: u64,
+    /// Roughly what each region holds, so as to tell how much of the files is garbage.
+    region_bytes: BTreeMap<Region, usize>,
+    live_bytes: usize,
+}
+
+/// Frees old files. It may work while the log is written, but only one may work at a time.
+pub struct Purger {
+    engine: Arc<Engine>,
+}
+
+impl Log {
+    /// Opens or creates the log of a node that holds so many replicas, and reads all of it. A last
+    /// record that was only partly written is dropped: it was never reported as synced.
+    pub fn open(path: &Path, replicas: usize) -> Result<(Log, Stored), LogError> {
+        let purge_bytes =
+            (replicas as u64 * PURGE_BYTES_PER_REPLICA).clamp(PURGE_BYTES_MIN, PURGE_BYTES_MAX);
+        let config = Config {
+            dir: path.to_str().ok_or(LogError::PathNotUnicode)?.to_owned(),
+            recovery_mode: RecoveryMode::TolerateTailCorruption,
+            recovery_threads: 1,
+            batch_compression_threshold: ReadableSize(0),
+            target_file_size: ReadableSize(purge_bytes / FILES_BEFORE_PURGE),
+            purge_threshold: ReadableSize(purge_bytes),
+            // Recycled files would keep the disk at its high-water mark for ever.
+            enable_log_recycle: false,
+            ..Config::default()
+        };
+        let mut log = Log {
+            engine: Arc::new(Engine::open(config)?),
+            batch: LogBatch::default(),
+            purge_bytes: purge_bytes as usize,
+            blobs: BTreeMap::new(),
+            next_blob_number: 0,
+            region_bytes: BTreeMap::new(),
+            live_bytes: 0,
+        };
+        sync_files(path)?;
+        let stored = log.read_all()?;
+        Ok((log, stored))
+    }
+
+    /// Stores all of the writes or none, and returns how many bytes that took.
+    pub fn write_and_sync(&mut self, writes: &[Write]) -> Result<usize, LogError> {
+        for write in writes {
+            self.stage(write)?;
+            self.measure(write);
+        }
+        Ok(self.engine.write(&mut self.batch, true)?)
+    }
+
+    /// Whether [`Purger::purge`] would find anything to do.
+    pub fn is_large(&self) -> bool {
+        self.engine.get_used_size() > self.purge_bytes
+    }
+
+    /// Whether [`Purger::shrink`] would free more than it copies.
+    pub fn is_mostly_garbage(&self) -> bool {
+        self.engine.get_used_size() > 2 * self.live_bytes + GARBAGE_BYTES_MIN
+    }
+
+    pub fn purger(&self) -> Purger {
+        Purger { engine: Arc::clone(&self.engine) }
+    }
+
+    fn stage(&mut self, write: &Write) -> Result<(), LogError> {
+        match *write {
+            Write::Entries { group, ref entries } => {
+                let seal = |entry: &Entry| Envelope::seal(entry.index, entry, entry.size_bytes());
+                let envelopes = entries.iter().map(seal).collect::<Result<Vec<_>, _>>()?;
+                self.batch.add_entries::<Envelope>(Region::Entries(group).id(), &envelopes)?;
+            }
+            Write::HardState { group, .. } => {
+                let value = postcard::to_stdvec(write)?;
+                self.batch.put(Region::HardState(group).id(), HARD_STATE_KEY.to_vec(), value)?;
+            }
+            Write::Checkpoint { group, index, discards_log, .. } => {
+                self.stage_only_entry(Region::Checkpoint(group), write)?;
+                let trim = if discards_log { Command::Clean } else { trim_through(index) };
+                self.batch.add_command(Region::Entries(group).id(), trim);
+            }
+            Write::DropGroup { group } => {
+                for region in [Region::Entries, Region::HardState, Region::Checkpoint] {
+                    self.stage_drop(region(group));
+                }
+            }
+            Write::PutBlob { key, .. } => {
+                let region = *self.blobs.entry(key).or_insert(Region::Blob(self.next_blob_number));
+                self.next_blob_number += 1;
+                self.stage_only_entry(region, write)?;
+            }
+            Write::DropBlob { key } => {
+                if let Some(region) = self.blobs.remove(&key) {
+                    self.stage_drop(region);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn stage_only_entry(&mut self, region: Region, write: &Write) -> Result<(), LogError> {
+        let envelope = Envelope::seal(ONLY_INDEX, write, write.size_bytes())?;
+        Ok(self.batch.add_entries::<Envelope>(region.id(), &[envelope])?)
+    }
+
+    fn stage_drop(&mut self, region: Region) {
+        self.batch.add_command(region.id(), Command::Clean);
+        self.set_size(region, 0);
+    }
+
+    /// Entries are counted until the next checkpoint, although it may leave a few of them.
+    fn measure(&mut self, write: &Write) {
+        let size_bytes = write.size_bytes();
+        match *write {
+            Write::Entries { group, .. } => {
+                let region = Region::Entries(group);
+                self.set_size(region, self.region_bytes.get(&region).unwrap_or(&0) + size_bytes);
+            }
+            Write::HardState { group, .. } => self.set_size(Region::HardState(group), size_bytes),
+            Write::Checkpoint { group, .. } => {
+                self.set_size(Region::Checkpoint(group), size_bytes);
+                self.set_size(Region::Entries(group), 0);
+            }
+            Write::PutBlob { key, .. } => self.set_size(self.blobs[&key], size_bytes),
+            Write::DropGroup { .. } | Write::DropBlob { .. } => {}
+        }
+    }
+
+    fn set_size(&mut self, region: Region, size_bytes: usize) {
+        let old_bytes = match size_bytes {
+            0 => self.region_bytes.remove(&region),
+            _ => self.region_bytes.insert(region, size_bytes),
+        };
+        self.live_bytes = self.live_bytes + size_bytes - old_bytes.unwrap_or(0);
+    }
+
+    fn read_all(&mut self) -> Result<Stored, LogError> {
+        let mut regions: Vec<Region> =
+            self.engine.raft_groups().into_iter().map(Region::from_id).collect();
+        // A group's checkpoint says where its entries begin, so it must be read first.
+        regions.sort_by_key(|region| matches!(region, Region::Entries(_)));
+
+        let mut stored = Stored::default();
+        for region in regions {
+            let Some(write) = self.read(region, &stored)? else { continue };
+            if let (Region::Blob(number), Write::PutBlob { key, .. }) = (region, &write) {
+                self.blobs.insert(*key, region);
+                self.next_blob_number = self.next_blob_number.max(number + 1);
+            }
+            self.measure(&write);
+            stored.apply(write);
+        }
+        self.engine.write(&mut self.batch, true)?;
+        Ok(stored)
+    }
+
+    /// The one write that would make the region as it is.
+    fn read(&mut self, region: Region, stored: &Stored) -> Result<Option<Write>, LogError> {
+        match region {
+            Region::Entries(group) => {
+                let checkpoint = stored.groups.get(&group).and_then(|it| it.checkpoint.as_ref());
+                let entries = self.read_entries(group, checkpoint.map_or(0, |it| it.index))?;
+                Ok(Some(Write::Entries { group, entries }))
+            }
+            Region::HardState(_) => {
+                let value = self.engine.get(region.id(), HARD_STATE_KEY);
+                Ok(value.map(|value| postcard::from_bytes(&value)).transpose()?)
+            }
+            Region::Checkpoint(_) | Region::Blob(_) => {
+                let envelope = self.engine.get_entry::<Envelope>(region.id(), ONLY_INDEX)?;
+                envelope.as_ref().map(Envelope::open).transpose()
+            }
+        }
+    }
+
+    fn read_entries(&mut self, group: GroupId, after: u64) -> Result<Vec<Entry>, LogError> {
+        let id = Region::Entries(group).id();
+        let Some((first, last)) = self.engine.first_index(id).zip(self.engine.last_index(id))
+        else {
+            return Ok(Vec::new());
+        };
+        // The engine forgets a trim when it purges the file that recorded it, and entries that it
+        // had copied aside before then come back. Left there, they would make a hole in the region.
+        if first <= after {
+            self.batch.add_command(id, trim_through(after));
+        }
+        let mut entries = Vec::new();
+        for index in first.max(after + 1)..=last {
+            if let Some(envelope) = self.engine.get_entry::<Envelope>(id, index)? {
+                entries.push(Envelope::open(&envelope)?);
+            }
+        }
+        Ok(entries)
+    }
+}
+
+impl Purger {
+    /// Deletes old files, after copying out the little that is live in them. Returns the groups
+    /// that have too many entries there to copy, and should checkpoint.
+    pub fn purge(&self) -> Result<Vec<GroupId>, LogError> {
+        let regions = self.engine.purge_expired_files()?.into_iter().map(Region::from_id);
+        let groups = regions.filter_map(|region| match region {
+            Region::Entries(group) => Some(group),
+            _ => None,
+        });
+        Ok(groups.collect())
+    }
+
+    /// Copies all that is live to new files, and deletes the others. The engine panics if the disk
+    /// fails.
+    pub fn shrink(&self) {
+        self.engine.purge_manager().must_rewrite_append_queue(None, None);
+        self.engine.purge_manager().must_rewrite_rewrite_queue();
+    }
+}
+
+fn trim_through(index: u64) -> Command {
+    Command::Compact { index: index + 1 }
+}
+
+/// A process that was killed between a write and its sync leaves that write readable. The node will
+/// take all that it reads for durable, so it must be.
+fn sync_files(path: &Path) -> io::Result<()> {
+    for file in fs::read_dir(path)? {
+        File::open(file?.path())?.sync_data()?;
+    }
+    File::open(path)?.sync_all()
+}

@@ -1,0 +1,157 @@
+//! The one log that all of a node's replicas share.
+//!
+//! A sync costs about the same however much it covers, so a single thread takes whatever batches
+//! came in during the last sync, writes them as one record and syncs once. The busier the node, the
+//! more each sync carries. The log is read only at start: the node keeps what it needs in memory.
+//!
+//! Space is reclaimed on a second thread, which exists only while it works, so that copying live
+//! data out of old files never delays a commit.
+//!
+//! A write or sync that fails stops the node. After a failed sync nobody knows what the disk holds,
+//! and a second attempt can succeed without having written anything.
+
+mod engine;
+mod region;
+#[cfg(test)]
+mod tests;
+
+use std::io;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use waypoint_node::{Write, WriteNumber};
+
+use crate::inbox::{Inbox, Input};
+use crate::process;
+use crate::usage::Meters;
+use engine::Purger;
+pub use engine::{Log, LogError};
+
+/// No more batches join a sync that carries this much, so that the first of them is not kept waiting.
+const SYNC_BYTES_MAX: usize = 16 << 20;
+
+/// How often old files are looked for while there are writes. The node is asked for checkpoints at
+/// each look, and after nine of them the log gives up and copies the entries instead.
+const PURGE_INTERVAL: Duration = Duration::from_millis(500);
+
+/// After this long without a write, the log shrinks to what is live.
+const IDLE_AFTER: Duration = Duration::from_secs(8);
+
+struct Batch {
+    number: WriteNumber,
+    writes: Vec<Write>,
+}
+
+/// The way to the thread that writes. Its queue is bounded by the node, which takes on no new work
+/// while too much is unsynced.
+pub struct LogWriter {
+    batches: Sender<Batch>,
+    thread: JoinHandle<()>,
+}
+
+impl LogWriter {
+    pub fn start(log: Log, inbox: Arc<Inbox>, meters: Arc<Meters>) -> io::Result<LogWriter> {
+        let (batches, queue) = mpsc::channel();
+        let purged_at = Instant::now();
+        let writer = Writer { log, queue, inbox, meters, purge: None, purged_at, is_shrunk: false };
+        Ok(LogWriter { batches, thread: process::spawn_vital("log", move || writer.run())? })
+    }
+
+    /// The inbox hears when it is durable.
+    pub fn store(&self, number: WriteNumber, writes: Vec<Write>) {
+        // The thread outlives this sender, or the process has aborted.
+        let _ = self.batches.send(Batch { number, writes });
+    }
+
+    /// Returns when everything has been written, and the files are closed.
+    pub fn finish(self) {
+        drop(self.batches);
+        let _ = self.thread.join();
+    }
+}
+
+struct Writer {
+    log: Log,
+    queue: Receiver<Batch>,
+    inbox: Arc<Inbox>,
+    meters: Arc<Meters>,
+    purge: Option<JoinHandle<()>>,
+    purged_at: Instant,
+    /// Whether nothing has been written since the log was shrunk.
+    is_shrunk: bool,
+}
+
+impl Writer {
+    fn run(mut self) {
+        loop {
+            let next = if !self.is_shrunk && self.log.is_mostly_garbage() {
+                self.queue.recv_timeout(IDLE_AFTER)
+            } else {
+                self.queue.recv().map_err(RecvTimeoutError::from)
+            };
+            match next {
+                Ok(first) => self.commit(first),
+                Err(RecvTimeoutError::Timeout) => {
+                    self.is_shrunk = self.start_purger(|purger| purger.shrink());
+                }
+                Err(RecvTimeoutError::Disconnected) => break,
+            }
+        }
+        if let Some(purge) = self.purge {
+            let _ = purge.join();
+        }
+    }
+
+    fn commit(&mut self, first: Batch) {
+        let Batch { mut number, mut writes } = first;
+        let mut size_bytes: usize = writes.iter().map(Write::size_bytes).sum();
+        while size_bytes < SYNC_BYTES_MAX
+            && let Ok(next) = self.queue.try_recv()
+        {
+            size_bytes += next.writes.iter().map(Write::size_bytes).sum::<usize>();
+            number = next.number;
+            writes.extend(next.writes);
+        }
+
+        let written_bytes = self.log.write_and_sync(&writes).unwrap_or_else(|error| fail(&error));
+        self.inbox.push(Input::Synced(number));
+        if written_bytes > 0 {
+            self.meters.count_sync(written_bytes);
+            self.is_shrunk = false;
+        }
+        if self.purged_at.elapsed() > PURGE_INTERVAL && self.log.is_large() {
+            self.purge();
+        }
+    }
+
+    fn purge(&mut self) {
+        let inbox = Arc::clone(&self.inbox);
+        self.start_purger(move |purger| {
+            let groups = purger.purge().unwrap_or_else(|error| fail(&error));
+            if !groups.is_empty() {
+                inbox.push(Input::CheckpointsWanted(groups));
+            }
+        });
+    }
+
+    /// Returns whether it started, which it does not while the last one is still at work.
+    fn start_purger(&mut self, work: impl FnOnce(Purger) + Send + 'static) -> bool {
+        if self.purge.as_ref().is_some_and(|purge| !purge.is_finished()) {
+            return false;
+        }
+        let purger = self.log.purger();
+        self.purged_at = Instant::now();
+        self.purge = process::spawn_vital("purge", move || work(purger))
+            .inspect_err(|error| tracing::warn!("cannot start to free old log files: {error}"))
+            .ok();
+        self.purge.is_some()
+    }
+}
+
+fn fail(error: &LogError) -> ! {
+    process::halt(format_args!(
+        "its log cannot be written: {error}. Free or replace the disk, then start it again"
+    ))
+}

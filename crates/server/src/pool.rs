@@ -1,0 +1,116 @@
+//! A few threads for work that is too long for the node's own.
+//!
+//! Threads start only when there is work that no idle thread can take, and end when there has been
+//! none for a while, so that hundreds of quiet nodes on one machine have none. Work is taken in the
+//! order it came. The queue has no bound of its own: the node bounds the jobs that it has out.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::{Condvar, Mutex};
+
+use crate::process;
+
+/// How long a thread waits for more work before it ends.
+const MAX_IDLE_TIME: Duration = Duration::from_secs(10);
+
+type Task = Box<dyn FnOnce() + Send>;
+
+pub struct Pool {
+    shared: Arc<Shared>,
+}
+
+struct Shared {
+    name: &'static str,
+    max_threads: usize,
+    niceness: i32,
+    state: Mutex<State>,
+    task_queued: Condvar,
+}
+
+#[derive(Default)]
+struct State {
+    tasks: VecDeque<Task>,
+    threads: usize,
+    idle_threads: usize,
+}
+
+impl Pool {
+    pub fn new(name: &'static str, max_threads: usize, niceness: i32) -> Pool {
+        let shared = Shared {
+            name,
+            max_threads,
+            niceness,
+            state: Mutex::default(),
+            task_queued: Condvar::new(),
+        };
+        Pool { shared: Arc::new(shared) }
+    }
+
+    pub fn run(&self, task: impl FnOnce() + Send + 'static) {
+        let mut state = self.shared.state.lock();
+        state.tasks.push_back(Box::new(task));
+        self.shared.task_queued.notify_one();
+        if state.tasks.len() <= state.idle_threads || state.threads == self.shared.max_threads {
+            return;
+        }
+
+        let shared = Arc::clone(&self.shared);
+        match process::spawn_vital(shared.name, move || shared.work()) {
+            Ok(_) => state.threads += 1,
+            Err(error) if state.threads == 0 => {
+                process::halt(format_args!("cannot start a thread: {error}"))
+            }
+            // The threads that exist will get to the task.
+            Err(_) => {}
+        }
+    }
+}
+
+impl Shared {
+    fn work(&self) {
+        process::lower_thread_priority(self.niceness);
+        while let Some(task) = self.next_task() {
+            task();
+        }
+    }
+
+    fn next_task(&self) -> Option<Task> {
+        let mut state = self.state.lock();
+        state.idle_threads += 1;
+        self.task_queued.wait_while_for(&mut state, |state| state.tasks.is_empty(), MAX_IDLE_TIME);
+        state.idle_threads -= 1;
+
+        let task = state.tasks.pop_front();
+        if task.is_none() {
+            state.threads -= 1;
+        }
+        task
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::{Barrier, mpsc};
+
+    use super::*;
+
+    #[test]
+    fn threads_start_as_they_are_needed_and_no_further() {
+        let pool = Pool::new("test", 3, 0);
+        assert_eq!(pool.shared.state.lock().threads, 0);
+
+        let (done, finished) = mpsc::channel();
+        let three_at_once = Arc::new(Barrier::new(3));
+        for _ in 0..30 {
+            let (done, three_at_once) = (done.clone(), Arc::clone(&three_at_once));
+            pool.run(move || {
+                three_at_once.wait();
+                done.send(()).unwrap();
+            });
+        }
+        assert_eq!(finished.iter().take(30).count(), 30);
+        assert_eq!(pool.shared.state.lock().threads, 3);
+    }
+}

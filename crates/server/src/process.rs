@@ -1,0 +1,89 @@
+//! What the server asks of the operating system for the process as a whole, and for its threads.
+
+use std::fmt::Display;
+use std::io;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::thread::{self, JoinHandle};
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use tracing_subscriber::EnvFilter;
+
+/// The environment variable that says what to log, as in `WAYPOINT_LOG=debug`.
+const LOG_VARIABLE: &str = "WAYPOINT_LOG";
+const DEFAULT_LOG_FILTER: &str = "warn";
+
+/// Plenty for a connection to each node and many clients, and below what any system allows at most.
+const WANTED_OPEN_FILES: u64 = 65_536;
+
+/// As much as a main thread has. Pages that are never touched cost nothing.
+const STACK_BYTES: usize = 8 << 20;
+
+/// Sends `tracing` events to standard error, unless the embedding program already takes them.
+pub fn start_logging() {
+    let filter = EnvFilter::try_from_env(LOG_VARIABLE)
+        .unwrap_or_else(|_| EnvFilter::new(DEFAULT_LOG_FILTER));
+    let _ = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr).try_init();
+}
+
+/// The usual limit of 1,024 is less than a node of a large cluster needs for its peers alone.
+pub fn raise_open_file_limit() {
+    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
+    let wanted = maximum.map_or(WANTED_OPEN_FILES, |maximum| maximum.min(WANTED_OPEN_FILES));
+    if current.is_some_and(|current| current < wanted)
+        && let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: Some(wanted), maximum })
+    {
+        tracing::warn!("could not raise the limit on open files to {wanted}: {error}");
+    }
+}
+
+/// Starts a thread without which the node cannot work: if it panics, the process aborts. A node
+/// that limped on would still look alive to its peers, whereas a dead one is replaced at once.
+pub fn spawn_vital(
+    name: &'static str,
+    body: impl FnOnce() + Send + 'static,
+) -> io::Result<JoinHandle<()>> {
+    thread::Builder::new().name(name.into()).stack_size(STACK_BYTES).spawn(move || {
+        if catch_unwind(AssertUnwindSafe(body)).is_err() {
+            tracing::error!(
+                "the {name} thread panicked, so this node stops. This is a bug: please report it"
+            );
+            std::process::abort();
+        }
+    })
+}
+
+/// Stops the node for a reason outside it, such as a full disk.
+pub fn halt(reason: impl Display) -> ! {
+    tracing::error!("this node stops: {reason}");
+    std::process::exit(1);
+}
+
+/// Makes the calling thread yield to the others. Only Linux gives each thread its own priority.
+pub fn lower_thread_priority(niceness: i32) {
+    if cfg!(target_os = "linux") {
+        let _ = rustix::process::nice(niceness);
+    }
+}
+
+/// SIGTERM and SIGINT, which are caught from the moment that this is made.
+pub struct StopSignals {
+    terminate: Signal,
+    interrupt: Signal,
+}
+
+impl StopSignals {
+    pub fn catch() -> io::Result<StopSignals> {
+        Ok(StopSignals {
+            terminate: signal(SignalKind::terminate())?,
+            interrupt: signal(SignalKind::interrupt())?,
+        })
+    }
+
+    pub async fn wait(mut self) {
+        tokio::select! {
+            _ = self.terminate.recv() => {}
+            _ = self.interrupt.recv() => {}
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! Starting a node, and stopping it.
+
+use std::io;
+use std::num::NonZero;
+use std::path::Path;
+use std::sync::Arc;
+use std::thread;
+
+use tokio::runtime::{self, Runtime};
+use waypoint_config::{Cluster, is_loopback};
+use waypoint_node::{ClusterMap, Node, NodeEntry, NodeId, Settings};
+
+use crate::clock::Clock;
+use crate::data_directory::{DataDirectory, Identity};
+use crate::driver::{Driver, Workers};
+use crate::error::ServeError;
+use crate::handle::NodeHandle;
+use crate::inbox::{Inbox, Input};
+use crate::log::{Log, LogWriter};
+use crate::process::{self, StopSignals};
+use crate::transport::Transport;
+use crate::usage::Meters;
+
+/// More would outrun the one thread that they all feed.
+const NETWORK_THREADS_MAX: usize = 4;
+const STEP_THREADS_MAX: usize = 8;
+
+/// Runs the node named `name` of the cluster in `cluster_directory`, with all of its state under
+/// `data_path`, until SIGTERM or SIGINT.
+pub fn serve(cluster_directory: &Path, name: &str, data_path: &Path) -> Result<(), ServeError> {
+    process::start_logging();
+    process::raise_open_file_limit();
+    let cluster = Cluster::open(cluster_directory)?;
+    let id = cluster.find_node(name)?;
+    let identity = Identity::new(cluster.id().to_string(), name.to_owned());
+    let data = DataDirectory::claim(data_path, &identity)?;
+
+    let cores = share_of_cores(cluster.map(), id);
+    let runtime = network_runtime(cores)?;
+    let outcome = runtime.block_on(run(&cluster, id, &data, cores));
+    runtime.shutdown_background();
+    outcome
+}
+
+async fn run(
+    cluster: &Cluster,
+    id: NodeId,
+    data: &DataDirectory,
+    cores: usize,
+) -> Result<(), ServeError> {
+    let stop = StopSignals::catch()?;
+    let map = Arc::new(cluster.map().clone());
+    let clock = Clock::start();
+    let (log, node) = recover(&map, id, data, &clock)?;
+
+    // The ports open only now, so that peers and clients turn elsewhere while a long log is read.
+    let inbox = Arc::new(Inbox::default());
+    let meters = Arc::new(Meters::default());
+    let sink = Arc::clone(&inbox);
+    let transport =
+        Arc::new(Transport::start(cluster, id, move |event| sink.push(Input::Transport(event)))?);
+    let _handle =
+        NodeHandle::new(id, map, Arc::clone(&inbox), Arc::clone(&meters), Arc::clone(&transport));
+
+    let driver = Driver {
+        node,
+        clock,
+        inbox: Arc::clone(&inbox),
+        log: LogWriter::start(log, Arc::clone(&inbox), meters)?,
+        transport,
+        workers: Workers::new(cores.min(STEP_THREADS_MAX)),
+        responders: Default::default(),
+    };
+    let thread = process::spawn_vital("node", move || driver.run())?;
+    tracing::info!("{id} is serving");
+
+    stop.wait().await;
+    inbox.push(Input::Stop);
+    let _ = thread.join();
+    tracing::info!("{id} has stopped");
+    Ok(())
+}
+
+fn recover(
+    map: &Arc<ClusterMap>,
+    id: NodeId,
+    data: &DataDirectory,
+    clock: &Clock,
+) -> Result<(Log, Node), ServeError> {
+    let path = data.log_path();
+    let replicas = map.places.iter().filter(|place| place.replicas.contains(&id)).count();
+    let (log, stored) =
+        Log::open(&path, replicas).map_err(|source| ServeError::LogUnreadable { path, source })?;
+
+    let mut seed = [0; 32];
+    getrandom::fill(&mut seed).map_err(|error| io::Error::other(error.to_string()))?;
+    let node = Node::new(Settings::default(), id, Arc::clone(map), stored, seed, clock.now())?;
+    Ok((log, node))
+}
+
+/// This machine's cores, divided among the cluster's nodes that run on it.
+fn share_of_cores(map: &ClusterMap, id: NodeId) -> usize {
+    let cores = thread::available_parallelism().map_or(1, NonZero::get);
+    let Some(me) = map.node(id) else { return cores };
+    let is_here = |node: &&NodeEntry| node.host == me.host || is_loopback(&node.host);
+    (cores / map.nodes.iter().filter(is_here).count()).max(1)
+}
+
+/// With a core or two to itself, a node does its networking on the thread that called `serve`.
+fn network_runtime(cores: usize) -> io::Result<Runtime> {
+    match cores.div_ceil(2).min(NETWORK_THREADS_MAX) {
+        1 => runtime::Builder::new_current_thread().enable_all().build(),
+        threads => runtime::Builder::new_multi_thread()
+            .worker_threads(threads)
+            .thread_name("network")
+            .enable_all()
+            .build(),
+    }
+}
