@@ -1,7 +1,9 @@
 //! The options that set an agent's budget, shared by the commands that start agents.
 
 use bytesize::ByteSize;
+use waypoint_client::api;
 use waypoint_machine::Budget;
+use waypoint_place::Limits;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Budget")]
@@ -12,10 +14,25 @@ pub struct BudgetOptions {
     /// Memory for each agent, such as 64MiB
     #[arg(long, value_name = "SIZE", default_value_t = ByteSize(Budget::default().memory_bytes))]
     max_memory: ByteSize,
+    /// How many children each agent may have
+    #[arg(long, value_name = "COUNT", default_value_t = Limits::default().children)]
+    max_children: u64,
+    /// How many unreceived messages each agent may have
+    #[arg(long, value_name = "COUNT", default_value_t = Limits::default().mailbox)]
+    max_mailbox: u64,
 }
 
 impl BudgetOptions {
     pub fn budget(&self) -> Budget {
         Budget { fuel: self.fuel, memory_bytes: self.max_memory.as_u64() }
+    }
+
+    pub fn limits(&self) -> api::Limits {
+        api::Limits {
+            fuel: Some(self.fuel),
+            memory_bytes: Some(self.max_memory.as_u64()),
+            children: Some(self.max_children),
+            mailbox: Some(self.max_mailbox),
+        }
     }
 }

@@ -4,7 +4,6 @@ use std::io::{self, IsTerminal, Write};
 use std::process::ExitCode;
 
 use waypoint_compiler::{BuildError, Diagnostics};
-use waypoint_machine::Failure;
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -14,17 +13,24 @@ pub enum Error {
     /// The source is not a program.
     #[error("{}", .0.render(errors_are_in_colour()))]
     Compile(Diagnostics),
-    /// The program ran, and failed.
-    #[error("{}", .0.traceback.trim_end())]
-    Program(Box<Failure>),
+    /// The program ran, and failed with this report.
+    #[error("{}", .0.trim_end())]
+    Program(String),
     /// The work failed, through no fault of the program's.
     #[error("error: {0}")]
     Work(String),
     #[error("error: cannot write to standard output: {0}")]
     Output(io::Error),
+    /// By the signal with this number.
+    #[error("interrupted")]
+    Interrupted(u8),
 }
 
 impl Error {
+    fn judged(is_bad_input: bool, error: impl ToString) -> Error {
+        if is_bad_input { Error::Input(error.to_string()) } else { Error::Work(error.to_string()) }
+    }
+
     pub fn report(&self) -> ExitCode {
         // A reader that has seen enough, such as `head`, needs no message.
         let reader_left =
@@ -36,6 +42,8 @@ impl Error {
         match self {
             Error::Program(_) | Error::Work(_) | Error::Output(_) => ExitCode::from(1),
             Error::Input(_) | Error::Compile(_) => ExitCode::from(2),
+            // As a shell would report it.
+            Error::Interrupted(signal) => ExitCode::from(128 + signal),
         }
     }
 }
@@ -44,10 +52,40 @@ impl From<BuildError> for Error {
     fn from(error: BuildError) -> Error {
         match error {
             BuildError::Compile(diagnostics) => Error::Compile(diagnostics),
-            BuildError::Failed { failure, .. } => Error::Program((*failure).into()),
+            BuildError::Failed { failure, .. } => Error::Program(failure.traceback.clone()),
             BuildError::Read { .. } => Error::Input(error.to_string()),
             _ => Error::Work(error.to_string()),
         }
+    }
+}
+
+impl From<waypoint_client::Error> for Error {
+    fn from(error: waypoint_client::Error) -> Error {
+        Error::judged(error.is_bad_input(), error)
+    }
+}
+
+impl From<waypoint_config::Error> for Error {
+    fn from(error: waypoint_config::Error) -> Error {
+        Error::judged(!matches!(error, waypoint_config::Error::Credentials(_)), error)
+    }
+}
+
+impl From<waypoint_server::ServeError> for Error {
+    fn from(error: waypoint_server::ServeError) -> Error {
+        Error::judged(error.is_bad_input(), error)
+    }
+}
+
+impl From<waypoint_local::Error> for Error {
+    /// A child's exit status has already said whose fault it was.
+    fn from(error: waypoint_local::Error) -> Error {
+        use waypoint_local::Error::{Died, Init, NoPorts};
+        let is_bad_input = match &error {
+            Died { status, .. } => status.code() == Some(2),
+            other => matches!(other, Init(_) | NoPorts { .. }),
+        };
+        Error::judged(is_bad_input, error)
     }
 }
 

@@ -5,8 +5,12 @@
 
 mod budget;
 mod command;
+mod connection;
 mod error;
+mod input;
 mod output;
+mod program;
+mod report;
 
 use std::process::ExitCode;
 
@@ -18,12 +22,15 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[derive(Parser)]
 #[command(version, about)]
 struct Options {
+    #[command(flatten)]
+    cluster: connection::ClusterOption,
     #[command(subcommand)]
     command: command::Command,
 }
 
 fn main() -> ExitCode {
-    match Options::parse().command.run() {
+    let options = Options::parse();
+    match options.command.run(&options.cluster) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => error.report(),
     }

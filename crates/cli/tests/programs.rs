@@ -15,6 +15,7 @@ fn run_with_stdout(source: &str, arguments: &[&str], stdout: Stdio) -> Run {
     let directory = TempDir::new().unwrap();
     std::fs::write(directory.path().join("job.py"), source).unwrap();
     let mut command = Command::new(env!("CARGO_BIN_EXE_waypoint"));
+    command.env_remove("WAYPOINT_CLUSTER");
     let output = command.args(arguments).current_dir(&directory).stdout(stdout).output().unwrap();
     let text = |bytes| String::from_utf8(bytes).unwrap();
     Run { status: output.status.code(), stdout: text(output.stdout), stderr: text(output.stderr) }
@@ -29,7 +30,9 @@ impl Run {
     fn expect(&self, status: i32, stdout: &str, in_stderr: &str) {
         assert_eq!((self.status, self.stdout.as_str()), (Some(status), stdout), "{self:?}");
         assert!(self.stderr.contains(in_stderr), "{self:?}");
-        assert_eq!(self.stderr.is_empty(), in_stderr.is_empty(), "{self:?}");
+        // On a slow machine, any command may say what it is waiting for.
+        let is_quiet = self.stderr.lines().all(|line| line.starts_with("waiting"));
+        assert_eq!(is_quiet, in_stderr.is_empty(), "{self:?}");
     }
 }
 
@@ -94,16 +97,19 @@ fn a_closed_pipe_ends_the_run_quietly() {
 }
 
 #[test]
-fn the_clock_and_randomness_need_no_cluster() {
+fn main_has_a_clock_and_randomness() {
     let source = "import waypoint as w\ndef main():\n start = w.now(); w.sleep(0.01)\n \
                   return w.now() > start, 0 <= w.random() < 1, len(w.randbytes(5))";
     waypoint(source, &["run", "job.py"]).expect(0, "[true,true,5]\n", "");
 }
 
 #[test]
-fn a_call_that_needs_a_cluster_says_so_at_its_line() {
-    let source = "from waypoint import travel\ndef main():\n travel('depot-1')";
-    let run = waypoint(source, &["run", "job.py"]);
-    run.expect(1, "", "needs a cluster");
-    run.expect(1, "", "travel('depot-1')");
+fn the_throwaway_cluster_has_the_places_asked_for() {
+    let source = "import waypoint as w\ndef main():\n w.travel(w.places()[-1])\n return w.here()";
+    waypoint(source, &["run", "job.py"]).expect(0, "\"depot-3\"\n", "");
+    waypoint(source, &["run", "job.py", "--places", "2", "--nodes", "3"]).expect(
+        0,
+        "\"depot-1\"\n",
+        "",
+    );
 }

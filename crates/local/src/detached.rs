@@ -64,6 +64,15 @@ impl Detached {
         self.started.iter_mut().try_for_each(Serve::check)
     }
 
+    /// Stops the nodes that were started, and leaves those that were found.
+    pub fn undo(self) {
+        for mut serve in self.started {
+            // These fail only for a process that is gone already.
+            let _ = serve.child.kill();
+            let _ = serve.child.wait();
+        }
+    }
+
     pub fn started_count(&self) -> usize {
         self.started.len()
     }

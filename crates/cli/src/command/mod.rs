@@ -1,8 +1,18 @@
 //! One file for each command.
 
+mod cancel;
 mod check;
+mod cluster;
+mod forget;
+mod launch;
+mod place;
+mod results;
 mod run;
+mod serve;
+mod status;
+mod table;
 
+use crate::connection::ClusterOption;
 use crate::error::Error;
 
 #[derive(clap::Subcommand)]
@@ -11,13 +21,43 @@ pub enum Command {
     Check(check::Check),
     /// Run a program's top level and then its `main`, printing its output and its result
     Run(run::Run),
+    /// Launch an agent for each line of input, and print its id once it is durable
+    Launch(launch::Launch),
+    /// Print the outcomes of a batch's launches
+    Results(results::Results),
+    /// Cancel a batch, or one launch of it
+    Cancel(cancel::Cancel),
+    /// Free the outcomes of a batch that has ended
+    Forget(forget::Forget),
+    /// Create, load and dump the places' tables
+    #[command(subcommand)]
+    Table(table::Table),
+    /// Make a cluster, and start and stop its nodes on this machine
+    #[command(subcommand)]
+    Cluster(cluster::Cluster),
+    /// Run one node in the foreground
+    Serve(serve::Serve),
+    /// Show the nodes, and what each place holds
+    Status(status::Status),
+    /// Change a place
+    #[command(subcommand)]
+    Place(place::Place),
 }
 
 impl Command {
-    pub fn run(self) -> Result<(), Error> {
+    pub fn run(self, named: &ClusterOption) -> Result<(), Error> {
         match self {
             Command::Check(check) => check.run(),
-            Command::Run(run) => run.run(),
+            Command::Run(run) => run.run(named),
+            Command::Launch(launch) => launch.run(named),
+            Command::Results(results) => results.run(named),
+            Command::Cancel(cancel) => cancel.run(named),
+            Command::Forget(forget) => forget.run(named),
+            Command::Table(table) => table.run(named),
+            Command::Cluster(cluster) => cluster.run(),
+            Command::Serve(serve) => serve.run(),
+            Command::Status(status) => status.run(named),
+            Command::Place(place) => place.run(named),
         }
     }
 }

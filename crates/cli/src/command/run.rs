@@ -1,20 +1,26 @@
-//! `waypoint run`: builds a program, and runs its `main` in this process.
+//! `waypoint run`: builds a program, and follows one launch of it from start to end.
 //!
-//! There are no places here, so of the machine's requests only those for the clock and for
-//! randomness can be answered.
+//! The launch has a batch to itself, under a random name. On a named cluster the batch is forgotten
+//! afterwards, and cancelled first if the run was cut short. A throwaway cluster simply goes.
 
-use std::path::PathBuf;
-use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
 
-use waypoint_compiler::{BuildError, Built, Sources};
-use waypoint_machine::{Answer, Ending, Machine, Output, Program, Request, Stop};
+use futures_util::{TryStreamExt, stream};
+use waypoint_client::Client;
+use waypoint_client::api::{Json, Launch, Limits, Outcome};
+use waypoint_local::{Shape, Throwaway};
+use waypoint_machine::Module;
 
 use crate::budget::BudgetOptions;
+use crate::connection::{self, ClusterOption, Interrupts};
 use crate::error::Error;
-use crate::output;
+use crate::{output, program, report};
 
-const MAIN_HANDLE: &[u8] = b"main";
+const LAUNCH_ID: &str = "main";
+
+/// Tidying up needs every place, and one that is down must not keep the user waiting.
+const TIDY_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct Run {
@@ -22,93 +28,123 @@ pub struct Run {
     file: PathBuf,
     /// The arguments of `main`, each a JSON value
     #[arg(value_name = "JSON_ARG", value_parser = json_argument, allow_negative_numbers = true)]
-    arguments: Vec<String>,
+    arguments: Vec<Json>,
+    /// Places in the throwaway cluster that is used when none is named
+    #[arg(long, value_name = "N", default_value_t = 4)]
+    places: usize,
+    /// Processes in that cluster
+    #[arg(long, value_name = "N", default_value_t = 1)]
+    nodes: usize,
     #[command(flatten)]
     budget: BudgetOptions,
 }
 
+struct Job {
+    modules: Vec<Module>,
+    batch: String,
+    arguments: Json,
+    limits: Limits,
+}
+
 impl Run {
-    pub fn run(self) -> Result<(), Error> {
-        let program = Program::link(&self.build()?.modules).map_err(BuildError::from)?;
-        if program.has_main() {
-            return self.run_main(Arc::new(program));
+    pub fn run(self, named: &ClusterOption) -> Result<(), Error> {
+        let built = program::build(&self.file, self.budget.budget(), output::write)?;
+        if !built.has_main {
+            let is_complete = self.arguments.is_empty();
+            return if is_complete { Ok(()) } else { Err(program::lacks_main(&self.file)) };
         }
-        if self.arguments.is_empty() {
-            return Ok(());
-        }
-        let file = self.file.display();
-        Err(Error::Input(format!("{file} has no `main` to take the arguments: define one")))
-    }
-
-    /// Prints what the top levels printed, even if one of them failed.
-    fn build(&self) -> Result<Built, Error> {
-        let built = waypoint_compiler::build(&Sources::at(&self.file), self.budget.budget());
-        if let Ok(Built { output, .. }) | Err(BuildError::Failed { output, .. }) = &built {
-            output::write(output)?;
-        }
-        Ok(built?)
-    }
-
-    fn run_main(&self, program: Arc<Program>) -> Result<(), Error> {
-        let arguments = format!("[{}]", self.arguments.join(","));
-        let mut machine = Machine::launch(program, &arguments, MAIN_HANDLE, self.budget.budget())
-            .map_err(|failure| Error::Program(failure.into()))?;
-        loop {
-            let stop = machine.run();
-            print_output(&mut machine)?;
-            match stop {
-                Stop::Request(request) => self.answer(&mut machine, request)?,
-                Stop::Ended(Ending::Json(result)) if result == "null" => return Ok(()),
-                Stop::Ended(Ending::Json(result)) => return output::write(&(result + "\n")),
-                Stop::Failed(failure) => return Err(Error::Program(failure.into())),
-                other => return Err(Error::Work(format!("`main` stopped oddly: {other:?}"))),
-            }
-        }
-    }
-
-    fn answer(&self, machine: &mut Machine, request: Request) -> Result<(), Error> {
-        let answer = match request {
-            Request::Now => Answer::Number(now_seconds()),
-            Request::Random { bytes } => Answer::Bytes(random_bytes(bytes)?.into()),
-            Request::Sleep { seconds } => {
-                let duration = Duration::try_from_secs_f64(seconds.max(0.0));
-                std::thread::sleep(duration.unwrap_or(Duration::MAX));
-                // A wait ends a step, and fuel is for each step.
-                machine.refuel(self.budget.budget().fuel);
-                Answer::Done
-            }
-            _ => {
-                let reason = "this call needs a cluster, and this build of Waypoint has none";
-                return Err(Error::Program(machine.failure("Unsupported", reason).into()));
-            }
+        let job = Job {
+            modules: built.modules,
+            batch: random_batch_name()?,
+            arguments: Json::of(&self.arguments).map_err(waypoint_client::Error::from)?,
+            limits: self.budget.limits(),
         };
-        machine.resume(answer);
-        Ok(())
+        let shape = Shape { nodes: self.nodes, places: self.places, capacity: None };
+        let outcome = match named.directory() {
+            Some(directory) => connection::block_on(job.run_on_named(directory))?,
+            None => connection::block_on(job.run_on_throwaway(shape))?,
+        };
+        conclude(&outcome)
     }
 }
 
-fn print_output(machine: &mut Machine) -> Result<(), Error> {
-    machine.take_output().iter().try_for_each(|piece| match piece {
-        Output::Text(text) => output::write(text),
-        Output::Import(_) => Ok(()),
-    })
-}
-
-/// To a microsecond, as the language promises.
-fn now_seconds() -> f64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as f64 / 1e6
-}
-
-fn random_bytes(count: usize) -> Result<Vec<u8>, Error> {
-    let mut bytes = vec![0; count];
-    getrandom::fill(&mut bytes).map_err(|error| Error::Work(format!("no randomness: {error}")))?;
-    Ok(bytes)
-}
-
-/// Checks the text but keeps it as it is, so that big integers and the order of keys survive.
-fn json_argument(text: &str) -> Result<String, String> {
-    match serde_json::from_str::<serde::de::IgnoredAny>(text) {
-        Ok(_) => Ok(text.to_owned()),
-        Err(error) => Err(format!("it is not JSON: {error}. Write a string as '\"text\"'")),
+impl Job {
+    async fn run_on_throwaway(&self, shape: Shape) -> Result<Outcome, Error> {
+        let mut interrupts = Interrupts::catch()?;
+        let mut cluster = Throwaway::start(&connection::this_binary()?, shape)?;
+        let client = connection::connect(cluster.directory()).await?;
+        tokio::select! {
+            outcome = self.launch_and_follow(&client) => outcome,
+            error = interrupts.next() => Err(error),
+            error = connection::watch(|| cluster.check()) => Err(error),
+        }
     }
+
+    async fn run_on_named(&self, directory: &Path) -> Result<Outcome, Error> {
+        let mut interrupts = Interrupts::catch()?;
+        let client = connection::connect(directory).await?;
+        let outcome = tokio::select! {
+            outcome = self.launch_and_follow(&client) => outcome,
+            error = interrupts.next() => Err(error),
+        };
+        let is_running = matches!(outcome, Err(Error::Interrupted(_) | Error::Output(_)));
+        if outcome.is_ok() || is_running {
+            let is_tidy = tokio::select! {
+                tidied = self.tidy(&client, is_running) => tidied.is_ok(),
+                () = tokio::time::sleep(TIDY_TIMEOUT) => false,
+                _ = interrupts.next() => false,
+            };
+            if !is_tidy {
+                let verb = if is_running { "cancel" } else { "forget" };
+                output::note(&format!("its batch remains: `waypoint {verb} {}`", self.batch));
+            }
+        }
+        outcome
+    }
+
+    async fn launch_and_follow(&self, client: &Client) -> Result<Outcome, Error> {
+        let program = client.put_program(&self.modules).await?;
+        let place = client.places().into_iter().next().unwrap_or_default();
+        let launch = Launch { id: LAUNCH_ID.to_owned(), place, args: self.arguments.clone() };
+        let durable = client.launch(&program, &self.batch, self.limits, stream::iter([launch]));
+        durable.try_collect::<Vec<_>>().await?;
+
+        let mut news = client.follow(&self.batch, LAUNCH_ID);
+        while let Some(progress) = news.try_next().await? {
+            output::write(&progress.output)?;
+            if let Some(outcome) = progress.outcome {
+                return Ok(outcome);
+            }
+        }
+        Err(Error::Work(format!("the launch has no outcome: `waypoint results {}`", self.batch)))
+    }
+
+    async fn tidy(&self, client: &Client, is_running: bool) -> waypoint_client::Result<()> {
+        if is_running {
+            client.cancel(&self.batch, None).await?;
+            client.results(&self.batch, true).try_collect::<Vec<_>>().await?;
+        }
+        client.forget(&self.batch).await
+    }
+}
+
+fn conclude(outcome: &Outcome) -> Result<(), Error> {
+    if let Some(result) = outcome.result.as_ref().filter(|result| !result.is_null()) {
+        output::write(&format!("{result}\n"))?;
+    }
+    if outcome.dead_letters > 0 {
+        let letters = output::count(outcome.dead_letters as usize, "dead letter");
+        output::note(&format!("{letters}: sent to an agent that ended without receiving"));
+    }
+    report::describe_failures(outcome).map_or(Ok(()), |reports| Err(Error::Program(reports)))
+}
+
+fn random_batch_name() -> Result<String, Error> {
+    let bits = getrandom::u64().map_err(|error| Error::Work(format!("no randomness: {error}")))?;
+    Ok(format!("run-{bits:016x}"))
+}
+
+fn json_argument(text: &str) -> Result<Json, String> {
+    Json::parse(text)
+        .map_err(|problem| format!("it is not JSON: {problem}. Write a string as '\"text\"'"))
 }

@@ -1,0 +1,174 @@
+//! `waypoint cluster`: writes a cluster's directory, and starts and stops this machine's nodes.
+
+use std::net::{ToSocketAddrs, UdpSocket};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use waypoint_client::api::NodeStatus;
+use waypoint_config::{DEFAULT_BASE_PORT, DEFAULT_CAPACITY, InitOptions};
+use waypoint_local::Detached;
+use waypoint_node::ClusterMap;
+
+use crate::connection;
+use crate::error::Error;
+use crate::output::{count, note};
+
+const DEFAULT_NODES: u32 = 3;
+const DEFAULT_PLACES: u32 = 4;
+
+const READY_POLL: Duration = Duration::from_millis(25);
+
+#[derive(clap::Subcommand)]
+pub enum Cluster {
+    /// Write a new cluster's configuration and credentials
+    Init(Layout),
+    /// Start this machine's nodes, after `init` if DIR is new, and wait until every place serves
+    Up(Layout),
+    /// Stop this machine's nodes. Their data stays
+    Down {
+        /// The cluster's directory
+        #[arg(value_name = "DIR")]
+        directory: PathBuf,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Layout {
+    /// The cluster's directory
+    #[arg(value_name = "DIR")]
+    directory: PathBuf,
+    #[arg(long, value_name = "N", help = defaulted("How many nodes: n0, n1, …", DEFAULT_NODES))]
+    nodes: Option<u32>,
+    #[arg(long, value_name = "M", help = defaulted("How many places: depot-0, …", DEFAULT_PLACES))]
+    places: Option<u32>,
+    /// The machines over which the nodes are dealt out in turn [default: loopback]
+    #[arg(long, value_name = "H1,H2,…", value_delimiter = ',')]
+    hosts: Vec<String>,
+    #[arg(long, value_name = "P", help = defaulted("The lowest port to use", DEFAULT_BASE_PORT))]
+    base_port: Option<u16>,
+    #[arg(long, value_name = "C", help = defaulted("Agents that fill a place", DEFAULT_CAPACITY))]
+    capacity: Option<u64>,
+}
+
+/// clap's own defaults would hide from `up` whether a flag was given.
+fn defaulted(help: &str, default: impl std::fmt::Display) -> String {
+    format!("{help} [default: {default}]")
+}
+
+impl Cluster {
+    pub fn run(self) -> Result<(), Error> {
+        match self {
+            Cluster::Init(layout) => layout.init().map(drop),
+            Cluster::Up(layout) => up(&layout.open_or_init()?),
+            Cluster::Down { directory } => down(&waypoint_config::Cluster::open(&directory)?),
+        }
+    }
+}
+
+impl Layout {
+    fn init(self) -> Result<waypoint_config::Cluster, Error> {
+        let options = InitOptions {
+            nodes: self.nodes.unwrap_or(DEFAULT_NODES),
+            places: self.places.unwrap_or(DEFAULT_PLACES),
+            hosts: self.hosts,
+            base_port: self.base_port.unwrap_or(DEFAULT_BASE_PORT),
+            capacity: self.capacity.unwrap_or(DEFAULT_CAPACITY),
+        };
+        let cluster = waypoint_config::Cluster::init(&self.directory, &options)?;
+        note(&format!("made a cluster of {} in {}", size(cluster.map()), self.directory.display()));
+        Ok(cluster)
+    }
+
+    /// The command that made a cluster can be repeated to start it again.
+    fn open_or_init(self) -> Result<waypoint_config::Cluster, Error> {
+        if !waypoint_config::Cluster::exists(&self.directory) {
+            return self.init();
+        }
+        let cluster = waypoint_config::Cluster::open(&self.directory)?;
+        let (directory, map) = (self.directory.display(), cluster.map());
+        let differs = |flag: Option<u32>, actual| flag.is_some_and(|flag| flag as usize != actual);
+        if differs(self.nodes, map.nodes.len()) || differs(self.places, map.places.len()) {
+            let remedy = "leave out --nodes and --places, or name a new directory";
+            return Err(Error::Input(format!("{directory} already has {}: {remedy}", size(map))));
+        }
+        if !self.hosts.is_empty() || self.base_port.is_some() || self.capacity.is_some() {
+            note(&format!("{directory} keeps the hosts, ports and capacities that it has"));
+        }
+        Ok(cluster)
+    }
+}
+
+fn up(cluster: &waypoint_config::Cluster) -> Result<(), Error> {
+    let local = local_nodes(cluster.map())?;
+    let mut nodes = Detached::find(cluster.dir())?;
+    if let Err(error) = start(&mut nodes, cluster.dir(), &local) {
+        nodes.undo();
+        return Err(error);
+    }
+    let (started, places) = (count(nodes.started_count(), "node"), cluster.map().places.len());
+    note(&format!("started {started}; serving {}", count(places, "place")));
+    Ok(())
+}
+
+fn start(nodes: &mut Detached, directory: &Path, local: &[String]) -> Result<(), Error> {
+    let binary = connection::this_binary()?;
+    nodes.start(&binary, local)?;
+    connection::block_on(async {
+        tokio::select! {
+            ready = wait_until_ready(directory, local) => ready,
+            error = connection::watch(|| nodes.check(&binary)) => Err(error),
+        }
+    })
+}
+
+/// Places can serve without one of their nodes, so that alone would hide a node that fails to start.
+async fn wait_until_ready(directory: &Path, local: &[String]) -> Result<(), Error> {
+    let client = connection::connect(directory).await?;
+    client.wait_for_service().await?;
+    while !are_ready(&client.status().await?.nodes, local) {
+        tokio::time::sleep(READY_POLL).await;
+    }
+    Ok(())
+}
+
+/// Recovery is worth waiting for, as the cluster cannot spare a node until it ends. But it cannot
+/// end while a node elsewhere is down.
+fn are_ready(nodes: &[NodeStatus], local: &[String]) -> bool {
+    if nodes.iter().all(|node| node.up) {
+        return nodes.iter().all(|node| node.recovering == Some(0));
+    }
+    nodes.iter().all(|node| node.up || !local.contains(&node.name))
+}
+
+fn down(cluster: &waypoint_config::Cluster) -> Result<(), Error> {
+    let names: Vec<String> = cluster.map().nodes.iter().map(|node| node.name.clone()).collect();
+    let stopped = Detached::find(cluster.dir())?.stop(&names)?;
+    note(&format!("stopped {}", count(stopped, "node")));
+    Ok(())
+}
+
+fn local_nodes(map: &ClusterMap) -> Result<Vec<String>, Error> {
+    let mut hosts: Vec<&str> = map.nodes.iter().map(|node| node.host.as_str()).collect();
+    hosts.sort_unstable();
+    hosts.dedup();
+    let (here, elsewhere): (Vec<&str>, _) = hosts.iter().partition(|host| is_this_machine(host));
+    if here.is_empty() {
+        return Err(Error::Input(format!(
+            "this machine is none of the cluster's hosts ({}): run this on each of them, or \
+             name a node with `waypoint serve`",
+            elsewhere.join(", ")
+        )));
+    }
+    let local = map.nodes.iter().filter(|node| here.contains(&node.host.as_str()));
+    Ok(local.map(|node| node.name.clone()).collect())
+}
+
+/// Only a machine's own addresses can be bound.
+fn is_this_machine(host: &str) -> bool {
+    let addresses = (host, 0).to_socket_addrs();
+    addresses.is_ok_and(|mut addresses| addresses.any(|address| UdpSocket::bind(address).is_ok()))
+}
+
+fn size(map: &ClusterMap) -> String {
+    format!("{} and {}", count(map.nodes.len(), "node"), count(map.places.len(), "place"))
+}

@@ -1,0 +1,50 @@
+//! `waypoint launch`: lines of launches in, and a line out for each once it is durable.
+
+use std::path::PathBuf;
+
+use futures_util::TryStreamExt;
+use waypoint_client::api;
+
+use crate::budget::BudgetOptions;
+use crate::connection::ClusterOption;
+use crate::error::Error;
+use crate::input::Input;
+use crate::{output, program};
+
+#[derive(clap::Args)]
+#[command(after_help = r#"Each line of input is {"id": "a1", "place": "depot-0", "args": […]}.
+An id that the batch already has is acknowledged again, and makes no second agent."#)]
+pub struct Launch {
+    /// The program's main file
+    file: PathBuf,
+    /// The name by which these launches' results are read
+    #[arg(long)]
+    batch: String,
+    #[command(flatten)]
+    budget: BudgetOptions,
+}
+
+#[derive(serde::Serialize)]
+struct Acknowledgement {
+    id: String,
+}
+
+impl Launch {
+    pub fn run(self, named: &ClusterOption) -> Result<(), Error> {
+        let built = program::build(&self.file, self.budget.budget(), |printed| {
+            printed.lines().for_each(output::note);
+            Ok(())
+        })?;
+        if !built.has_main {
+            return Err(program::lacks_main(&self.file));
+        }
+        named.with_client(async |client| {
+            let program = client.put_program(&built.modules).await?;
+            let (input, launches) = Input::read(api::Launch::parse);
+            let durable = client.launch(&program, &self.batch, self.budget.limits(), launches);
+            let lines = durable.map_ok(|launch| Acknowledgement { id: launch.id });
+            output::json_lines(lines.map_err(|error| input.locate(error))).await?;
+            input.finish()
+        })
+    }
+}

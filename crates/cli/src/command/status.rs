@@ -1,0 +1,165 @@
+//! `waypoint status`: the cluster in numbers, as JSON or as tables for people.
+
+use waypoint_client::api::{self, NodeStatus, PlaceStatus};
+
+use crate::connection::ClusterOption;
+use crate::error::Error;
+use crate::output;
+
+/// Beyond this, a table shows only the rows that most need attention.
+const ROWS_MAX: usize = 20;
+
+#[derive(clap::Args)]
+pub struct Status {
+    /// Print JSON, with nulls for what cannot be reached
+    #[arg(long)]
+    json: bool,
+    /// First wait until every open place serves
+    #[arg(long)]
+    wait: bool,
+    /// List every node and place, however many there are
+    #[arg(long)]
+    all: bool,
+}
+
+impl Status {
+    pub fn run(self, named: &ClusterOption) -> Result<(), Error> {
+        named.with_client(async |client| {
+            if self.wait {
+                client.wait_for_service().await?;
+            }
+            let status = client.status().await?;
+            if self.json {
+                return output::write(&output::json_line(&status)?);
+            }
+            output::write(&describe(status, if self.all { usize::MAX } else { ROWS_MAX }))
+        })
+    }
+}
+
+fn describe(mut status: api::Status, rows_max: usize) -> String {
+    let summary = summary(&status);
+    if status.nodes.len() > rows_max {
+        status.nodes.sort_by_key(|node| (node.up, node.recovering == Some(0)));
+    }
+    let nodes = status.nodes.iter().map(|node| node_row(node, &status.places));
+    let nodes = table(["NODE", "STATE", "LEADS", "REPLICAS"], 2, nodes, rows_max);
+    if status.places.len() > rows_max {
+        let load = |place: &PlaceStatus| std::cmp::Reverse((place.in_doubt, place.agents));
+        status.places.sort_by_key(|place| (place.leader.is_some(), load(place)));
+    }
+    let headings =
+        ["PLACE", "LEADER", "REPLICAS", "AGENTS", "CAPACITY", "IN DOUBT", "MAILBOXES", "SERVERS"];
+    let places = table(headings, 3, status.places.iter().map(place_row), rows_max);
+    format!("{nodes}\n{places}\n{summary}")
+}
+
+fn summary(status: &api::Status) -> String {
+    let api::Status { nodes, places, totals } = status;
+    let up = nodes.iter().filter(|node| node.up).count();
+    let led = places.iter().filter(|place| place.leader.is_some()).count();
+    let sum = |field: fn(&PlaceStatus) -> Option<u64>| {
+        number(places.iter().filter_map(field).reduce(u64::saturating_add))
+    };
+    let (agents, in_doubt) = (sum(|place| place.agents), sum(|place| place.in_doubt));
+    let (hops, refusals) = (number(totals.hops), number(totals.refusals));
+    format!(
+        "nodes up {up}/{}, places led {led}/{}, agents {agents}, in doubt {in_doubt}\n\
+         hops {hops}, refusals {refusals}, code fetches {} (since each node started)\n",
+        nodes.len(),
+        places.len(),
+        number(totals.code_fetches),
+    )
+}
+
+fn node_row(node: &NodeStatus, places: &[PlaceStatus]) -> [String; 4] {
+    let state = match (node.up, node.recovering) {
+        (false, _) => "down".to_owned(),
+        (true, Some(replicas @ 1..)) => format!("recovering {replicas}"),
+        (true, _) => "up".to_owned(),
+    };
+    let leads = places.iter().filter(|place| place.leader.as_ref() == Some(&node.name)).count();
+    let replicas = places.iter().filter(|place| place.replicas.contains(&node.name)).count();
+    [node.name.clone(), state, leads.to_string(), replicas.to_string()]
+}
+
+fn place_row(place: &PlaceStatus) -> [String; 8] {
+    [
+        place.name.clone(),
+        place.leader.clone().unwrap_or_else(|| "none".to_owned()),
+        place.replicas.join(" "),
+        number(place.agents),
+        number(place.capacity),
+        number(place.in_doubt),
+        number(place.mailboxes),
+        number(place.servers),
+    ]
+}
+
+fn number(value: Option<u64>) -> String {
+    value.map_or_else(|| "-".to_owned(), |value| value.to_string())
+}
+
+/// The first `text_columns` are aligned to the left, and the rest, being numbers, to the right.
+fn table<const COLUMNS: usize>(
+    headings: [&str; COLUMNS],
+    text_columns: usize,
+    rows: impl ExactSizeIterator<Item = [String; COLUMNS]>,
+    rows_max: usize,
+) -> String {
+    let left_out = rows.len().saturating_sub(rows_max);
+    let rows: Vec<_> =
+        [headings.map(str::to_owned)].into_iter().chain(rows.take(rows_max)).collect();
+    let widths: [usize; COLUMNS] =
+        std::array::from_fn(|column| rows.iter().map(|row| row[column].len()).max().unwrap_or(0));
+    let mut text = String::new();
+    for row in &rows {
+        let cells = row.iter().zip(widths).enumerate().map(|(column, (cell, width))| {
+            if column < text_columns {
+                format!("{cell:<width$}")
+            } else {
+                format!("{cell:>width$}")
+            }
+        });
+        text += &(cells.collect::<Vec<_>>().join("  ") + "\n");
+    }
+    if left_out > 0 {
+        text += &format!("… and {left_out} more (--all lists them)\n");
+    }
+    text
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_table_keeps_what_is_in_trouble() {
+        let node = |name: &str, up| NodeStatus { name: name.into(), up, recovering: Some(0) };
+        let place = |name: &str, leader: Option<&str>| PlaceStatus {
+            name: name.into(),
+            leader: leader.map(str::to_owned),
+            replicas: vec!["n1".into()],
+            agents: leader.map(|_| 7),
+            ..PlaceStatus::default()
+        };
+        let status = api::Status {
+            nodes: vec![node("n0", true), node("n1", false)],
+            places: vec![place("depot-0", Some("n0")), place("depot-1", None)],
+            ..api::Status::default()
+        };
+        let expected = "\
+NODE  STATE  LEADS  REPLICAS
+n1    down       0         2
+… and 1 more (--all lists them)
+
+PLACE    LEADER  REPLICAS  AGENTS  CAPACITY  IN DOUBT  MAILBOXES  SERVERS
+depot-1  none    n1             -         -         -          -        -
+… and 1 more (--all lists them)
+
+nodes up 1/2, places led 1/2, agents 7, in doubt -
+hops -, refusals -, code fetches - (since each node started)
+";
+        assert_eq!(describe(status, 1), expected);
+    }
+}

@@ -1,0 +1,95 @@
+//! What the commands that talk to a cluster share: finding it, a runtime, and hearing Ctrl-C.
+
+use std::ffi::OsString;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use tokio::signal::unix::{Signal, SignalKind, signal};
+use waypoint_client::Client;
+
+use crate::error::Error;
+use crate::output;
+
+/// The main thread may block on standard output, so connections have threads of their own.
+const RUNTIME_THREADS: usize = 2;
+
+const WATCH_INTERVAL: Duration = Duration::from_millis(50);
+
+#[derive(clap::Args)]
+pub struct ClusterOption {
+    /// The directory of the cluster to talk to, as `cluster init` wrote it
+    #[arg(long, global = true, env = "WAYPOINT_CLUSTER", value_name = "DIR", display_order = 100)]
+    cluster: Option<OsString>,
+}
+
+impl ClusterOption {
+    pub fn directory(&self) -> Option<&Path> {
+        self.cluster.as_deref().filter(|name| !name.is_empty()).map(Path::new)
+    }
+
+    /// Runs `work` with a client of the named cluster.
+    pub fn with_client(
+        &self,
+        work: impl AsyncFnOnce(Client) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        let unnamed = "no cluster is named: give --cluster DIR, or set WAYPOINT_CLUSTER. \
+                       `waypoint cluster up DIR` starts one";
+        let directory = self.directory().ok_or_else(|| Error::Input(unnamed.to_owned()))?;
+        block_on(async { work(connect(directory).await?).await })
+    }
+}
+
+/// A client that says on standard error what it is waiting for.
+pub async fn connect(directory: &Path) -> Result<Client, Error> {
+    Ok(Client::connect(directory).await?.on_waiting(output::note))
+}
+
+pub fn block_on<T>(work: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    let runtime = builder.worker_threads(RUNTIME_THREADS).enable_all().build();
+    let runtime = runtime.map_err(|error| Error::Work(format!("cannot start threads: {error}")))?;
+    let result = runtime.block_on(work);
+    // Dropping it would wait for any lookup of a host's name.
+    runtime.shutdown_background();
+    result
+}
+
+/// The binary that local nodes run.
+pub fn this_binary() -> Result<PathBuf, Error> {
+    std::env::current_exe()
+        .map_err(|error| Error::Work(format!("cannot find this program's own file: {error}")))
+}
+
+/// Checks on local nodes, and returns only when one has died.
+pub async fn watch(mut check: impl FnMut() -> Result<(), waypoint_local::Error>) -> Error {
+    loop {
+        if let Err(error) = check() {
+            return error.into();
+        }
+        tokio::time::sleep(WATCH_INTERVAL).await;
+    }
+}
+
+/// Once this has been made, SIGINT and SIGTERM no longer end the process, so that it can tidy up.
+pub struct Interrupts {
+    interrupt: Signal,
+    terminate: Signal,
+}
+
+impl Interrupts {
+    pub fn catch() -> Result<Interrupts, Error> {
+        let catch = |kind| {
+            signal(kind).map_err(|error| Error::Work(format!("cannot catch signals: {error}")))
+        };
+        let interrupt = catch(SignalKind::interrupt())?;
+        Ok(Interrupts { interrupt, terminate: catch(SignalKind::terminate())? })
+    }
+
+    pub async fn next(&mut self) -> Error {
+        let kind = tokio::select! {
+            _ = self.interrupt.recv() => SignalKind::interrupt(),
+            _ = self.terminate.recv() => SignalKind::terminate(),
+        };
+        Error::Interrupted(kind.as_raw_value() as u8)
+    }
+}
