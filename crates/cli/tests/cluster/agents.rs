@@ -1,0 +1,48 @@
+//! `waypoint run`: the programs of `tests/agents/` mean on a real cluster what they mean anywhere.
+
+use std::path::Path;
+
+use crate::harness::{Cluster, Running, text, wait_until};
+
+/// Programs in which some agent fails on purpose.
+const FAILING: [&str; 1] = ["failure_stays_inside"];
+
+#[test]
+fn each_agent_prints_what_the_reference_says() {
+    let cluster = Cluster::start(3, 4);
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/agents");
+    let paths = std::fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    let programs: Vec<_> = paths.filter(|path| text(path).ends_with(".py")).collect();
+    assert!(!programs.is_empty());
+    for path in programs {
+        let run = cluster.run(&["run", text(&path)], "");
+        let expected = std::fs::read_to_string(path.with_extension("out")).unwrap();
+        assert_eq!(run.stdout, expected, "{}\n{}", path.display(), run.stderr);
+        let fails = FAILING.iter().any(|name| path.file_stem().unwrap() == *name);
+        assert_eq!(run.status, Some(i32::from(fails)), "{}\n{}", path.display(), run.stderr);
+    }
+}
+
+#[test]
+fn a_report_shows_the_line_the_place_and_the_variables() {
+    let cluster = Cluster::start(1, 2);
+    let source = "from waypoint import travel\ndef main():\n pallets = [17, 4]\n \
+                  travel('depot-1')\n print('there')\n return pallets[2]";
+    cluster.write("job.py", source);
+    let run = cluster.run(&["run", "job.py"], "").fails(1, "IndexError");
+    assert_eq!(run.stdout, "there\n");
+    for expected in ["return pallets[2]", "depot-1", "pallets = [17, 4]"] {
+        assert!(run.stderr.contains(expected), "{}", run.stderr);
+    }
+}
+
+#[test]
+fn output_comes_while_the_agent_runs_and_ctrl_c_cancels_it() {
+    let cluster = Cluster::start(1, 1);
+    cluster.write("job.py", "import gates\ndef main():\n print('waiting')\n gates.wait_at('end')");
+    let running = Running::start(&mut cluster.command(&["run", "job.py"]));
+    wait_until("it prints", || running.stdout() == "waiting\n");
+    running.signal("INT");
+    running.finish().fails(130, "interrupted");
+    wait_until("the agent has gone", || cluster.status()["places"][0]["agents"] == 0);
+}

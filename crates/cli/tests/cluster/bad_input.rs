@@ -1,0 +1,100 @@
+//! Each mistake gets a clear error, and loses nothing.
+
+use std::net::TcpListener;
+
+use serde_json::{Value, json};
+use waypoint_node::NodeId;
+
+use crate::harness::{Cluster, launches, run, text, waypoint};
+
+#[test]
+fn a_bad_launch_line_is_named_and_earlier_lines_stand() {
+    let cluster = Cluster::start(1, 2);
+    cluster.write("job.py", "def main(number): return number");
+    let bad_lines = [
+        "not JSON",
+        r#"{"id": "x", "place": "atlantis", "args": [1]}"#,
+        r#"{"place": "depot-0", "args": [1]}"#,
+        r#"{"id": "x", "place": "depot-0", "args": 1}"#,
+    ];
+    for (index, bad) in bad_lines.iter().enumerate() {
+        let batch = format!("batch-{index}");
+        let later = json!({"id": "later", "place": "depot-0", "args": [9]});
+        let input = format!("{}{bad}\n{later}\n", launches(2, "depot-1"));
+        let run = cluster.run(&["launch", "job.py", "--batch", &batch], &input).fails(2, "line 3");
+        assert_eq!(run.lines().len(), 2);
+        assert_eq!(cluster.results(&batch), [0, 1]);
+    }
+}
+
+#[test]
+fn a_bad_row_is_named_and_earlier_rows_stand() {
+    let cluster = Cluster::start(1, 1);
+    let bad_lines = [
+        "{",
+        r#"{"place": "atlantis", "key": "k", "value": 1}"#,
+        r#"{"place": "depot-0", "key": "k"}"#,
+    ];
+    for (index, bad) in bad_lines.iter().enumerate() {
+        let good = json!({"place": "depot-0", "key": "good", "value": index});
+        cluster.run(&["table", "load", "inventory"], &format!("{good}\n{bad}")).fails(2, "line 2");
+        assert_eq!(cluster.stock("depot-0", "good"), index);
+    }
+}
+
+#[test]
+fn what_does_not_exist_is_named() {
+    let cluster = Cluster::start(1, 1);
+    cluster.run(&["table", "dump", "absent"], "").fails(2, "absent");
+    let row = json!({"place": "depot-0", "key": "k", "value": 1}).to_string();
+    cluster.run(&["table", "load", "absent"], &row).fails(2, "absent");
+    cluster.run(&["table", "dump", "inventory", "--place", "atlantis"], "").fails(2, "atlantis");
+    cluster.run(&["place", "set", "atlantis", "--capacity", "1"], "").fails(2, "atlantis");
+    cluster.run(&["serve", text(&cluster.directory()), "n7"], "").fails(2, "n7");
+    cluster.run(&["launch", "gates.py", "--batch", "b"], "").fails(2, "`main`");
+    run(&mut waypoint(&["status"]), "").fails(2, "WAYPOINT_CLUSTER");
+    run(&mut waypoint(&["status", "--cluster", "nowhere"]), "").fails(2, "nowhere");
+}
+
+#[test]
+fn a_wrong_token_is_refused() {
+    let cluster = Cluster::start(1, 1);
+    let path = cluster.directory().join("credentials/operator.token");
+    let token = std::fs::read(&path).unwrap();
+    std::fs::write(&path, "a-guess").unwrap();
+    cluster.run(&["status"], "").fails(2, "token");
+    let row = json!({"place": "depot-0", "key": "forged", "value": 1}).to_string();
+    cluster.run(&["table", "load", "inventory"], &row).fails(2, "token");
+    std::fs::write(&path, token).unwrap();
+    assert_eq!(cluster.stock("depot-0", "forged"), Value::Null);
+}
+
+#[test]
+fn a_taken_port_is_named() {
+    let cluster = Cluster::stopped(1, 1);
+    let directory = cluster.directory();
+    let configuration = waypoint_config::Cluster::open(&directory).unwrap();
+    let node = configuration.node(NodeId(0)).unwrap();
+    for address in [&node.peer_address, &node.http_address] {
+        let _squatter = TcpListener::bind(address).unwrap();
+        cluster.run(&["serve", text(&directory), "n0"], "").fails(2, address);
+        cluster.run(&["cluster", "up", text(&directory)], "").fails(2, address);
+    }
+}
+
+#[test]
+fn a_data_directory_serves_one_process_of_one_node_of_one_cluster() {
+    let mut cluster = Cluster::start(2, 1);
+    cluster.open_gate("depot-0", "kept");
+    let (directory, data) = (cluster.directory(), cluster.directory().join("n0"));
+    cluster.run(&["serve", text(&directory), "n0"], "").fails(2, "another process");
+
+    cluster.kill_nodes([0, 1]);
+    cluster.run(&["serve", text(&directory), "n1", "--data", text(&data)], "").fails(2, "n0");
+    let other = Cluster::stopped(2, 1);
+    let intruder = other.run(&["serve", text(&other.directory()), "n0", "--data", text(&data)], "");
+    intruder.fails(2, "another cluster");
+
+    cluster.start_nodes([0, 1]);
+    assert_eq!(cluster.stock("depot-0", "kept"), true);
+}

@@ -1,0 +1,15 @@
+//! Clusters of real processes, driven from outside through the `waypoint` binary.
+//!
+//! Nothing here asserts how long something takes. An agent that must be in a certain state while a
+//! test does something waits at a *gate*, a row that the test writes when it is ready.
+
+mod agents;
+mod bad_input;
+mod batches;
+mod doubt;
+mod harness;
+mod lifetime;
+mod overload;
+mod release;
+mod restarts;
+mod tables;

@@ -1,0 +1,44 @@
+//! Code travels by hash, once for each node, and an agent keeps the version that it began with.
+
+use crate::harness::{Cluster, launches};
+
+const NODES: usize = 5;
+const AGENTS: usize = 200;
+
+const PROGRAM: &str = "
+from waypoint import places, travel
+import gates, rules
+def main(number):
+    if rules.version() == 'old':
+        gates.wait_at('released')
+    for place in places():
+        travel(place)
+    return rules.version()
+";
+
+fn fetches(cluster: &Cluster) -> usize {
+    cluster.status()["totals"]["code_fetches"].as_u64().unwrap() as usize
+}
+
+#[test]
+fn a_release_costs_each_node_one_fetch_of_the_changed_module() {
+    let cluster = Cluster::start(NODES, NODES);
+    cluster.write("rules.py", "def version(): return 'old'");
+    cluster.launch(PROGRAM, "old", &launches(10, "depot-0"));
+    cluster.wait_for_agents_at("depot-0", "released", 10);
+    // This takes the modules that will not change to every node.
+    cluster.write("rules.py", "def version(): return 'current'");
+    cluster.launch(PROGRAM, "current", &launches(1, "depot-0"));
+    cluster.wait_for_agents_at("depot-0", "released", 10);
+    cluster.results("current");
+
+    let before = fetches(&cluster);
+    cluster.write("rules.py", "def version(): return 'new'");
+    cluster.launch(PROGRAM, "new", &launches(AGENTS, "depot-1"));
+    assert_eq!(cluster.results("new"), ["new"; AGENTS]);
+    let cost = fetches(&cluster) - before;
+    assert!(cost <= NODES, "{cost} fetches");
+
+    cluster.open_gate("depot-0", "released");
+    assert_eq!(cluster.results("old"), ["old"; 10]);
+}
