@@ -6,6 +6,7 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use raft_engine::{Command, Config, Engine, LogBatch, ReadableSize, RecoveryMode};
 use waypoint_node::{BlobKey, Entry, GroupId, Stored, Write};
 
@@ -40,6 +41,8 @@ pub enum LogError {
 
 pub struct Log {
     engine: Arc<Engine>,
+    /// Held for the whole of a purge.
+    purging: Arc<Mutex<()>>,
     batch: LogBatch,
     purge_bytes: usize,
     blobs: BTreeMap<BlobKey, Region>,
@@ -47,11 +50,15 @@ pub struct Log {
     /// Roughly what each region holds, so as to tell how much of the files is garbage.
     region_bytes: BTreeMap<Region, usize>,
     live_bytes: usize,
+    /// An upper bound, since it is not lowered by a purge. The engine's own figure counts every file
+    /// as full.
+    file_bytes: usize,
 }
 
-/// Frees old files. It may work while the log is written, but only one may work at a time.
+/// Frees old files. It may work while the log is written.
 pub struct Purger {
     engine: Arc<Engine>,
+    purging: Arc<Mutex<()>>,
 }
 
 impl Log {
@@ -71,16 +78,19 @@ impl Log {
             enable_log_recycle: false,
             ..Config::default()
         };
+        let engine = Arc::new(Engine::open(config)?);
+        let file_bytes = sync_files(path)?;
         let mut log = Log {
-            engine: Arc::new(Engine::open(config)?),
+            engine,
+            purging: Arc::default(),
             batch: LogBatch::default(),
             purge_bytes: purge_bytes as usize,
             blobs: BTreeMap::new(),
             next_blob_number: 0,
             region_bytes: BTreeMap::new(),
             live_bytes: 0,
+            file_bytes,
         };
-        sync_files(path)?;
         let stored = log.read_all()?;
         Ok((log, stored))
     }
@@ -91,7 +101,13 @@ impl Log {
             self.stage(write)?;
             self.measure(write);
         }
-        Ok(self.engine.write(&mut self.batch, true)?)
+        // The engine fails an assertion if entries are replaced while it is copying them. That takes
+        // a change of leader or a snapshot, so it is rare enough to wait for the purge to end.
+        let replaces_entries = writes.iter().any(|write| self.replaces_entries(write));
+        let _no_purge = replaces_entries.then(|| self.purging.lock());
+        let written_bytes = self.engine.write(&mut self.batch, true)?;
+        self.file_bytes += written_bytes;
+        Ok(written_bytes)
     }
 
     /// Whether [`Purger::purge`] would find anything to do.
@@ -99,13 +115,34 @@ impl Log {
         self.engine.get_used_size() > self.purge_bytes
     }
 
-    /// Whether [`Purger::shrink`] would free more than it copies.
+    /// Whether [`Log::shrink`] would free more than it copies.
     pub fn is_mostly_garbage(&self) -> bool {
-        self.engine.get_used_size() > 2 * self.live_bytes + GARBAGE_BYTES_MIN
+        self.file_bytes > 2 * self.live_bytes + GARBAGE_BYTES_MIN
+    }
+
+    /// Copies all that is live to new files, and deletes the others. No write may be under way, or
+    /// its file could be among them. The engine panics if the disk fails.
+    pub fn shrink(&mut self) {
+        let _no_purge = self.purging.lock();
+        self.engine.purge_manager().must_rewrite_append_queue(None, None);
+        self.engine.purge_manager().must_rewrite_rewrite_queue();
+        self.file_bytes = self.live_bytes;
     }
 
     pub fn purger(&self) -> Purger {
-        Purger { engine: Arc::clone(&self.engine) }
+        Purger { engine: Arc::clone(&self.engine), purging: Arc::clone(&self.purging) }
+    }
+
+    fn replaces_entries(&self, write: &Write) -> bool {
+        match write {
+            Write::Entries { group, entries } => {
+                let last_index = self.engine.last_index(Region::Entries(*group).id());
+                entries.first().zip(last_index).is_some_and(|(first, last)| first.index <= last)
+            }
+            Write::Checkpoint { discards_log, .. } => *discards_log,
+            Write::DropGroup { .. } => true,
+            Write::HardState { .. } | Write::PutBlob { .. } | Write::DropBlob { .. } => false,
+        }
     }
 
     fn stage(&mut self, write: &Write) -> Result<(), LogError> {
@@ -243,19 +280,13 @@ impl Purger {
     /// Deletes old files, after copying out the little that is live in them. Returns the groups
     /// that have too many entries there to copy, and should checkpoint.
     pub fn purge(&self) -> Result<Vec<GroupId>, LogError> {
+        let _purging = self.purging.lock();
         let regions = self.engine.purge_expired_files()?.into_iter().map(Region::from_id);
         let groups = regions.filter_map(|region| match region {
             Region::Entries(group) => Some(group),
             _ => None,
         });
         Ok(groups.collect())
-    }
-
-    /// Copies all that is live to new files, and deletes the others. The engine panics if the disk
-    /// fails.
-    pub fn shrink(&self) {
-        self.engine.purge_manager().must_rewrite_append_queue(None, None);
-        self.engine.purge_manager().must_rewrite_rewrite_queue();
     }
 }
 
@@ -264,10 +295,14 @@ fn trim_through(index: u64) -> Command {
 }
 
 /// A process that was killed between a write and its sync leaves that write readable. The node will
-/// take all that it reads for durable, so it must be.
-fn sync_files(path: &Path) -> io::Result<()> {
+/// take all that it reads for durable, so it must be. Returns the size of the files.
+fn sync_files(path: &Path) -> io::Result<usize> {
+    let mut size_bytes = 0;
     for file in fs::read_dir(path)? {
-        File::open(file?.path())?.sync_data()?;
+        let file = File::open(file?.path())?;
+        file.sync_data()?;
+        size_bytes += file.metadata()?.len() as usize;
     }
-    File::open(path)?.sync_all()
+    File::open(path)?.sync_all()?;
+    Ok(size_bytes)
 }

@@ -4,8 +4,8 @@
 //! came in during the last sync, writes them as one record and syncs once. The busier the node, the
 //! more each sync carries. The log is read only at start: the node keeps what it needs in memory.
 //!
-//! Space is reclaimed on a second thread, which exists only while it works, so that copying live
-//! data out of old files never delays a commit.
+//! Under load, space is reclaimed on a second thread, which exists only while it works, so that
+//! commits go on while live data is copied out of old files. An idle log shrinks to what is live.
 //!
 //! A write or sync that fails stops the node. After a failed sync nobody knows what the disk holds,
 //! and a second attempt can succeed without having written anything.
@@ -26,7 +26,6 @@ use waypoint_node::{Write, WriteNumber};
 use crate::inbox::{Inbox, Input};
 use crate::process;
 use crate::usage::Meters;
-use engine::Purger;
 pub use engine::{Log, LogError};
 
 /// No more batches join a sync that carries this much, so that the first of them is not kept waiting.
@@ -54,8 +53,7 @@ pub struct LogWriter {
 impl LogWriter {
     pub fn start(log: Log, inbox: Arc<Inbox>, meters: Arc<Meters>) -> io::Result<LogWriter> {
         let (batches, queue) = mpsc::channel();
-        let purged_at = Instant::now();
-        let writer = Writer { log, queue, inbox, meters, purge: None, purged_at, is_shrunk: false };
+        let writer = Writer { log, queue, inbox, meters, purge: None, purged_at: Instant::now() };
         Ok(LogWriter { batches, thread: process::spawn_vital("log", move || writer.run())? })
     }
 
@@ -79,23 +77,19 @@ struct Writer {
     meters: Arc<Meters>,
     purge: Option<JoinHandle<()>>,
     purged_at: Instant,
-    /// Whether nothing has been written since the log was shrunk.
-    is_shrunk: bool,
 }
 
 impl Writer {
     fn run(mut self) {
         loop {
-            let next = if !self.is_shrunk && self.log.is_mostly_garbage() {
+            let next = if self.log.is_mostly_garbage() {
                 self.queue.recv_timeout(IDLE_AFTER)
             } else {
                 self.queue.recv().map_err(RecvTimeoutError::from)
             };
             match next {
                 Ok(first) => self.commit(first),
-                Err(RecvTimeoutError::Timeout) => {
-                    self.is_shrunk = self.start_purger(|purger| purger.shrink());
-                }
+                Err(RecvTimeoutError::Timeout) => self.log.shrink(),
                 Err(RecvTimeoutError::Disconnected) => break,
             }
         }
@@ -119,34 +113,27 @@ impl Writer {
         self.inbox.push(Input::Synced(number));
         if written_bytes > 0 {
             self.meters.count_sync(written_bytes);
-            self.is_shrunk = false;
         }
         if self.purged_at.elapsed() > PURGE_INTERVAL && self.log.is_large() {
-            self.purge();
+            self.start_purge();
         }
     }
 
-    fn purge(&mut self) {
-        let inbox = Arc::clone(&self.inbox);
-        self.start_purger(move |purger| {
-            let groups = purger.purge().unwrap_or_else(|error| fail(&error));
-            if !groups.is_empty() {
-                inbox.push(Input::CheckpointsWanted(groups));
-            }
-        });
-    }
-
-    /// Returns whether it started, which it does not while the last one is still at work.
-    fn start_purger(&mut self, work: impl FnOnce(Purger) + Send + 'static) -> bool {
+    /// Does nothing while the last purge is still at work.
+    fn start_purge(&mut self) {
         if self.purge.as_ref().is_some_and(|purge| !purge.is_finished()) {
-            return false;
+            return;
         }
         let purger = self.log.purger();
+        let inbox = Arc::clone(&self.inbox);
+        let purge = move || {
+            let groups = purger.purge().unwrap_or_else(|error| fail(&error));
+            inbox.push(Input::CheckpointsWanted(groups));
+        };
         self.purged_at = Instant::now();
-        self.purge = process::spawn_vital("purge", move || work(purger))
+        self.purge = process::spawn_vital("purge", purge)
             .inspect_err(|error| tracing::warn!("cannot start to free old log files: {error}"))
             .ok();
-        self.purge.is_some()
     }
 }
 

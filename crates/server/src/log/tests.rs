@@ -83,14 +83,14 @@ fn it_reads_back_what_was_written_across_purges_and_restarts() {
             let (mut log, stored) = Log::open(directory.path(), 1).unwrap();
             assert!(stored == model.stored, "seed {seed}, restart {restart}");
             let purger = log.purger();
-            let shrinks = model.below(4) == 0;
             model.write_to(&mut log, 25);
             std::thread::scope(|scope| {
-                scope.spawn(
-                    || if shrinks { purger.shrink() } else { drop(purger.purge().unwrap()) },
-                );
+                scope.spawn(|| purger.purge().unwrap());
                 model.write_to(&mut log, 10);
             });
+            if model.below(6) == 0 {
+                log.shrink();
+            }
         }
     }
 }
@@ -118,13 +118,13 @@ fn the_files_shrink_to_nothing_when_nothing_is_live() {
     let mut model = Model::default();
     let (mut log, _) = Log::open(directory.path(), 1).unwrap();
     model.write_to(&mut log, 50);
-    log.purger().shrink();
+    log.shrink();
     let groups = model.stored.groups.keys().map(|&group| Write::DropGroup { group });
     let blobs = model.stored.blobs.keys().map(|&key| Write::DropBlob { key });
     log.write_and_sync(&groups.chain(blobs).collect::<Vec<_>>()).unwrap();
 
     assert!(log.is_mostly_garbage());
-    log.purger().shrink();
+    log.shrink();
     assert!(!log.is_mostly_garbage());
     drop(log);
     let sizes = files(directory.path()).into_iter().map(|file| file.metadata().unwrap().len());
