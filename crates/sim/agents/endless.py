@@ -1,0 +1,37 @@
+"""Agents in every kind of wait, which only a cancel can end."""
+
+from waypoint import agent, receive, ref, sleep, spawn, travel
+
+from trail import Trail
+
+
+class Sleeper:
+    def doze(self):
+        sleep(1e6)
+
+
+def wander(launch, route):
+    trail = Trail(launch, "wanderer")
+    for place in route:
+        travel(place)
+        trail.mark("visit")
+    while True:
+        for place in route:
+            travel(place)
+            sleep(0.7)
+
+
+def listen(place):
+    travel(place)
+    receive()
+
+
+def call(server):
+    server.doze()
+
+
+def main(launch, route):
+    wanderer = spawn(wander, launch, route)
+    spawn(listen, route[0])
+    spawn(call, ref(Sleeper()))
+    agent(wanderer.join)

@@ -1,0 +1,71 @@
+"""Hops in every way that the language allows, with a cargo that must arrive whole."""
+
+from waypoint import go, here, now, randbytes, random, sleep, travel
+
+from trail import Trail
+
+
+def insist(trail, place):
+    source = here()
+    while not (verdict := go(place)):
+        assert (verdict.reason, verdict.place, here()) == ("full", place, source)
+        trail.mark("refused")
+        sleep(0.2 + random())
+
+
+def in_generator(trail, place):
+    def moving():
+        yield here()
+        travel(place)
+        yield here()
+
+    assert list(moving())[1] == place
+
+
+def in_finally(trail, place):
+    try:
+        try:
+            raise KeyError(place)
+        finally:
+            travel(place)
+    except KeyError as error:
+        assert error.args == (here(),)
+
+
+def in_sort_key(trail, place):
+    def key(number):
+        if number == 2:
+            travel(place)
+        return -number
+
+    assert sorted([1, 2, 3], key=key) == [3, 2, 1]
+
+
+def after_sleep(trail, place):
+    before, seconds = now(), random() / 2
+    sleep(seconds)
+    assert now() >= before + seconds - 2e-6, "woke early"
+    travel(place)
+
+
+def after_wrong_turn(trail, place):
+    verdict = go("nowhere")
+    assert not verdict and verdict.reason == "unknown" and verdict.permanent
+    travel(place)
+
+
+WAYS = [insist, in_generator, in_finally, in_sort_key, after_sleep, after_wrong_turn]
+
+
+def main(launch, stops, cargo_bytes):
+    trail = Trail(launch, "main")
+    piece = randbytes(16)
+    cargo = piece * (cargo_bytes // 16)
+    trail.mark("start")
+    visited = []
+    for place, way in stops:
+        WAYS[way % len(WAYS)](trail, place)
+        trail.mark("visit")
+        visited.append(here())
+    assert cargo == piece * (cargo_bytes // 16)
+    return visited

@@ -1,0 +1,19 @@
+//! The promises, checked. Nothing here looks inside a node except [`replicas`]: the rest judges
+//! what clients sent and what they got back.
+
+pub mod launch;
+pub mod replicas;
+pub mod tickets;
+
+/// What was promised and not kept.
+pub type Checked = Result<(), String>;
+
+macro_rules! require {
+    ($condition:expr, $($message:tt)+) => {
+        let is_kept: bool = $condition;
+        if !is_kept {
+            return Err(format!($($message)+));
+        }
+    };
+}
+pub(crate) use require;

@@ -1,0 +1,52 @@
+//! What must hold among a place's replicas after every turn. A breach of these may take a rare
+//! second fault to reach a client, so they are checked where they begin.
+
+use std::collections::BTreeMap;
+
+use waypoint_node::{ClusterMap, NodeId};
+use waypoint_place::{PlaceId, State};
+
+use super::{Checked, require};
+use crate::world::Host;
+
+#[derive(Default)]
+pub struct Replicas {
+    /// The state that the first replica to stop at each index had there.
+    states: BTreeMap<(PlaceId, u64), (NodeId, State)>,
+    /// The life of each replica's node, and its index, when it was last checked.
+    checked: BTreeMap<(PlaceId, NodeId), (u64, u64)>,
+}
+
+impl Replicas {
+    pub fn check(&mut self, map: &ClusterMap, hosts: &[Host], id: NodeId) -> Checked {
+        let host = &hosts[id.0 as usize];
+        let (Some(node), Some(life)) = (host.node(), host.life()) else { return Ok(()) };
+        for place in map.place_ids() {
+            let Some((index, state)) = node.replica(place) else { continue };
+            let before = self.checked.insert((place, id), (life, index));
+            if before == Some((life, index)) {
+                continue;
+            }
+            require!(before < Some((life, index)), "{id} went back to {index} of {place:?}");
+            if let Some((other, theirs)) = self.states.get(&(place, index)) {
+                require!(state == theirs, "{id} and {other} differ at {index} of {place:?}");
+                continue;
+            }
+            if self.states.range((place, index)..=(place, u64::MAX)).next().is_none() {
+                check_is_durable(map, hosts, place, index)?;
+            }
+            self.states.insert((place, index), (id, state.clone()));
+        }
+        Ok(())
+    }
+}
+
+/// What has been applied is on a majority of disks, or was before one of them went bad.
+fn check_is_durable(map: &ClusterMap, hosts: &[Host], place: PlaceId, index: u64) -> Checked {
+    let disks = map.replicas(place).iter().map(|node| &hosts[node.0 as usize].disk);
+    let holders =
+        disks.filter(|disk| disk.is_bad || disk.last_index(place.into()) >= index).count();
+    let is_majority = 2 * holders > map.replicas(place).len();
+    require!(is_majority, "entry {index} of {place:?} was applied while on {holders} disks");
+    Ok(())
+}

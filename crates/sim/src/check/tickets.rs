@@ -1,0 +1,45 @@
+//! Whether one place behaves as a single copy that does one step at a time.
+//!
+//! Every agent's mark and every outside write takes the place's next ticket. If each effect applies
+//! exactly once and steps are isolated, the tickets handed out are exactly 1 to N. If the place is
+//! linearizable, no request sees less than any client had seen before it was sent.
+
+use std::collections::BTreeMap;
+
+use super::{Checked, require};
+
+#[derive(Default)]
+pub struct Tickets {
+    holders: BTreeMap<u64, String>,
+    highest_seen: u64,
+}
+
+impl Tickets {
+    /// Note it before a request is sent, as the `floor` of its answer.
+    pub fn highest_seen(&self) -> u64 {
+        self.highest_seen
+    }
+
+    pub fn taken(&mut self, ticket: u64, floor: u64, holder: &str) -> Checked {
+        require!(ticket > floor, "{holder} took ticket {ticket} after {floor} had been seen");
+        self.highest_seen = self.highest_seen.max(ticket);
+        match self.holders.insert(ticket, holder.to_owned()) {
+            Some(other) => Err(format!("ticket {ticket} went to both `{other}` and `{holder}`")),
+            None => Ok(()),
+        }
+    }
+
+    pub fn read(&mut self, ticket: u64, floor: u64) -> Checked {
+        require!(ticket >= floor, "a read gave ticket {ticket} after {floor} had been seen");
+        self.highest_seen = self.highest_seen.max(ticket);
+        Ok(())
+    }
+
+    /// For when everything has ended, and the counter has been read once more.
+    pub fn check_none_is_missing(&self) -> Checked {
+        match (1..=self.highest_seen).find(|ticket| !self.holders.contains_key(ticket)) {
+            Some(ticket) => Err(format!("ticket {ticket} was taken by a step that nobody ran")),
+            None => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! After everything has ended: the tables must hold just what was printed, and nothing else may be
+//! left anywhere.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use waypoint_machine::{Answer, TableOperation};
+use waypoint_node::{Request, Response, Status};
+use waypoint_place::{Command, PlaceId, Reply, Summary};
+
+use super::batches::{CANCELLED_BATCH, KEPT_BATCH};
+use super::clerk::read_counter;
+use super::{Client, Ledger};
+use crate::check::launch::Mark;
+use crate::check::{Checked, require};
+use crate::sim::Sim;
+use crate::world::Stop;
+
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+
+pub async fn audit(sim: &Sim, ledger: &Ledger) -> Checked {
+    // What clients have been told must not need the nodes' memory.
+    if sim.random().percent(30) {
+        sim.tell(format_args!("the power goes once more"));
+        sim.nodes().into_iter().try_for_each(|node| sim.world().stop(node, Stop::PowerLost))?;
+        sim.nodes().into_iter().try_for_each(|node| sim.world().start(node))?;
+    }
+    sim.tell(format_args!("the audit waits for the places to empty"));
+    wait_until(sim, |statuses| is_at_rest(sim, statuses)).await;
+    let mut client = Client::new(sim);
+    for place in sim.places() {
+        read_counter(&mut client, ledger, place).await?;
+        ledger.tickets(place).check_none_is_missing()?;
+        check_marks(sim, &mut client, ledger, place).await?;
+        for batch in [KEPT_BATCH, CANCELLED_BATCH] {
+            let reply = client.command(place, Command::Forget(batch.into())).await;
+            require!(reply == Reply::Done, "`{batch}` cannot be forgotten: {reply:?}");
+        }
+    }
+    sim.tell(format_args!("the audit waits for the replicas to catch up and free their code"));
+    let is_clean = |statuses: &[Status]| statuses.iter().all(|status| status.programs == 0);
+    wait_until(sim, |statuses| is_at_rest(sim, statuses) && is_clean(statuses) && is_level(sim))
+        .await;
+    Ok(())
+}
+
+async fn wait_until(sim: &Sim, condition: impl Fn(&[Status]) -> bool) {
+    loop {
+        let mut statuses = Vec::new();
+        for node in sim.nodes() {
+            if let Some(Response::Status(status)) = sim.ask(node, Request::Status, LOOK_EVERY).await
+            {
+                statuses.push(*status);
+            }
+        }
+        if statuses.len() == sim.nodes().len() && condition(&statuses) {
+            return;
+        }
+        sim.sleep(LOOK_EVERY).await;
+    }
+}
+
+/// Every place is led, by its preferred node alone, and holds nothing but rows.
+fn is_at_rest(sim: &Sim, statuses: &[Status]) -> bool {
+    let mut led_places = 0;
+    for status in statuses {
+        for led in &status.led {
+            let Summary { capacity, rows, .. } = led.summary;
+            let is_empty = led.summary == Summary { capacity, rows, ..Summary::default() };
+            if !is_empty || sim.scenario.map.replicas(led.place)[0] != status.node {
+                return false;
+            }
+            led_places += 1;
+        }
+    }
+    led_places == sim.places().len() && statuses.iter().all(|status| status.recovering == 0)
+}
+
+/// Every replica has all of its place's log on its disk.
+fn is_level(sim: &Sim) -> bool {
+    sim.places().into_iter().all(|place| {
+        let replicas = sim.scenario.map.replicas(place).iter();
+        let ends = replicas.map(|node| sim.world().host(*node).disk.last_index(place.into()));
+        ends.collect::<BTreeSet<u64>>().len() == 1
+    })
+}
+
+/// A mark's row and its line come from one step, so there must be both or neither, and one of each.
+async fn check_marks(
+    sim: &Sim,
+    client: &mut Client<'_>,
+    ledger: &Ledger,
+    place: PlaceId,
+) -> Checked {
+    let operations = vec![TableOperation::Scan { prefix: String::new(), after: None, limit: None }];
+    let command = Command::Table { name: "marks".into(), operations, once: None };
+    let reply = client.command(place, command).await;
+    let rows = match &reply {
+        Reply::Answers(answers) if let [Answer::Json(rows)] = &answers[..] => rows,
+        _ => return Err(format!("a scan was answered with {reply:?}")),
+    };
+    let rows: Vec<(String, u64)> = serde_json::from_str(rows).map_err(|error| error.to_string())?;
+    let mut rows = BTreeMap::from_iter(rows);
+    let name = &sim.scenario.place_names[place.0 as usize];
+    for (id, outcome) in ledger.outcomes.borrow().iter() {
+        for line in outcome.output.lines() {
+            if Mark::parse(line)?.place == name {
+                let times = rows.remove(&format!("{id} {line}")).unwrap_or(0);
+                require!(times == 1, "{id} printed `{line}`, which took effect {times} times");
+            }
+        }
+    }
+    require!(rows.is_empty(), "{name} has the rows of steps that printed nothing: {rows:?}");
+    Ok(())
+}

@@ -1,0 +1,64 @@
+//! A client that never gives up. It is often impatient, so that its requests are repeated at other
+//! nodes while the first copies are still under way.
+
+use waypoint_node::{NodeId, Request, Response};
+use waypoint_place::{Command, PlaceId, Rejection, Reply};
+
+use crate::programs::Release;
+use crate::random::Random;
+use crate::sim::Sim;
+
+pub struct Client<'a> {
+    sim: &'a Sim,
+    pub random: Random,
+    node: NodeId,
+}
+
+impl<'a> Client<'a> {
+    pub fn new(sim: &'a Sim) -> Client<'a> {
+        let mut random = sim.random();
+        Client { sim, node: random.pick(&sim.nodes()), random }
+    }
+
+    pub async fn command(&mut self, place: PlaceId, command: Command) -> Reply {
+        self.command_with_code(place, command, None).await
+    }
+
+    /// The code goes to whichever node asks for it.
+    pub async fn command_with_code(
+        &mut self,
+        place: PlaceId,
+        command: Command,
+        code: Option<&Release>,
+    ) -> Reply {
+        loop {
+            match (self.ask(Request::Command { place, command: command.clone() }).await, code) {
+                (Some(Response::Reply(Reply::Rejected(Rejection::Busy))), _) => {
+                    self.sim.reach("client: told that a place is busy");
+                    self.sim.sleep(self.random.millis(10..=500)).await;
+                }
+                (Some(Response::Reply(reply)), _) => return reply,
+                (Some(Response::UnknownProgram(_)), Some(code)) => self.put_program(code).await,
+                (None, _) => {
+                    self.sim.reach("client: tried another node");
+                    self.sim.sleep(self.random.millis(1..=100)).await;
+                    self.node = self.random.pick(&self.sim.nodes());
+                }
+                (Some(response), _) => panic!("{command:?} was answered with {response:?}"),
+            }
+        }
+    }
+
+    async fn put_program(&mut self, code: &Release) {
+        let modules = code.modules.iter().map(|module| module.bytes().clone()).collect();
+        match self.ask(Request::PutProgram { manifest: code.manifest.clone(), modules }).await {
+            None | Some(Response::ProgramStored { has_main: true, .. }) => {}
+            Some(response) => panic!("a good program was answered with {response:?}"),
+        }
+    }
+
+    async fn ask(&mut self, request: Request) -> Option<Response> {
+        let patience = if self.random.percent(15) { 1..=300 } else { 300..=8000 };
+        self.sim.ask(self.node, request, self.random.millis(patience)).await
+    }
+}

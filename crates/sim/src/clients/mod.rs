@@ -1,0 +1,66 @@
+//! The outside world: those who launch agents, read results and use tables. They talk to nodes only
+//! by requests, and note in a [`Ledger`] what they are told.
+
+mod audit;
+mod batches;
+mod clerk;
+mod client;
+mod owner;
+
+use std::cell::{Cell, RefCell, RefMut};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use waypoint_place::{Command, Name, Outcome, PlaceId};
+
+pub use self::audit::audit;
+pub use self::batches::run_batches;
+pub use self::clerk::clerk;
+pub use self::client::Client;
+pub use self::owner::{draw_orders, own};
+use crate::check::tickets::Tickets;
+use crate::check::{Checked, require};
+use crate::scenario::ROOMY;
+use crate::sim::Sim;
+
+const REOPEN_EVERY: Duration = Duration::from_secs(3);
+
+/// All that the clients have been told, between them.
+pub struct Ledger {
+    tickets: Vec<RefCell<Tickets>>,
+    outcomes: RefCell<BTreeMap<Name, Arc<Outcome>>>,
+    has_cancelled_batch: Cell<bool>,
+}
+
+impl Ledger {
+    pub fn new(sim: &Sim) -> Ledger {
+        Ledger {
+            tickets: sim.places().iter().map(|_| RefCell::default()).collect(),
+            outcomes: RefCell::default(),
+            has_cancelled_batch: Cell::new(false),
+        }
+    }
+
+    fn tickets(&self, place: PlaceId) -> RefMut<'_, Tickets> {
+        self.tickets[place.0 as usize].borrow_mut()
+    }
+
+    /// A launch has one outcome, whoever asks and whenever.
+    fn note_outcome(&self, outcome: &Arc<Outcome>) -> Checked {
+        let mut outcomes = self.outcomes.borrow_mut();
+        let first = outcomes.entry(outcome.id.clone()).or_insert_with(|| outcome.clone());
+        require!(first == outcome, "a launch has two outcomes: {first:?} and {outcome:?}");
+        Ok(())
+    }
+}
+
+/// Gives a place room, again and again: a change of capacity that its sender gave up on during the
+/// storm may still be on its way.
+pub async fn keep_open(sim: &Sim, place: PlaceId) {
+    let mut client = Client::new(sim);
+    loop {
+        client.command(place, Command::SetCapacity(ROOMY)).await;
+        sim.sleep(REOPEN_EVERY).await;
+    }
+}

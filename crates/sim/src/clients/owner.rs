@@ -1,0 +1,163 @@
+//! The owner of one launch: it launches, follows the output, perhaps cancels, and judges the outcome.
+
+use std::cell::Cell;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::try_join3;
+use serde_json::Value;
+use waypoint_place::{Command, LaunchKey, NewLaunch, Outcome, PlaceId, Reply, Terms};
+
+use super::batches::{CANCELLED_BATCH, KEPT_BATCH};
+use super::{Client, Ledger};
+use crate::check::launch::{Launched, Mark};
+use crate::check::{Checked, require};
+use crate::programs;
+use crate::random::Random;
+use crate::sim::Sim;
+use crate::workloads::{Draw, Ending, Plan};
+
+/// The storm is divided among this many releases of each program.
+const RELEASES: u64 = 3;
+
+pub struct Order {
+    pub key: LaunchKey,
+    pub home: PlaceId,
+    start: PlaceId,
+    plan: Plan,
+    due: Duration,
+    version: u64,
+}
+
+/// Launches come in bursts, so that their agents meet.
+pub fn draw_orders(sim: &Sim) -> Vec<Order> {
+    let mut random = sim.random();
+    let storm_us = sim.scenario.storm.as_micros() as u64;
+    let bursts: Vec<u64> =
+        (0..random.number(1..=12)).map(|_| random.number(0..=storm_us)).collect();
+    let cancelled_percent = random.pick(&[0, 0, 30]);
+    let draw = |number| {
+        let burst_us = random.pick(&bursts);
+        let due = Duration::from_micros(burst_us) + random.millis(1..=500);
+        let batch = if random.percent(cancelled_percent) { CANCELLED_BATCH } else { KEPT_BATCH };
+        let key = LaunchKey { batch: batch.into(), id: format!("launch-{number}").into() };
+        draw_order(sim, &mut random, key, due, burst_us * RELEASES / (storm_us + 1))
+    };
+    (0..sim.scenario.launches).map(draw).collect()
+}
+
+fn draw_order(
+    sim: &Sim,
+    random: &mut Random,
+    key: LaunchKey,
+    due: Duration,
+    version: u64,
+) -> Order {
+    let (workload, start) = (random.pick(&sim.scenario.workloads), random.pick(&sim.places()));
+    let plan = workload(&mut Draw { random, places: &sim.scenario.place_names, start });
+    Order { home: sim.scenario.map.directory().home_of(&key), key, start, plan, due, version }
+}
+
+pub async fn own(sim: &Sim, ledger: &Ledger, order: &Order) -> Checked {
+    let Order { key: LaunchKey { id, .. }, plan, .. } = order;
+    let name = plan.source.name;
+    let owned = async {
+        sim.sleep(order.due).await;
+        let (home, start) = (order.home.0, order.start.0);
+        sim.tell(format_args!("{id}: {name} {}, home {home}, start {start}", plan.arguments));
+        launch(sim, order, order.version).await?;
+        sim.tell(format_args!("{id} is acknowledged"));
+        let has_cancelled = Cell::new(false);
+        let judge = async {
+            let outcome = follow(sim, ledger, order).await?;
+            let is_batch_cancelled =
+                &*order.key.batch == CANCELLED_BATCH && ledger.has_cancelled_batch.get();
+            judge(sim, order, &outcome, has_cancelled.get() || is_batch_cancelled)
+        };
+        try_join3(judge, cancel(sim, order, &has_cancelled), launch_again(sim, order)).await
+    };
+    owned.await.map(drop).map_err(|violation| format!("{id} ({name}): {violation}"))
+}
+
+async fn launch(sim: &Sim, order: &Order, version: u64) -> Checked {
+    let Order { key, plan, start, .. } = order;
+    let code = programs::release(plan.source, version);
+    let terms = Terms {
+        launch: key.clone(),
+        program: code.manifest.hash(),
+        limits: plan.limits,
+        tables: None,
+    };
+    let rest = plan.arguments.as_array().into_iter().flatten().cloned();
+    let arguments: Value = std::iter::once(Value::from(&*key.id)).chain(rest).collect();
+    let launch = NewLaunch {
+        terms: Arc::new(terms),
+        start: *start,
+        arguments: arguments.to_string().into(),
+    };
+    let command = Command::Launch(launch);
+    let reply = Client::new(sim).command_with_code(order.home, command, Some(&code)).await;
+    require!(reply == Reply::Done, "the launch was answered with {reply:?}");
+    Ok(())
+}
+
+/// A second launch under the same id must change nothing, even if it names a newer release.
+async fn launch_again(sim: &Sim, order: &Order) -> Checked {
+    let mut random = sim.random();
+    if !random.percent(20) {
+        return Ok(());
+    }
+    sim.sleep(random.millis(1..=5000)).await;
+    sim.reach("client: launched a duplicate");
+    launch(sim, order, (order.version + 1) % RELEASES).await
+}
+
+async fn cancel(sim: &Sim, order: &Order, has_cancelled: &Cell<bool>) -> Checked {
+    let mut client = Client::new(sim);
+    if !matches!(order.plan.ending, Ending::Never) && !client.random.percent(10) {
+        return Ok(());
+    }
+    sim.sleep(client.random.millis(1..=5000)).await;
+    sim.tell(format_args!("{} is to be cancelled", order.key.id));
+    has_cancelled.set(true);
+    let reply = client.command(order.home, Command::Cancel(order.key.clone())).await;
+    require!(reply == Reply::Done, "its cancel was answered with {reply:?}");
+    Ok(())
+}
+
+/// Reads the output as it comes. What has been read can never be taken back.
+async fn follow(sim: &Sim, ledger: &Ledger, order: &Order) -> Result<Arc<Outcome>, String> {
+    let (mut client, mut read) = (Client::new(sim), String::new());
+    loop {
+        let command = Command::Follow { launch: order.key.clone(), from: read.len() as u64 };
+        let reply = client.command(order.home, command).await;
+        let Reply::Progress { output, outcome } = reply else {
+            return Err(format!("it was acknowledged, and now the answer is {reply:?}"));
+        };
+        for line in output.lines() {
+            let mark = Mark::parse(line)?;
+            let place = sim.scenario.place_names.iter().position(|name| name == mark.place);
+            let place = PlaceId(place.ok_or(format!("`{line}` names no place"))? as u32);
+            ledger.tickets(place).taken(mark.ticket, 0, &format!("{} {line}", order.key.id))?;
+        }
+        read += &output;
+        if let Some(outcome) = outcome {
+            require!(read == outcome.output, "it printed\n{read}and then\n{}", outcome.output);
+            ledger.note_outcome(&outcome)?;
+            return Ok(outcome);
+        }
+    }
+}
+
+fn judge(sim: &Sim, order: &Order, outcome: &Outcome, may_be_cancelled: bool) -> Checked {
+    let result = outcome.result.as_ref().map_err(|report| &report.failure.kind);
+    sim.tell(format_args!("{} has ended: {result:?}", order.key.id));
+    sim.reach(match result {
+        Ok(_) => "launch: returned",
+        Err(kind) if kind == "Cancelled" => "launch: was cancelled",
+        Err(_) => "launch: failed",
+    });
+    let Order { plan, version, .. } = order;
+    let places = &sim.scenario.place_names;
+    Launched { plan, version: *version, places, may_be_cancelled }.check(outcome)
+}

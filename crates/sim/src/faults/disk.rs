@@ -1,0 +1,49 @@
+//! Disks that dawdle, and disks that forget.
+
+use waypoint_node::Stored;
+
+use super::Strike;
+use crate::check::Checked;
+use crate::world::Stop;
+
+pub async fn slow_disk(mut strike: Strike<'_>) -> Checked {
+    let slowness = strike.random.millis(10..=4000);
+    strike.sim.world().host(strike.victim).disk.slowness += slowness;
+    strike.last().await;
+    strike.sim.world().host(strike.victim).disk.slowness -= slowness;
+    Ok(())
+}
+
+pub async fn wipe(strike: Strike<'_>) -> Checked {
+    replace_disk(strike, Stored::default()).await
+}
+
+/// A backup is taken now, and restored later.
+pub async fn roll_back(mut strike: Strike<'_>) -> Checked {
+    let backup = strike.sim.world().host(strike.victim).disk.durable.clone();
+    strike.sim.sleep(strike.random.millis(5..=5000)).await;
+    replace_disk(strike, backup).await
+}
+
+async fn replace_disk(mut strike: Strike<'_>, contents: Stored) -> Checked {
+    let (sim, victim) = (strike.sim, strike.victim);
+    if sim.world().host(victim).life().is_none() || !is_within_the_fault_model(&strike) {
+        return Ok(());
+    }
+    sim.world().stop(victim, strike.random.pick(&[Stop::Killed, Stop::PowerLost]))?;
+    sim.world().host(victim).disk.durable = contents;
+    sim.world().host(victim).disk.is_bad = true;
+    sim.tell(format_args!("{victim} stops, and its disk is replaced"));
+    strike.last().await;
+    sim.tell(format_args!("{victim} starts"));
+    sim.world().start(victim)
+}
+
+/// Of a place's three disks, only one at a time may be bad.
+fn is_within_the_fault_model(strike: &Strike<'_>) -> bool {
+    let places = strike.sim.scenario.map.places.iter();
+    places.filter(|place| place.replicas.contains(&strike.victim)).all(|place| {
+        let others = place.replicas.iter().filter(|node| **node != strike.victim);
+        others.filter(|node| !strike.sim.world().host(**node).disk.is_bad).count() >= 2
+    })
+}

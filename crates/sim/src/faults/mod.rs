@@ -1,0 +1,109 @@
+//! What goes wrong. A fault is a script that does its harm, waits, and undoes it, so once the last
+//! has ended the cluster is whole. Several run at once.
+//!
+//! To add one, write its script and list it in [`ALL`].
+
+mod disk;
+mod network;
+mod operator;
+mod process;
+
+use std::time::Duration;
+
+use futures_util::future::LocalBoxFuture;
+use waypoint_node::NodeId;
+
+use crate::check::Checked;
+use crate::random::Random;
+use crate::sim::Sim;
+
+#[derive(Clone, Copy)]
+pub struct Fault {
+    name: &'static str,
+    script: fn(Strike<'_>) -> LocalBoxFuture<'_, Checked>,
+}
+
+macro_rules! faults {
+    ($($module:ident :: $name:ident),* $(,)?) => {
+        &[$(Fault {
+            name: concat!("fault: ", stringify!($name)),
+            script: |strike| Box::pin($module::$name(strike)),
+        }),*]
+    };
+}
+
+pub const ALL: &[Fault] = faults![
+    process::crash,
+    process::crash_all,
+    process::pause,
+    process::slow_jobs,
+    process::jump_clock,
+    network::isolate,
+    network::split,
+    network::cut_one_way,
+    network::cut_some_links,
+    network::lose,
+    network::repeat,
+    network::delay,
+    network::slow_lane,
+    network::break_connections,
+    disk::slow_disk,
+    disk::wipe,
+    disk::roll_back,
+    operator::shrink_capacity,
+    operator::demand_checkpoints,
+];
+
+/// What a fault is given.
+pub struct Strike<'a> {
+    sim: &'a Sim,
+    random: Random,
+    /// Often one that is in the middle of a write.
+    victim: NodeId,
+    duration: Duration,
+}
+
+/// How long, and how often, a saboteur looks for a node that is at work.
+const AMBUSH_LOOKS_MAX: usize = 500;
+const AMBUSH_LOOK_EVERY: Duration = Duration::from_millis(1);
+
+/// One fault after another, until the storm is over.
+pub async fn sabotage(sim: &Sim) -> Checked {
+    let mut random = sim.random();
+    loop {
+        sim.sleep(random.millis(1..=sim.scenario.fault_gap_max_ms)).await;
+        if !sim.is_stormy() {
+            return Ok(());
+        }
+        let busy = if random.percent(70) { ambush(sim, &mut random).await } else { None };
+        let victim = busy.unwrap_or_else(|| random.pick(&sim.nodes()));
+        let duration = if random.percent(50) { 1..=1000 } else { 500..=8000 };
+        let duration = random.millis(duration);
+        let Fault { name, script } = random.pick(&sim.scenario.faults);
+        sim.reach(name);
+        sim.tell(format_args!("{name}, at {victim}, for {duration:?}"));
+        script(Strike { sim, random: random.fork(), victim, duration }).await?;
+    }
+}
+
+/// A fault that strikes an idle cluster finds little.
+async fn ambush(sim: &Sim, random: &mut Random) -> Option<NodeId> {
+    for _ in 0..AMBUSH_LOOKS_MAX {
+        let node = random.pick(&sim.nodes());
+        if sim.world().host(node).disk.has_unsynced_writes() {
+            return Some(node);
+        }
+        sim.sleep(AMBUSH_LOOK_EVERY).await;
+    }
+    None
+}
+
+impl Strike<'_> {
+    async fn last(&self) {
+        self.sim.sleep(self.duration).await;
+    }
+
+    fn others(&self) -> Vec<NodeId> {
+        self.sim.nodes().into_iter().filter(|node| *node != self.victim).collect()
+    }
+}

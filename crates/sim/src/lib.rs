@@ -1,0 +1,62 @@
+//! The simulator: real nodes on a simulated network, disk and clock, all drawn from one seed.
+//!
+//! A seed picks a [`scenario`]: a cluster, its settings, some [`workloads`] and some [`faults`]. Then
+//! one [`story`] is told. [`clients`] launch agents and write to tables while a storm of faults
+//! rages. The storm ends, everything must finish, and an audit must find nothing left behind. All
+//! along, [`check`] holds what the clients see against the promises.
+//!
+//! The [`world`] is a queue of events on one thread. Clients and faults are `async` functions that
+//! wait for those events, so each reads as the script that it is. Nothing else decides what happens
+//! next, which is why a seed replays exactly.
+//!
+//! Left out: sockets, TLS, HTTP and the log's file format, which are the server's.
+
+mod check;
+mod clients;
+mod faults;
+mod programs;
+mod random;
+mod scenario;
+mod sim;
+mod story;
+mod survey;
+mod workloads;
+mod world;
+
+use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+pub use survey::{Survey, survey};
+
+/// How often each rare path was reached.
+pub type Paths = BTreeMap<&'static str, u64>;
+
+/// How much of a run is printed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum)]
+pub enum Detail {
+    Nothing,
+    /// Faults, leaders, launches and outcomes.
+    Story,
+    /// Every request, packet and write as well.
+    Everything,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub struct Run {
+    /// The first promise that was broken, with the simulated time.
+    pub violation: Option<String>,
+    /// Of every packet and its time. Two runs that differ at all differ here.
+    pub digest: u64,
+    pub paths: Paths,
+}
+
+pub fn run(seed: u64, detail: Detail) -> Run {
+    let sim = sim::Sim::new(seed, detail);
+    let told = catch_unwind(AssertUnwindSafe(|| sim.drive(story::tell(&sim))));
+    let checked = told.unwrap_or_else(|panic| {
+        let message = panic.downcast_ref::<String>().map(String::as_str);
+        let message = message.or(panic.downcast_ref::<&str>().copied());
+        Err(format!("a panic: {}", message.unwrap_or("?")))
+    });
+    sim.into_world().conclude(checked)
+}

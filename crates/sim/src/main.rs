@@ -1,0 +1,65 @@
+//! The simulator's command: survey a range of seeds, or trace one.
+
+use std::process::ExitCode;
+use std::time::Instant;
+
+use clap::Parser;
+use waypoint_sim::Detail;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Runs real Waypoint nodes through simulated faults, and checks every promise.
+#[derive(Parser)]
+enum Command {
+    /// Runs many seeds, and prints how often each rare path was reached.
+    Survey {
+        /// How many seeds.
+        seeds: u64,
+        /// The first seed.
+        #[arg(long, default_value_t = 0)]
+        from: u64,
+        /// By default, one for each core.
+        #[arg(long)]
+        threads: Option<usize>,
+        /// Stops once this many seeds have failed.
+        #[arg(long, default_value_t = 10)]
+        violations: usize,
+    },
+    /// Replays one seed, and prints what happens.
+    Trace {
+        seed: u64,
+        #[arg(long, value_enum, default_value_t = Detail::Story)]
+        detail: Detail,
+    },
+}
+
+fn main() -> ExitCode {
+    let is_clean = match Command::parse() {
+        Command::Survey { seeds, from, threads, violations } => {
+            let cores = std::thread::available_parallelism().map_or(1, usize::from);
+            survey(from..from.saturating_add(seeds), threads.unwrap_or(cores), violations)
+        }
+        Command::Trace { seed, detail } => {
+            let violation = waypoint_sim::run(seed, detail).violation;
+            println!("seed {seed}: {}", violation.as_deref().unwrap_or("every promise was kept"));
+            violation.is_none()
+        }
+    };
+    if is_clean { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+fn survey(seeds: std::ops::Range<u64>, threads: usize, violations_max: usize) -> bool {
+    let began = Instant::now();
+    let survey = waypoint_sim::survey(seeds, threads, violations_max);
+    println!("{:<48} {:>8} {:>12}", "path", "seeds", "times");
+    for (path, (seeds, times)) in &survey.paths {
+        println!("{path:<48} {seeds:>8} {times:>12}");
+    }
+    for (seed, violation) in &survey.violations {
+        println!("seed {seed}: {violation}");
+    }
+    let (failed, seconds) = (survey.violations.len(), began.elapsed().as_secs_f64());
+    println!("{} seeds, {failed} failed, in {seconds:.1} s on {threads} threads", survey.seeds);
+    failed == 0
+}

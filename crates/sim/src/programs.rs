@@ -1,0 +1,52 @@
+//! The agents' programs, in each of their releases. A process builds each once.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, LazyLock, Mutex, PoisonError};
+
+use waypoint_compiler::Sources;
+use waypoint_machine::{Budget, Manifest, Module, Program};
+
+const TRAIL: &str = include_str!("../agents/trail.py");
+
+#[derive(Clone, Copy)]
+pub struct Source {
+    pub name: &'static str,
+    pub text: &'static str,
+}
+
+/// The [`Source`] in `agents/` of this name.
+macro_rules! source {
+    ($name:literal) => {
+        crate::programs::Source {
+            name: $name,
+            text: include_str!(concat!(env!("CARGO_MANIFEST_DIR"), "/agents/", $name, ".py")),
+        }
+    };
+}
+pub(crate) use source;
+
+pub struct Release {
+    pub manifest: Manifest,
+    pub modules: Vec<Module>,
+}
+
+type Releases = BTreeMap<(&'static str, u64), Arc<Release>>;
+static BUILT: LazyLock<Mutex<Releases>> = LazyLock::new(Mutex::default);
+
+pub fn release(source: Source, version: u64) -> Arc<Release> {
+    let mut built = BUILT.lock().unwrap_or_else(PoisonError::into_inner);
+    built.entry((source.name, version)).or_insert_with(|| Arc::new(build(source, version))).clone()
+}
+
+fn build(source: Source, version: u64) -> Release {
+    let main = format!("{}.py", source.name);
+    let files = [
+        (main.clone(), source.text.to_owned()),
+        ("trail.py".to_owned(), TRAIL.to_owned()),
+        ("release.py".to_owned(), format!("VERSION = {version}\n")),
+    ];
+    let built = waypoint_compiler::build(&Sources::in_memory(&main, files), Budget::default());
+    let modules = built.unwrap_or_else(|error| panic!("{main} does not build: {error}")).modules;
+    let manifest = Program::link(&modules).expect("what was built links").manifest().clone();
+    Release { manifest, modules }
+}

@@ -1,0 +1,127 @@
+//! What a seed decides before its run begins.
+//!
+//! Each seed leaves out about half of the faults and of the workloads. A run with everything in it
+//! spends its time on the commonest troubles, and never goes deep into any one.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use waypoint_node::{ClusterMap, NodeEntry, Settings};
+
+use crate::faults::{self, Fault};
+use crate::random::Random;
+use crate::workloads::{self, Workload};
+
+/// A capacity that no run fills.
+pub const ROOMY: u64 = 10_000;
+
+pub struct Scenario {
+    pub map: Arc<ClusterMap>,
+    pub place_names: Vec<String>,
+    pub settings: Settings,
+    pub pace: Pace,
+    pub storm: Duration,
+    pub faults: Vec<Fault>,
+    /// How many faults may be under way at once.
+    pub saboteurs: u64,
+    pub fault_gap_max_ms: u64,
+    pub workloads: Vec<Workload>,
+    pub launches: u64,
+    pub clerks: u64,
+}
+
+/// The longest that things take when nothing is wrong.
+#[derive(Clone, Copy, Debug)]
+pub struct Pace {
+    pub packet_us: u64,
+    pub sync_us: u64,
+    pub job_us: u64,
+    /// From an input to the node's next turn. The longer it is, the more inputs share a turn.
+    pub turn_us: u64,
+}
+
+impl Scenario {
+    pub fn draw(random: &mut Random) -> Scenario {
+        let map = draw_map(random);
+        Scenario {
+            place_names: map.places.iter().map(|place| place.listing.name.clone()).collect(),
+            map: Arc::new(map),
+            settings: draw_settings(random),
+            pace: Pace {
+                packet_us: random.scale(200..=30_000),
+                sync_us: random.scale(200..=40_000),
+                job_us: random.scale(1000..=100_000),
+                turn_us: random.scale(2..=2000),
+            },
+            storm: random.millis(2000..=30_000),
+            faults: some_of(random, faults::ALL),
+            saboteurs: random.pick(&[0, 1, 1, 1, 2, 2, 2, 2, 3, 3, 3, 4]),
+            fault_gap_max_ms: random.scale(50..=3000),
+            workloads: some_of(random, workloads::ALL),
+            launches: random.number(4..=40),
+            clerks: random.number(0..=3),
+        }
+    }
+}
+
+fn some_of<T: Clone>(random: &mut Random, all: &[T]) -> Vec<T> {
+    let mut chosen: Vec<T> = all.iter().filter(|_| random.percent(40)).cloned().collect();
+    chosen.push(random.pick(all));
+    chosen
+}
+
+fn draw_map(random: &mut Random) -> ClusterMap {
+    let node = |number| NodeEntry {
+        name: format!("n{number}"),
+        host: format!("host-{number}"),
+        peer_address: String::new(),
+        http_address: String::new(),
+    };
+    let nodes = (0..random.pick(&[1, 2, 3, 3, 3, 3, 3, 3, 4, 4, 5, 5, 7])).map(node).collect();
+    let places = random.pick(&[1, 2, 2, 3, 3, 4, 5, 8]);
+    let capacity = random.pick(&[1, 2, 5, ROOMY, ROOMY, ROOMY]);
+    let initial_tables = vec!["marks".into(), "counters".into(), "scratch".into()];
+    ClusterMap { initial_tables, ..ClusterMap::new(nodes, places, capacity) }
+}
+
+/// Each bound is shrunk in half of the seeds, until a small run reaches it.
+fn draw_settings(random: &mut Random) -> Settings {
+    let mut settings = Settings::default();
+    let sizes = [
+        (&mut settings.append_bytes_max, 1..=8192),
+        (&mut settings.group_flight_bytes_max, 2048..=65_536),
+        (&mut settings.peer_flight_bytes_max, 8192..=262_144),
+        (&mut settings.bulk_bytes_min, 256..=8192),
+        (&mut settings.retained_bytes_max, 1024..=262_144),
+        (&mut settings.snapshots_max, 1..=2),
+        (&mut settings.checkpoint_log_bytes_min, 256..=65_536),
+        (&mut settings.quiet_log_bytes_min, 1..=1024),
+        (&mut settings.checkpoints_max, 1..=2),
+        (&mut settings.transfers_max, 1..=2),
+        (&mut settings.parked_bytes_max, 4096..=1 << 20),
+        (&mut settings.agents_under_way_max, 2..=32),
+        (&mut settings.unsynced_bytes_max, 4096..=1 << 20),
+        (&mut settings.turns_per_advance_max, 1..=4),
+    ];
+    for (size, range) in sizes {
+        if random.percent(50) {
+            *size = random.scale(range) as usize;
+        }
+    }
+    let times = [
+        (&mut settings.election_stagger, 1..=100),
+        (&mut settings.stable_after, 100..=3000),
+        (&mut settings.retained_age_max, 50..=5000),
+        (&mut settings.quiet_after, 50..=2000),
+        (&mut settings.request_retry, 100..=1000),
+    ];
+    for (time, range) in times {
+        if random.percent(50) {
+            *time = random.millis(range);
+        }
+    }
+    if random.percent(85) {
+        settings.code_kept_for = random.millis(1000..=8000);
+    }
+    settings
+}

@@ -1,0 +1,72 @@
+//! The course of every run: a storm under load, the calm in which all must finish, and the audit.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use futures_util::future::{Either, join_all, select, try_join_all, try_join3};
+
+use crate::check::Checked;
+use crate::clients::{self, Ledger};
+use crate::faults;
+use crate::sim::Sim;
+
+/// With no fault left, work that has not ended after this long is taken to be stuck.
+const FINISH_WITHIN: Duration = Duration::from_secs(90);
+/// It includes the time for which unused code is kept.
+const AUDIT_WITHIN: Duration = Duration::from_secs(180);
+
+pub async fn tell(sim: &Sim) -> Checked {
+    let scenario = &sim.scenario;
+    let (nodes, places) = (scenario.map.nodes.len(), scenario.map.places.len());
+    let (capacity, pace) = (scenario.map.initial_capacity, scenario.pace);
+    sim.tell(format_args!("{nodes} nodes, {places} places of capacity {capacity}, {pace:?}"));
+    sim.tell(format_args!("{:?}", scenario.settings));
+    sim.nodes().into_iter().try_for_each(|node| sim.world().start(node))?;
+
+    let ledger = Ledger::new(sim);
+    let storm = try_join_all((0..scenario.saboteurs).map(|_| faults::sabotage(sim)));
+    let mut work = pin!(work(sim, &ledger));
+    let storm = pin!(async {
+        storm.await?;
+        sim.sleep(scenario.storm.saturating_sub(sim.now())).await;
+        sim.tell(format_args!("the storm is over"));
+        Checked::Ok(())
+    });
+    match select(storm, work.as_mut()).await {
+        Either::Left((storm, _)) => {
+            storm?;
+            let reopen = join_all(sim.places().into_iter().map(|at| clients::keep_open(sim, at)));
+            if let Either::Left((worked, _)) =
+                select(pin!(within(sim, FINISH_WITHIN, "the work", work)), pin!(reopen)).await
+            {
+                worked?;
+            }
+        }
+        Either::Right((worked, storm)) => {
+            worked?;
+            storm.await?;
+        }
+    }
+    within(sim, AUDIT_WITHIN, "the audit", clients::audit(sim, &ledger)).await
+}
+
+async fn work(sim: &Sim, ledger: &Ledger) -> Checked {
+    let orders = clients::draw_orders(sim);
+    let owners = try_join_all(orders.iter().map(|order| clients::own(sim, ledger, order)));
+    let clerks = try_join_all((0..sim.scenario.clerks).map(|_| clients::clerk(sim, ledger)));
+    try_join3(owners, clerks, clients::run_batches(sim, ledger, &orders)).await.map(drop)
+}
+
+async fn within(
+    sim: &Sim,
+    limit: Duration,
+    what: &str,
+    script: impl Future<Output = Checked>,
+) -> Checked {
+    match select(pin!(script), pin!(sim.sleep(limit))).await {
+        Either::Left((checked, _)) => checked,
+        Either::Right(_) => {
+            Err(format!("no progress: {what} is stuck{}", sim.world().describe_what_is_left()))
+        }
+    }
+}

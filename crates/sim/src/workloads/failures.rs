@@ -1,0 +1,48 @@
+//! Agents that end badly, or would never end.
+
+use serde_json::json;
+
+use super::{Draw, Ending, Plan};
+use crate::programs::source;
+
+pub fn failure(draw: &mut Draw<'_>) -> Plan {
+    let route = draw.route(3);
+    let how = draw.random.pick(&["exception", "fuel", "memory", "children"]);
+    let has_child = draw.random.percent(40);
+    let place = route[route.len() - 1].clone();
+    let (kind, stage) = match how {
+        "exception" => ("ValueError", "'after'"),
+        _ => ("BudgetExceeded", "'before'"),
+    };
+    let ending = Ending::Fails { kind, place: place.clone(), variable: ("stage", stage) };
+    let mut plan = Plan::new(source!("failure"), json!([route, how, has_child]), ending);
+    plan.limits.fuel = draw.random.pick(&[50_000, 200_000]);
+    plan.limits.memory_bytes = 1 << 20;
+    plan.limits.children = 3;
+    plan.marks("main", "visit", &route);
+    if how == "exception" {
+        plan.marks("main", "last", [&place]);
+    }
+    if has_child {
+        plan.marks("child", "start", [&draw.start()]);
+        plan.bystanders.push("child");
+        plan.failures.push("Cancelled");
+    }
+    plan
+}
+
+pub fn flood(draw: &mut Draw<'_>) -> Plan {
+    let messages = draw.random.number(5..=9);
+    let arguments = json!([draw.place(), messages]);
+    let mut plan = Plan::new(source!("flood"), arguments, Ending::Returns(json!(true)));
+    plan.limits.mailbox = 4;
+    plan.marks("main", "survived", [&draw.start()]);
+    Plan { failures: vec!["BudgetExceeded"], dead_letters: messages, ..plan }
+}
+
+pub fn endless(draw: &mut Draw<'_>) -> Plan {
+    let route = draw.route(4);
+    let mut plan = Plan::new(source!("endless"), json!([route]), Ending::Never);
+    plan.marks("wanderer", "visit", &route);
+    plan
+}

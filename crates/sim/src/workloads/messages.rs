@@ -1,0 +1,35 @@
+//! Agents that talk while they move. They check the order of what they hear themselves.
+
+use serde_json::json;
+
+use super::{Draw, Ending, Plan};
+use crate::programs::source;
+
+pub fn streams(draw: &mut Draw<'_>) -> Plan {
+    let (routes, own_route) = (draw.routes(3, 4), draw.route(3));
+    let burst = draw.random.scale(1..=6) as usize;
+    let padding = draw.random.scale(1..=9000);
+    let timeout = draw.random.pick(&[None, Some(0.3), Some(2.0)]);
+    let dead_letters = draw.random.number(0..=2);
+    let counts: Vec<usize> = routes.iter().map(|route| burst * route.len()).collect();
+    let arguments = json!([routes, burst, padding, own_route, timeout, dead_letters]);
+    let mut plan = Plan::new(source!("streams"), arguments, Ending::Returns(json!(counts)));
+    for (number, route) in routes.iter().enumerate() {
+        plan.marks(&format!("sender{number}"), "visit", route);
+    }
+    let places = own_route.iter().cycle().flat_map(|place| std::iter::repeat_n(place, burst));
+    plan.marks("main", "received", places.take(counts.iter().sum()));
+    Plan { dead_letters, ..plan }
+}
+
+pub fn servers(draw: &mut Draw<'_>) -> Plan {
+    let (routes, server_route) = (draw.routes(3, 3), draw.route(3));
+    let calls: usize = routes.iter().map(Vec::len).sum();
+    let ending = Ending::Returns((1..=calls).collect());
+    let mut plan = Plan::new(source!("servers"), json!([routes, server_route]), ending);
+    for (number, route) in routes.iter().enumerate() {
+        plan.marks(&format!("caller{number}"), "called", route);
+    }
+    plan.marks("server", "served", server_route.iter().cycle().take(calls));
+    plan
+}

@@ -1,0 +1,107 @@
+//! What is launched. A workload draws arguments for one of the programs in `agents/`, and works out
+//! from the language's rules alone what the run must leave behind.
+//!
+//! To add one, write its agent and a function that returns a [`Plan`], and list it in [`ALL`].
+
+mod failures;
+mod messages;
+mod travel;
+
+use std::collections::BTreeMap;
+
+use serde_json::Value;
+use waypoint_place::{Limits, PlaceId};
+
+use crate::programs::Source;
+use crate::random::Random;
+
+pub type Workload = fn(&mut Draw<'_>) -> Plan;
+
+pub const ALL: &[Workload] = &[
+    travel::tour,
+    travel::grind,
+    travel::family,
+    messages::streams,
+    messages::servers,
+    failures::failure,
+    failures::flood,
+    failures::endless,
+];
+
+/// One launch, and what it means.
+pub struct Plan {
+    pub source: Source,
+    /// All but the first, which is the launch's id.
+    pub arguments: Value,
+    pub limits: Limits,
+    /// The marks that each actor leaves, in order, each as its label and its place.
+    pub trails: BTreeMap<String, Vec<(&'static str, String)>>,
+    pub ending: Ending,
+    /// The kinds of the failures of its other agents, sorted.
+    pub failures: Vec<&'static str>,
+    pub dead_letters: u64,
+    /// Actors that may be stopped before their trails end.
+    pub bystanders: Vec<&'static str>,
+}
+
+pub enum Ending {
+    Returns(Value),
+    /// `variable` is one that the report must show, with its `repr`.
+    Fails {
+        kind: &'static str,
+        place: String,
+        variable: (&'static str, &'static str),
+    },
+    /// Only a cancel ends it.
+    Never,
+}
+
+/// What a workload draws from.
+pub struct Draw<'a> {
+    pub random: &'a mut Random,
+    pub places: &'a [String],
+    pub start: PlaceId,
+}
+
+impl Draw<'_> {
+    fn start(&self) -> String {
+        self.places[self.start.0 as usize].clone()
+    }
+
+    fn place(&mut self) -> String {
+        self.random.pick(self.places)
+    }
+
+    fn route(&mut self, stops_max: u64) -> Vec<String> {
+        (0..self.random.number(1..=stops_max)).map(|_| self.place()).collect()
+    }
+
+    fn routes(&mut self, routes_max: u64, stops_max: u64) -> Vec<Vec<String>> {
+        (0..self.random.number(1..=routes_max)).map(|_| self.route(stops_max)).collect()
+    }
+}
+
+impl Plan {
+    fn new(source: Source, arguments: Value, ending: Ending) -> Plan {
+        Plan {
+            source,
+            arguments,
+            limits: Limits::default(),
+            trails: BTreeMap::new(),
+            ending,
+            failures: Vec::new(),
+            dead_letters: 0,
+            bystanders: Vec::new(),
+        }
+    }
+
+    fn marks<'a>(
+        &mut self,
+        actor: &str,
+        label: &'static str,
+        places: impl IntoIterator<Item = &'a String>,
+    ) {
+        let marks = places.into_iter().map(|place| (label, place.clone()));
+        self.trails.entry(actor.to_owned()).or_default().extend(marks);
+    }
+}

@@ -1,0 +1,56 @@
+//! Agents that hop: alone, slowly, and in families.
+
+use serde_json::{Value, json};
+
+use super::{Draw, Ending, Plan};
+use crate::programs::source;
+
+/// Turns of an empty loop that are too many for a step's trial on the place's own thread.
+const LONG_STEP_WORK: u64 = 60_000;
+
+pub fn tour(draw: &mut Draw<'_>) -> Plan {
+    let route = draw.route(12);
+    let stops: Vec<Value> =
+        route.iter().map(|place| json!([place, draw.random.below(60)])).collect();
+    // The largest are announced before they are sent.
+    let cargo_bytes = if draw.random.percent(8) { 300_000 } else { draw.random.scale(1..=20_000) };
+    let ending = Ending::Returns(json!(route));
+    let mut plan = Plan::new(source!("tour"), json!([stops, cargo_bytes]), ending);
+    plan.marks("main", "start", [&draw.start()]);
+    plan.marks("main", "visit", &route);
+    plan
+}
+
+pub fn grind(draw: &mut Draw<'_>) -> Plan {
+    let route = draw.route(4);
+    let stops: Vec<Value> =
+        route.iter().map(|place| json!([place, draw.random.percent(70)])).collect();
+    let ending = Ending::Returns(json!(route.len()));
+    let mut plan = Plan::new(source!("grind"), json!([stops, LONG_STEP_WORK]), ending);
+    plan.marks("main", "visit", &route);
+    plan
+}
+
+pub fn family(draw: &mut Draw<'_>) -> Plan {
+    let meeting_place = draw.place();
+    let mut plan = Plan::new(source!("family"), Value::Null, Ending::Never);
+    let (mut children, mut results) = (Vec::new(), Vec::new());
+    for (number, route) in draw.routes(4, 3).iter().enumerate() {
+        let body = draw.random.pick(&["walk", "nest", "stumble"]);
+        let is_joined = draw.random.percent(75);
+        children.push(json!([body, draw.random.percent(50), is_joined, route]));
+        plan.marks("main", "parted", [&draw.start()]);
+        plan.marks(&format!("child{number}"), "visit", route);
+        match body {
+            "nest" => plan.marks(&format!("child{number}.inner"), "visit", route.iter().rev()),
+            "stumble" => plan.failures.push("KeyError"),
+            _ => {}
+        }
+        if is_joined {
+            results.push(if body == "stumble" { Value::Null } else { json!(route) });
+        }
+    }
+    plan.marks("main", "joined", results.iter().map(|_| &meeting_place));
+    let ending = Ending::Returns(json!(results));
+    Plan { arguments: json!([children, meeting_place]), ending, ..plan }
+}

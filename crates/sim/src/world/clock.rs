@@ -1,0 +1,58 @@
+//! A machine's two clocks. The steady one runs at any rate and never goes back, and the wall clock
+//! may do anything.
+
+use std::time::Duration;
+
+use waypoint_node::Now;
+use waypoint_place::{Moment, Timestamp};
+
+use crate::random::Random;
+
+const WALL_CLOCK_AT_START_US: u64 = 1_800_000_000_000_000;
+
+pub struct Clock {
+    rate_percent: u64,
+    steady_offset_us: u64,
+    wall_offset_us: u64,
+}
+
+impl Clock {
+    pub fn new(random: &mut Random) -> Clock {
+        Clock {
+            rate_percent: if random.percent(20) { random.number(60..=160) } else { 100 },
+            steady_offset_us: 0,
+            wall_offset_us: WALL_CLOCK_AT_START_US + random.scale(1..=1_000_000),
+        }
+    }
+
+    /// A steady clock means nothing from one process to the next. It may even start from nought.
+    pub fn restart(&mut self, time: Duration, random: &mut Random) {
+        let start_us = if random.percent(50) { 0 } else { random.scale(1..=1 << 40) };
+        self.steady_offset_us = start_us.wrapping_sub(self.elapsed_us(time));
+    }
+
+    pub fn read(&self, time: Duration) -> Now {
+        let elapsed_us = self.elapsed_us(time);
+        Now {
+            moment: Moment(elapsed_us.wrapping_add(self.steady_offset_us)),
+            wall_clock: Timestamp(elapsed_us + self.wall_offset_us),
+        }
+    }
+
+    pub fn time_until(&self, time: Duration, moment: Moment) -> Duration {
+        let steady_us = moment.0.saturating_sub(self.read(time).moment.0);
+        Duration::from_micros(steady_us.saturating_mul(100).div_ceil(self.rate_percent))
+    }
+
+    pub fn jump_wall_clock(&mut self, by_us: i64) {
+        self.wall_offset_us = self.wall_offset_us.saturating_add_signed(by_us);
+    }
+
+    pub fn jump_steady_clock(&mut self, by: Duration) {
+        self.steady_offset_us = self.steady_offset_us.wrapping_add(by.as_micros() as u64);
+    }
+
+    fn elapsed_us(&self, time: Duration) -> u64 {
+        time.as_micros() as u64 * self.rate_percent / 100
+    }
+}

@@ -1,0 +1,80 @@
+//! A disk that keeps batches of writes whole and in order, and owes nothing until it has synced.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use waypoint_node::{GroupId, Stored, StoredGroup, Write, WriteNumber};
+
+use super::log::Log;
+use crate::check::{Checked, require};
+use crate::random::Random;
+
+#[derive(Default)]
+pub struct Disk {
+    pub durable: Stored,
+    /// Added to each sync.
+    pub slowness: Duration,
+    /// Whether it has lost what it had synced, and its node has yet to say that it has recovered.
+    pub is_bad: bool,
+    unsynced: VecDeque<(WriteNumber, Vec<Write>)>,
+    is_syncing: bool,
+}
+
+impl Disk {
+    pub fn has_unsynced_writes(&self) -> bool {
+        !self.unsynced.is_empty()
+    }
+
+    /// The index at which a group's durable log ends.
+    pub fn last_index(&self, group: GroupId) -> u64 {
+        self.durable.groups.get(&group).map_or(0, last_index)
+    }
+
+    pub(super) fn write(&mut self, number: WriteNumber, writes: Vec<Write>) {
+        self.unsynced.push_back((number, writes));
+    }
+
+    /// Gives the last batch that the sync will cover, if one is needed and none is under way.
+    pub(super) fn begin_sync(&mut self) -> Option<WriteNumber> {
+        let (number, _) = self.unsynced.back().filter(|_| !self.is_syncing)?;
+        self.is_syncing = true;
+        Some(*number)
+    }
+
+    pub(super) fn finish_sync(&mut self, covered: WriteNumber, log: &mut Log) -> Checked {
+        self.is_syncing = false;
+        self.keep(self.unsynced.partition_point(|(number, _)| *number <= covered), log)
+    }
+
+    /// The oldest of the unsynced batches may have reached the disk all the same.
+    pub(super) fn lose_power(&mut self, random: &mut Random, log: &mut Log) -> Checked {
+        self.is_syncing = false;
+        let kept = if random.percent(50) { 0 } else { random.below(self.unsynced.len() + 1) };
+        self.keep(kept, log)?;
+        log.count("disk: unsynced batch lost", self.unsynced.len() as u64);
+        self.unsynced.clear();
+        Ok(())
+    }
+
+    fn keep(&mut self, batches: usize, log: &mut Log) -> Checked {
+        let batches: Vec<_> = self.unsynced.drain(..batches).collect();
+        for write in batches.into_iter().flat_map(|(_, writes)| writes) {
+            match &write {
+                Write::Entries { group, entries } if let Some(first) = entries.first() => {
+                    let last = self.last_index(*group);
+                    require!(first.index <= last + 1, "a log skips from {last} to {}", first.index);
+                    log.count("disk: log's tail overwritten", u64::from(first.index <= last));
+                }
+                Write::DropBlob { .. } => log.count("disk: code freed", 1),
+                _ => {}
+            }
+            self.durable.apply(write);
+        }
+        Ok(())
+    }
+}
+
+fn last_index(group: &StoredGroup) -> u64 {
+    let checkpoint = group.checkpoint.as_ref().map(|checkpoint| checkpoint.index);
+    group.entries.last().map(|entry| entry.index).or(checkpoint).unwrap_or(0)
+}

@@ -1,0 +1,123 @@
+//! One machine: a disk, a clock, and perhaps a running node.
+
+use std::time::Duration;
+
+use waypoint_node::{Node, NodeId, Status};
+use waypoint_place::PlaceId;
+
+use super::clock::Clock;
+use super::disk::Disk;
+use super::{Input, World};
+use crate::check::Checked;
+use crate::random::Random;
+
+pub struct Host {
+    pub disk: Disk,
+    pub clock: Clock,
+    /// Added to each job.
+    pub job_slowness: Duration,
+    pub(super) process: Option<Process>,
+    /// While it is down: a dead process's machine says so, and one without power says nothing.
+    pub(super) refuses_connections: bool,
+    starts: u64,
+}
+
+pub(super) struct Process {
+    pub node: Node,
+    pub inbox: Vec<Input>,
+    pub next_turn: Option<Duration>,
+    pub paused_until: Duration,
+    /// How many turns in a row have had no input, no output, and more to do at once.
+    pub idle_turns: u64,
+    /// The places that it was last traced as leading, each with its term.
+    pub led: Vec<(PlaceId, u64)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stop {
+    /// Its peers' connections break.
+    Killed,
+    PowerLost,
+}
+
+impl Host {
+    pub(super) fn new(random: &mut Random) -> Host {
+        Host {
+            disk: Disk::default(),
+            clock: Clock::new(random),
+            job_slowness: Duration::ZERO,
+            process: None,
+            refuses_connections: false,
+            starts: 0,
+        }
+    }
+
+    /// Which of its starts is running, if any is.
+    pub fn life(&self) -> Option<u64> {
+        self.process.as_ref().map(|_| self.starts)
+    }
+
+    pub fn node(&self) -> Option<&Node> {
+        self.process.as_ref().map(|process| &process.node)
+    }
+
+    pub fn status(&self) -> Option<Status> {
+        self.node().map(Node::status)
+    }
+
+    pub(super) fn describe(&self, node: NodeId) -> String {
+        let Some(Status { recovering, programs, led, .. }) = self.status() else {
+            return format!("\n  {node} is down");
+        };
+        let logs = self.disk.durable.groups.iter().map(|(group, stored)| {
+            format!(" {}:{}@{}", group.0, self.disk.last_index(*group), stored.term)
+        });
+        let logs: String = logs.collect();
+        let led = led.iter().map(|led| format!("\n    leads {}: {:?}", led.place.0, led.summary));
+        let led: String = led.collect();
+        format!("\n  {node}: {recovering} recovering, {programs} programs, logs{logs}{led}")
+    }
+}
+
+impl World {
+    pub fn start(&mut self, id: NodeId) -> Checked {
+        let host = &mut self.hosts[id.0 as usize];
+        host.clock.restart(self.agenda.now, &mut self.random);
+        let (stored, now) = (host.disk.durable.clone(), host.clock.read(self.agenda.now));
+        let (settings, seed) = (self.settings.clone(), self.random.seed());
+        let node = Node::new(settings, id, self.map.clone(), stored, seed, now)
+            .map_err(|error| format!("{id} cannot start from what it wrote: {error}"))?;
+        host.starts += 1;
+        host.process = Some(Process {
+            node,
+            inbox: Vec::new(),
+            next_turn: None,
+            paused_until: Duration::ZERO,
+            idle_turns: 0,
+            led: Vec::new(),
+        });
+        self.plan_turn(id, Duration::ZERO);
+        Ok(())
+    }
+
+    pub fn stop(&mut self, node: NodeId, how: Stop) -> Checked {
+        let host = &mut self.hosts[node.0 as usize];
+        let Some(process) = host.process.take() else { return Ok(()) };
+        self.log.count_work(process.node.status().counters);
+        host.refuses_connections = how == Stop::Killed;
+        host.disk.lose_power(&mut self.random, &mut self.log)?;
+        if how == Stop::Killed {
+            self.requests.retain(|_, (asked, _)| *asked != node);
+            self.map.node_ids().for_each(|peer| self.break_connection(peer, node));
+        }
+        Ok(())
+    }
+
+    /// Its inputs wait for it, and its disk and clocks go on.
+    pub fn pause(&mut self, node: NodeId, duration: Duration) {
+        let until = self.now() + duration;
+        if let Some(process) = &mut self.host(node).process {
+            process.paused_until = process.paused_until.max(until);
+        }
+    }
+}

@@ -1,0 +1,84 @@
+//! What is remembered of a run: its trace, its digest, and the rare paths that it reached.
+
+use std::fmt::Arguments;
+use std::time::Duration;
+
+use waypoint_node::Counters;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::check::Checked;
+use crate::{Detail, Paths, Run};
+
+/// A traced packet is cut short here, since it may hold a whole image.
+const LINE_CHARS_MAX: usize = 320;
+
+pub struct Log {
+    pub(super) now: Duration,
+    detail: Detail,
+    digest: u64,
+    paths: Paths,
+}
+
+impl Log {
+    pub fn new(detail: Detail) -> Log {
+        Log { now: Duration::ZERO, detail, digest: 0, paths: Paths::new() }
+    }
+
+    pub fn shows(&self, detail: Detail) -> bool {
+        detail <= self.detail
+    }
+
+    pub fn note(&self, detail: Detail, line: Arguments<'_>) {
+        if self.shows(detail) {
+            let (seconds, line) = (self.now.as_secs_f64(), without_bytes(&line.to_string()));
+            match detail {
+                Detail::Everything => println!("{seconds:11.6}      {line:.LINE_CHARS_MAX$}"),
+                _ => println!("{seconds:11.6}  {line}"),
+            }
+        }
+    }
+
+    pub fn digest(&mut self, bytes: &[u8]) {
+        self.digest = xxh3_64_with_seed(bytes, self.digest ^ self.now.as_micros() as u64);
+    }
+
+    pub fn count(&mut self, path: &'static str, times: u64) {
+        *self.paths.entry(path).or_default() += times;
+    }
+
+    /// A process's counters, as it ends.
+    pub fn count_work(&mut self, counters: Counters) {
+        self.count("place: hop accepted", counters.hops);
+        self.count("place: hop refused", counters.refusals);
+        self.count("place: long step", counters.long_steps);
+        self.count("place: letter read", counters.letters);
+        self.count("node: module fetched", counters.code_fetches);
+        self.count("node: election won", counters.elections);
+        self.count("node: snapshot sent", counters.snapshots_sent);
+        self.count("node: snapshot installed", counters.snapshots_installed);
+        self.count("node: checkpoint", counters.checkpoints);
+    }
+
+    pub fn into_run(self, checked: Checked) -> Run {
+        let seconds = self.now.as_secs_f64();
+        let violation = checked.err().map(|violation| format!("at {seconds:.6} s, {violation}"));
+        Run { violation, digest: self.digest, paths: self.paths }
+    }
+}
+
+/// Leaves out the contents of each `b"..."`, which nobody can read.
+fn without_bytes(mut line: &str) -> String {
+    let mut kept = String::new();
+    while let Some((before, rest)) = line.split_once("b\"") {
+        let mut is_escaped = false;
+        let end = rest.find(|each| {
+            let is_end = each == '"' && !is_escaped;
+            is_escaped = each == '\\' && !is_escaped;
+            is_end
+        });
+        kept += before;
+        kept += "..";
+        line = end.map_or("", |end| &rest[end + 1..]);
+    }
+    kept + line
+}

@@ -1,0 +1,201 @@
+//! Everything around the nodes: time, the network, and each node's machine.
+//!
+//! Time moves only from one event to the next, and events that are due together go in the order in
+//! which they were scheduled.
+
+mod clock;
+mod disk;
+mod host;
+mod log;
+mod network;
+mod turn;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures_channel::oneshot;
+use waypoint_node::{ClusterMap, Job, NodeId, Request, RequestId, Response, Settings, WriteNumber};
+
+pub use self::host::{Host, Stop};
+use self::log::Log;
+pub use self::network::{Network, Weather};
+use crate::check::Checked;
+use crate::check::replicas::Replicas;
+use crate::random::Random;
+use crate::scenario::{Pace, Scenario};
+use crate::{Detail, Run};
+
+pub struct World {
+    pub hosts: Vec<Host>,
+    pub network: Network,
+    pub log: Log,
+    map: Arc<ClusterMap>,
+    settings: Settings,
+    pace: Pace,
+    random: Random,
+    agenda: Agenda,
+    requests: BTreeMap<RequestId, (NodeId, oneshot::Sender<Response>)>,
+    requests_sent: u64,
+    replicas: Replicas,
+}
+
+#[derive(Default)]
+struct Agenda {
+    now: Duration,
+    events: BTreeMap<(Duration, u64), Event>,
+    scheduled: u64,
+}
+
+enum Event {
+    Alarm(oneshot::Sender<()>),
+    GiveUp(RequestId),
+    /// It reaches whichever process is running by then.
+    Packet {
+        from: NodeId,
+        to: NodeId,
+        bytes: Bytes,
+    },
+    /// It is void if the node has started again since.
+    Local {
+        node: NodeId,
+        life: u64,
+        event: Local,
+    },
+}
+
+enum Local {
+    Turn,
+    Sync(WriteNumber),
+    Input(Input),
+}
+
+/// What waits for a node's next turn.
+enum Input {
+    Packet(NodeId, Bytes),
+    Unreachable(NodeId),
+    Synced(WriteNumber),
+    Job(Job),
+    Request(RequestId, Request),
+    Cancel(RequestId),
+    CheckpointsWanted,
+}
+
+impl Agenda {
+    fn schedule(&mut self, after: Duration, event: Event) {
+        self.scheduled += 1;
+        self.events.insert((self.now + after, self.scheduled), event);
+    }
+}
+
+impl World {
+    pub fn new(scenario: &Scenario, mut random: Random, detail: Detail) -> World {
+        World {
+            hosts: scenario.map.node_ids().map(|_| Host::new(&mut random)).collect(),
+            network: Network::new(scenario.pace.packet_us, random.fork()),
+            log: Log::new(detail),
+            map: scenario.map.clone(),
+            settings: scenario.settings.clone(),
+            pace: scenario.pace,
+            random,
+            agenda: Agenda::default(),
+            requests: BTreeMap::new(),
+            requests_sent: 0,
+            replicas: Replicas::default(),
+        }
+    }
+
+    pub fn now(&self) -> Duration {
+        self.agenda.now
+    }
+
+    pub fn host(&mut self, node: NodeId) -> &mut Host {
+        &mut self.hosts[node.0 as usize]
+    }
+
+    pub fn take_next_event(&mut self) -> Checked {
+        let ((now, _), event) =
+            self.agenda.events.pop_first().ok_or("nothing is left to happen")?;
+        (self.agenda.now, self.log.now) = (now, now);
+        match event {
+            Event::Alarm(alarm) => drop(alarm.send(())),
+            Event::GiveUp(id) => self.give_up(id),
+            Event::Packet { from, to, bytes } => self.deliver(from, to, bytes),
+            Event::Local { node, life, .. } if self.host(node).life() != Some(life) => {}
+            Event::Local { node, event: Local::Turn, .. } => return self.take_turn(node),
+            Event::Local { node, event: Local::Sync(number), .. } => {
+                return self.sync(node, number);
+            }
+            Event::Local { node, event: Local::Input(input), .. } => self.give(node, input),
+        }
+        Ok(())
+    }
+
+    fn schedule_at(&mut self, node: NodeId, after: Duration, event: Local) {
+        if let Some(life) = self.host(node).life() {
+            self.agenda.schedule(after, Event::Local { node, life, event });
+        }
+    }
+
+    pub fn set_alarm(&mut self, after: Duration) -> oneshot::Receiver<()> {
+        let (sender, receiver) = oneshot::channel();
+        self.agenda.schedule(after, Event::Alarm(sender));
+        receiver
+    }
+
+    pub fn send_request(
+        &mut self,
+        node: NodeId,
+        request: Request,
+        patience: Duration,
+    ) -> oneshot::Receiver<Response> {
+        let (sender, receiver) = oneshot::channel();
+        self.requests_sent += 1;
+        let id = RequestId(self.requests_sent);
+        self.requests.insert(id, (node, sender));
+        let latency = self.random.micros(1..=self.pace.packet_us);
+        let is_up = self.host(node).life().is_some();
+        self.schedule_at(node, latency, Local::Input(Input::Request(id, request)));
+        self.agenda.schedule(if is_up { latency + patience } else { latency }, Event::GiveUp(id));
+        receiver
+    }
+
+    /// The node may learn much later that its client has gone, and go on trying meanwhile.
+    fn give_up(&mut self, id: RequestId) {
+        if let Some((node, _)) = self.requests.remove(&id) {
+            let unnoticed = self.random.millis(1..=4000);
+            self.schedule_at(node, unnoticed, Local::Input(Input::Cancel(id)));
+        }
+    }
+
+    fn deliver(&mut self, from: NodeId, to: NodeId, bytes: Bytes) {
+        if self.host(to).life().is_some() {
+            self.give(to, Input::Packet(from, bytes));
+        } else if self.host(to).refuses_connections {
+            self.break_connection(from, to);
+        }
+    }
+
+    /// Tells `node` that its connection to `peer` has broken.
+    pub fn break_connection(&mut self, node: NodeId, peer: NodeId) {
+        let latency = self.random.micros(1..=self.pace.packet_us);
+        self.schedule_at(node, latency, Local::Input(Input::Unreachable(peer)));
+    }
+
+    pub fn want_checkpoints(&mut self, node: NodeId) {
+        self.give(node, Input::CheckpointsWanted);
+    }
+
+    /// Each node's own view, for the report of a run that is stuck.
+    pub fn describe_what_is_left(&self) -> String {
+        self.map.node_ids().zip(&self.hosts).map(|(node, host)| host.describe(node)).collect()
+    }
+
+    pub fn conclude(mut self, checked: Checked) -> Run {
+        for status in self.hosts.iter().filter_map(Host::status) {
+            self.log.count_work(status.counters);
+        }
+        self.log.into_run(checked)
+    }
+}

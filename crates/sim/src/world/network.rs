@@ -1,0 +1,85 @@
+//! The network. In fair weather each lane is ordered and loses nothing.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use waypoint_node::{Lane, NodeId};
+
+use crate::random::Random;
+
+const BYTES_PER_MICROSECOND: u64 = 100;
+
+pub struct Network {
+    /// Each is a direction in which nothing passes. Faults overlap, so one may be listed twice.
+    pub cuts: Vec<(NodeId, NodeId)>,
+    pub weather: Vec<Weather>,
+    latency_max_us: u64,
+    random: Random,
+    /// When the last packet in each lane arrives.
+    lanes: BTreeMap<(NodeId, NodeId, Lane), Duration>,
+}
+
+/// What befalls some of the packets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Weather {
+    Loss {
+        percent: u64,
+    },
+    /// A second copy comes up to so much later.
+    Repeats {
+        percent: u64,
+        delay_max_ms: u64,
+    },
+    /// Later packets overtake these.
+    Delays {
+        percent: u64,
+        delay_max_ms: u64,
+    },
+    /// One lane falls behind the others, and keeps its order.
+    SlowLane {
+        lane: Lane,
+        delay_max_ms: u64,
+    },
+}
+
+impl Network {
+    pub fn new(latency_max_us: u64, random: Random) -> Network {
+        let (cuts, weather, lanes) = Default::default();
+        Network { cuts, weather, latency_max_us, random, lanes }
+    }
+
+    /// How long each copy of a packet takes to arrive. There are none if it is lost.
+    pub(super) fn carry(
+        &mut self,
+        now: Duration,
+        (from, to, lane): (NodeId, NodeId, Lane),
+        size_bytes: usize,
+    ) -> Vec<Duration> {
+        if self.cuts.contains(&(from, to)) {
+            return Vec::new();
+        }
+        let random = &mut self.random;
+        let last = self.lanes.entry((from, to, lane)).or_default();
+        let latency = random.micros(self.latency_max_us / 8..=self.latency_max_us);
+        let sending = Duration::from_micros(size_bytes as u64 / BYTES_PER_MICROSECOND);
+        *last = (*last).max(now + latency) + sending;
+        let mut copies = vec![*last - now];
+        for weather in &self.weather {
+            match *weather {
+                Weather::Loss { percent } if random.percent(percent) => return Vec::new(),
+                Weather::Repeats { percent, delay_max_ms } if random.percent(percent) => {
+                    copies.push(copies[0] + random.millis(1..=delay_max_ms));
+                }
+                Weather::Delays { percent, delay_max_ms } if random.percent(percent) => {
+                    copies[0] += random.millis(1..=delay_max_ms);
+                }
+                Weather::SlowLane { lane: slow, delay_max_ms } if slow == lane => {
+                    *last = (*last).max(now + random.millis(1..=delay_max_ms));
+                    copies[0] = copies[0].max(*last - now);
+                }
+                _ => {}
+            }
+        }
+        copies
+    }
+}

@@ -1,0 +1,169 @@
+//! A node's turn, as the server's own thread takes it: the inputs that have gathered, `advance`, and
+//! then the outputs.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use waypoint_node::{Lane, NodeId, Output, Packet, WriteNumber};
+
+use super::{Event, Input, Local, World};
+use crate::Detail::{Everything, Story};
+use crate::check::{Checked, require};
+
+/// A turn takes some time, however little it does.
+const TURN_TIME_MIN: Duration = Duration::from_micros(20);
+/// A node that asks for more turns than this in a row and does nothing with them is spinning.
+const IDLE_TURNS_MAX: u64 = 1000;
+
+impl World {
+    pub(super) fn give(&mut self, node: NodeId, input: Input) {
+        if let Some(process) = &mut self.host(node).process {
+            process.inbox.push(input);
+            let delay = self.random.micros(1..=self.pace.turn_us);
+            self.plan_turn(node, delay);
+        }
+    }
+
+    pub(super) fn plan_turn(&mut self, node: NodeId, after: Duration) {
+        let due = self.now() + after;
+        if let Some(process) = &mut self.host(node).process
+            && process.next_turn.is_none_or(|planned| due < planned)
+        {
+            process.next_turn = Some(due);
+            self.schedule_at(node, after, Local::Turn);
+        }
+    }
+
+    pub(super) fn take_turn(&mut self, id: NodeId) -> Checked {
+        let time = self.now();
+        let Some(process) = &mut self.host(id).process else { return Ok(()) };
+        if process.next_turn.take_if(|due| *due == time).is_none() {
+            return Ok(());
+        }
+        if time < process.paused_until {
+            let rest = process.paused_until - time;
+            self.plan_turn(id, rest);
+            return Ok(());
+        }
+        let (outputs, wait) = self.run_node(id)?;
+        outputs.into_iter().try_for_each(|output| self.carry_out(id, output))?;
+        self.begin_sync(id);
+        if let Some(wait) = wait {
+            self.plan_turn(id, wait.max(TURN_TIME_MIN));
+        }
+        self.observe(id)
+    }
+
+    /// Gives the node's outputs, and how long it may be left alone.
+    fn run_node(&mut self, id: NodeId) -> Result<(Vec<Output>, Option<Duration>), String> {
+        let host = &mut self.hosts[id.0 as usize];
+        let process = host.process.as_mut().expect("only a running node has turns");
+        let (node, now) = (&mut process.node, host.clock.read(self.agenda.now));
+        let had_inputs = !process.inbox.is_empty();
+        for input in process.inbox.drain(..) {
+            match input {
+                Input::Packet(from, bytes) => {
+                    let packet = Packet::decode(bytes).map_err(|error| error.to_string())?;
+                    self.log.note(Everything, format_args!("{id} <- {from} {packet:?}"));
+                    node.handle_packet(now, from, packet);
+                }
+                Input::Request(request_id, request) => {
+                    self.log.note(Everything, format_args!("{id} <- {request_id:?} {request:?}"));
+                    node.handle_request(now, request_id, request);
+                }
+                Input::Unreachable(peer) => node.handle_unreachable(now, peer),
+                Input::Synced(number) => node.handle_synced(now, number),
+                Input::Job(job) => node.handle_job_done(now, job.run()),
+                Input::Cancel(request_id) => node.cancel_request(request_id),
+                Input::CheckpointsWanted => {
+                    node.handle_checkpoints_wanted(host.disk.durable.groups.keys().copied());
+                }
+            }
+        }
+        node.advance(now);
+        let outputs: Vec<Output> = std::iter::from_fn(|| node.poll_output()).collect();
+        let wait = node.next_deadline().map(|due| host.clock.time_until(self.agenda.now, due));
+        let is_idle = !had_inputs && outputs.is_empty() && wait == Some(Duration::ZERO);
+        process.idle_turns = if is_idle { process.idle_turns + 1 } else { 0 };
+        require!(process.idle_turns < IDLE_TURNS_MAX, "{id} spins on a deadline that has passed");
+        Ok((outputs, wait))
+    }
+
+    fn carry_out(&mut self, node: NodeId, output: Output) -> Checked {
+        match output {
+            Output::Send { to, lane, packet } => {
+                require!(to != node, "{node} sends to itself");
+                self.send(node, to, lane, &packet);
+            }
+            Output::Store { number, writes } => {
+                self.log.note(Everything, format_args!("{node} writes {} {writes:?}", number.0));
+                self.host(node).disk.write(number, writes);
+            }
+            Output::Job(job) => {
+                let time =
+                    self.random.micros(100..=self.pace.job_us) + self.host(node).job_slowness;
+                self.schedule_at(node, time, Local::Input(Input::Job(job)));
+            }
+            Output::Respond { id, response } => {
+                self.log.note(Everything, format_args!("{node} -> {id:?} {response:?}"));
+                self.log.digest(&id.0.to_le_bytes());
+                if let Some((_, client)) = self.requests.remove(&id) {
+                    // A client that is no longer listening is no fault of the node's.
+                    client.send(response).ok();
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn send(&mut self, from: NodeId, to: NodeId, lane: Lane, packet: &Packet) {
+        let mut buffer = Vec::with_capacity(packet.size_bytes());
+        packet.encode_into(&mut buffer);
+        self.log.digest(&buffer);
+        let bytes = Bytes::from(buffer);
+        let copies = self.network.carry(self.agenda.now, (from, to, lane), bytes.len());
+        if copies.is_empty() {
+            self.log.note(Everything, format_args!("lost: {to} <- {from} {packet:?}"));
+        }
+        for delay in copies {
+            self.agenda.schedule(delay, Event::Packet { from, to, bytes: bytes.clone() });
+        }
+    }
+
+    fn begin_sync(&mut self, node: NodeId) {
+        if let Some(number) = self.host(node).disk.begin_sync() {
+            let time = self.random.micros(self.pace.sync_us / 8..=self.pace.sync_us);
+            let slowness = self.host(node).disk.slowness;
+            self.schedule_at(node, time + slowness, Local::Sync(number));
+        }
+    }
+
+    pub(super) fn sync(&mut self, node: NodeId, number: WriteNumber) -> Checked {
+        self.log.note(Everything, format_args!("{node} has synced {}", number.0));
+        self.hosts[node.0 as usize].disk.finish_sync(number, &mut self.log)?;
+        self.give(node, Input::Synced(number));
+        self.begin_sync(node);
+        Ok(())
+    }
+
+    fn observe(&mut self, node: NodeId) -> Checked {
+        self.replicas.check(&self.map, &self.hosts, node)?;
+        let host = &mut self.hosts[node.0 as usize];
+        let Some(process) = &mut host.process else { return Ok(()) };
+        // The node is taken at its word, as an operator would take it.
+        if host.disk.is_bad && process.node.status().recovering == 0 {
+            host.disk.is_bad = false;
+            self.log.count("node: recovered from a bad disk", 1);
+            self.log.note(Story, format_args!("{node} has recovered from its bad disk"));
+        }
+        if self.log.shows(Story) {
+            let led = process.node.status().led;
+            let led: Vec<_> = led.iter().map(|led| (led.place, led.term)).collect();
+            for (place, term) in led.iter().filter(|each| !process.led.contains(each)) {
+                self.log.note(Story, format_args!("{node} leads place {} in term {term}", place.0));
+            }
+            process.led = led;
+        }
+        Ok(())
+    }
+}
