@@ -1,0 +1,101 @@
+//! Cluster directories, made and opened as the command line does it.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use tempfile::TempDir;
+use waypoint_config::{Cluster, Error, InitOptions};
+use waypoint_node::NodeId;
+
+fn on_hosts(nodes: u32, hosts: &[&str]) -> InitOptions {
+    let hosts = hosts.iter().map(|host| host.to_string()).collect();
+    InitOptions { hosts, ..InitOptions::new(nodes, nodes) }
+}
+
+#[test]
+fn a_large_cluster_can_be_moved_and_opened() {
+    let dir = TempDir::new().unwrap();
+    let (first, second) = (dir.path().join("new/first"), dir.path().join("second"));
+    let made = Cluster::init(&first, &InitOptions::new(600, 600)).unwrap();
+    fs::rename(&first, &second).unwrap();
+    let opened = Cluster::open(&second).unwrap();
+    assert_eq!((opened.id(), opened.map()), (made.id(), made.map()));
+    assert_eq!(opened.map().initial_capacity, 100_000);
+    let last = opened.find_node("n599").unwrap();
+    assert_eq!(opened.node(last).unwrap().http_address, "127.0.0.1:8599");
+    opened.peer_tls(last).unwrap();
+    opened.http_server_tls(last).unwrap();
+    assert!(opened.find_node("n600").unwrap_err().to_string().contains("n0 to n599"));
+}
+
+#[test]
+fn only_loopback_hosts_keep_to_loopback_and_go_without_tls() {
+    let dir = TempDir::new().unwrap();
+    let hosts = ["Depot-A", "10.0.0.2", "localhost", "[::1]", "fd00::5"];
+    let cluster = Cluster::init(dir.path(), &on_hosts(6, &hosts)).unwrap();
+    let expected = [
+        ("depot-a:7400", "0.0.0.0:7400", true),
+        ("10.0.0.2:7402", "0.0.0.0:7402", true),
+        ("localhost:7404", "127.0.0.1:7404", false),
+        ("[::1]:7406", "[::1]:7406", false),
+        ("[fd00::5]:7408", "[::]:7408", true),
+        ("depot-a:7410", "0.0.0.0:7410", true),
+    ];
+    for (node, (dialled, bound, uses_tls)) in cluster.map().node_ids().zip(expected) {
+        assert_eq!(cluster.node(node).unwrap().peer_address, dialled);
+        assert_eq!(cluster.peer_listen_address(node).unwrap().to_string(), bound);
+        assert_eq!(cluster.http_uses_tls(node), uses_tls);
+    }
+}
+
+#[test]
+fn secrets_are_private() {
+    let dir = TempDir::new().unwrap();
+    let token = Cluster::init(dir.path(), &InitOptions::new(2, 2)).unwrap().token().unwrap();
+    for name in ["ca.key", "n0.pem", "n1.pem", "operator.token"] {
+        let metadata = fs::metadata(dir.path().join("credentials").join(name)).unwrap();
+        assert_eq!(metadata.permissions().mode() & 0o777, 0o600, "{name}");
+    }
+    assert!(token.matches(token.expose()) && !token.matches(""));
+    assert!(!format!("{token:?}").contains(token.expose()));
+}
+
+#[test]
+fn bad_options_are_refused_before_anything_is_written() {
+    let dir = TempDir::new().unwrap();
+    let path = dir.path().join("cluster");
+    let ports = |base_port| InitOptions { base_port, ..InitOptions::new(2, 2) };
+    let hosts = ["", "a b", "host:80", "0.0.0.0", "n1.node.waypoint.invalid"];
+    let sizes = [InitOptions::new(0, 1), InitOptions::new(1, 0), InitOptions::new(u32::MAX, 1)];
+    let all =
+        sizes.into_iter().chain([0, 65_533].map(ports)).chain(hosts.map(|h| on_hosts(1, &[h])));
+    for options in all {
+        assert!(matches!(Cluster::init(&path, &options), Err(Error::BadOptions(_))), "{options:?}");
+        assert!(!path.exists());
+    }
+    assert_eq!(Cluster::init(&path, &ports(65_532)).unwrap().map().nodes.len(), 2);
+}
+
+#[test]
+fn a_directory_in_use_is_left_alone() {
+    let (dir, options) = (TempDir::new().unwrap(), InitOptions::new(1, 1));
+    let inner = dir.path().join("cluster");
+    let id = Cluster::init(&inner, &options).unwrap().id();
+    assert!(matches!(Cluster::init(&inner, &options), Err(Error::AlreadyInitialised(_))));
+    assert!(matches!(Cluster::init(dir.path(), &options), Err(Error::NotEmpty(_))));
+    assert!(matches!(Cluster::open(dir.path()), Err(Error::NotACluster(_))));
+    assert_eq!(Cluster::open(&inner).unwrap().id(), id);
+}
+
+#[test]
+fn damage_is_named() {
+    let dir = TempDir::new().unwrap();
+    let cluster = Cluster::init(dir.path(), &InitOptions::new(2, 2)).unwrap();
+    let path = |name| dir.path().join(name);
+    fs::copy(path("credentials/n1.pem"), path("credentials/n0.pem")).unwrap();
+    assert!(matches!(cluster.peer_tls(NodeId(0)), Err(Error::Damaged { .. })));
+    fs::write(path("credentials/operator.token"), "\n").unwrap();
+    assert!(matches!(cluster.token(), Err(Error::Damaged { .. })));
+    fs::write(path("cluster.json"), "{").unwrap();
+    assert!(matches!(Cluster::open(dir.path()), Err(Error::Damaged { .. })));
+}
