@@ -77,6 +77,28 @@ impl Detached {
         self.started.len()
     }
 
+    /// The nodes that were found running, in the order of their numbers.
+    pub fn found_names(&self) -> Vec<String> {
+        let mut names: Vec<String> = self.found.values().cloned().collect();
+        names.sort_by_key(|name| (name.len(), name.clone()));
+        names
+    }
+
+    /// SIGKILL to those of `nodes` that are running, whoever started them. Returns once they are gone.
+    pub fn kill(&mut self, nodes: &[String]) -> Result<(), Error> {
+        // Looked for again, since somebody else may have restarted them.
+        let mut victims = Detached::find(&self.directory)?;
+        victims.found.retain(|_, node| nodes.contains(node));
+        victims.signal_and_wait(&[Signal::Kill]);
+        if !victims.found.is_empty() {
+            return Err(Error::Stuck(victims.found_names()));
+        }
+        self.found.retain(|_, node| !nodes.contains(node));
+        // Checking a child that has died reaps it.
+        self.started.retain_mut(|serve| serve.check().is_ok());
+        Ok(())
+    }
+
     /// Stops the nodes that were found, and returns how many they were, once they are gone.
     pub fn stop(mut self, nodes: &[String]) -> Result<usize, Error> {
         let count = self.found.len();

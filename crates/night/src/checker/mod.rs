@@ -1,0 +1,229 @@
+//! Decides whether a night was right, from the seed and from what a client can see.
+//!
+//! It uses nothing of the runtime's: its inputs are plain text and numbers. Results are checked as
+//! they arrive, on any number of threads, and then dropped. What remains is a bit for each agent
+//! and a [`Chain`] for each SKU. Afterwards each depot's table is held against its chains.
+
+mod chain;
+#[cfg(test)]
+mod tests;
+mod violation;
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
+
+use serde::Deserialize;
+
+use crate::lock;
+use crate::workload::{self, Plan, SKUS_PER_DEPOT, Stop, Workload};
+use chain::Chain;
+pub use chain::Row;
+pub use violation::Violation;
+
+/// One fault can break thousands of chains. All are counted, but only so many are described.
+const EXAMPLES_KEPT: usize = 20;
+
+pub struct Checker {
+    workload: Arc<Workload>,
+    /// A bit for each agent that has had an outcome.
+    ended: Vec<AtomicU64>,
+    /// By depot, then by SKU.
+    chains: Vec<Mutex<Vec<Chain>>>,
+    verdict: Mutex<Verdict>,
+}
+
+#[derive(Default)]
+pub struct Verdict {
+    pub violations: Tally<Violation>,
+    /// The reports of agents that failed.
+    pub failures: Tally<String>,
+}
+
+pub struct Tally<T> {
+    pub count: u64,
+    pub examples: Vec<T>,
+}
+
+/// How long a finished agent's hops took, by the clocks of the places.
+pub struct Journey {
+    pub cargo_bytes: u64,
+    /// In seconds since 1970.
+    pub started: f64,
+    pub hop_times_us: Vec<i64>,
+}
+
+/// What the agent's `main` returns.
+#[derive(Deserialize)]
+struct AgentResult<'a> {
+    #[serde(borrow)]
+    findings: Vec<Finding<'a>>,
+    digest: &'a str,
+    started: f64,
+    hop_times_us: Vec<i64>,
+}
+
+#[derive(Deserialize)]
+struct Finding<'a> {
+    depot: &'a str,
+    key: &'a str,
+    qty: i64,
+    rev: u32,
+}
+
+impl Checker {
+    pub fn new(workload: Arc<Workload>) -> Checker {
+        let open_depot = |depot| {
+            let open_chain = |sku| Chain::new(workload.opening_quantity(depot, sku));
+            Mutex::new((0..SKUS_PER_DEPOT).map(open_chain).collect())
+        };
+        Checker {
+            ended: (0..workload.agents.div_ceil(64)).map(|_| AtomicU64::new(0)).collect(),
+            chains: (0..workload.depots().len()).map(open_depot).collect(),
+            verdict: Mutex::default(),
+            workload,
+        }
+    }
+
+    /// Checks the JSON that a launch returned. Only one that followed its route has a journey.
+    pub fn check_result(&self, id: &str, json: &str) -> Option<Journey> {
+        self.journey(id, json).map_err(|violation| self.note(violation)).ok()
+    }
+
+    /// For a launch that ended with a report and no result.
+    pub fn check_failure(&self, id: &str, report: &str) {
+        if let Err(violation) = self.mark_ended(id) {
+            self.note(violation);
+        }
+        lock(&self.verdict).failures.add(format!("launch {id}: {report}"));
+    }
+
+    /// For when every launch has been acknowledged, and the cluster has no more outcomes to give.
+    pub fn check_all_ended(&self) {
+        for agent in 0..self.workload.agents {
+            let (word, bit) = self.ended_bit(agent);
+            if word.load(Ordering::Relaxed) & bit == 0 {
+                self.note(Violation::NoResult { id: workload::launch_id(agent) });
+            }
+        }
+    }
+
+    /// Takes each of a depot's keys with its JSON, after the last result.
+    pub fn check_table<'a>(&self, depot: usize, rows: impl Iterator<Item = (&'a str, &'a str)>) {
+        let mut values = vec![None; SKUS_PER_DEPOT as usize];
+        for (key, json) in rows {
+            if let Some(sku) = workload::sku_of_key(key) {
+                values[sku as usize] = Some(json);
+            }
+        }
+        let chains = lock(&self.chains[depot]);
+        for (sku, (chain, json)) in (0..).zip(chains.iter().zip(values)) {
+            if let Err(violation) = self.check_row(depot, sku, chain, json) {
+                self.note(violation);
+            }
+        }
+    }
+
+    pub fn check_place_is_empty(&self, place: &str, agents: u64, in_doubt: u64) {
+        if agents > 0 || in_doubt > 0 {
+            self.note(Violation::LeftBehind { place: place.to_owned(), agents, in_doubt });
+        }
+    }
+
+    pub fn take_verdict(&self) -> Verdict {
+        std::mem::take(&mut lock(&self.verdict))
+    }
+
+    fn journey(&self, id: &str, json: &str) -> Result<Journey, Violation> {
+        let plan = self.workload.plan(self.mark_ended(id)?);
+        let result: AgentResult = serde_json::from_str(json).map_err(|error| {
+            Violation::Unreadable { id: id.to_owned(), reason: error.to_string() }
+        })?;
+        if let Some(stop) = self.first_stop_missed(&plan, &result) {
+            return Err(Violation::OffRoute { id: id.to_owned(), stop });
+        }
+        if result.digest != self.workload.digest(&plan) {
+            self.note(Violation::WrongCargo { id: id.to_owned() });
+        }
+        for (stop, finding) in plan.route.iter().zip(&result.findings) {
+            self.add_visit(stop, Row { qty: finding.qty, rev: finding.rev });
+        }
+        let AgentResult { started, hop_times_us, .. } = result;
+        Ok(Journey { cargo_bytes: plan.cargo_bytes, started, hop_times_us })
+    }
+
+    /// Returns the agent's number, if this is its first outcome.
+    fn mark_ended(&self, id: &str) -> Result<u64, Violation> {
+        let agent = workload::agent_of_launch(id).filter(|agent| *agent < self.workload.agents);
+        let agent = agent.ok_or_else(|| Violation::NeverLaunched { id: id.to_owned() })?;
+        let (word, bit) = self.ended_bit(agent);
+        if word.fetch_or(bit, Ordering::Relaxed) & bit != 0 {
+            return Err(Violation::TwoResults { id: id.to_owned() });
+        }
+        Ok(agent)
+    }
+
+    fn ended_bit(&self, agent: u64) -> (&AtomicU64, u64) {
+        (&self.ended[(agent / 64) as usize], 1 << (agent % 64))
+    }
+
+    /// Each stop must have one finding and one hop, and nothing may follow the last.
+    fn first_stop_missed(&self, plan: &Plan, result: &AgentResult) -> Option<usize> {
+        let was_made = |(stop, finding): &(&Stop, &Finding)| {
+            finding.depot == self.workload.depots()[stop.depot]
+                && workload::sku_of_key(finding.key) == Some(stop.sku)
+        };
+        let made = plan.route.iter().zip(&result.findings).take_while(was_made).count();
+        let lengths = [plan.route.len(), result.findings.len(), result.hop_times_us.len()];
+        (lengths != [made; 3]).then_some(made)
+    }
+
+    fn add_visit(&self, stop: &Stop, seen: Row) {
+        let added = lock(&self.chains[stop.depot])[stop.sku as usize].add(seen, stop.correction);
+        if let Err(cause) = added {
+            let (depot, key) = self.names(stop.depot, stop.sku);
+            self.note(Violation::BrokenChain { depot, key, cause });
+        }
+    }
+
+    fn check_row(
+        &self,
+        depot: usize,
+        sku: u32,
+        chain: &Chain,
+        json: Option<&str>,
+    ) -> Result<(), Violation> {
+        let row = json.and_then(|json| serde_json::from_str::<Row>(json).ok());
+        if chain.end().is_ok_and(|end| row == Some(end)) {
+            return Ok(());
+        }
+        let (depot, key) = self.names(depot, sku);
+        let found = json.unwrap_or("missing").to_owned();
+        Err(match chain.end() {
+            Ok(end) => Violation::WrongRow { depot, key, end, found },
+            Err(cause) => Violation::BrokenChain { depot, key, cause },
+        })
+    }
+
+    fn names(&self, depot: usize, sku: u32) -> (String, String) {
+        (self.workload.depots()[depot].clone(), workload::sku_key(sku))
+    }
+
+    fn note(&self, violation: Violation) {
+        lock(&self.verdict).violations.add(violation);
+    }
+}
+
+impl<T> Tally<T> {
+    fn add(&mut self, example: T) {
+        self.count += 1;
+        if self.examples.len() < EXAMPLES_KEPT {
+            self.examples.push(example);
+        }
+    }
+}
+
+impl<T> Default for Tally<T> {
+    fn default() -> Tally<T> {
+        Tally { count: 0, examples: Vec::new() }
+    }
+}

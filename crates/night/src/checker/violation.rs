@@ -1,0 +1,25 @@
+//! The ways in which a night can be wrong.
+
+use super::chain::{Break, Row};
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Violation {
+    #[error("launch {id} was acknowledged, but has no result")]
+    NoResult { id: String },
+    #[error("launch {id} has two results")]
+    TwoResults { id: String },
+    #[error("there is a result for {id}, which was never launched")]
+    NeverLaunched { id: String },
+    #[error("the result of {id} cannot be read: {reason}")]
+    Unreadable { id: String, reason: String },
+    #[error("the findings of {id} leave its route at stop {stop}")]
+    OffRoute { id: String, stop: usize },
+    #[error("the cargo of {id} has the wrong digest")]
+    WrongCargo { id: String },
+    #[error("{key} at {depot}: {cause}")]
+    BrokenChain { depot: String, key: String, cause: Break },
+    #[error("{key} at {depot} should end with qty {} and rev {}, but is {found}", .end.qty, .end.rev)]
+    WrongRow { depot: String, key: String, end: Row, found: String },
+    #[error("{place} still holds {agents} agents and {in_doubt} hops in doubt")]
+    LeftBehind { place: String, agents: u64, in_doubt: u64 },
+}

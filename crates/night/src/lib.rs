@@ -1,0 +1,58 @@
+//! The night: Waypoint's main job, run against a cluster, timed, and checked. See `docs/night.md`.
+//!
+//! This crate is an outside client like any other, and the runtime knows nothing of it.
+//!
+//! - [`workload`] turns a seed into routes, cargo and inventories.
+//! - `launcher` starts the agents, and `collector` hands their results to the [`checker`].
+//! - `crashes` kills nodes meanwhile, and `usage` and `timing` keep the figures for the [`Summary`].
+//! - `depots` prepares the places beforehand and inspects them afterwards.
+//!
+//! Everything streams, so memory follows the depots and the agents in flight, and not the total.
+
+pub mod checker;
+mod collector;
+mod crashes;
+mod depots;
+mod launcher;
+mod night;
+mod progress;
+mod summary;
+mod timing;
+mod usage;
+pub mod workload;
+
+use std::sync::{Mutex, MutexGuard, PoisonError};
+
+pub use crashes::{CrashPlan, Nodes};
+pub use launcher::Pace;
+pub use night::Night;
+pub use progress::Progress;
+pub use summary::Summary;
+
+pub const AGENT_FILE: &str = "reconcile.py";
+pub const AGENT_SOURCE: &str = include_str!("../../../examples/reconcile.py");
+
+/// Why a night could not be run to its end. One that ends wrongly has a [`Summary`] that says so.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error(transparent)]
+    Client(#[from] waypoint_client::Error),
+    #[error(transparent)]
+    Nodes(#[from] waypoint_local::Error),
+    #[error("no node of this cluster runs on this machine, so none can be crashed from here")]
+    NoLocalNodes,
+    #[error(
+        "{0} holds other agents, so the night's could not be told from them: \
+         wait for their batch to end, or cancel it"
+    )]
+    NotIdle(String),
+    #[error("interrupted")]
+    Interrupted,
+    #[error("a task of the night's own failed: {0}")]
+    Task(#[from] tokio::task::JoinError),
+}
+
+/// A panic in another thread ends the night anyway, when its task is joined.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

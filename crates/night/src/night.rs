@@ -1,0 +1,172 @@
+//! The order of a night: prepare, launch and collect while nodes crash, inspect, clear away.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use tokio::sync::oneshot;
+use tokio::task::JoinSet;
+use waypoint_client::{Client, Program};
+
+use crate::checker::Checker;
+use crate::collector::Collector;
+use crate::crashes::{CrashPlan, Nodes};
+use crate::launcher::{Launcher, Pace, Window};
+use crate::progress::Progress;
+use crate::summary::{Setting, Summary};
+use crate::timing::Timing;
+use crate::usage::Meter;
+use crate::workload::Workload;
+use crate::{Error, depots};
+
+const HEALTH_INTERVAL: Duration = Duration::from_millis(200);
+/// Someone who has pressed Ctrl-C does not want to wait for a cluster that is down.
+const CANCEL_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub struct Night {
+    pub client: Client,
+    pub workload: Arc<Workload>,
+    pub pace: Pace,
+    pub crashes: CrashPlan,
+    pub nodes: Nodes,
+    /// How many hosts the cluster's nodes are on.
+    pub machines: usize,
+    pub progress: Progress,
+}
+
+impl Night {
+    /// `upload` puts the agent's program on the cluster, and is awaited once that serves. However
+    /// the night ends, the nodes that it killed on a lasting cluster are running again.
+    pub async fn run(
+        self,
+        upload: impl Future<Output = waypoint_client::Result<Program>>,
+        interrupted: impl Future<Output = ()>,
+    ) -> Result<Summary, Error> {
+        let batch = self.batch_name();
+        let ending = tokio::select! {
+            // An interruption is listened for before anything is started.
+            biased;
+            () = interrupted => Err(Error::Interrupted),
+            error = self.watch_health() => Err(error),
+            summary = self.work(upload, &batch) => summary,
+        };
+        self.progress.finish();
+        if ending.is_err() && self.nodes.outlive_the_night() {
+            self.abandon(&batch).await;
+        }
+        ending
+    }
+
+    async fn work(
+        &self,
+        upload: impl Future<Output = waypoint_client::Result<Program>>,
+        batch: &str,
+    ) -> Result<Summary, Error> {
+        let setting = self.prepare().await?;
+        let program = upload.await?;
+        let checker = Arc::new(Checker::new(self.workload.clone()));
+        let meter = Meter::start(self.client.clone()).await?;
+        let timing = Arc::new(Timing::start());
+
+        let mut tasks = self.spawn_tasks(program, batch, &checker, &timing);
+        tokio::select! {
+            ended = join_all(&mut tasks) => ended?,
+            Err(error) = self.crashes.carry_out(&self.nodes, &self.workload, &meter, &timing, &self.progress) => {
+                return Err(error);
+            }
+            () = meter.keep_sampling() => {}
+            () = self.progress.keep_showing(&self.workload, &timing) => {}
+        }
+        meter.sample().await;
+        self.nodes.restart_all()?;
+
+        self.progress.stage("checking the tables and the places");
+        checker.check_all_ended();
+        depots::inspect(&self.client, &self.workload, &checker).await?;
+        let summary =
+            Summary::new(setting, checker.take_verdict(), timing.figures(), meter.finish());
+        self.clear_away(batch, &summary).await?;
+        Ok(summary)
+    }
+
+    async fn prepare(&self) -> Result<Setting, Error> {
+        self.progress.stage("waiting for every place to serve");
+        self.client.wait_for_service().await?;
+        let status = depots::require_idle(&self.client, &self.workload).await?;
+        if self.crashes.has_any() {
+            self.nodes.require_some()?;
+        }
+        let setting = Setting::new(self, &status);
+        self.progress.say(&setting.to_string());
+        self.progress.stage("loading the inventories");
+        depots::stock(&self.client, &self.workload).await?;
+        Ok(setting)
+    }
+
+    /// On the runtime's threads, so that they go on while this one waits for a process to die.
+    fn spawn_tasks(
+        &self,
+        program: Program,
+        batch: &str,
+        checker: &Arc<Checker>,
+        timing: &Arc<Timing>,
+    ) -> JoinSet<Result<(), Error>> {
+        let window = Window::new(self.pace);
+        let launcher = Launcher::new(self.workload.clone(), window.clone(), timing.clone());
+        let collector = Collector { checker: checker.clone(), window, timing: timing.clone() };
+        let (launching, launched) = oneshot::channel::<()>();
+        let outcomes = self.client.results_while(batch, async { drop(launched.await) });
+
+        let mut tasks = JoinSet::new();
+        let (client, batch) = (self.client.clone(), batch.to_owned());
+        tasks.spawn(async move {
+            let _launching = launching;
+            launcher.run(&client, &program, &batch).await
+        });
+        tasks.spawn(collector.run(outcomes));
+        tasks
+    }
+
+    /// A node that dies by itself is a fault of the runtime's, and must not pass for a slow night.
+    async fn watch_health(&self) -> Error {
+        loop {
+            tokio::time::sleep(HEALTH_INTERVAL).await;
+            if let Err(error) = self.nodes.check() {
+                return error;
+            }
+        }
+    }
+
+    async fn clear_away(&self, batch: &str, summary: &Summary) -> Result<(), Error> {
+        self.progress.stage("forgetting the batch");
+        match self.client.forget(batch).await {
+            // What went wrong before matters more, and may be why the batch cannot be forgotten.
+            Err(error) if !summary.is_right() => self.progress.say(&error.to_string()),
+            forgotten => forgotten?,
+        }
+        Ok(())
+    }
+
+    /// Leaves a lasting cluster fit for the next night, as far as that can be done quickly.
+    async fn abandon(&self, batch: &str) {
+        if let Err(error) = self.nodes.restart_all() {
+            self.progress.say(&error.to_string());
+        }
+        let cancel = tokio::time::timeout(CANCEL_TIMEOUT, self.client.cancel(batch, None));
+        self.progress.say(&match cancel.await {
+            Ok(Ok(())) => format!("cancelled; `waypoint forget {batch}` frees its outcomes"),
+            _ => format!("agents may be running still; `waypoint cancel {batch}` stops them"),
+        });
+    }
+
+    /// A forgotten batch's name cannot be used again, so the seed will not do.
+    fn batch_name(&self) -> String {
+        format!("night-{:x}", SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros())
+    }
+}
+
+async fn join_all(tasks: &mut JoinSet<Result<(), Error>>) -> Result<(), Error> {
+    while let Some(ended) = tasks.join_next().await {
+        ended??;
+    }
+    Ok(())
+}

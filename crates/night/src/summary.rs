@@ -1,0 +1,189 @@
+//! What a night reports, as JSON and for people.
+
+use std::fmt;
+
+use bytesize::ByteSize;
+use indicatif::HumanCount;
+use serde::Serialize;
+use waypoint_client::api::{Status, Usage};
+
+use crate::checker::Verdict;
+use crate::launcher::Pace;
+use crate::night::Night;
+use crate::timing::{Figures, Spread};
+use crate::workload::Shape;
+
+#[derive(Serialize)]
+pub struct Summary {
+    #[serde(flatten)]
+    setting: Setting,
+    pub violations: u64,
+    /// How many agents failed.
+    pub failures: u64,
+    /// The first few of each.
+    violation_examples: Vec<String>,
+    failure_examples: Vec<String>,
+    #[serde(flatten)]
+    figures: Figures,
+    per_hop: PerHop,
+    /// By node, over the life of its process.
+    peak_memory_bytes: Vec<u64>,
+}
+
+/// What was asked for, and of what cluster.
+#[derive(Serialize)]
+pub(crate) struct Setting {
+    seed: u64,
+    agents: u64,
+    state: String,
+    shape: Shape,
+    rate: Option<u64>,
+    in_flight: Option<u32>,
+    places: usize,
+    machines: usize,
+    nodes: usize,
+    replicas: usize,
+}
+
+/// Summed over all nodes.
+#[derive(Serialize)]
+struct PerHop {
+    cpu_us: f64,
+    disk_bytes: f64,
+    syncs: f64,
+    wire_bytes: f64,
+    messages: f64,
+}
+
+impl Setting {
+    pub fn new(night: &Night, status: &Status) -> Setting {
+        let (rate, in_flight) = match night.pace {
+            Pace::Rate(rate) => (Some(rate), None),
+            Pace::InFlight(agents) => (None, Some(agents)),
+        };
+        Setting {
+            seed: night.workload.seed,
+            agents: night.workload.agents,
+            state: night.workload.state.to_string(),
+            shape: night.workload.shape,
+            rate,
+            in_flight,
+            places: night.workload.depots().len(),
+            machines: night.machines,
+            nodes: status.nodes.len(),
+            replicas: status.places.iter().map(|place| place.replicas.len()).min().unwrap_or(0),
+        }
+    }
+
+    fn describe_work(&self) -> String {
+        let Setting { seed, state, shape, .. } = self;
+        let pace = match (self.rate, self.in_flight) {
+            (Some(rate), _) => format!("at {} hops/s", HumanCount(rate)),
+            (None, agents) => format!("{} in flight", HumanCount(agents.unwrap_or(0).into())),
+        };
+        format!("{}, {pace}, state {state}, {shape}, seed {seed}", counted(self.agents, "agent"))
+    }
+
+    fn describe_cluster(&self) -> String {
+        format!(
+            "{} of {}, on {} and {}",
+            counted(self.places as u64, "place"),
+            counted(self.replicas as u64, "replica"),
+            counted(self.nodes as u64, "node"),
+            counted(self.machines as u64, "machine"),
+        )
+    }
+}
+
+impl Summary {
+    pub(crate) fn new(
+        setting: Setting,
+        verdict: Verdict,
+        figures: Figures,
+        usage: Vec<Usage>,
+    ) -> Summary {
+        let hops = figures.hops.max(1) as f64;
+        let per_hop = |part: fn(&Usage) -> f64| usage.iter().map(part).sum::<f64>() / hops;
+        let Verdict { violations, failures } = verdict;
+        Summary {
+            setting,
+            violations: violations.count,
+            failures: failures.count,
+            violation_examples: violations.examples.iter().map(ToString::to_string).collect(),
+            failure_examples: failures.examples,
+            figures,
+            per_hop: PerHop {
+                cpu_us: per_hop(|node| node.cpu_seconds * 1e6),
+                disk_bytes: per_hop(|node| node.disk_bytes as f64),
+                syncs: per_hop(|node| node.syncs as f64),
+                wire_bytes: per_hop(|node| node.wire_bytes as f64),
+                messages: per_hop(|node| node.packets as f64),
+            },
+            peak_memory_bytes: usage.iter().map(|node| node.peak_memory_bytes).collect(),
+        }
+    }
+
+    pub fn is_right(&self) -> bool {
+        self.violations == 0 && self.failures == 0
+    }
+
+    fn write_verdict(&self, to: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Figures { hops, seconds, hops_per_second, .. } = self.figures;
+        let (hops, rate) = (HumanCount(hops), HumanCount(hops_per_second.round() as u64));
+        writeln!(to, "{hops} hops in {seconds:.1} s: {rate} hops/s")?;
+        let violations = counted(self.violations, "violation");
+        let failures = counted(self.failures, "failure report");
+        let verdict = if self.is_right() { "Every answer is right" } else { "THE NIGHT IS WRONG" };
+        writeln!(to, "{verdict}: {violations}, {failures}")?;
+        let mut examples = self.failure_examples.iter().chain(&self.violation_examples);
+        examples.try_for_each(|example| writeln!(to, "  {}", example.replace('\n', "\n    ")))
+    }
+
+    fn write_costs(&self, to: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if let Some(stall) = self.figures.longest_stall_seconds {
+            let crashes = self.figures.crashes.len();
+            writeln!(to, "crashes  {crashes}, and the longest stall after one was {stall:.2} s")?;
+        }
+        let PerHop { cpu_us, disk_bytes, syncs, wire_bytes, messages } = self.per_hop;
+        let (disk, wire) = (ByteSize(disk_bytes as u64), ByteSize(wire_bytes as u64));
+        write!(to, "per hop  {cpu_us:.0} µs of CPU, {disk} to disk, {syncs:.3} syncs, ")?;
+        writeln!(to, "{wire} on the wire, {messages:.1} messages")?;
+        let peaks = || self.peak_memory_bytes.iter().copied().map(ByteSize);
+        let (least, most) = (peaks().min().unwrap_or_default(), peaks().max().unwrap_or_default());
+        writeln!(to, "memory   {least} to {most} a node, at the peak")
+    }
+
+    fn write_times(&self, to: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(to, "{:<20}{:>12}{:>10}{:>10}{:>10}", "ms", "count", "p50", "p99", "max")?;
+        for band in &self.figures.hop_times {
+            write_spread(to, &format!("hop, {}", band.band), &band.times)?;
+        }
+        write_spread(to, "launch", &self.figures.launch_wait)
+    }
+}
+
+impl fmt::Display for Setting {
+    fn fmt(&self, to: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(to, "work     {}\ncluster  {}", self.describe_work(), self.describe_cluster())
+    }
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, to: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.write_verdict(to)?;
+        writeln!(to, "\n{}", self.setting)?;
+        self.write_costs(to)?;
+        writeln!(to)?;
+        self.write_times(to)
+    }
+}
+
+fn write_spread(to: &mut fmt::Formatter<'_>, name: &str, spread: &Spread) -> fmt::Result {
+    let Spread { count, p50_ms, p99_ms, max_ms } = spread;
+    let count = HumanCount(*count).to_string();
+    writeln!(to, "{name:<20}{count:>12}{p50_ms:>10.1}{p99_ms:>10.1}{max_ms:>10.1}")
+}
+
+fn counted(count: u64, thing: &str) -> String {
+    format!("{} {thing}{}", HumanCount(count), if count == 1 { "" } else { "s" })
+}

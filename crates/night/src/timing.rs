@@ -1,0 +1,211 @@
+//! The night's times: its length, its hops, its launches, and what each crash cost.
+//!
+//! The length is by this process's steady clock. Hop times are by the places' clocks, as the agents
+//! read them, so across machines they are only as good as those clocks agree.
+
+use std::sync::Mutex;
+use std::time::{Duration, Instant, SystemTime};
+
+use hdrhistogram::Histogram;
+use serde::Serialize;
+
+use crate::checker::Journey;
+use crate::crashes::DOWNTIME;
+use crate::lock;
+use crate::workload::{BANDS, band_of};
+
+const SIGNIFICANT_DIGITS: u8 = 3;
+
+pub(crate) struct Timing {
+    started: Instant,
+    started_since_1970: f64,
+    launch_waits: Mutex<Durations>,
+    books: Mutex<Books>,
+}
+
+#[derive(Default)]
+struct Books {
+    outcomes: u64,
+    hops: u64,
+    last_outcome: Duration,
+    hop_times: [Durations; BANDS.len()],
+    hops_by_second: Vec<u64>,
+    /// In the order of their times.
+    crashes: Vec<Crash>,
+}
+
+struct Durations {
+    histogram: Histogram<u64>,
+    longest_us: u64,
+}
+
+#[derive(Clone, Serialize)]
+pub struct Crash {
+    pub at_seconds: f64,
+    pub nodes: Vec<String>,
+    /// The longest hop that was under way at any time while the nodes were down.
+    pub stall_seconds: f64,
+}
+
+#[derive(Serialize)]
+pub struct Spread {
+    pub count: u64,
+    pub p50_ms: f64,
+    pub p99_ms: f64,
+    pub max_ms: f64,
+}
+
+#[derive(Serialize)]
+pub struct BandTimes {
+    pub band: &'static str,
+    #[serde(flatten)]
+    pub times: Spread,
+}
+
+#[derive(Serialize)]
+pub struct Figures {
+    pub hops: u64,
+    /// From the first launch to the last result.
+    pub seconds: f64,
+    pub hops_per_second: f64,
+    pub hop_times: Vec<BandTimes>,
+    /// From the moment at which a launch was due to its acknowledgement.
+    pub launch_wait: Spread,
+    pub crashes: Vec<Crash>,
+    pub longest_stall_seconds: Option<f64>,
+    /// How many hops arrived in each second of the night.
+    pub hops_by_second: Vec<u64>,
+}
+
+impl Timing {
+    pub fn start() -> Timing {
+        Timing {
+            started: Instant::now(),
+            started_since_1970: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64(),
+            launch_waits: Mutex::default(),
+            books: Mutex::default(),
+        }
+    }
+
+    pub fn started(&self) -> Instant {
+        self.started
+    }
+
+    pub fn note_acknowledgement(&self, wait: Duration) {
+        lock(&self.launch_waits).record(wait.as_micros() as u64);
+    }
+
+    pub fn note_crash(&self, nodes: Vec<String>) {
+        let at_seconds = self.started.elapsed().as_secs_f64();
+        lock(&self.books).crashes.push(Crash { at_seconds, nodes, stall_seconds: 0.0 });
+    }
+
+    pub fn note_outcome(&self, received: Instant, journey: Option<&Journey>) {
+        let mut books = lock(&self.books);
+        books.outcomes += 1;
+        books.last_outcome = books.last_outcome.max(received - self.started);
+        let Some(journey) = journey else { return };
+        let mut left = journey.started - self.started_since_1970;
+        for &time_us in &journey.hop_times_us {
+            let arrived = left + time_us as f64 / 1e6;
+            books.hop_times[band_of(journey.cargo_bytes)].record(time_us.max(0) as u64);
+            books.note_hop(left, arrived);
+            left = arrived;
+        }
+    }
+
+    /// How many agents have ended, and how many hops they made.
+    pub fn done(&self) -> (u64, u64) {
+        let books = lock(&self.books);
+        (books.outcomes, books.hops)
+    }
+
+    pub fn figures(&self) -> Figures {
+        let books = lock(&self.books);
+        let seconds = books.last_outcome.as_secs_f64();
+        let bands = BANDS.iter().zip(&books.hop_times);
+        let bands = bands.map(|(band, times)| BandTimes { band: band.name, times: times.spread() });
+        let stalls = books.crashes.iter().map(|crash| crash.stall_seconds);
+        Figures {
+            hops: books.hops,
+            seconds,
+            hops_per_second: if seconds > 0.0 { books.hops as f64 / seconds } else { 0.0 },
+            hop_times: bands.filter(|band| band.times.count > 0).collect(),
+            launch_wait: lock(&self.launch_waits).spread(),
+            crashes: books.crashes.clone(),
+            longest_stall_seconds: stalls.reduce(f64::max),
+            hops_by_second: books.hops_by_second.clone(),
+        }
+    }
+}
+
+impl Books {
+    /// The times are in seconds since the night began.
+    fn note_hop(&mut self, left: f64, arrived: f64) {
+        self.hops += 1;
+
+        // A place's clock may be far off, but no hop came before the start or after its result.
+        let second = (arrived as usize).min(self.last_outcome.as_secs() as usize);
+        if self.hops_by_second.len() <= second {
+            self.hops_by_second.resize(second + 1, 0);
+        }
+        self.hops_by_second[second] += 1;
+
+        let was_over = |crash: &Crash| crash.at_seconds + DOWNTIME.as_secs_f64() < left;
+        let first = self.crashes.partition_point(was_over);
+        let met = self.crashes[first..].iter_mut().take_while(|crash| crash.at_seconds <= arrived);
+        met.for_each(|crash| crash.stall_seconds = crash.stall_seconds.max(arrived - left));
+    }
+}
+
+impl Durations {
+    fn record(&mut self, time_us: u64) {
+        // It grows to fit, so it refuses only a time of thousands of years.
+        let _ = self.histogram.record(time_us);
+        self.longest_us = self.longest_us.max(time_us);
+    }
+
+    fn spread(&self) -> Spread {
+        let ms = |time_us: u64| time_us.min(self.longest_us) as f64 / 1e3;
+        Spread {
+            count: self.histogram.len(),
+            p50_ms: ms(self.histogram.value_at_quantile(0.5)),
+            p99_ms: ms(self.histogram.value_at_quantile(0.99)),
+            max_ms: ms(self.longest_us),
+        }
+    }
+}
+
+impl Default for Durations {
+    fn default() -> Durations {
+        let histogram = Histogram::new(SIGNIFICANT_DIGITS).expect("it keeps up to five digits");
+        Durations { histogram, longest_us: 0 }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stall_is_the_longest_hop_that_met_the_crash() {
+        let timing = Timing::start();
+        lock(&timing.books).crashes.push(Crash {
+            at_seconds: 10.0,
+            nodes: Vec::new(),
+            stall_seconds: 0.0,
+        });
+        // These end at 9.5, 11.5, 12.5, 15.5 and 22.5 seconds.
+        let hop_times_us = [95, 20, 10, 30, 70].map(|tenths| tenths * 100_000).to_vec();
+        let journey =
+            Journey { cargo_bytes: 9000, started: timing.started_since_1970, hop_times_us };
+        timing.note_outcome(timing.started + Duration::from_secs(25), Some(&journey));
+
+        let figures = timing.figures();
+        assert_eq!((figures.hops, figures.seconds), (5, 25.0));
+        assert_eq!(figures.longest_stall_seconds, Some(3.0));
+        assert_eq!(figures.hops_by_second[9..13], [1, 0, 1, 1]);
+        assert_eq!(figures.hop_times[0].band, "8-128 KiB");
+        assert_eq!(figures.hop_times[0].times.max_ms, 9500.0);
+    }
+}

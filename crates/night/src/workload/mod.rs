@@ -1,0 +1,186 @@
+//! What a night consists of, as a pure function of its seed.
+//!
+//! Nothing is stored: the launcher and the checker each draw an agent's [`Plan`] from the seed and
+//! the agent's number, so two million agents cost no more memory than ten.
+
+mod cargo;
+mod size;
+mod zipf;
+
+use std::ops::RangeInclusive;
+
+use fastrand::Rng;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+pub use cargo::Shape;
+pub use size::{BANDS, StateSize, band_of};
+use zipf::Zipf;
+
+pub const SKUS_PER_DEPOT: u32 = 1000;
+pub const MEAN_STOPS: u64 = 35;
+const STOPS: RangeInclusive<usize> = 20..=50;
+const CORRECTIONS: RangeInclusive<i64> = -50..=50;
+const OPENING_QUANTITIES: RangeInclusive<i64> = 0..=9999;
+const DEPOT_SKEW: f64 = 0.8;
+const SKU_SKEW: f64 = 1.0;
+/// Sets the night's rows apart from any others in the table.
+const SKU_PREFIX: &str = "night-";
+
+pub struct Workload {
+    pub seed: u64,
+    pub agents: u64,
+    pub state: StateSize,
+    pub shape: Shape,
+    /// The names of the places, busiest first.
+    depots: Vec<String>,
+    depot_odds: Zipf,
+    sku_odds: Zipf,
+}
+
+/// All that one agent will do.
+pub struct Plan {
+    /// Never its first stop, so that every stop is a hop.
+    pub start: usize,
+    pub route: Vec<Stop>,
+    pub cargo_bytes: u64,
+    pub cargo_seed: String,
+}
+
+#[derive(Clone, Copy)]
+pub struct Stop {
+    pub depot: usize,
+    pub sku: u32,
+    pub correction: i64,
+}
+
+/// Keeps the draws for one purpose independent of those for another.
+#[derive(Clone, Copy)]
+pub enum Purpose {
+    Agent,
+    Inventory,
+    Crash,
+}
+
+impl Workload {
+    /// `None` with fewer than two depots, since an agent then has nowhere to go.
+    pub fn new(
+        seed: u64,
+        agents: u64,
+        depots: Vec<String>,
+        state: StateSize,
+        shape: Shape,
+    ) -> Option<Workload> {
+        let depot_odds = Zipf::new(depots.len(), DEPOT_SKEW);
+        let sku_odds = Zipf::new(SKUS_PER_DEPOT as usize, SKU_SKEW);
+        let workload = Workload { seed, agents, state, shape, depots, depot_odds, sku_odds };
+        (workload.depots.len() >= 2).then_some(workload)
+    }
+
+    pub fn depots(&self) -> &[String] {
+        &self.depots
+    }
+
+    pub fn plan(&self, agent: u64) -> Plan {
+        let mut random = self.random(Purpose::Agent, agent);
+        let start = self.depot_odds.draw(&mut random);
+        let mut route: Vec<Stop> = Vec::new();
+        for _ in 0..random.usize(STOPS) {
+            let previous = route.last().map_or(start, |stop| stop.depot);
+            route.push(self.stop_after(previous, &mut random));
+        }
+        let cargo_bytes = self.state.draw(&mut random);
+        Plan { start, route, cargo_bytes, cargo_seed: format!("{}/{agent}", self.seed) }
+    }
+
+    /// The arguments of the agent's `main`, as a JSON array.
+    pub fn arguments(&self, plan: &Plan) -> String {
+        let describe = |stop: &Stop| (&self.depots[stop.depot], sku_key(stop.sku), stop.correction);
+        let route: Vec<_> = plan.route.iter().map(describe).collect();
+        serde_json::to_string(&(route, self.shape, plan.cargo_bytes, &plan.cargo_seed))
+            .expect("strings and integers are JSON")
+    }
+
+    /// What the agent must report, in hexadecimal.
+    pub fn digest(&self, plan: &Plan) -> String {
+        cargo::digest(self.shape, plan)
+    }
+
+    /// A SKU's `qty` before the night.
+    pub fn opening_quantity(&self, depot: usize, sku: u32) -> i64 {
+        let row = depot as u64 * u64::from(SKUS_PER_DEPOT) + u64::from(sku);
+        self.random(Purpose::Inventory, row).i64(OPENING_QUANTITIES)
+    }
+
+    pub fn random(&self, purpose: Purpose, number: u64) -> Rng {
+        let name = [(purpose as u64).to_le_bytes(), number.to_le_bytes()];
+        Rng::with_seed(xxh3_64_with_seed(name.as_flattened(), self.seed))
+    }
+
+    fn stop_after(&self, previous: usize, random: &mut Rng) -> Stop {
+        let mut depot = previous;
+        while depot == previous {
+            depot = self.depot_odds.draw(random);
+        }
+        Stop { depot, sku: self.sku_odds.draw(random) as u32, correction: random.i64(CORRECTIONS) }
+    }
+}
+
+pub fn sku_key(sku: u32) -> String {
+    format!("{SKU_PREFIX}{sku}")
+}
+
+/// The inverse of [`sku_key`]. `None` for a key that is not the night's.
+pub fn sku_of_key(key: &str) -> Option<u32> {
+    let sku = canonical_number(key.strip_prefix(SKU_PREFIX)?)?;
+    u32::try_from(sku).ok().filter(|sku| *sku < SKUS_PER_DEPOT)
+}
+
+pub fn launch_id(agent: u64) -> String {
+    format!("a{agent}")
+}
+
+/// The inverse of [`launch_id`].
+pub fn agent_of_launch(id: &str) -> Option<u64> {
+    canonical_number(id.strip_prefix('a')?)
+}
+
+/// Refuses `+7` and `07`, which `parse` alone would take for `7`.
+fn canonical_number(digits: &str) -> Option<u64> {
+    let is_canonical = digits == "0" || !digits.starts_with(['0', '+']);
+    digits.parse().ok().filter(|_| is_canonical)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn workload(seed: u64) -> Workload {
+        let depots = (0..600).map(|depot| format!("depot-{depot}")).collect();
+        Workload::new(seed, 0, depots, StateSize::Mix, Shape::Blob).unwrap()
+    }
+
+    #[test]
+    fn a_plan_depends_on_the_seed_and_the_agent_alone() {
+        let arguments = |seed, agent| workload(seed).arguments(&workload(seed).plan(agent));
+        assert_eq!(arguments(1, 7), arguments(1, 7));
+        assert_ne!(arguments(1, 7), arguments(1, 8));
+        assert_ne!(arguments(1, 7), arguments(2, 7));
+    }
+
+    #[test]
+    fn plans_have_the_stated_distributions() {
+        let workload = workload(1);
+        let plans: Vec<Plan> = (0..50_000).map(|agent| workload.plan(agent)).collect();
+        for plan in &plans {
+            assert!(STOPS.contains(&plan.route.len()));
+            assert_ne!(plan.start, plan.route[0].depot);
+            assert!(plan.route.windows(2).all(|pair| pair[0].depot != pair[1].depot));
+        }
+        let mean = |measure: fn(&Plan) -> f64| plans.iter().map(measure).sum::<f64>() / 50_000.0;
+        assert!((34.8..35.2).contains(&mean(|plan| plan.route.len() as f64)));
+        assert!((12.5..15.5).contains(&mean(|plan| plan.cargo_bytes as f64 / 1024.0)));
+        // The first of 600 by Zipf 0.8 has 7.4%, and the first of 1,000 by Zipf 1.0 has 13.4%.
+        assert!((0.068..0.08).contains(&mean(|plan| f64::from(plan.start == 0))));
+        assert!((0.127..0.14).contains(&mean(|plan| f64::from(plan.route[0].sku == 0))));
+    }
+}
