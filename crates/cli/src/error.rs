@@ -89,6 +89,17 @@ impl From<waypoint_local::Error> for Error {
     }
 }
 
+impl From<waypoint_night::Error> for Error {
+    fn from(error: waypoint_night::Error) -> Error {
+        use waypoint_night::Error::{Client, NoLocalNodes, Nodes};
+        match error {
+            Client(error) => error.into(),
+            Nodes(error) => error.into(),
+            other => Error::judged(matches!(other, NoLocalNodes), other),
+        }
+    }
+}
+
 fn errors_are_in_colour() -> bool {
     io::stderr().is_terminal() && std::env::var_os("NO_COLOR").is_none_or(|set| set.is_empty())
 }

@@ -5,6 +5,7 @@ mod check;
 mod cluster;
 mod forget;
 mod launch;
+mod night;
 mod place;
 mod results;
 mod run;
@@ -42,6 +43,8 @@ pub enum Command {
     /// Change a place
     #[command(subcommand)]
     Place(place::Place),
+    /// Run a batch of reconciliation agents, time it, and check every answer
+    Night(night::Night),
 }
 
 impl Command {
@@ -58,6 +61,7 @@ impl Command {
             Command::Serve(serve) => serve.run(),
             Command::Status(status) => status.run(named),
             Command::Place(place) => place.run(named),
+            Command::Night(night) => night.run(named),
         }
     }
 }

@@ -9,6 +9,7 @@ mod batches;
 mod doubt;
 mod harness;
 mod lifetime;
+mod night;
 mod overload;
 mod release;
 mod restarts;

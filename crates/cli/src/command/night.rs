@@ -1,0 +1,155 @@
+//! `waypoint night`: the main job, on a throwaway cluster unless one is named. See `docs/night.md`.
+
+use std::collections::HashSet;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use clap::value_parser;
+use waypoint_client::Client;
+use waypoint_compiler::Sources;
+use waypoint_config::Cluster;
+use waypoint_local::Throwaway;
+use waypoint_machine::Budget;
+use waypoint_night::workload::{Shape, StateSize, Workload};
+use waypoint_night::{AGENT_FILE, AGENT_SOURCE, CrashPlan, Nodes, Pace, Progress, Summary};
+
+use crate::connection::{self, ClusterOption, Interrupts};
+use crate::error::Error;
+use crate::output;
+
+const DEFAULT_PLACES: usize = 12;
+const DEFAULT_NODES: usize = 3;
+/// Enough that each sync carries many hops. More would only lengthen the queues.
+const IN_FLIGHT_PER_NODE: usize = 256;
+const DEFAULT_IN_FLIGHT_MAX: usize = 16_384;
+/// The checker needs a bit for each.
+const AGENTS_MAX: u64 = 1_000_000_000;
+const CRASH_SECONDS: std::ops::RangeInclusive<f64> = 0.01..=1e9;
+
+#[derive(clap::Args)]
+pub struct Night {
+    /// Agents to launch, of 35 hops each on average
+    #[arg(long, value_name = "N", default_value_t = 2000)]
+    #[arg(value_parser = value_parser!(u64).range(1..=AGENTS_MAX))]
+    agents: u64,
+    /// Places to visit [default: 12, or all of a named cluster's]
+    #[arg(long, value_name = "M", value_parser = value_parser!(u32).range(2..))]
+    places: Option<u32>,
+    /// Processes in the throwaway cluster that is used when none is named
+    #[arg(long, value_name = "K", default_value_t = DEFAULT_NODES)]
+    nodes: usize,
+    /// The cargo of each agent: one size, such as 4KiB, or a mix from 2 KiB to 4 MiB
+    #[arg(long, value_name = "SIZE|mix", default_value_t = StateSize::Mix)]
+    state: StateSize,
+    /// Random bytes, or manifest lines that change at every visit
+    #[arg(long, value_name = "blob|records", default_value_t = Shape::Blob)]
+    shape: Shape,
+    /// Launch on a schedule, however the cluster is doing [default: as fast as it goes]
+    #[arg(long, value_name = "HOPS_PER_S", value_parser = value_parser!(u64).range(1..))]
+    rate: Option<u64>,
+    /// Agents to keep under way when there is no rate [default: 256 a node]
+    #[arg(long, value_name = "N", conflicts_with = "rate")]
+    #[arg(value_parser = value_parser!(u32).range(1..))]
+    in_flight: Option<u32>,
+    /// Kill a random node this often, and start it again 5 s later
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    crash_every: Option<Duration>,
+    /// Kill every node at once, this long after the first launch, and start them again 5 s later
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    crash_all_at: Option<Duration>,
+    /// Decides the routes, the cargo and the crashes [default: a new one, which is printed]
+    #[arg(long, value_name = "S")]
+    seed: Option<u64>,
+    /// Print every figure, as JSON
+    #[arg(long)]
+    json: bool,
+}
+
+impl Night {
+    pub fn run(self, named: &ClusterOption) -> Result<(), Error> {
+        let summary = connection::block_on(self.run_night(named.directory()))?;
+        if self.json {
+            let json = serde_json::to_string(&summary).expect("a summary is JSON");
+            output::write(&(json + "\n"))?;
+        } else {
+            output::write(&summary.to_string())?;
+        }
+        if summary.is_right() {
+            return Ok(());
+        }
+        let violations = output::count(summary.violations as usize, "violation");
+        let failures = output::count(summary.failures as usize, "failure report");
+        Err(Error::Work(format!("the night had {violations} and {failures}")))
+    }
+
+    async fn run_night(&self, named: Option<&Path>) -> Result<Summary, Error> {
+        let sources = Sources::single(AGENT_FILE, AGENT_SOURCE);
+        let modules = waypoint_compiler::build(&sources, Budget::default())?.modules;
+        let mut interrupts = Interrupts::catch()?;
+        let night = self.set_up(named).await?;
+
+        let client = night.client.clone();
+        let mut interruption = None;
+        let interrupted = async { interruption = Some(interrupts.next().await) };
+        let ending = night.run(client.put_program(&modules), interrupted).await;
+        ending.map_err(|error| interruption.unwrap_or_else(|| error.into()))
+    }
+
+    async fn set_up(&self, named: Option<&Path>) -> Result<waypoint_night::Night, Error> {
+        let (cluster, nodes) = self.find_or_start_cluster(named)?;
+        let progress = Progress::on_standard_error();
+        let notes = progress.clone();
+        let client = Client::connect(cluster.dir()).await?.on_waiting(move |note| notes.say(note));
+        let members = &cluster.map().nodes;
+        Ok(waypoint_night::Night {
+            workload: Arc::new(self.workload(client.places())?),
+            pace: self.pace(members.len()),
+            crashes: CrashPlan { every: self.crash_every, all_at: self.crash_all_at },
+            machines: members.iter().map(|node| &node.host).collect::<HashSet<_>>().len(),
+            client,
+            nodes,
+            progress,
+        })
+    }
+
+    fn find_or_start_cluster(&self, named: Option<&Path>) -> Result<(Cluster, Nodes), Error> {
+        let binary = connection::this_binary()?;
+        if let Some(directory) = named {
+            return Ok((Cluster::open(directory)?, Nodes::detached(directory, binary)?));
+        }
+        let places = self.places.map_or(DEFAULT_PLACES, |places| places as usize);
+        let shape = waypoint_local::Shape { nodes: self.nodes, places, capacity: None };
+        let throwaway = Throwaway::start(&binary, shape)?;
+        Ok((Cluster::open(throwaway.directory())?, Nodes::throwaway(throwaway)))
+    }
+
+    fn workload(&self, mut depots: Vec<String>) -> Result<Workload, Error> {
+        let wanted = self.places.map_or(depots.len(), |places| places as usize);
+        if wanted > depots.len() {
+            let places = output::count(depots.len(), "place");
+            return Err(Error::Input(format!("the cluster has only {places}: lower --places")));
+        }
+        depots.truncate(wanted);
+        let seed = self.seed.map_or_else(new_seed, Ok)?;
+        Workload::new(seed, self.agents, depots, self.state, self.shape)
+            .ok_or_else(|| Error::Input("a night needs a cluster of two places or more".to_owned()))
+    }
+
+    fn pace(&self, nodes: usize) -> Pace {
+        let default = (nodes * IN_FLIGHT_PER_NODE).min(DEFAULT_IN_FLIGHT_MAX) as u32;
+        self.rate.map_or(Pace::InFlight(self.in_flight.unwrap_or(default)), Pace::Rate)
+    }
+}
+
+/// Short enough to type, and to pass through tools that read JSON's numbers as floats.
+fn new_seed() -> Result<u64, Error> {
+    getrandom::u32().map(u64::from).map_err(|error| Error::Work(format!("no randomness: {error}")))
+}
+
+fn seconds(text: &str) -> Result<Duration, String> {
+    match text.parse() {
+        Ok(seconds) if CRASH_SECONDS.contains(&seconds) => Ok(Duration::from_secs_f64(seconds)),
+        _ => Err(format!("give a number of seconds, {} or more", CRASH_SECONDS.start())),
+    }
+}

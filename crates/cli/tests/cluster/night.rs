@@ -1,0 +1,56 @@
+//! Small nights, with crashes. A rate makes each last until its crashes have happened.
+
+use serde_json::{Value, json};
+
+use crate::harness::{Cluster, Run, run, text, waypoint};
+
+fn words(line: &str) -> Vec<&str> {
+    line.split(' ').collect()
+}
+
+#[track_caller]
+fn right_night(run: Run, agents: u64) -> Value {
+    let summary = run.succeeds().lines().remove(0);
+    assert_eq!((&summary["violations"], &summary["failures"]), (&json!(0), &json!(0)));
+    assert!((20 * agents..=50 * agents).contains(&summary["hops"].as_u64().unwrap()));
+    summary
+}
+
+#[test]
+fn a_night_is_right_while_nodes_are_killed() {
+    let line = "night --json --agents 400 --rate 1000 --shape records --crash-every 6";
+    let summary = right_night(run(&mut waypoint(&words(line)), ""), 400);
+    assert!(summary["crashes"].as_array().unwrap().len() >= 2, "{summary}");
+}
+
+#[test]
+fn a_night_is_right_after_every_node_is_killed_at_once() {
+    let line = "night --json --agents 300 --rate 5000 --crash-all-at 1";
+    let summary = right_night(run(&mut waypoint(&words(line)), ""), 300);
+    assert_eq!(summary["crashes"][0]["nodes"], json!(["n0", "n1", "n2"]));
+}
+
+/// Stops the nodes even if the test fails.
+struct Up(Cluster);
+
+impl Drop for Up {
+    fn drop(&mut self) {
+        let _ = waypoint(&["cluster", "down", text(&self.0.directory())]).output();
+    }
+}
+
+#[test]
+fn a_named_cluster_has_the_same_night_twice_and_is_left_whole() {
+    let up = Up(Cluster::stopped(3, 4));
+    let cluster = &up.0;
+    cluster.run(&["cluster", "up", text(&cluster.directory())], "").succeeds();
+
+    let line = "night --json --agents 100 --seed 7";
+    let calm = right_night(cluster.run(&words(line), ""), 100);
+    let line = format!("{line} --rate 1000 --crash-all-at 1");
+    let crashed = right_night(cluster.run(&words(&line), ""), 100);
+    assert_eq!(calm["hops"], crashed["hops"]);
+    assert_eq!(crashed["crashes"][0]["nodes"], json!(["n0", "n1", "n2"]));
+
+    cluster.run(&words("night --places 5"), "").fails(2, "only 4 places");
+}
