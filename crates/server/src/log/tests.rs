@@ -3,6 +3,7 @@
 use std::fs;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::path::{Path, PathBuf};
+use std::time::Instant;
 
 use bytes::Bytes;
 use waypoint_machine::ModuleHash;
@@ -129,4 +130,42 @@ fn the_files_shrink_to_nothing_when_nothing_is_live() {
     drop(log);
     let sizes = files(directory.path()).into_iter().map(|file| file.metadata().unwrap().len());
     assert!(sizes.sum::<u64>() < 4096);
+}
+
+/// Repeats a synced write for two seconds, and returns how many it made in a second.
+fn syncs_per_second(mut write: impl FnMut(u64)) -> u64 {
+    let started = Instant::now();
+    let rounds = (0..).take_while(|_| started.elapsed().as_secs() < 2).map(&mut write).count();
+    (rounds as f64 / started.elapsed().as_secs_f64()) as u64
+}
+
+#[test]
+#[ignore = "a measurement: run it with --release and --nocapture"]
+fn compare_the_log_with_a_bare_file() {
+    const GROUPS: u64 = 600;
+    let data = Bytes::from(vec![7; 4096]);
+    for entries_per_sync in [1, 16, 256] {
+        let directory = tempfile::tempdir().unwrap();
+        let (mut log, _) = Log::open(directory.path(), GROUPS as usize).unwrap();
+        let write = |number: u64| Write::Entries {
+            group: GroupId((number % GROUPS) as u32),
+            entries: vec![Entry {
+                index: number / GROUPS + 1,
+                data: data.clone(),
+                ..Entry::default()
+            }],
+        };
+        let log_rate = syncs_per_second(|round| {
+            let numbers = round * entries_per_sync..(round + 1) * entries_per_sync;
+            log.write_and_sync(&numbers.map(write).collect::<Vec<_>>()).unwrap();
+        });
+
+        let mut file = fs::File::create(directory.path().join("bare")).unwrap();
+        let bytes = data.repeat(entries_per_sync as usize);
+        let file_rate = syncs_per_second(|_| {
+            std::io::Write::write_all(&mut file, &bytes).unwrap();
+            file.sync_data().unwrap();
+        });
+        println!("{entries_per_sync} x 4 KiB: log {log_rate} syncs/s, bare file {file_rate}");
+    }
 }
