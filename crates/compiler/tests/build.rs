@@ -78,7 +78,12 @@ fn what_would_differ_from_cpython_is_unsupported() {
         ("import functools\nfunctools.singledispatch", "`functools.singledispatch`"),
         ("[*range(70), None].sort()", "64 or more items"),
         ("{range(10**20)}", "a range beyond 64 bits as a key"),
-        ("import math\n[math.sin(math.nan)] == [math.sin(math.nan)]", "the identity of a NaN"),
+        ("import json\njson.loads('[NaN]') == json.loads('[NaN]')", "the identity of a NaN"),
+        ("class A:\n def __eq__(s, o): a.clear()\na = [A()]\na == [1]", "changing an operand"),
+        ("import collections\ndir(collections.deque)", "the library's class"),
+        ("type(iter(range(10**20)))", "the class of this"),
+        ("def f(): pass\nf.__name__ = 'g'\nvars(f)", "a function with a new `__name__`"),
+        ("StopIteration(1).args = ()", "an exception that has fields"),
         ("from cached import f\nf(1)\nf(2)", "adding to a cache that was frozen"),
     ] {
         let error = built(&[("main.py", main), cached]).err().expect(main).to_string();

@@ -23,7 +23,7 @@ pub enum Cause {
     /// Raise an exception that exists already.
     Throw(Value),
     /// Call a function, then run this instruction again. See [`crate::Machine::ask`].
-    Ask { function: Value, arguments: Vec<Value> },
+    Ask { question: [Value; 2], function: Value, arguments: Vec<Value> },
     /// Call a function, whose value is this instruction's. See [`crate::Machine::delegate`].
     Delegate { function: Value, arguments: Vec<Value> },
     /// Run a generator, whose next value is this instruction's.
@@ -45,6 +45,13 @@ pub enum Cause {
 pub enum Resource {
     Fuel,
     Memory,
+}
+
+impl Interrupt {
+    /// Whether it ends the agent, whatever the program does.
+    pub fn is_fatal(&self) -> bool {
+        matches!(*self.0, Cause::Unsupported(_) | Cause::Exhausted(_) | Cause::Fault(_))
+    }
 }
 
 impl From<Cause> for Interrupt {

@@ -19,7 +19,7 @@ pub struct Frame {
     /// The instruction to run next; or, below the top, the one that is waiting for a callee.
     pub pc: u32,
     pub base: u32,
-    /// How many answers the instruction at `pc` has been given so far.
+    /// How many slots hold the questions of the instruction at `pc`, and the answers so far.
     pub answers: u32,
     pub role: Role,
 }

@@ -17,7 +17,7 @@ pub use report::{Failure, FrameReport};
 pub use request::{Answer, Ending, Problem, RefusalReason, Request, TableOperation, add_json};
 
 use crate::error::{Result, fault, raise};
-use crate::heap::View;
+use crate::heap::{Id, View};
 use crate::library::modules::json;
 use crate::machine::{Budget, Machine};
 use crate::program::{ModuleId, Program};
@@ -137,10 +137,7 @@ impl Machine {
                 return Err(fault("the machine was given an answer to no request"));
             }
             Answer::Departed => {
-                self.is_waiting = true;
-                // Nothing has run since the traveller was captured, so this finds the same objects.
-                let moved = self.capture_frames(self.innermost_boundary())?.moved;
-                self.is_waiting = false;
+                let moved = self.objects_that_departed()?;
                 let handle = self.leave_boundary()?;
                 self.heap.entomb(&moved);
                 handle
@@ -157,6 +154,15 @@ impl Machine {
             Answer::Error(problem, message) => return Err(raise(problem.class(), message)),
         };
         self.deliver(value)
+    }
+
+    /// Nothing has run since the traveller was captured, so capturing it again finds the same
+    /// objects. That was paid for then, and the hop has happened, so fuel must not stop it now.
+    fn objects_that_departed(&mut self) -> Result<Vec<Id>> {
+        let fuel = self.heap.fuel.replace(u64::MAX);
+        let captured = self.capture_frames(self.innermost_boundary());
+        self.heap.fuel.set(fuel);
+        Ok(captured?.moved)
     }
 
     /// Drops the innermost boundary's frames without unwinding them, and returns its handle.

@@ -3,7 +3,7 @@
 use super::members::{exists_in_cpython, native_member};
 use crate::error::{Interrupt, Result, raise, type_error, unsupported};
 use crate::heap::{Instance, Object, View, frozen};
-use crate::library::{Args, Native, NativeKind};
+use crate::library::{Args, Native, NativeKind, slot};
 use crate::machine::Machine;
 use crate::types::Type;
 use crate::value::{Unpacked, Value};
@@ -69,6 +69,7 @@ impl Machine {
 
     pub(super) fn find_attribute(&mut self, object: Value, name: Value) -> Result<Found> {
         let long;
+        let key = self.heap.plain(name)?;
         let name = match name.as_short_str() {
             Some(short) => short,
             None => {
@@ -78,7 +79,7 @@ impl Machine {
             }
         };
         match self.heap.view(&object)? {
-            View::Instance(&instance) => self.instance_attribute(object, instance, name),
+            View::Instance(&instance) => self.instance_attribute(object, instance, key, name),
             View::Type(_) | View::Other(Object::Class(_)) => self.attribute_of_class(object, name),
             View::Other(&Object::Super { class, receiver }) => {
                 self.super_attribute(class, receiver, name)
@@ -94,9 +95,10 @@ impl Machine {
         &mut self,
         object: Value,
         instance: Instance,
+        key: Value,
         name: &str,
     ) -> Result<Found> {
-        let inherited = self.heap.class_attribute(instance.class, name)?;
+        let inherited = self.heap.inherited(instance.class, key)?;
         if let Some(attribute) = inherited
             && self.is_data_descriptor(attribute)?
         {
@@ -115,6 +117,10 @@ impl Machine {
     }
 
     fn attribute_of_class(&mut self, class: Value, name: &str) -> Result<Found> {
+        if name == "__dict__" && self.heap.class(class)?.is_some() {
+            let function = self.helper("_class_dict")?;
+            return Ok(Found::Computed { function, arguments: vec![class] });
+        }
         if let Some(value) = self.class_intrinsic(class, name)? {
             return Ok(Found::Value(value));
         }
@@ -131,7 +137,7 @@ impl Machine {
         }
         let builtin = self.heap.builtin_ancestor(start)?;
         let Some(native) = native_member(builtin, name)? else { return Ok(Found::Missing) };
-        match super::slots::of_object_itself(builtin, name) {
+        match super::slots::of_object_itself(builtin, name).or_else(|| slot(builtin, native)) {
             Some(own) => Ok(Found::Value(Value::native(own))),
             None => self.unbound_member(native, class),
         }
@@ -183,7 +189,9 @@ impl Machine {
             {
                 method(attribute, receiver)
             }
-            (View::Native(native), Some(receiver)) if native.get().kind == NativeKind::Method => {
+            (View::Native(native), Some(receiver))
+                if matches!(native.get().kind, NativeKind::Method | NativeKind::Slot) =>
+            {
                 method(attribute, receiver)
             }
             (View::Other(Object::Property { get, .. }), Some(_)) if get.is_none() => {

@@ -98,14 +98,16 @@ impl Machine {
         keywords: &[(Value, Value)],
     ) -> Result<Value> {
         let native = id.get();
-        if let (NativeKind::Method | NativeKind::Getter, Some(owner)) = (native.kind, id.owner()) {
+        if let (NativeKind::Method | NativeKind::Slot | NativeKind::Getter, Some(owner)) =
+            (native.kind, id.owner())
+        {
             let needs =
                 || type_error(format!("{}() needs a '{}' object", native.name, owner.name()));
             let receiver = positional.first_mut().ok_or_else(needs)?;
             if !self.heap.builtin_type_of(*receiver)?.is_subtype_of(owner) {
                 return Err(needs());
             }
-            if owner != Type::Object {
+            if owner != Type::Object && native.kind != NativeKind::Slot {
                 *receiver = self.heap.plain(*receiver)?;
             }
         }
@@ -157,7 +159,16 @@ impl Machine {
             (Type::None, []) => Value::NONE,
             (Type::Ellipsis, []) => Value::ELLIPSIS,
             (Type::NotImplemented, []) => Value::NOT_IMPLEMENTED,
-            (Type::Function | Type::Method | Type::Module | Type::Cell | Type::Traceback, _) => {
+            (
+                Type::DequeIterator
+                | Type::DequeReverseIterator
+                | Type::Function
+                | Type::Method
+                | Type::Module
+                | Type::Cell
+                | Type::Traceback,
+                _,
+            ) => {
                 return Err(unsupported(format!("calling the class `{}`", builtin.name())));
             }
             _ => return Err(type_error(format!("cannot create '{}' instances", builtin.name()))),

@@ -9,20 +9,44 @@
 //! 2. Ask a bounded number of questions, for each one repeats the work before it. Where there could
 //!    be one per item, or where the program could watch the work half done, **delegate** the whole
 //!    job to a twin in the prelude, written in the agent language.
+//!
+//! The program runs between the two attempts, and may change what made the code ask. So each answer
+//! is kept with its question, and an instruction that asks another, or leaves one unused, is
+//! `Unsupported`: a native that breaks the rules cannot go wrong silently.
 
-use crate::error::{Cause, Interrupt, Result, fault};
+use crate::error::{Cause, Interrupt, Result, fault, unsupported};
 use crate::heap::Object;
 use crate::machine::Machine;
 use crate::program::ModuleId;
 use crate::value::Value;
 
+/// On the stack a question is its topic and its subject, and the answer follows them.
+pub(super) const QUESTION_SLOTS: usize = 2;
+pub(super) const ANSWER_SLOTS: usize = QUESTION_SLOTS + 1;
+
+const COMPARISONS: [&str; 6] = ["__eq__", "__ne__", "__lt__", "__le__", "__gt__", "__ge__"];
+
+/// The name of a helper or of a special method, as a value that is the same on every host.
+#[inline]
+pub(super) fn topic(name: &str) -> Value {
+    let digest = || name.bytes().fold(0i64, |sum, byte| sum.wrapping_mul(131) ^ i64::from(byte));
+    Value::short_str(name).unwrap_or_else(|| Value::int(digest()))
+}
+
 impl Machine {
     /// The value of calling a function of the prelude.
     pub(crate) fn ask(&mut self, helper: &str, arguments: &[Value]) -> Result<Value> {
-        match self.next_answer() {
+        // A helper's arguments may be made afresh for each attempt, so none can be the subject.
+        let question = [topic(helper), Value::NONE];
+        match self.answer_to(question) {
             Some(answer) => Ok(answer),
-            None => Err(ask(self.helper(helper)?, arguments.to_vec())),
+            None => Err(self.pose(question, self.helper(helper)?, arguments.to_vec())),
         }
+    }
+
+    /// What this helper has answered already, for code that might not choose to ask it again.
+    pub(crate) fn earlier_answer(&mut self, helper: &str) -> Option<Value> {
+        self.answer_to([topic(helper), Value::NONE])
     }
 
     /// The value of a special method, if the program defined it for the receiver's class.
@@ -32,12 +56,19 @@ impl Machine {
         name: &str,
         arguments: &[Value],
     ) -> Result<Option<Value>> {
-        let Some(method) = self.heap.special(receiver, name)? else { return Ok(None) };
-        if let Some(answer) = self.next_answer() {
+        if receiver.as_object().is_none() {
+            return Ok(None);
+        }
+        let question = [topic(name), receiver];
+        if let Some(answer) = self.answer_to(question) {
             return Ok(Some(answer));
         }
-        let (function, arguments) = self.method_call(method, receiver, arguments)?;
-        Err(ask(function, arguments))
+        let Some(method) = self.heap.special(receiver, name)? else { return Ok(None) };
+        let (mut function, arguments) = self.method_call(method, receiver, arguments)?;
+        if function != method && COMPARISONS.contains(&name) {
+            function = self.helper("_call_comparison")?;
+        }
+        Err(self.pose(question, function, arguments))
     }
 
     /// Hands the rest of this instruction to a function of the prelude. Only for a native function
@@ -83,10 +114,33 @@ impl Machine {
         work(self, true)
     }
 
-    fn next_answer(&mut self) -> Option<Value> {
-        let answer = self.answers.get(self.answers_used).copied()?;
-        self.answers_used += 1;
-        Some(answer)
+    /// The next answer, if it was given to this very question.
+    #[inline]
+    fn answer_to(&mut self, question: [Value; QUESTION_SLOTS]) -> Option<Value> {
+        let &[topic, subject, answer] = self.answers.get(self.answers_used..)?.first_chunk()?;
+        ([topic, subject] == question).then(|| {
+            self.answers_used += ANSWER_SLOTS;
+            answer
+        })
+    }
+
+    fn pose(
+        &self,
+        question: [Value; QUESTION_SLOTS],
+        function: Value,
+        arguments: Vec<Value>,
+    ) -> Interrupt {
+        let ask = || Cause::Ask { question, function, arguments }.into();
+        self.check_answers_were_used().err().unwrap_or_else(ask)
+    }
+
+    /// For the end of an attempt, however it ended.
+    #[inline]
+    pub(super) fn check_answers_were_used(&self) -> Result<()> {
+        if self.answers_used < self.answers.len() {
+            return Err(unsupported("changing an operand from a method that its operation calls"));
+        }
+        Ok(())
     }
 
     pub(crate) fn helper(&self, name: &str) -> Result<Value> {
@@ -106,8 +160,4 @@ impl Machine {
         }
         Ok((self.helper("_call_method")?, [&[method, receiver], arguments].concat()))
     }
-}
-
-fn ask(function: Value, arguments: Vec<Value>) -> Interrupt {
-    Cause::Ask { function, arguments }.into()
 }

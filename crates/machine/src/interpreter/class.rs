@@ -34,6 +34,10 @@ pub const NATIVES: &[Native] = &[
     Native::function("callable", callable),
     Native::function("_cpython_members", super::members::cpython_members),
     Native::function("_new_class", new_class),
+    Native::function("_class_table", |machine, args| {
+        let table = machine.heap.dict(args.exactly::<1>()?[0])?.clone();
+        machine.heap.allocate(Object::Dict(table))
+    }),
     Native::function("_plain", |machine, args| machine.heap.plain(args.exactly::<1>()?[0])),
     Native::function("_is_active", is_active),
     Native::function("_unsupported", |machine, args| {
@@ -253,7 +257,7 @@ fn object_init(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 
 fn type_of(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     match *args.any_number()? {
-        [value] => machine.heap.class_of(value),
+        [value] => machine.visible_class(value),
         [name, bases, namespace] => {
             let program = machine.heap.program();
             let module =
@@ -296,6 +300,9 @@ fn isinstance(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 fn issubclass(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [class, classes] = args.exactly()?;
     if !machine.is_class(class)? {
+        if machine.heap.instance(class)?.is_some() {
+            machine.ask("_refuse_posing_class", &[class])?;
+        }
         return Err(args.error("arg 1 must be a class"));
     }
     match machine.descends_from(class, classes)? {

@@ -4,8 +4,9 @@
 //! abandoned and run again. The verifier has vouched for every index and for the stack's depth.
 
 use super::attribute::Found;
+use super::stand_in::is_same_object;
 use super::{Flow, Resumption};
-use crate::bytecode::Op;
+use crate::bytecode::{Code, Op};
 use crate::error::{Interrupt, Result, fault, raise, value_error};
 use crate::heap::{Dict, Function, Object, frozen};
 use crate::machine::{Machine, Output};
@@ -15,13 +16,13 @@ use crate::value::Value;
 
 impl Machine {
     pub(super) fn execute(&mut self, routine: &Routine, op: Op) -> Result<Flow> {
-        let base = self.frame().base as usize;
+        let (base, pc) = (self.frame().base as usize, self.frame().pc as usize);
         let local = |slot: u32| base + slot as usize;
         let constant = |index: u32| routine.constants[index as usize];
         let pops = op.effect().pops as usize;
         let value = match op {
             Op::Const(index) => constant(index),
-            Op::LoadLocal(slot) => bound(self.stack[local(slot)], routine, slot)?,
+            Op::LoadLocal(slot) => bound(self.stack[local(slot)], routine, pc, slot)?,
             Op::StoreLocal(slot) => {
                 self.stack[local(slot)] = self.peek(0);
                 return self.finish(pops, []);
@@ -36,7 +37,7 @@ impl Machine {
                 return self.finish(pops, []);
             }
             Op::LoadCell(slot) => match self.heap.object(self.stack[local(slot)])? {
-                Some(Object::Cell(value)) => bound(*value, routine, slot)?,
+                Some(Object::Cell(value)) => bound(*value, routine, pc, slot)?,
                 _ => return Err(fault("a variable is not a cell")),
             },
             Op::StoreCell(slot) => {
@@ -73,7 +74,9 @@ impl Machine {
             Op::Binary(operator) => self.binary(operator, self.peek(1), self.peek(0))?,
             Op::InPlace(operator) => self.in_place(operator, self.peek(1), self.peek(0))?,
             Op::Compare(comparison) => self.compare(comparison, self.peek(1), self.peek(0))?,
-            Op::Is(negated) => Value::bool((self.peek(1) == self.peek(0)) != negated),
+            Op::Is(negated) => {
+                Value::bool(is_same_object(&self.heap, self.peek(1), self.peek(0))? != negated)
+            }
             Op::Contains(negated) => {
                 Value::bool(self.contains(self.peek(0), self.peek(1))? != negated)
             }
@@ -244,7 +247,8 @@ impl Machine {
     }
 
     fn unpack_star(&mut self, before: usize, after: usize) -> Result<Flow> {
-        let mut items = self.collect(self.peek(0))?;
+        let sequence = self.as_sequence(self.peek(0))?;
+        let mut items = self.collect(sequence)?;
         if items.len() < before + after {
             return Err(too_few(&format!("at least {}", before + after), items.len()));
         }
@@ -268,11 +272,14 @@ impl Machine {
     }
 }
 
-fn bound(value: Value, routine: &Routine, slot: u32) -> Result<Value> {
+fn bound(value: Value, routine: &Routine, pc: usize, slot: u32) -> Result<Value> {
     if !value.is_unbound() {
         return Ok(value);
     }
     let code = &routine.code;
+    if is_bare_super(code, pc) || slot == 0 && is_bare_super(code, pc.wrapping_sub(1)) {
+        return Err(raise(Type::RuntimeError, "super(): its class or its instance was deleted"));
+    }
     let name = code.locals[slot as usize].trim_start_matches('.');
     let is_free = slot as usize >= code.locals.len() - code.captures.len();
     let (class, kind) =
@@ -281,6 +288,16 @@ fn bound(value: Value, routine: &Routine, slot: u32) -> Result<Value> {
         class,
         format!("cannot access {kind} variable '{name}' where it is not associated with a value"),
     ))
+}
+
+/// Whether the arguments that the compiler gives a bare `super()` begin here.
+fn is_bare_super(code: &Code, pc: usize) -> bool {
+    let Some(&[Op::LoadCell(class), Op::LoadLocal(0) | Op::LoadCell(0), Op::Call(2), ..]) =
+        code.ops.get(pc..)
+    else {
+        return false;
+    };
+    code.locals[class as usize].trim_start_matches('.') == "__class__"
 }
 
 pub(super) fn name_error(name: &str) -> Interrupt {

@@ -80,6 +80,9 @@ impl Machine {
         let value = value.ok_or_else(|| type_error(format!("{field} may not be deleted")))?;
         let is_link = value.is_none() || self.heap.exception(value)?.is_some();
         match field {
+            "args" if has_fields(self.heap.builtin_type_of(exception)?) => {
+                return Err(unsupported("assigning the `args` of an exception that has fields"));
+            }
             "args" => {
                 let arguments = self.collect(value)?;
                 self.exception_mut(exception)?.arguments = self.heap.new_tuple(arguments)?;
@@ -107,6 +110,21 @@ impl Machine {
         }
         Ok(())
     }
+}
+
+/// Whether CPython keeps copies of its arguments as fields, which we read from the arguments.
+fn has_fields(class: Type) -> bool {
+    use Type::{OsError, StopIteration, SyntaxError, SystemExit};
+    [OsError, StopIteration, SyntaxError, SystemExit].iter().any(|each| class.is_subtype_of(*each))
+}
+
+/// A field has this value only if the built-in `__init__` was given the arguments, and with an
+/// `__init__` of the program's there is no telling.
+fn field(machine: &Machine, args: Args<'_>, value: Value) -> Result<Value> {
+    if !value.is_none() && machine.heap.special(args.positional[0], "__init__")?.is_some() {
+        return Err(unsupported(format!("`{}` in a subclass with its own `__init__`", args.name)));
+    }
+    Ok(value)
 }
 
 /// The subclass that `OSError(number, text)` makes, by Linux's numbers.
@@ -163,13 +181,13 @@ fn traceback(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 
 fn first_argument(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let arguments = machine.heap.items(payload(machine, args)?.arguments)?;
-    Ok(arguments.first().copied().unwrap_or(Value::NONE))
+    field(machine, args, arguments.first().copied().unwrap_or(Value::NONE))
 }
 
 fn exit_code(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let arguments = payload(machine, args)?.arguments;
     if machine.heap.items(arguments)?.len() > 1 {
-        Ok(arguments)
+        field(machine, args, arguments)
     } else {
         first_argument(machine, args)
     }
@@ -177,5 +195,5 @@ fn exit_code(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 
 fn os_error_field(machine: &mut Machine, args: Args<'_>, index: usize) -> Result<Value> {
     let arguments = machine.heap.items(payload(machine, args)?.arguments)?;
-    Ok(if arguments.len() == 2 { arguments[index] } else { Value::NONE })
+    field(machine, args, if arguments.len() == 2 { arguments[index] } else { Value::NONE })
 }

@@ -209,6 +209,10 @@ fn throw(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     }
     let exception = match value.filter(|value| !value.is_none()) {
         Some(value) => machine.ask("_exception_with_value", &[thrown, value])?,
+        None if machine.heap.class(thrown)?.is_some() => {
+            let no_arguments = machine.heap.new_tuple([])?;
+            machine.ask("_exception_with_value", &[thrown, no_arguments])?
+        }
         None => thrown,
     };
     resume(generator, Resumption::Throw(machine.exception_to_raise(exception)?))

@@ -62,7 +62,7 @@ impl Machine {
     /// An attribute that an object has from its built-in class.
     pub(super) fn builtin_attribute(&mut self, object: Value, name: &str) -> Result<Found> {
         if name == "__class__" {
-            return self.heap.class_of(object).map(Found::Value);
+            return self.visible_class(object).map(Found::Value);
         }
         let class = self.heap.builtin_type_of(object)?;
         let Some(native) = native_member(class, name)? else { return Ok(Found::Missing) };
@@ -148,7 +148,7 @@ impl Machine {
             "__doc__" => routine.code.doc.clone(),
             "__defaults__" => return Ok(Some(function.defaults)),
             "__kwdefaults__" => return Ok(Some(function.keyword_defaults)),
-            "__dict__" => return self.function_attributes(object).map(Some),
+            "__dict__" => return self.function_dict(object).map(Some),
             _ => return Ok(None),
         };
         text.map_or(Ok(Value::NONE), |text| self.heap.new_str(text)).map(Some)
@@ -185,11 +185,7 @@ impl Machine {
     /// The stand-ins for `collections.abc` have other bases than CPython's classes, so only the
     /// library may look at them.
     pub(super) fn check_bases_are_faithful(&self, class: Value) -> Result<()> {
-        let program = self.heap.program();
-        let routine = self.frame().routine;
-        let is_library = program.is_builtin_routine(routine)
-            || program.module(program.routine(routine).module).is_library;
-        if !is_library && self.heap.class_attribute(class, "__implements__")?.is_some() {
+        if !self.is_in_library() && self.heap.class_attribute(class, "__implements__")?.is_some() {
             return Err(unsupported("listing the bases of a class from `collections.abc`"));
         }
         Ok(())
@@ -208,15 +204,19 @@ impl Machine {
             ("__name__" | "__qualname__", None) => {
                 self.heap.new_str(self.heap.builtin_ancestor(class)?.name())?
             }
+            ("__module__", None)
+                if matches!(
+                    class.as_type(),
+                    Some(Type::DequeIterator | Type::DequeReverseIterator)
+                ) =>
+            {
+                self.heap.new_str("_collections")?
+            }
             ("__module__", None) => self.heap.new_str("builtins")?,
             ("__class__", _) => Value::builtin_type(Type::Type),
             ("__base__", _) => base.unwrap_or(Value::NONE),
             ("__bases__", _) => self.heap.new_tuple(base.as_slice())?,
             ("__mro__", _) => self.heap.new_tuple(self.ancestors(class)?)?,
-            // CPython's is a read-only view, so a copy serves all but the most curious.
-            ("__dict__", Some(defined)) => {
-                self.heap.allocate(Object::Dict(defined.attributes.clone()))?
-            }
             _ => return Ok(None),
         }))
     }

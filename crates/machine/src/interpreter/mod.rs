@@ -19,6 +19,7 @@ mod members;
 mod operator;
 mod parameters;
 mod slots;
+mod stand_in;
 mod unwind;
 
 use std::sync::Arc;
@@ -28,6 +29,7 @@ pub use generator::Resumption;
 pub use members::cpython_module_lacks;
 pub use unwind::Unwound;
 
+use self::callback::{ANSWER_SLOTS, QUESTION_SLOTS};
 use crate::bytecode::Op;
 use crate::error::{Cause, Interrupt, Result, fault, type_error};
 use crate::library::Native;
@@ -44,6 +46,15 @@ pub const NATIVES: &[&[Native]] = &[
     generator::NATIVES,
     slots::OBJECT_NATIVES,
     slots::NATIVES,
+    slots::INT,
+    slots::FLOAT,
+    slots::STR,
+    slots::BYTES,
+    slots::LIST,
+    slots::TUPLE,
+    slots::DICT,
+    slots::SET,
+    slots::FROZENSET,
 ];
 
 /// `None` while the machine can go on by itself.
@@ -97,14 +108,18 @@ impl Machine {
         let answers = std::mem::take(&mut self.frame_mut().answers) as usize;
         self.answers_used = 0;
         if answers > 0 {
-            self.heap.charge(answers)?;
+            self.heap.charge(answers / ANSWER_SLOTS)?;
             let first = self.stack.len() - answers;
             self.answers.extend_from_slice(&self.stack[first..]);
             self.stack.truncate(first);
         }
         let frame = self.frame();
         let routine = program.routine(frame.routine);
-        self.execute(routine, routine.code.ops[frame.pc as usize])
+        let outcome = self.execute(routine, routine.code.ops[frame.pc as usize]);
+        if answers > 0 && !outcome.as_ref().is_err_and(Interrupt::is_fatal) {
+            self.check_answers_were_used()?;
+        }
+        outcome
     }
 
     fn handle(&mut self, interrupt: Interrupt) -> Result<Flow> {
@@ -118,9 +133,10 @@ impl Machine {
                 self.raise(exception)
             }
             Cause::Throw(exception) => self.raise(exception),
-            Cause::Ask { function, arguments } => {
-                self.frame_mut().answers = self.answers.len() as u32;
+            Cause::Ask { question, function, arguments } => {
+                self.frame_mut().answers = (self.answers.len() + QUESTION_SLOTS) as u32;
                 self.stack.append(&mut self.answers);
+                self.stack.extend(question);
                 self.enter(function, &arguments, &[], Role::Answer, Value::NONE)
             }
             Cause::Delegate { function, arguments } => {

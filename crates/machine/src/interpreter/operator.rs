@@ -1,5 +1,6 @@
 //! Operators on any values: the program's special methods first, then the built-in meaning.
 
+use super::stand_in::is_same_object;
 use crate::bytecode::{BinaryOp, Comparison, UnaryOp};
 use crate::error::{Interrupt, Result, key_error, type_error};
 use crate::heap::View;
@@ -242,8 +243,10 @@ impl Machine {
             };
         match (value, op) {
             (Some(value), _) => Ok(value),
-            (None, Comparison::Equal) => Ok(Value::bool(left == right)),
-            (None, Comparison::NotEqual) => Ok(Value::bool(left != right)),
+            (None, Comparison::Equal) => Ok(Value::bool(is_same_object(&self.heap, left, right)?)),
+            (None, Comparison::NotEqual) => {
+                Ok(Value::bool(!is_same_object(&self.heap, left, right)?))
+            }
             (None, _) => Err(self.unordered(op, left, right)),
         }
     }

@@ -16,6 +16,14 @@ def _call_method(method, receiver, /, *arguments):
     return _bind(method, receiver)(*arguments)
 
 
+def _call_comparison(method, receiver, other):
+    try:
+        method = _bind(method, receiver)
+    except BaseException:
+        return NotImplemented
+    return method(other)
+
+
 def _apply(function, positional, keywords):
     return function(*positional, **keywords)
 
@@ -120,7 +128,7 @@ def _check_slots(base, namespace):
         if not (isinstance(name, str) and name.isidentifier()):
             raise TypeError("__slots__ must be identifiers")
         if name in ("__dict__", "__weakref__"):
-            inherited = [each.__dict__ for each in base.__mro__ if each.__module__ != "builtins"]
+            inherited = [_class_table(each) for each in base.__mro__ if each.__module__ != "builtins"]
             if names.count(name) > 1 or any("__slots__" not in it or name in _slot_names(it) for it in inherited):
                 raise TypeError(f"{name} slot disallowed: we already got one")
         elif name in namespace:
@@ -133,6 +141,8 @@ def _make_class(name, qualified_name, base, namespace, cell, keywords):
         _check_slots(base, namespace)
     if "__class__" in namespace and isinstance(namespace["__class__"], (type, property)):
         _unsupported("a class that poses as another by `__class__`")
+    # It marks where CPython adds entries of its own. See `_class_entries`.
+    namespace["<implicit>"] = None
     namespace.setdefault("__doc__", None)
     function = type(_make_class)
     if type(namespace.get("__new__")) is function:
@@ -179,9 +189,14 @@ def _subscript_class(cls, key):
     for each in cls.__mro__:
         if each in (list, tuple, dict, set, frozenset, enumerate) or cls is type:
             return _generic_alias(cls, key)
-        if each.__module__ != "builtins" and "__class_getitem__" in each.__dict__:
+        if each.__module__ != "builtins" and "__class_getitem__" in _class_table(each):
             return cls.__class_getitem__(key)
     raise TypeError(f"type '{cls.__name__}' is not subscriptable")
+
+
+def _refuse_posing_class(value):
+    if not isinstance(value, _GenericAlias) and isinstance(getattr(value, "__bases__", None), tuple):
+        _unsupported("an object that poses as a class by `__bases__`")
 
 
 def _isinstance(value, classes):
@@ -191,6 +206,7 @@ def _isinstance(value, classes):
         return classes.__membership__(value)
     check = _special(classes, "__instancecheck__")
     if check is None:
+        _refuse_posing_class(classes)
         raise TypeError("isinstance() arg 2 must be a type, a tuple of types, or a union")
     return bool(check(value))
 
@@ -202,6 +218,7 @@ def _issubclass(cls, classes):
         _unsupported("`issubclass` with a Protocol or a TypedDict")
     check = _special(classes, "__subclasscheck__")
     if check is None:
+        _refuse_posing_class(classes)
         raise TypeError("issubclass() arg 2 must be a class, a tuple of classes, or a union")
     return bool(check(cls))
 
@@ -246,7 +263,7 @@ def dir(*value):
     if len(value) > 1:
         raise TypeError("dir() takes one argument")
     [value] = value
-    if "__dir__" in _defined_names(type(value)):
+    if _native("records.defines")(value, "__dir__"):
         return sorted(_special(value, "__dir__")())
     if type(value).__name__ in ("module", "method", "super"):
         _unsupported(f"`dir` of a {type(value).__name__}")
@@ -256,7 +273,7 @@ def dir(*value):
         if each.__module__ == "builtins":
             names.update(_cpython_members(each).split())
     if cls is not value:
-        names.update(getattr(value, "__dict__", ()))
+        names.update(_native("records.namespace")(value))
     return sorted(names)
 
 
@@ -265,13 +282,8 @@ def _defined_names(cls):
     for each in cls.__mro__:
         if each.__module__ == "builtins":
             break
-        names.update(each.__dict__, _slots(each.__dict__))
-    return names - {"__hash_fields__"}
-
-
-def _slots(namespace):
-    slots = namespace.get("__slots__", ("__dict__", "__weakref__"))
-    return (slots,) if isinstance(slots, str) else slots
+        names.update(_listed_entries(each))
+    return names
 
 
 def _object_repr(value):
@@ -313,7 +325,14 @@ def _exception_with_value(cls, value):
         raise TypeError("only an exception class may have a separate value")
     if isinstance(value, cls):
         return value
-    return cls(*value) if isinstance(value, tuple) else cls(value)
+    # What goes wrong in making the exception is thrown in its place.
+    try:
+        made = cls(*value) if isinstance(value, tuple) else cls(value)
+    except BaseException as error:
+        return error
+    if isinstance(made, BaseException):
+        return made
+    return TypeError(f"calling {cls!r} should have returned an instance of BaseException, not {type(made).__name__}")
 
 
 # Generators

@@ -1,7 +1,8 @@
 //! The special methods of the built-in classes, as `super().__getitem__(key)` reaches them.
 //!
 //! Each is written once, on `object`, in terms of the operators. A class has only those that its
-//! namesake has in CPython, which `members` sees to.
+//! namesake has in CPython, which `members` sees to. Taken from a class of data, as `int.__add__`,
+//! it is a copy that insists on an instance of that class.
 
 use super::operator::{SPELLINGS, comparison_spelling, unary_spelling};
 use crate::bytecode::{BinaryOp, Comparison, UnaryOp};
@@ -13,10 +14,23 @@ use crate::types::Type;
 use crate::value::Value;
 
 macro_rules! slots {
-    ($($body:ident: $($name:literal)*,)*) => {
-        pub const NATIVES: &[Native] = &[
-            $($(Native::method(concat!("object.__", $name, "__"), $body),)*)*
-        ];
+    ($($table:tt)*) => {
+        pub const NATIVES: &[Native] = natives!(method "object" $($table)*);
+        pub const INT: &[Native] = natives!(slot "int.slot" $($table)*);
+        pub const FLOAT: &[Native] = natives!(slot "float.slot" $($table)*);
+        pub const STR: &[Native] = natives!(slot "str.slot" $($table)*);
+        pub const BYTES: &[Native] = natives!(slot "bytes.slot" $($table)*);
+        pub const LIST: &[Native] = natives!(slot "list.slot" $($table)*);
+        pub const TUPLE: &[Native] = natives!(slot "tuple.slot" $($table)*);
+        pub const DICT: &[Native] = natives!(slot "dict.slot" $($table)*);
+        pub const SET: &[Native] = natives!(slot "set.slot" $($table)*);
+        pub const FROZENSET: &[Native] = natives!(slot "frozenset.slot" $($table)*);
+    };
+}
+
+macro_rules! natives {
+    ($kind:ident $class:literal $($body:ident: $($name:literal)*,)*) => {
+        &[$($(Native::$kind(concat!($class, ".__", $name, "__"), $body),)*)*]
     };
 }
 
@@ -74,7 +88,7 @@ pub(super) fn accepts(heap: &Heap, receiver: Value, other: Value) -> Result<bool
 }
 
 fn own_name(args: Args<'_>) -> &'static str {
-    args.name.trim_start_matches("object.")
+    args.name.rsplit('.').next().unwrap_or(args.name)
 }
 
 fn binary_op(args: Args<'_>) -> Result<BinaryOp> {

@@ -13,12 +13,13 @@ pub mod text;
 
 pub use args::Args;
 pub use native::{
-    Native, NativeId, NativeKind, builtin, constructor, is_builtin, member, own_method,
+    Native, NativeId, NativeKind, builtin, constructor, is_builtin, member, own_method, slot,
 };
 
 /// The source of the prelude.
 pub const PRELUDE: &str = concat!(
     include_str!("../interpreter/prelude.py"),
+    include_str!("../interpreter/class_dict.py"),
     include_str!("number/prelude.py"),
     include_str!("text/prelude.py"),
     include_str!("container/prelude.py"),

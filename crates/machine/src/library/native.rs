@@ -25,6 +25,8 @@ pub enum NativeKind {
     /// Its first argument is an instance of its class. For a subclass of a data type, it is given
     /// the plain value inside.
     Method,
+    /// A shared special method as one class has it. It is given the instance as it is.
+    Slot,
     /// A method that is called by reading the attribute, as `range.start`.
     Getter,
     /// Found on the class and on its instances, and given neither, as `dict.fromkeys`.
@@ -40,6 +42,10 @@ impl Native {
 
     pub const fn method(name: &'static str, body: Body) -> Native {
         Native { name, kind: NativeKind::Method, body }
+    }
+
+    pub const fn slot(name: &'static str, body: Body) -> Native {
+        Native { name, kind: NativeKind::Slot, body }
     }
 
     pub const fn getter(name: &'static str, body: Body) -> Native {
@@ -93,6 +99,7 @@ struct Index {
     members: Vec<HashMap<&'static str, NativeId>>,
     /// The methods with short names, by the position of the class and then by the name as a value.
     methods: Vec<HashMap<Value, NativeId>>,
+    slots: HashMap<(usize, &'static str), NativeId>,
     /// By the position of the class.
     constructors: Vec<Option<NativeId>>,
 }
@@ -126,6 +133,9 @@ impl Index {
         }
         match (owner, native.kind) {
             (Some(owner), NativeKind::Constructor) => self.constructors[owner as usize].replace(id),
+            (Some(owner), NativeKind::Slot) => {
+                self.slots.insert((owner as usize, native.short_name()), id)
+            }
             (Some(owner), _) => self.members[owner as usize].insert(native.short_name(), id),
             (None, _) => None,
         };
@@ -137,6 +147,17 @@ impl Index {
 pub fn member(class: Type, name: &str) -> Option<NativeId> {
     std::iter::successors(Some(class), |class| class.base())
         .find_map(|class| INDEX.members[class as usize].get(name).copied())
+}
+
+/// A method of `object` as this class has it, if the class has a copy of its own.
+pub fn slot(class: Type, shared: NativeId) -> Option<NativeId> {
+    let class = if class == Type::Bool { Type::Int } else { class };
+    let name = shared.get().short_name();
+    INDEX
+        .slots
+        .get(&(class as usize, name))
+        .copied()
+        .filter(|_| shared.owner() == Some(Type::Object))
 }
 
 /// A shortcut to [`member`], for a method with a short name that the class does not inherit.

@@ -25,6 +25,7 @@ use std::convert::Infallible;
 
 pub use fuse::{Fused, fuse};
 
+use super::stand_in::is_same_object;
 use crate::bytecode::{BinaryOp, Op};
 use crate::error::{Interrupt, Result};
 use crate::heap::{Heap, Object};
@@ -158,7 +159,10 @@ impl Sprint<'_> {
                 self.concatenate()
             }
             op @ (Op::Binary(_) | Op::InPlace(_) | Op::Compare(_)) => self.ask_overload(op),
-            Op::Is(negated) => self.decide(2, (self.peek(1)? == self.peek(0)?) != negated),
+            Op::Is(negated) => {
+                let is_same = is_same_object(self.heap, self.peek(1)?, self.peek(0)?).ok()?;
+                self.decide(2, is_same != negated)
+            }
             Op::Contains(negated) => self.contains(negated),
 
             Op::GetItem => self.get_item(),

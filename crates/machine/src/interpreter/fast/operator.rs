@@ -4,6 +4,7 @@ use super::call::Entry;
 use super::{Sprint, require};
 use crate::bytecode::{BinaryOp, Comparison, Op, UnaryOp};
 use crate::heap::{Heap, Object};
+use crate::interpreter::callback::{QUESTION_SLOTS, topic};
 use crate::interpreter::operator::{SPELLINGS, comparison_spelling};
 use crate::library::number::small_binary;
 use crate::library::text::short_decimal;
@@ -32,21 +33,26 @@ impl Sprint<'_> {
     #[inline(never)]
     pub(super) fn ask_overload(&mut self, op: Op) -> Option<()> {
         let (left, right) = (self.peek(1)?, self.peek(0)?);
-        let method = overload(self.heap, op, left, right)?;
-        let entry = Entry { anchor_at: self.top, first: self.top - 1, receiver: Some(left) };
-        self.enter(method, entry, Role::Answer)
+        let (name, method) = overload(self.heap, op, left, right)?;
+        *self.stack.get_mut(self.top..)?.first_chunk_mut()? = [name, left];
+        let anchor_at = self.top + QUESTION_SLOTS;
+        let entry = Entry { anchor_at, first: self.top - 1, receiver: Some(left) };
+        self.enter(method, entry, Role::Answer)?;
+        self.frames.iter_mut().nth_back(1)?.answers = QUESTION_SLOTS as u32;
+        Some(())
     }
 
     /// Returns from such a method, and runs the operator again with its answer.
     #[inline(never)]
     pub(super) fn answer_overload(&mut self, caller: Frame, op: Op) -> Option<()> {
         let answer = self.peek(0)?;
-        require(caller.answers == 0 && answer != Value::NOT_IMPLEMENTED)?;
-        let &[left, right, _anchor] = self.stack.get(..self.base)?.last_chunk()?;
-        overload(self.heap, op, left, right)?;
+        require(caller.answers as usize == QUESTION_SLOTS && answer != Value::NOT_IMPLEMENTED)?;
+        let &[left, right, name, subject, _anchor] = self.stack.get(..self.base)?.last_chunk()?;
+        require(subject == left && overload(self.heap, op, left, right)?.0 == name)?;
+        self.frames.iter_mut().nth_back(1)?.answers = 0;
         // Besides the `Return`, the second run of the operator costs a unit, and so does its answer.
         self.fuel -= 2;
-        self.return_to(caller, 2, answer)
+        self.return_to(caller, 2 + QUESTION_SLOTS, answer)
     }
 }
 
@@ -57,13 +63,16 @@ pub(super) fn field(heap: &Heap, value: Value, spec: Value) -> Option<Value> {
     if is_str(heap, value) { Some(value) } else { short_decimal(value) }
 }
 
-/// The left operand's special method, where the right operand has no claim to go first.
-fn overload(heap: &Heap, op: Op, left: Value, right: Value) -> Option<Value> {
+/// The left operand's special method and its name, where the right operand has no claim to go first.
+fn overload(heap: &Heap, op: Op, left: Value, right: Value) -> Option<(Value, Value)> {
     let Object::Instance(instance) = heap.peek(left)? else { return None };
     let is_alike =
         matches!(heap.peek(right), Some(Object::Instance(it)) if it.class == instance.class);
     require(instance.payload.is_unbound() && (is_alike || right.is_immediate_data()))?;
-    let find = |name| heap.class_attribute(instance.class, name).ok();
+    let find = |name| {
+        let name = topic(name);
+        Some(heap.inherited(instance.class, name).ok()?.map(|method| (name, method)))
+    };
     match op {
         Op::Binary(op) => find(SPELLINGS[op as usize].forward)?,
         Op::InPlace(op) => {

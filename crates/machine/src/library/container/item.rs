@@ -38,7 +38,8 @@ pub fn set_item(machine: &mut Machine, container: Value, key: Value, value: Valu
                 Ok(())
             }
             Selection::Slice(span) => {
-                let items = machine.collect_last(value)?;
+                let sequence = machine.as_sequence(value)?;
+                let items = machine.collect_last(sequence)?;
                 set_slice(&mut machine.heap, container, span, items)
             }
         },
@@ -152,6 +153,9 @@ fn delete_slice(heap: &mut Heap, list: Value, span: Span) -> Result<()> {
 
 /// `item in container` for anything without a `__contains__` of the program's. May ask.
 pub fn contains(machine: &mut Machine, container: Value, item: Value) -> Result<bool> {
+    if let Some(answer) = machine.earlier_answer("_is_among") {
+        return Ok(answer == Value::TRUE);
+    }
     let container = machine.heap.plain(container)?;
     let heap = &machine.heap;
     let found = match heap.view(&container)? {

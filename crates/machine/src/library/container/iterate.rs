@@ -198,7 +198,17 @@ impl Machine {
         copy_of_items(&self.heap, list)?.ok_or_else(|| self.heap.expected("a list", list))
     }
 
-    /// The same, and faster, for a caller that asks nothing afterwards.
+    /// A list of what an instance of the program's iterates over, made as CPython makes one, which
+    /// consults the iterator's length. Any other value is left as it is. May ask.
+    pub(crate) fn as_sequence(&mut self, iterable: Value) -> Result<Value> {
+        let is_instance = self.heap.instance(iterable)?.is_some();
+        if is_instance && plain_iterable(&self.heap, iterable)?.is_none() {
+            return self.ask("_list_by_iterator", &[iterable]);
+        }
+        Ok(iterable)
+    }
+
+    /// [`Machine::collect`], and faster, for a caller that asks nothing afterwards.
     pub(crate) fn collect_last(&mut self, iterable: Value) -> Result<Vec<Value>> {
         match drain(self, iterable)? {
             Some(items) => Ok(items),

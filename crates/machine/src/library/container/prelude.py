@@ -216,6 +216,10 @@ def _list_extend(items, iterable, result):
     return result
 
 
+def _list_by_iterator(iterable):
+    return list(iter(iterable))
+
+
 def _list_of_measured(iterable):
     items = []
     return _list_extend_measured(items, iterable, items)
@@ -224,7 +228,7 @@ def _list_of_measured(iterable):
 def _list_extend_measured(items, iterable, result):
     iterator = iter(items.copy() if _plain(iterable) is items else iterable)
     _check_length_hint(iterable)
-    if type(iterator).__module__ == "builtins":
+    if type(iterator).__module__ in ("builtins", "_collections"):
         items.extend(iterator)
         return result
     # A `for` would call the iterator's own `__iter__`.

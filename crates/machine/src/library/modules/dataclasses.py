@@ -51,7 +51,7 @@ class Field:
         self.repr = repr
         self.hash = hash
         self.compare = compare
-        self.metadata = _Metadata({} if metadata is None else metadata)
+        self.metadata = _metadata({} if metadata is None else metadata)
         self.kw_only = kw_only
         self._kind = "field"
 
@@ -74,36 +74,10 @@ class Field:
         return _generic_alias(cls, key)
 
 
-class _Metadata:
-    """A mapping that cannot be changed."""
-
-    def __init__(self, mapping):
-        if _special(mapping, "__getitem__") is None or isinstance(mapping, (list, tuple)):
-            raise TypeError("mappingproxy() argument must be a mapping")
-        self._mapping = mapping
-
-    def __getattr__(self, name):
-        if name not in ("get", "keys", "values", "items", "copy"):
-            raise AttributeError(f"'mappingproxy' object has no attribute {name!r}")
-        return getattr(self._mapping, name)
-
-    def __getitem__(self, key):
-        return self._mapping[key]
-
-    def __iter__(self):
-        return iter(self._mapping)
-
-    def __len__(self):
-        return len(self._mapping)
-
-    def __eq__(self, other):
-        return self._mapping == other
-
-    def __str__(self):
-        return str(self._mapping)
-
-    def __repr__(self):
-        return f"mappingproxy({self._mapping!r})"
+def _metadata(mapping):
+    if _special(mapping, "__getitem__") is None or isinstance(mapping, (list, tuple)):
+        raise TypeError("mappingproxy() argument must be a mapping")
+    return _MappingProxy(mapping)
 
 
 class _Signature:

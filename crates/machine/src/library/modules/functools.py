@@ -196,6 +196,8 @@ class _lru_cache_wrapper:
 
 
 class _bound_cache:
+    __stand_in__ = True
+
     def __init__(self, function, instance):
         self.__func__, self.__self__ = function, instance
 

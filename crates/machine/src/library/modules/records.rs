@@ -131,7 +131,9 @@ fn namespace(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
         }
         _ => Default::default(),
     };
-    heap.allocate(Object::Dict(attributes))
+    let namespace = heap.allocate(Object::Dict(attributes))?;
+    heap.remove(namespace, const { Value::name("<implicit>") })?;
+    Ok(namespace)
 }
 
 /// `identity(value)`: a key that equals only another made from the same object, in place of `id`.

@@ -21,7 +21,8 @@ pub const NATIVES: &[Native] = &[
     Native::method("float.hex", hex),
     Native::static_method("float.fromhex", fromhex),
     Native::method("float.__abs__", |machine, args| {
-        Ok(Value::float(receiver(machine, args)?.abs()))
+        let result = receiver(machine, args)?.abs();
+        machine.heap.new_float(result)
     }),
     Native::method("float.__ceil__", |machine, args| to_int(machine, args, f64::ceil)),
     Native::method("float.__float__", itself),
@@ -75,7 +76,7 @@ fn fromhex(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [text] = args.exactly()?;
     let text = machine.heap.str(&text)?;
     machine.heap.charge(text.len())?;
-    let number = parse::hex_float(text)?.map(Value::float);
+    let number = parse::hex_float(text)?.map(|it| machine.heap.new_float(it)).transpose()?;
     number.ok_or_else(|| value_error("invalid hexadecimal floating-point string"))
 }
 

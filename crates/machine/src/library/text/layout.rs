@@ -165,6 +165,9 @@ fn function_name<'a>(heap: &'a Heap, function: &'a Function) -> Result<&'a str> 
 
 /// A class's qualified name, after that of its module unless it is built in.
 pub fn class_path(heap: &Heap, class: Value) -> Result<String> {
+    if let Some(builtin @ (Type::DequeIterator | Type::DequeReverseIterator)) = class.as_type() {
+        return Ok(format!("_collections.{}", builtin.name()));
+    }
     let Some(defined) = heap.class(class)? else { return Ok(heap.class_name(class)?.to_owned()) };
     let name = heap.str(&defined.qualified_name)?;
     let module = heap.lookup_str(&defined.attributes, "__module__")?.unwrap_or(Value::NONE);

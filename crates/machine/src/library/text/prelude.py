@@ -75,6 +75,12 @@ def _translate_by_mapping(text, table):
 
 
 def _bytes_from_items(items):
-    return bytes([_byte(item) for item in items])
+    iterator = iter(items)
+    if type(items).__module__ not in ("builtins", "_collections"):
+        _check_length_hint(items)
+    made = []
+    while (item := next(iterator, _EXHAUSTED)) is not _EXHAUSTED:
+        made.append(_byte(item))
+    return bytes(made)
 
 

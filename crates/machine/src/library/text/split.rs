@@ -222,7 +222,8 @@ fn join<T: Text + ?Sized>(machine: &mut Machine, args: Args<'_>) -> Result<Value
             join_items::<T>(&machine.heap, separator, machine.heap.items(iterable)?)?
         }
         _ => {
-            let items = machine.collect(iterable)?;
+            let sequence = machine.as_sequence(iterable)?;
+            let items = machine.collect(sequence)?;
             join_items::<T>(&machine.heap, separator, &items)?
         }
     };

@@ -93,7 +93,7 @@ Reversible = _Abstract("Reversible", lambda value: isinstance(value, Sequence) o
     _has(value, "__iter__") and _has(value, "__reversed__")))
 MutableSequence = _by_classes("MutableSequence", "list", "deque")
 ByteString = _by_classes("ByteString", "bytes")
-Mapping = _by_classes("Mapping", "dict")
+Mapping = _by_classes("Mapping", "dict", "mappingproxy")
 MutableMapping = _by_classes("MutableMapping", "dict")
 Set = _by_classes("Set", "set", "frozenset", *_KEYS, *_ITEMS)
 MutableSet = _by_classes("MutableSet", "set")

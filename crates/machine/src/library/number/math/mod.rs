@@ -91,27 +91,32 @@ fn argument(machine: &mut Machine, args: Args<'_>) -> Result<f64> {
 
 /// A NaN that came from a number is an error, and so is an infinity that came from a finite one.
 #[inline]
-fn checked(x: f64, result: f64, on_infinity: fn() -> Interrupt) -> Result<Value> {
+fn checked(
+    machine: &mut Machine,
+    x: f64,
+    result: f64,
+    on_infinity: fn() -> Interrupt,
+) -> Result<Value> {
     if result.is_nan() && !x.is_nan() {
         return Err(domain_error());
     }
     if result.is_infinite() && x.is_finite() {
         return Err(on_infinity());
     }
-    Ok(Value::float(result))
+    machine.heap.new_float(result)
 }
 
 /// For a function that is infinite only at a singularity.
 #[inline]
 fn unary(machine: &mut Machine, args: Args<'_>, function: fn(f64) -> f64) -> Result<Value> {
     let x = argument(machine, args)?;
-    checked(x, function(x), domain_error)
+    checked(machine, x, function(x), domain_error)
 }
 
 /// For a function that can overflow.
 fn growing(machine: &mut Machine, args: Args<'_>, function: fn(f64) -> f64) -> Result<Value> {
     let x = argument(machine, args)?;
-    checked(x, function(x), range_error)
+    checked(machine, x, function(x), range_error)
 }
 
 /// For a function that can overflow, and has a pole at zero and at each negative integer.
@@ -120,12 +125,13 @@ fn with_poles(machine: &mut Machine, args: Args<'_>, function: fn(f64) -> f64) -
     if x <= 0.0 && x.fract() == 0.0 {
         return Err(domain_error());
     }
-    checked(x, function(x), range_error)
+    checked(machine, x, function(x), range_error)
 }
 
 /// For a function that never raises.
 fn total(machine: &mut Machine, args: Args<'_>, function: fn(f64) -> f64) -> Result<Value> {
-    Ok(Value::float(function(argument(machine, args)?)))
+    let result = function(argument(machine, args)?);
+    machine.heap.new_float(result)
 }
 
 fn test(machine: &mut Machine, args: Args<'_>, predicate: fn(f64) -> bool) -> Result<Value> {
@@ -189,9 +195,9 @@ fn log(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let ([x], [base]) = args.bind([""], [""])?;
     let numerator = logarithm(machine, x, pxfm::f_log)?;
     match base.map(|base| logarithm(machine, base, pxfm::f_log)).transpose()? {
-        None => Ok(Value::float(numerator)),
+        None => machine.heap.new_float(numerator),
         Some(0.0) => Err(zero_division("float division by zero")),
-        Some(denominator) => Ok(Value::float(numerator / denominator)),
+        Some(denominator) => machine.heap.new_float(numerator / denominator),
     }
 }
 
@@ -219,19 +225,26 @@ fn logarithm(machine: &mut Machine, value: Value, function: fn(f64) -> f64) -> R
 
 fn frexp(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let (fraction, exponent) = libm::frexp(argument(machine, args)?);
-    machine.heap.new_tuple([Value::float(fraction), Value::int(exponent.into())])
+    let fraction = machine.heap.new_float(fraction)?;
+    machine.heap.new_tuple([fraction, Value::int(exponent.into())])
 }
 
 fn ldexp(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [x, exponent] = args.exactly()?;
     let x = machine.real(x)?;
     let exponent = Int::read(&machine.heap, &exponent)?.clamped();
-    checked(x, libm::ldexp(x, exponent.clamp(i32::MIN.into(), i32::MAX.into()) as i32), range_error)
+    checked(
+        machine,
+        x,
+        libm::ldexp(x, exponent.clamp(i32::MIN.into(), i32::MAX.into()) as i32),
+        range_error,
+    )
 }
 
 fn modf(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let (fraction, whole) = libm::modf(argument(machine, args)?);
-    machine.heap.new_tuple([Value::float(fraction), Value::float(whole)])
+    let parts = [machine.heap.new_float(fraction)?, machine.heap.new_float(whole)?];
+    machine.heap.new_tuple(parts)
 }
 
 fn ulp(x: f64) -> f64 {

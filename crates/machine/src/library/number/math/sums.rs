@@ -57,7 +57,8 @@ fn fsum(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     if infinities.is_nan() {
         return Err(value_error("-inf + inf in fsum"));
     }
-    Ok(Value::float(if non_finite == 0.0 { round_partials(partials) } else { non_finite }))
+    let result = if non_finite == 0.0 { round_partials(partials) } else { non_finite };
+    machine.heap.new_float(result)
 }
 
 fn add_to_partials(partials: &mut Floats, mut term: f64) -> Result<()> {
@@ -89,7 +90,8 @@ fn round_partials(mut partials: Floats) -> f64 {
 }
 
 fn hypot(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
-    Ok(Value::float(norm(&reals(machine, args.any_number()?)?)))
+    let result = norm(&reals(machine, args.any_number()?)?);
+    machine.heap.new_float(result)
 }
 
 fn dist(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
@@ -100,7 +102,8 @@ fn dist(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     }
     let paired: Vec<Value> = from.into_iter().zip(to).flat_map(<[Value; 2]>::from).collect();
     let sides: Floats = reals(machine, &paired)?.chunks(2).map(|pair| pair[0] - pair[1]).collect();
-    Ok(Value::float(norm(&sides)))
+    let result = norm(&sides);
+    machine.heap.new_float(result)
 }
 
 /// The root of the sum of squares, in doubled precision and with one step of Newton's method.

@@ -1,0 +1,181 @@
+
+
+# A class's `__dict__`: a live view, which cannot change it.
+
+_LIBRARY_MODULES = ("collections", "dataclasses", "functools", "hashlib", "itertools", "json", "operator", "types", "typing")
+
+
+def _class_dict(cls):
+    return _MappingProxy(_ClassEntries(cls))
+
+
+def _class_entries(cls):
+    """A new dict of what CPython would keep in the class, in its order."""
+    table = _class_table(cls)
+    entries = {}
+    for name, value in table.items():
+        if name == "<implicit>":
+            entries.update(dict.fromkeys(_implicit_names(cls, table), _ImplicitEntry()))
+        elif name != "__hash_fields__":
+            entries[name] = value
+    if "__eq__" in table:
+        entries["__hash__"] = _ImplicitEntry() if "__hash_fields__" in table else None
+    return entries
+
+
+def _listed_entries(cls):
+    if cls.__module__.partition(".")[0] in _LIBRARY_MODULES:
+        _unsupported(f"listing the attributes of the library's class `{cls.__name__}`")
+    return _class_entries(cls)
+
+
+def _implicit_names(cls, table):
+    both = ("__dict__", "__weakref__")
+    inherited = {"__dict__"} if issubclass(cls, BaseException) else set()
+    if issubclass(cls, (int, bytes, tuple, set, frozenset)):
+        inherited.add("__weakref__")
+    for base in cls.__mro__[1:]:
+        if base.__module__ != "builtins":
+            inherited.update(_slot_names(_class_table(base)) if "__slots__" in _class_table(base) else both)
+    own = _slot_names(table) if "__slots__" in table else both
+    prefix = "_" + cls.__name__.lstrip("_")
+    slots = [prefix + name if name[:2] == "__" != name[-2:] else name for name in own if name not in both]
+    return sorted(slots) + [name for name in both if name in own and name not in inherited]
+
+
+class _ImplicitEntry:
+    """Stands for the descriptor of a slot, of `__dict__` or of `__weakref__`."""
+
+    __stand_in__ = True
+
+    def __repr__(self, *_):
+        _unsupported("the descriptor of a slot, of `__dict__` or of `__weakref__`")
+
+    __getattr__ = __get__ = __set__ = __repr__
+
+
+class _ClassEntries:
+    """What the proxy needs of a dict."""
+
+    def __init__(self, cls):
+        self.cls = cls
+
+    def copy(self):
+        return _listed_entries(self.cls)
+
+    def get(self, name, default=None, /):
+        return _class_entries(self.cls).get(name, default)
+
+    def keys(self):
+        return _ClassView(self, dict.keys)
+
+    def values(self):
+        return _ClassView(self, dict.values)
+
+    def items(self):
+        return _ClassView(self, dict.items)
+
+    def __getitem__(self, name):
+        return _class_entries(self.cls)[name]
+
+    def __contains__(self, name):
+        return name in _class_entries(self.cls)
+
+    def __iter__(self):
+        return iter(self.keys())
+
+    def __len__(self):
+        return len(self.copy())
+
+    def __repr__(self):
+        return repr(self.copy())
+
+
+def _by_present_value(operation):
+    def method(self, *others):
+        return operation(self._now(), *[it._now() if type(it) is type(self) else it for it in others])
+
+    return method
+
+
+class _ClassView:
+    __stand_in__ = True
+
+    def __init__(self, entries, part):
+        self._entries, self._part = entries, part
+
+    def _now(self):
+        return self._part(self._entries.copy())
+
+    def __iter__(self):
+        names = list(self._entries.copy())
+        for name in names:
+            yield from self._part({name: self._entries[name]})
+            if list(self._entries.copy()) != names:
+                raise RuntimeError("dictionary changed size during iteration")
+
+    def __getattr__(self, name):
+        return getattr(self._now(), name)
+
+    __len__ = _by_present_value(len)
+    __repr__ = _by_present_value(lambda view: repr(view))
+    __reversed__ = _by_present_value(reversed)
+    __contains__ = _by_present_value(lambda view, item: item in view)
+    __eq__ = _by_present_value(lambda view, other: view == other)
+    __le__ = _by_present_value(lambda view, other: view <= other)
+    __lt__ = _by_present_value(lambda view, other: view < other)
+    __ge__ = _by_present_value(lambda view, other: view >= other)
+    __gt__ = _by_present_value(lambda view, other: view > other)
+    __and__ = __rand__ = _by_present_value(lambda view, other: view & other)
+    __xor__ = __rxor__ = _by_present_value(lambda view, other: view ^ other)
+    __or__ = _by_present_value(lambda view, other: view | other)
+    __ror__ = _by_present_value(lambda view, other: other | view)
+    __sub__ = _by_present_value(lambda view, other: view - other)
+    __rsub__ = _by_present_value(lambda view, other: other - view)
+
+
+class _MappingProxy:
+    __module__ = "builtins"
+
+    def __init__(self, mapping):
+        self._mapping = mapping
+
+    def _now(self):
+        return self._mapping.copy() if type(self._mapping) is _ClassEntries else self._mapping
+
+    def __getattr__(self, name):
+        if name not in ("get", "keys", "values", "items", "copy"):
+            raise AttributeError(f"'mappingproxy' object has no attribute {name!r}")
+        return getattr(self._mapping, name)
+
+    def __getitem__(self, key):
+        return self._mapping[key]
+
+    def __contains__(self, key):
+        return key in self._mapping
+
+    def __iter__(self):
+        return iter(self._mapping)
+
+    def __len__(self):
+        return len(self._mapping)
+
+    def __eq__(self, other):
+        if type(other) is _MappingProxy and type(self._mapping) is type(other._mapping) is _ClassEntries:
+            return self._mapping.cls is other._mapping.cls
+        return self._now() == other
+
+    def __str__(self):
+        return str(self._mapping)
+
+    def __repr__(self):
+        return f"mappingproxy({self._mapping!r})"
+
+    __reversed__ = _by_present_value(reversed)
+    __or__ = _by_present_value(lambda mapping, other: mapping | other)
+    __ror__ = _by_present_value(lambda mapping, other: other | mapping)
+
+
+_MappingProxy.__name__ = _MappingProxy.__qualname__ = "mappingproxy"
+
+
