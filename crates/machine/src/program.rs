@@ -5,7 +5,7 @@ use foldhash::HashMap;
 
 use crate::bytecode::{Code, Constant, Op, Unit, verify};
 use crate::heap::{Id, Object, Region};
-use crate::interpreter::{Fused, fuse};
+use crate::interpreter::{Fused, fuse, plain_arity};
 use crate::library;
 use crate::module::Provenance;
 use crate::value::Value;
@@ -47,6 +47,7 @@ pub struct Routine {
     /// How many operands there are before each op, or `None` if nothing leads to it.
     pub depths: Vec<Option<u32>>,
     pub fused: Box<[Fused]>,
+    pub plain_arity: usize,
 }
 
 impl Routine {
@@ -120,8 +121,8 @@ impl Program {
             }
             let constants = self.add_constants(&code.constants)?;
             let depths = depths.before;
-            let fused = fuse(&code.ops);
-            self.routines.push(Routine { module, code, constants, depths, fused });
+            let (fused, plain_arity) = (fuse(&code.ops), plain_arity(&code));
+            self.routines.push(Routine { module, code, constants, depths, fused, plain_arity });
         }
         self.modules.push(LinkedModule {
             name: unit.name,

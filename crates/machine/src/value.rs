@@ -199,6 +199,11 @@ impl Value {
         self.tag() >= tag::SHORT_STR
     }
 
+    #[inline]
+    pub fn is_short_ascii(self) -> bool {
+        self.is_short_str() && (self.head | self.payload) & u64::from_ne_bytes([0x80; 8]) == 0
+    }
+
     /// `None`, a `bool`, a number or a string that is not on the heap.
     #[inline]
     pub fn is_immediate_data(self) -> bool {

@@ -8,9 +8,11 @@ use std::cell::{Cell, OnceCell};
 
 use super::{Heap, INHERITANCE_DEPTH_MAX, Id};
 use crate::error::{Result, fault};
+use crate::program::ModuleId;
+use crate::types::Type;
 use crate::value::Value;
 
-/// The cache has two to this power entries, which take 5 KiB once an agent uses a class.
+/// The cache has two to this power entries, which take 6 KiB once an agent uses a class.
 const ENTRY_BITS: u32 = 7;
 
 #[derive(Default)]
@@ -26,6 +28,15 @@ struct Entry {
     name: Value,
     /// Unbound if the class has no such attribute.
     found: Value,
+    access: Access,
+}
+
+/// What an instance can do with an attribute of some name by its own dict alone, at no cost in fuel.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Access {
+    Special,
+    Read,
+    Write,
 }
 
 impl ClassCache {
@@ -39,9 +50,28 @@ impl ClassCache {
     }
 
     #[inline(always)]
-    fn get(&self, class: Id, name: Value) -> Option<Value> {
-        let entry = self.entries.get()?[position(class, name)].get();
-        (entry.epoch_and_class == self.key(class) && entry.name == name).then_some(entry.found)
+    fn get(&self, class: Id, name: Value) -> Option<Entry> {
+        let (entries, first) = (self.entries.get()?, position(class, name));
+        let is_wanted =
+            |entry: &Entry| entry.epoch_and_class == self.key(class) && entry.name == name;
+        let mut place = &entries[first];
+        if !is_wanted(&place.get()) {
+            place = &entries[first ^ 1];
+            is_wanted(&place.get()).then_some(())?;
+        }
+        Some(place.get())
+    }
+
+    /// The entry that it displaces moves next door. With one place each, two names of a hot loop
+    /// would often take turns to evict one another.
+    fn put(&self, class: Id, entry: Entry) {
+        // Copies of a true entry are true wherever they lie, so it serves to fill a new cache.
+        let fill = || Box::new(std::array::from_fn(|_| Cell::new(entry)));
+        let (entries, first) = (self.entries.get_or_init(fill), position(class, entry.name));
+        let displaced = entries[first].replace(entry);
+        if displaced.epoch_and_class >> 32 == u64::from(self.epoch) {
+            entries[first ^ 1].set(displaced);
+        }
     }
 
     #[inline(always)]
@@ -70,7 +100,7 @@ impl Heap {
     pub fn inherited(&self, class: Value, name: Value) -> Result<Option<Value>> {
         let Some(id) = class.as_object() else { return Ok(None) };
         match self.class_cache.get(id, name) {
-            Some(found) => Ok((!found.is_unbound()).then_some(found)),
+            Some(Entry { found, .. }) => Ok((!found.is_unbound()).then_some(found)),
             None => self.search_and_remember(id, name),
         }
     }
@@ -80,9 +110,49 @@ impl Heap {
     pub fn lacks(&self, class: Value, name: Value) -> bool {
         let Some(id) = class.as_object() else { return true };
         match self.class_cache.get(id, name) {
-            Some(found) => found.is_unbound(),
+            Some(entry) => entry.found.is_unbound(),
             None => matches!(self.search_and_remember(id, name), Ok(None)),
         }
+    }
+
+    #[inline(always)]
+    pub fn access(&self, class: Value, name: Value) -> Access {
+        let Some(id) = class.as_object() else { return Access::Special };
+        match self.class_cache.get(id, name) {
+            Some(entry) => entry.access,
+            None => self.remember_access(id, name),
+        }
+    }
+
+    /// A global of a module that has been built, whose name is a short string.
+    #[inline(always)]
+    pub fn module_global(&self, module: ModuleId, name: Value) -> Option<Value> {
+        // No object has an address so near the top.
+        let id = Id::from_bits(!module.0);
+        if let Some(entry) = self.class_cache.get(id, name) {
+            return Some(entry.found);
+        }
+        let found = self.program.global(module, name.as_short_str()?)?;
+        let epoch_and_class = self.class_cache.key(id);
+        self.class_cache.put(id, Entry { epoch_and_class, name, found, access: Access::Special });
+        Some(found)
+    }
+
+    #[cold]
+    fn remember_access(&self, class: Id, name: Value) -> Access {
+        _ = self.search_and_remember(class, name);
+        self.class_cache.get(class, name).map_or(Access::Special, |entry| entry.access)
+    }
+
+    fn find_access(&self, class: Value, name: Value, found: Option<Value>) -> Result<Access> {
+        if !self.is_free_key(name) || found.is_some_and(|found| !found.is_immediate_data()) {
+            return Ok(Access::Special);
+        }
+        let is_watched = self.builtin_ancestor(class)? != Type::Object
+            || self.str(&name)?.starts_with("__")
+            || self.search_bases(class, "__setattr__")?.is_some()
+            || self.search_bases(class, "__slots__")?.is_some();
+        Ok(if is_watched { Access::Read } else { Access::Write })
     }
 
     #[cold]
@@ -92,10 +162,9 @@ impl Heap {
             epoch_and_class: self.class_cache.key(class),
             name,
             found: found.unwrap_or(Value::UNBOUND),
+            access: self.find_access(Value::object(class), name, found)?,
         };
-        // Copies of a true entry are true wherever they lie, so it serves to fill a new cache.
-        let fill = || Box::new(std::array::from_fn(|_| Cell::new(entry)));
-        self.class_cache.entries.get_or_init(fill)[position(class, name)].set(entry);
+        self.class_cache.put(class, entry);
         Ok(found)
     }
 

@@ -23,6 +23,12 @@ pub(super) fn threshold_bytes(live_bytes: usize, slots: usize, limit_bytes: usiz
     live_bytes.saturating_add(growth_bytes).min(limit_bytes.saturating_add(limit_bytes / 4))
 }
 
+/// An instruction starts at or below the threshold, so whatever garbage there is, it can allocate
+/// the whole budget and a quarter more. Stopping it there keeps the host's memory near the budget.
+pub(super) fn ceiling_bytes(threshold_bytes: usize, limit_bytes: usize) -> usize {
+    threshold_bytes.saturating_add(limit_bytes).saturating_add(limit_bytes / 4)
+}
+
 #[derive(Default)]
 struct Marks {
     young: Vec<bool>,
@@ -99,8 +105,14 @@ impl Heap {
         self.restored.release_spare_room();
         self.milestones.get_mut().clear();
         self.used_bytes = marks.live_bytes();
-        self.threshold_bytes = threshold_bytes(self.used_bytes, self.young.len(), self.limit_bytes);
+        self.plan_collection();
         self.check_live(self.used_bytes + roots_bytes)
+    }
+
+    /// For when all that is in use is known to be live.
+    pub(super) fn plan_collection(&mut self) {
+        self.threshold_bytes = threshold_bytes(self.used_bytes, self.young.len(), self.limit_bytes);
+        self.ceiling_bytes = ceiling_bytes(self.threshold_bytes, self.limit_bytes);
     }
 
     fn has_restored(&self) -> bool {
@@ -158,6 +170,8 @@ impl Heap {
         });
         let count = marks.young.iter().rposition(|is_live| *is_live).map_or(0, |last| last + 1);
         self.young.truncate(count);
+        // Only after a spike: a small heap would fill the room again at once.
+        self.young.shrink_to((4 * count).max(4 * GROWTH_BYTES_MIN / OBJECT_BYTES));
         self.free.clear();
         for (index, object) in self.young.iter_mut().enumerate().rev() {
             if marks.young[index] {
@@ -185,9 +199,9 @@ impl Object {
 /// Says whether there was any worth releasing.
 #[inline]
 pub(super) fn release_spare_room<T>(items: &mut Vec<T>) -> bool {
-    let is_sparse = items.capacity() > 4 * items.len() + 8;
+    let is_sparse = items.capacity() > 2 * items.len() + 4;
     if is_sparse {
-        items.shrink_to(2 * items.len());
+        items.shrink_to(items.len() + items.len() / 2);
     }
     is_sparse
 }

@@ -15,6 +15,8 @@ use crate::value::Value;
 
 /// Up to this many entries, scanning beats hashing.
 const SCAN_ENTRIES_MAX: usize = 8;
+/// A new key is hashed again, and now and then the index is made anew.
+const NEW_KEY_FUEL: usize = 2;
 
 #[derive(Clone, Debug, Default)]
 pub struct Dict {
@@ -146,7 +148,11 @@ impl Heap {
 
     #[inline(never)]
     fn find_bits_by_index(&self, dict: &Dict, key: Value) -> Option<usize> {
-        self.probe(dict, || self.hash_key(key), |stored| Ok(stored == key)).ok()?
+        let hash = self.hash_key(key).ok()?;
+        let index = dict.index.get().map(Box::as_ref).or_else(|| self.build_index(dict).ok())?;
+        let is_key =
+            |each: &Indexed| dict.entries.get(each.position as usize).is_some_and(|it| it.0 == key);
+        index.find(widen(hash), is_key).map(|found| found.position as usize)
     }
 
     fn find_equal(&self, dict: &Dict, key: Value) -> Result<Option<usize>> {
@@ -160,10 +166,10 @@ impl Heap {
         Some(dict.entries.get(self.find_bits(dict, key)?)?.1.by_words())
     }
 
-    /// Sets a free key that a dict has with these very bits, or else does nothing.
+    /// Sets a key that a dict has with these very bits, or else does nothing. It costs no fuel.
     #[inline(always)]
     pub fn replace_by_bits(&mut self, table: Value, key: Value, value: Value) -> Option<()> {
-        let Object::Dict(dict) = self.peek(table).filter(|_| self.is_free_key(key))? else {
+        let Object::Dict(dict) = self.peek(table)? else {
             return None;
         };
         let position = self.find_bits(dict, key)?;
@@ -210,6 +216,7 @@ impl Heap {
         }
         let hash = self.hash_if_indexed(dict, key)?;
         self.grow(ENTRY_BYTES)?;
+        self.charge(NEW_KEY_FUEL)?;
         self.dict_mut(table)?.push(key, value, hash);
         Ok(true)
     }

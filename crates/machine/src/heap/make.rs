@@ -16,7 +16,8 @@ const SHARED_BUFFER_BYTES_MIN: usize = 256;
 impl Object {
     /// For text that is too long for [`Value::short_str`].
     pub fn long_str(text: String) -> Object {
-        Object::Str { chars: text.chars().count(), text }
+        let chars = if text.is_ascii() { text.len() } else { text.chars().count() };
+        Object::Str { chars, text }
     }
 }
 
@@ -120,17 +121,17 @@ impl Heap {
             Some(Object::StrPrefix { bytes, .. }) => *bytes,
             _ => self.str_bytes(&left)?.len(),
         };
-        let tail = self.str(&right)?;
-        let bytes = head_bytes + tail.len();
+        let bytes = head_bytes + self.str_bytes(&right)?.len();
         self.reserve(bytes)?;
         if head_bytes < SHARED_BUFFER_BYTES_MIN {
-            let mut text = String::with_capacity(bytes);
-            text.extend([self.str(&left)?, tail]);
-            return self.new_str(text);
+            return self.join(&[left, right]);
         }
         // The tail may be in the very buffer that is about to grow.
-        let tail = right.as_short_str().map_or_else(|| Cow::Owned(tail.to_owned()), Cow::Borrowed);
-        let chars = self.char_count(left)? + tail.chars().count();
+        let tail = match right.as_short_str() {
+            Some(short) => Cow::Borrowed(short),
+            None => Cow::Owned(self.str(&right)?.to_owned()),
+        };
+        let chars = self.char_count(left)? + self.char_count(right)?;
         let buffer = self.buffer_that_ends_with(left)?;
         self.grow(OBJECT_BYTES + tail.len())?;
         if let Object::Str { text, chars: buffer_chars } = self.get_mut(buffer)? {

@@ -19,6 +19,7 @@ mod view;
 use std::cell::Cell;
 use std::sync::Arc;
 
+pub use attributes::Access;
 pub use dict::Dict;
 pub use key::check_identity;
 pub use object::*;
@@ -112,6 +113,7 @@ pub struct Heap {
 
 impl Heap {
     pub fn new(program: Arc<Program>, limit_bytes: usize) -> Heap {
+        let threshold_bytes = collect::threshold_bytes(0, 0, limit_bytes);
         Heap {
             program,
             young: Vec::new(),
@@ -120,9 +122,9 @@ impl Heap {
             class_cache: Default::default(),
             marked_to_move: Default::default(),
             used_bytes: 0,
-            threshold_bytes: collect::threshold_bytes(0, 0, limit_bytes),
+            threshold_bytes,
             limit_bytes,
-            ceiling_bytes: limit_bytes.saturating_mul(5) / 2,
+            ceiling_bytes: collect::ceiling_bytes(threshold_bytes, limit_bytes),
             fuel: Cell::new(0),
             milestones: Default::default(),
         }
@@ -275,6 +277,13 @@ impl Heap {
     #[inline]
     pub fn reserve(&self, bytes: usize) -> Result<()> {
         if self.has_room(bytes) { Ok(()) } else { Err(exhausted(Resource::Memory)) }
+    }
+
+    /// The same for working memory that is gone when the instruction ends, and so may be more than
+    /// the budget.
+    pub fn reserve_scratch(&self, bytes: usize) -> Result<()> {
+        let has_room = self.used_bytes.saturating_add(bytes) <= self.ceiling_bytes;
+        if has_room { Ok(()) } else { Err(exhausted(Resource::Memory)) }
     }
 
     /// Whether [`Heap::reserve`] would succeed.

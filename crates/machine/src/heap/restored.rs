@@ -7,7 +7,7 @@
 use std::borrow::Cow;
 use std::cell::{Cell, OnceCell};
 
-use super::{Heap, Id, Object, Region, collect};
+use super::{Heap, Id, Object, Region};
 use crate::error::{Result, fault};
 use crate::image::{Arena, Context, History, Locals};
 use crate::program::Program;
@@ -142,7 +142,7 @@ impl Heap {
     pub fn restore(&mut self, arena: Arena, history: History) {
         let size_bytes = arena.size_bytes();
         self.used_bytes = size_bytes;
-        self.threshold_bytes = collect::threshold_bytes(size_bytes, 0, self.limit_bytes);
+        self.plan_collection();
         self.class_cache.forget();
         self.restored = Restored {
             pages: (0..arena.count().div_ceil(PAGE_OBJECTS)).map(|_| OnceCell::new()).collect(),

@@ -149,6 +149,7 @@ impl Heap {
     pub fn char_count(&self, string: Value) -> Result<usize> {
         match self.object(string)? {
             Some(Object::Str { chars, .. } | Object::StrPrefix { chars, .. }) => Ok(*chars),
+            None if string.is_short_ascii() => Ok(self.str_bytes(&string)?.len()),
             _ => Ok(self.str(&string)?.chars().count()),
         }
     }

@@ -3,6 +3,7 @@
 use smallvec::SmallVec;
 
 use super::Flow;
+use super::price::NATIVE_CALL_FUEL;
 use crate::bytecode::Op;
 use crate::error::{Result, fault, raise, type_error, unsupported};
 use crate::heap::{Object, View};
@@ -97,6 +98,7 @@ impl Machine {
         positional: &mut [Value],
         keywords: &[(Value, Value)],
     ) -> Result<Value> {
+        self.heap.charge(NATIVE_CALL_FUEL)?;
         let native = id.get();
         if let (NativeKind::Method | NativeKind::Slot | NativeKind::Getter, Some(owner)) =
             (native.kind, id.owner())

@@ -14,6 +14,7 @@
 //! is kept with its question, and an instruction that asks another, or leaves one unused, is
 //! `Unsupported`: a native that breaks the rules cannot go wrong silently.
 
+use super::price::HELPER_FUEL;
 use crate::error::{Cause, Interrupt, Result, fault, unsupported};
 use crate::heap::Object;
 use crate::machine::Machine;
@@ -144,6 +145,7 @@ impl Machine {
     }
 
     pub(crate) fn helper(&self, name: &str) -> Result<Value> {
+        self.heap.charge(HELPER_FUEL)?;
         let helper = self.heap.program().global(ModuleId(0), name);
         helper.ok_or_else(|| fault(format!("the prelude has no `{name}`")))
     }

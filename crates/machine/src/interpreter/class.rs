@@ -69,6 +69,7 @@ impl Machine {
             }
             ancestors.push(base);
         }
+        self.heap.charge(ancestors.len())?;
         Ok(ancestors)
     }
 

@@ -1,5 +1,6 @@
 //! Exceptions as objects: making them, and their attributes.
 
+use super::price::EXCEPTION_FUEL;
 use crate::error::{Result, type_error, unsupported};
 use crate::heap::{Exception, Object};
 use crate::library::{Args, Native};
@@ -34,6 +35,7 @@ pub const NATIVES: &[Native] = &[
 
 impl Machine {
     pub(crate) fn new_exception(&mut self, class: Value, arguments: &[Value]) -> Result<Value> {
+        self.heap.charge(EXCEPTION_FUEL)?;
         let class = match (class.as_type(), arguments) {
             (Some(Type::OsError), [number, _]) => Value::builtin_type(os_error_class(*number)),
             _ => class,

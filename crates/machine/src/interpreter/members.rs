@@ -8,6 +8,7 @@ use std::sync::LazyLock;
 use foldhash::HashSet;
 
 use super::attribute::Found;
+use super::price::MEMBER_SEARCH_FUEL;
 use crate::error::{Result, unsupported};
 use crate::heap::{Function, Object, View};
 use crate::library::{self, Args, NativeId, NativeKind};
@@ -65,7 +66,11 @@ impl Machine {
             return self.visible_class(object).map(Found::Value);
         }
         let class = self.heap.builtin_type_of(object)?;
-        let Some(native) = native_member(class, name)? else { return Ok(Found::Missing) };
+        let native = native_member(class, name)?;
+        if native.is_none_or(|native| native.owner() == Some(Type::Object)) {
+            self.heap.charge(MEMBER_SEARCH_FUEL)?;
+        }
+        let Some(native) = native else { return Ok(Found::Missing) };
         Ok(match native.get().kind {
             NativeKind::Getter => Found::Value(self.call_native(native, &mut [object], &[])?),
             NativeKind::Method => {

@@ -18,13 +18,14 @@ mod generator;
 mod members;
 mod operator;
 mod parameters;
+mod price;
 mod slots;
 mod stand_in;
 mod unwind;
 
 use std::sync::Arc;
 
-pub use fast::{Fused, fuse};
+pub use fast::{Fused, fuse, plain_arity};
 pub use generator::Resumption;
 pub use members::cpython_module_lacks;
 pub use unwind::Unwound;

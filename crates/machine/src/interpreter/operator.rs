@@ -15,6 +15,8 @@ pub(super) struct Spelling {
     pub forward: &'static str,
     pub reflected: &'static str,
     pub in_place: &'static str,
+    /// The forward and in-place names as values, for the fast tier.
+    pub names: [Value; 2],
 }
 
 macro_rules! spellings {
@@ -26,6 +28,7 @@ macro_rules! spellings {
             forward: concat!("__", $name, "__"),
             reflected: concat!("__r", $name, "__"),
             in_place: concat!("__i", $name, "__"),
+            names: [Value::name(concat!("__", $name, "__")), Value::name(concat!("__i", $name, "__"))],
         },)*];
     };
 }
@@ -48,7 +51,9 @@ spellings! {
 }
 
 /// A comparison's symbol and method, and the one that says the same with the operands exchanged.
-pub(super) fn comparison_spelling(op: Comparison) -> (&'static str, &'static str, Comparison) {
+pub(super) const fn comparison_spelling(
+    op: Comparison,
+) -> (&'static str, &'static str, Comparison) {
     match op {
         Comparison::Equal => ("==", "__eq__", Comparison::Equal),
         Comparison::NotEqual => ("!=", "__ne__", Comparison::NotEqual),

@@ -97,8 +97,9 @@ struct Index {
     by_name: HashMap<&'static str, NativeId>,
     /// By the position of the class.
     members: Vec<HashMap<&'static str, NativeId>>,
-    /// The methods with short names, by the position of the class and then by the name as a value.
-    methods: Vec<HashMap<Value, NativeId>>,
+    /// The methods with short names, each in the first free place from [`method_position`] on. Every
+    /// call of one looks here, and a general hash table took a fourteenth of some programs' time.
+    methods: Vec<Option<(Value, Type, NativeId)>>,
     slots: HashMap<(usize, &'static str), NativeId>,
     /// By the position of the class.
     constructors: Vec<Option<NativeId>>,
@@ -107,7 +108,7 @@ struct Index {
 static INDEX: LazyLock<Index> = LazyLock::new(|| {
     let mut index = Index {
         members: vec![HashMap::default(); Type::ALL.len()],
-        methods: vec![HashMap::default(); Type::ALL.len()],
+        methods: vec![None; METHOD_PLACES],
         constructors: vec![None; Type::ALL.len()],
         ..Index::default()
     };
@@ -129,7 +130,9 @@ impl Index {
             && owner != Type::Object
             && let Some(name) = Value::short_str(native.short_name())
         {
-            self.methods[owner as usize].insert(name, id);
+            let free =
+                self.methods[method_position(owner, name)..].iter_mut().find(|it| it.is_none());
+            *free.expect("the table of methods has room") = Some((name, owner, id));
         }
         match (owner, native.kind) {
             (Some(owner), NativeKind::Constructor) => self.constructors[owner as usize].replace(id),
@@ -161,9 +164,20 @@ pub fn slot(class: Type, shared: NativeId) -> Option<NativeId> {
 }
 
 /// A shortcut to [`member`], for a method with a short name that the class does not inherit.
-#[inline]
+#[inline(always)]
 pub fn own_method(class: Type, name: Value) -> Option<NativeId> {
-    INDEX.methods[class as usize].get(&name).copied()
+    let mut taken =
+        INDEX.methods.get(method_position(class, name)..)?.iter().map_while(Option::as_ref);
+    taken.find(|each| each.0 == name && each.1 == class).map(|each| each.2)
+}
+
+const METHOD_BITS: u32 = 10;
+/// The last few are for what overflows from before them.
+const METHOD_PLACES: usize = (1 << METHOD_BITS) + 32;
+
+#[inline(always)]
+fn method_position(class: Type, name: Value) -> usize {
+    (name.scramble(class as u64) >> (u64::BITS - METHOD_BITS)) as usize
 }
 
 #[inline]

@@ -2,7 +2,7 @@
 
 use super::call::Entry;
 use super::{Sprint, bound, require};
-use crate::heap::{BYTES_PER_FUEL, Dict, Heap, Instance, Object};
+use crate::heap::{Access, BYTES_PER_FUEL, Dict, Heap, Instance, Object};
 use crate::library;
 use crate::program::Program;
 use crate::stack::Role;
@@ -22,7 +22,7 @@ impl Sprint<'_> {
     #[inline(always)]
     pub(super) fn get_attribute(&mut self, name: Value) -> Option<()> {
         let object = self.peek(0)?;
-        match self.find_attribute(object, name)? {
+        match find_attribute(self.heap, self.program, object, name)? {
             Attribute::Value(value) => self.give(1, value),
             Attribute::Property(getter) => {
                 let Object::Instance(instance) = self.heap.peek(object)? else { return None };
@@ -36,39 +36,10 @@ impl Sprint<'_> {
     }
 
     #[inline(always)]
-    pub(super) fn load_method(&mut self, name: Value) -> Option<()> {
-        let object = self.peek(0)?;
-        let pair = match self.find_attribute(object, name)? {
-            Attribute::Method(function) => [function, object],
-            Attribute::Value(value) => [value, Value::UNBOUND],
-            Attribute::Property(_) => return None,
-        };
-        *self.stack.get_mut(self.top - 1..)?.first_chunk_mut()? = pair.map(Value::by_words);
-        self.top += 1;
-        self.finish(0)
-    }
-
-    #[inline(always)]
-    fn find_attribute(&self, object: Value, name: Value) -> Option<Attribute> {
-        let class = match self.heap.peek(object) {
-            Some(Object::Instance(instance)) => {
-                return of_instance(self.heap, self.program, instance, name);
-            }
-            Some(Object::List(_)) => Type::List,
-            Some(Object::Dict(_)) => Type::Dict,
-            Some(Object::Set(_)) => Type::Set,
-            Some(Object::Str { .. } | Object::StrPrefix { .. }) => Type::Str,
-            None if object.is_short_str() => Type::Str,
-            _ => return of_module(self.program, object, name).map(Attribute::Value),
-        };
-        Some(Attribute::Method(Value::native(library::own_method(class, name)?)))
-    }
-
-    #[inline(always)]
     pub(super) fn set_attribute(&mut self, name: Value) -> Option<()> {
         let (value, object) = (self.peek(1)?, self.peek(0)?);
         let Object::Instance(instance) = self.heap.peek(object)? else { return None };
-        require(takes_attribute(self.heap, instance, name))?;
+        require(self.heap.access(instance.class, name) == Access::Write)?;
         self.insert(2, instance.attributes, name, value)
     }
 }
@@ -109,7 +80,7 @@ fn of_instance(
 }
 
 /// Declines a name that is so long that reading it costs fuel.
-#[inline(always)]
+#[inline(never)]
 fn by_long_name(heap: &Heap, attributes: &Dict, name: Value) -> Option<Option<Value>> {
     let Object::Str { text, .. } = heap.peek(name)? else { return None };
     require(text.len() < BYTES_PER_FUEL)?;
@@ -119,12 +90,12 @@ fn by_long_name(heap: &Heap, attributes: &Dict, name: Value) -> Option<Option<Va
     }
 }
 
-/// An instance's own attribute, whose name means nothing to its class.
+/// An instance's own attribute, in which its class has no say.
 #[inline(always)]
 pub(super) fn own_attribute(heap: &Heap, object: Value, name: Value) -> Option<Value> {
     let Object::Instance(instance) = heap.peek(object)? else { return None };
     let Object::Dict(attributes) = heap.peek(instance.attributes)? else { return None };
-    require(heap.is_free_key(name) && heap.lacks(instance.class, name))?;
+    require(heap.access(instance.class, name) != Access::Special)?;
     heap.lookup_bits(attributes, name)
 }
 
@@ -132,21 +103,49 @@ fn of_payload(heap: &Heap, instance: &Instance, name: Value) -> Option<Value> {
     library::own_method(heap.builtin_ancestor(instance.class).ok()?, name).map(Value::native)
 }
 
-fn of_module(program: &Program, module: Value, name: Value) -> Option<Value> {
+fn of_module(heap: &Heap, module: Value, name: Value) -> Option<Value> {
     let Unpacked::Module(module) = module.unpack() else { return None };
-    program.global(module, name.as_short_str()?).and_then(bound)
+    heap.module_global(module, name).and_then(bound)
 }
 
-/// Whether setting the attribute is just a change to the instance's own dict.
+/// Sets an attribute that the instance has already.
 #[inline(always)]
-fn takes_attribute(heap: &Heap, instance: &Instance, name: Value) -> bool {
-    let is_plain = |inherited: Option<Value>| inherited.is_some_and(Value::is_immediate_data);
-    instance.payload.is_unbound()
-        && instance.class.as_object().is_some()
-        && name != const { Value::name("__class__") }
-        && name != const { Value::name("__dict__") }
-        && heap.lacks(instance.class, const { Value::name("__setattr__") })
-        && heap.lacks(instance.class, const { Value::name("__slots__") })
-        && (heap.lacks(instance.class, name)
-            || heap.inherited(instance.class, name).is_ok_and(is_plain))
+pub(super) fn replace_attribute(
+    heap: &mut Heap,
+    object: Value,
+    name: Value,
+    value: Value,
+) -> Option<()> {
+    let Object::Instance(instance) = heap.peek(object)? else { return None };
+    require(heap.access(instance.class, name) == Access::Write)?;
+    heap.replace_by_bits(instance.attributes, name, value)
+}
+
+/// The two operands that `LoadMethod` leaves.
+#[inline(always)]
+pub(super) fn method(
+    heap: &Heap,
+    program: &Program,
+    object: Value,
+    name: Value,
+) -> Option<[Value; 2]> {
+    match find_attribute(heap, program, object, name)? {
+        Attribute::Method(function) => Some([function.by_words(), object]),
+        Attribute::Value(value) => Some([value.by_words(), Value::UNBOUND]),
+        Attribute::Property(_) => None,
+    }
+}
+
+#[inline(always)]
+fn find_attribute(heap: &Heap, program: &Program, object: Value, name: Value) -> Option<Attribute> {
+    let class = match heap.peek(object) {
+        Some(Object::Instance(instance)) => return of_instance(heap, program, instance, name),
+        Some(Object::List(_)) => Type::List,
+        Some(Object::Dict(_)) => Type::Dict,
+        Some(Object::Set(_)) => Type::Set,
+        Some(Object::Str { .. } | Object::StrPrefix { .. }) => Type::Str,
+        None if object.is_short_str() => Type::Str,
+        _ => return of_module(heap, object, name).map(Attribute::Value),
+    };
+    Some(Attribute::Method(Value::native(library::own_method(class, name)?)))
 }

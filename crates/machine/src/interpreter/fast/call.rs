@@ -1,7 +1,7 @@
 //! Entering and leaving frames: calls with positional arguments, and generators.
 
-use super::{FUEL_MARGIN, Sprint, require};
-use crate::bytecode::Op;
+use super::{FUEL_MARGIN, Fused, Sprint, require};
+use crate::bytecode::{Code, Op};
 use crate::heap::{Function, GeneratorState, Heap, OBJECT_BYTES, Object, VALUE_BYTES};
 use crate::program::{Routine, RoutineId};
 use crate::stack::{FRAMES_MAX, Frame, Role, SLOTS_PER_FUEL};
@@ -19,7 +19,7 @@ pub(super) struct Entry {
     pub receiver: Option<Value>,
 }
 
-impl Sprint<'_> {
+impl<'a> Sprint<'a> {
     #[inline(always)]
     pub(super) fn call(&mut self, count: usize) -> Option<()> {
         let first = self.top - count;
@@ -40,7 +40,17 @@ impl Sprint<'_> {
             return self.call_common_native(callee, anchor_at, first);
         };
         match *object {
-            Object::Function(_) => self.enter(callee, entry, Role::Call),
+            Object::Function(ref function) => {
+                let routine = self.program.routine(function.routine);
+                let count = self.top - anchor_at - 1;
+                if first == anchor_at + 1
+                    && routine.plain_arity == count
+                    && function.cells.is_empty()
+                {
+                    return self.enter_plainly(function.routine, routine, anchor_at);
+                }
+                self.enter(callee, entry, Role::Call)
+            }
             Object::Method { function, receiver } => {
                 self.enter(function, Entry { receiver: Some(receiver), ..entry }, Role::Call)
             }
@@ -49,6 +59,31 @@ impl Sprint<'_> {
             }
             _ => None,
         }
+    }
+
+    /// The commonest call, whose arguments are all there and already in their slots.
+    #[inline(always)]
+    fn enter_plainly(
+        &mut self,
+        id: RoutineId,
+        routine: &'a Routine,
+        anchor_at: usize,
+    ) -> Option<()> {
+        let (base, slots) = (anchor_at + 1, routine.code.locals.len());
+        let cost = self.cost_of_frame(anchor_at, slots)?;
+        self.stack.get_mut(self.top..base + slots)?.fill(Value::UNBOUND);
+        *self.stack.get_mut(anchor_at)? = Value::NONE;
+        self.frames.last_mut()?.pc = self.pc as u32;
+        self.frames.push(Frame {
+            routine: id,
+            pc: 0,
+            base: base as u32,
+            answers: 0,
+            role: Role::Call,
+        });
+        (self.routine, self.base, self.top, self.pc) = (routine, base, base + slots, 0);
+        self.fuel -= cost;
+        Some(())
     }
 
     /// The frame comes first, for that is what may decline, and the instance is put in afterwards.
@@ -64,7 +99,7 @@ impl Sprint<'_> {
         self.unless_collection_is_due()
     }
 
-    #[inline(always)]
+    #[inline(never)]
     pub(super) fn enter(&mut self, function: Value, entry: Entry, role: Role) -> Option<()> {
         let Object::Function(function) = self.heap.peek(function)? else { return None };
         let (id, base) = (function.routine, entry.anchor_at + 1);
@@ -103,7 +138,7 @@ impl Sprint<'_> {
         self.frames.last_mut()?.pc = self.pc as u32;
         self.frames.push(Frame { routine, pc, base: base as u32, answers: 0, role });
         self.routine = self.program.routine(routine);
-        (self.ops, self.base, self.pc) = (&self.routine.code.ops, base, pc as usize);
+        (self.base, self.pc) = (base, pc as usize);
         Some(())
     }
 
@@ -121,13 +156,28 @@ impl Sprint<'_> {
         self.frames.pop();
         self.top = self.base - 1;
         self.routine = self.program.routine(caller.routine);
-        self.ops = &self.routine.code.ops;
         (self.base, self.pc) = (caller.base as usize, caller.pc as usize);
         self.give(pops, value)
     }
 
     #[inline(always)]
     pub(super) fn leave(&mut self) -> Option<()> {
+        let [caller, frame] = self.frames.last_chunk()?;
+        let (routine, pc) = (self.program.routine(caller.routine), caller.pc as usize);
+        let is_called = matches!(routine.fused.get(pc)?, Fused::Call(_) | Fused::CallMethod(_));
+        if !is_called || frame.role != Role::Call {
+            return self.leave_otherwise();
+        }
+        *self.stack.get_mut(self.base - 1)? = self.peek(0)?;
+        (self.routine, self.top, self.base, self.pc) =
+            (routine, self.base, caller.base as usize, pc + 1);
+        self.frames.pop();
+        self.fuel -= 1;
+        Some(())
+    }
+
+    #[inline(never)]
+    fn leave_otherwise(&mut self) -> Option<()> {
         use Op::*;
         let (frame, caller, waiting) = self.frame_and_caller()?;
         if frame.role == Role::Answer {
@@ -175,13 +225,11 @@ impl Sprint<'_> {
     pub(super) fn suspend(&mut self) -> Option<()> {
         let (frame, caller, waiting) = self.frame_and_caller()?;
         require(frame.role == Role::Generator && matches!(waiting, Op::ForIter(_) | Op::Send(_)))?;
-        let (&yielded, slots) = self.stack.get(self.base..self.top)?.split_last()?;
+        let (yielded, slots) = (self.peek(0)?, self.stack.get(self.base..self.top - 1)?);
         let anchor = *self.stack.get(self.base - 1)?;
         let Object::Generator(generator) = self.heap.peek_mut(anchor)? else { return None };
         generator.slots.clear();
-        for value in slots {
-            generator.slots.push(value.by_words());
-        }
+        generator.slots.extend(slots.iter().map(|value| value.by_words()));
         (generator.routine, generator.pc) = (frame.routine, self.pc as u32);
         generator.state = GeneratorState::Suspended;
         self.return_to(caller, 0, yielded)
@@ -197,8 +245,7 @@ fn missing_arguments<'a>(
     given: usize,
 ) -> Option<&'a [Value]> {
     let parameters = routine.code.parameters;
-    let takes_more =
-        parameters.keyword_only > 0 || parameters.has_star_args || parameters.has_star_keywords;
+    let takes_more = takes_more_than_positional(&routine.code);
     require(!takes_more && function.cells.len() == routine.code.captures.len())?;
     let missing = (parameters.positional as usize).checked_sub(given)?;
     if missing == 0 {
@@ -226,4 +273,17 @@ fn fill_locals(slots: &mut [Value], defaults: &[Value], cells: &[Value]) {
         let value = defaults.get(index).or(cells.get(index.wrapping_sub(first_cell)));
         *slot = value.copied().unwrap_or(Value::UNBOUND);
     }
+}
+
+/// How many arguments fill the parameters of a function that has only positional ones, and no
+/// closure. For any other, a number that no call has.
+pub fn plain_arity(code: &Code) -> usize {
+    let is_plain = !takes_more_than_positional(code) && code.captures.is_empty();
+    if is_plain { code.parameters.positional as usize } else { usize::MAX }
+}
+
+#[inline(always)]
+fn takes_more_than_positional(code: &Code) -> bool {
+    let parameters = code.parameters;
+    parameters.keyword_only > 0 || parameters.has_star_args || parameters.has_star_keywords
 }

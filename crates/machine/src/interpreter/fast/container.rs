@@ -1,10 +1,9 @@
-//! Building, subscripting and iterating over lists, tuples, dicts and ranges.
+//! Building and subscripting lists, tuples and dicts.
 
 use super::{Sprint, bound, require};
 use crate::error::Result;
 use crate::heap::{Heap, Object};
-use crate::library::container::{Step, advance, position};
-use crate::types::Type;
+use crate::library::container::position;
 use crate::value::Value;
 
 pub(super) fn list(heap: &mut Heap, items: &[Value]) -> Result<Value> {
@@ -43,15 +42,8 @@ impl Sprint<'_> {
     #[inline(always)]
     pub(super) fn set_item(&mut self) -> Option<()> {
         let (value, container, key) = (self.peek(2)?, self.peek(1)?, self.peek(0)?);
-        if !matches!(self.heap.peek(container)?, Object::List(_)) {
-            let dict = plain_dict(self.heap, container, const { Value::name("__setitem__") })?;
-            return self.insert(3, dict, key, value);
-        }
-        let index = key.as_int()?;
-        let Object::List(items) = self.heap.peek_mut(container)? else { return None };
-        let index = position(index, items.len())?;
-        items[index] = value;
-        self.finish(3)
+        let dict = plain_dict(self.heap, container, const { Value::name("__setitem__") })?;
+        self.insert(3, dict, key, value)
     }
 
     #[inline(always)]
@@ -62,9 +54,6 @@ impl Sprint<'_> {
         key: Value,
         value: Value,
     ) -> Option<()> {
-        if self.heap.replace_by_bits(table, key, value).is_some() {
-            return self.finish(pops);
-        }
         self.change(pops, |heap| heap.insert(table, key, value).map(drop))
     }
 
@@ -91,53 +80,25 @@ impl Sprint<'_> {
         self.top += count;
         self.finish(1)
     }
-
-    #[inline(always)]
-    pub(super) fn for_iter(&mut self, target: u32) -> Option<()> {
-        let iterator = self.peek(0)?;
-        self.stack.get(self.top)?;
-        if let Object::Generator(_) = self.heap.peek(iterator)? {
-            return self.resume(0, iterator, Value::NONE);
-        }
-        self.advance_builtin(iterator, target)
-    }
-
-    #[inline(never)]
-    fn advance_builtin(&mut self, iterator: Value, target: u32) -> Option<()> {
-        let fuel = self.fuel;
-        match self.paying(|heap| advance(heap, iterator))? {
-            Step::Item(item) => self.give(0, item.by_words()),
-            Step::End => self.jump(1, target),
-            Step::NeedsProgram => {
-                self.fuel = fuel;
-                None
-            }
-        }?;
-        self.unless_collection_is_due()
-    }
 }
 
-/// The next item of a range, a list or a tuple, unless it has ended.
+/// Sets an item that a list or a dict has already, where that costs no fuel.
 #[inline(always)]
-pub(super) fn next_of_sequence(heap: &mut Heap, iterator: Value) -> Option<Value> {
-    let Object::Iterator(state) = heap.peek(iterator)? else { return None };
-    let at = state.position;
-    let (item, step) = match state.class {
-        Type::RangeIterator => {
-            let (stop, step) = (state.source.as_int()?, state.extra.as_int()?);
-            require(if step > 0 { at < stop } else { at > stop })?;
-            (Value::int(at), step)
-        }
-        Type::ListIterator | Type::TupleIterator => match heap.peek(state.source)? {
-            Object::List(items) => (*items.get(at as usize)?, 1),
-            Object::Tuple(items) => (*items.get(at as usize)?, 1),
-            _ => return None,
-        },
-        _ => return None,
-    };
-    let Object::Iterator(state) = heap.peek_mut(iterator)? else { return None };
-    state.position = at.checked_add(step)?;
-    Some(item)
+pub(super) fn replace_item(
+    heap: &mut Heap,
+    container: Value,
+    key: Value,
+    value: Value,
+) -> Option<()> {
+    if !matches!(heap.peek(container)?, Object::List(_)) {
+        require(heap.is_free_key(key))?;
+        return heap.replace_by_bits(container, key, value);
+    }
+    let index = key.as_int()?;
+    let Object::List(items) = heap.peek_mut(container)? else { return None };
+    let index = position(index, items.len())?;
+    items[index] = value;
+    Some(())
 }
 
 /// An item that costs no fuel to find.

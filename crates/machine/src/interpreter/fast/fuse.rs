@@ -20,7 +20,9 @@ pub enum Fused {
     Swap(u32),
     Jump(u32),
     JumpIf(bool, u32),
-    ForIter(u32),
+    ForIter,
+    /// A jump to a `ForIter`, and that op.
+    Loop(u32),
     Binary(BinaryOp),
     BinaryLocal(BinaryOp, u16),
     BinaryConst(BinaryOp, u16),
@@ -39,19 +41,24 @@ pub enum Fused {
     ItemLocalConst(u16, u16),
     Attribute(u32),
     AttributeLocal(u16, u16),
+    Method(u32),
+    MethodLocal(u16, u16),
+    SetAttribute(u32),
+    SetItem,
+    ReturnLocal(u16),
     // The rest are too much work for the inner loop.
     Call(u32),
     CallMethod(u32),
-    Method(u32),
-    SetAttribute(u32),
-    SetItem,
     Return,
     Yield,
     Other,
 }
 
 pub fn fuse(ops: &[Op]) -> Box<[Fused]> {
-    let at = |pc| triple(&ops[pc..]).or_else(|| pair(&ops[pc..])).unwrap_or(single(ops[pc]));
+    let at = |pc| match ops[pc] {
+        Op::Jump(to) if matches!(ops.get(to as usize), Some(Op::ForIter(_))) => Fused::Loop(to),
+        op => triple(&ops[pc..]).or_else(|| pair(&ops[pc..])).unwrap_or(single(op)),
+    };
     (0..ops.len()).map(at).collect()
 }
 
@@ -83,7 +90,7 @@ fn begins_group(ops: &[Op]) -> bool {
     use Op::*;
     matches!(
         ops,
-        [_, GetAttr(_), ..]
+        [_, GetAttr(_) | LoadMethod(_), ..]
             | [_, LoadLocal(_) | Const(_), Binary(_) | InPlace(_) | Compare(_) | GetItem, ..]
     )
 }
@@ -98,6 +105,8 @@ fn pair(ops: &[Op]) -> Option<Fused> {
         [Const(spec), Format(Conversion::None), ..] => Fused::Field(spec),
         [Const(key), GetItem, ..] => Fused::ItemConst(key),
         [LoadLocal(slot), GetAttr(name), ..] => Fused::AttributeLocal(narrow(slot)?, narrow(name)?),
+        [LoadLocal(slot), LoadMethod(name), ..] => Fused::MethodLocal(narrow(slot)?, narrow(name)?),
+        [LoadLocal(slot), Return, ..] => Fused::ReturnLocal(narrow(slot)?),
         _ => return None,
     })
 }
@@ -114,7 +123,7 @@ fn single(op: Op) -> Fused {
         Op::Jump(target) => Fused::Jump(target),
         Op::JumpIfFalse(target) => Fused::JumpIf(false, target),
         Op::JumpIfTrue(target) => Fused::JumpIf(true, target),
-        Op::ForIter(target) => Fused::ForIter(target),
+        Op::ForIter(_) => Fused::ForIter,
         Op::Binary(op) | Op::InPlace(op) => Fused::Binary(op),
         Op::Compare(op) => Fused::Compare(op),
         Op::GetItem => Fused::Item,

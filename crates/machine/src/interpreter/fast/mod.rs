@@ -17,14 +17,17 @@ mod call;
 mod container;
 mod dash;
 mod fuse;
+mod iterate;
 mod keywords;
 mod native;
 mod operator;
 
 use std::convert::Infallible;
 
+pub use call::plain_arity;
 pub use fuse::{Fused, fuse};
 
+use self::dash::Next;
 use super::stand_in::is_same_object;
 use crate::bytecode::{BinaryOp, Op};
 use crate::error::{Interrupt, Result};
@@ -49,7 +52,6 @@ struct Sprint<'a> {
     top: usize,
     base: usize,
     routine: &'a Routine,
-    ops: &'a [Op],
     pc: usize,
     /// The heap's own count is stale, except within [`Sprint::paying`].
     fuel: u64,
@@ -92,13 +94,12 @@ impl Machine {
             top: *len,
             base: frame.base as usize,
             routine,
-            ops: &routine.code.ops,
             pc: frame.pc as usize,
             interrupt: &mut interrupt,
         };
         sprint.run();
         let Sprint { top, pc, fuel, .. } = sprint;
-        let op = sprint.ops[pc];
+        let op = sprint.routine.code.ops[pc];
         *len = top;
         self.frame_mut().pc = pc as u32;
         self.heap.fuel.set(fuel);
@@ -111,26 +112,20 @@ impl Sprint<'_> {
     #[inline(never)]
     fn run(&mut self) -> Option<Infallible> {
         loop {
-            let declined = self.dash();
-            require(self.fuel >= FUEL_MARGIN)?;
-            // These are too common to pay for a second dispatch and a call.
-            match declined {
-                Fused::Call(count) => self.call(count as usize),
-                Fused::CallMethod(count) => self.call_method(count as usize),
-                Fused::Method(name) => self.load_method(self.constant(name)?),
-                Fused::SetAttribute(name) => self.set_attribute(self.constant(name)?),
-                Fused::SetItem => self.set_item(),
-                Fused::Return => self.leave(),
-                Fused::Yield => self.suspend(),
-                Fused::ForIter(target) => self.for_iter(target),
-                _ => self.instruction(),
+            match self.dash()? {
+                Next::Call(count) => self.call(count as usize),
+                Next::CallMethod(count) => self.call_method(count as usize),
+                Next::Return => self.leave(),
+                Next::Yield => self.suspend(),
+                Next::ForIter => self.for_iter(),
+                Next::Stay | Next::Other => self.instruction(),
             }?;
         }
     }
 
     #[inline(never)]
     fn instruction(&mut self) -> Option<()> {
-        match *self.ops.get(self.pc)? {
+        match *self.routine.code.ops.get(self.pc)? {
             Op::Const(index) => self.give(0, self.constant(index)?),
             Op::LoadLocal(slot) => self.give(0, bound(self.local(slot)?)?),
             Op::ClearLocal(slot) => {
@@ -166,6 +161,9 @@ impl Sprint<'_> {
             Op::Contains(negated) => self.contains(negated),
 
             Op::GetItem => self.get_item(),
+            Op::SetItem => self.set_item(),
+            Op::SetAttr(name) => self.set_attribute(self.constant(name)?),
+            Op::GetIter => self.get_iter(),
             Op::GetAttr(name) => self.get_attribute(self.constant(name)?),
 
             Op::BuildList(count) => self.build(count as usize, container::list),
@@ -201,15 +199,6 @@ impl Sprint<'_> {
     }
 
     #[inline(always)]
-    fn global(&self, slot: u32) -> Option<Value> {
-        let (slot, frozen) = (slot as usize, &self.program.globals);
-        match frozen.get(slot) {
-            Some(value) => bound(*value),
-            None => bound(*self.unfrozen_globals.get(slot - frozen.len())?),
-        }
-    }
-
-    #[inline(always)]
     fn peek(&self, depth: usize) -> Option<Value> {
         bound(*self.stack.get(self.top - 1 - depth)?)
     }
@@ -241,7 +230,7 @@ impl Sprint<'_> {
     /// Ends an instruction that gives a `bool`, and runs the branch on it if that comes next.
     #[inline(always)]
     fn decide(&mut self, pops: usize, truth: bool) -> Option<()> {
-        let (when, target) = match *self.ops.get(self.pc + 1)? {
+        let (when, target) = match *self.routine.code.ops.get(self.pc + 1)? {
             Op::JumpIfFalse(target) => (false, target),
             Op::JumpIfTrue(target) => (true, target),
             _ => return self.give(pops, Value::bool(truth)),

@@ -2,10 +2,11 @@
 
 use std::sync::LazyLock;
 
-use super::Sprint;
+use super::{Sprint, require};
 use crate::bytecode::Op;
 use crate::error::Result;
 use crate::heap::Object;
+use crate::interpreter::price::NATIVE_CALL_FUEL;
 use crate::library::{self, text::short_decimal};
 use crate::machine::Machine;
 use crate::types::Type;
@@ -14,8 +15,9 @@ use crate::value::{Unpacked, Value};
 /// A native that is given more goes by the general path.
 const NATIVE_ARGUMENTS_MAX: usize = 4;
 
-static COMMON: LazyLock<[Value; 3]> = LazyLock::new(|| {
-    ["list.append", "dict.get", "len"].map(|name| library::builtin(name).expect("it is a native"))
+static COMMON: LazyLock<[Value; 6]> = LazyLock::new(|| {
+    ["list.append", "dict.get", "len", "abs", "math.sqrt", "isinstance"]
+        .map(|name| library::builtin(name).expect("it is a native"))
 });
 
 impl Sprint<'_> {
@@ -26,7 +28,18 @@ impl Sprint<'_> {
         at: usize,
         first: usize,
     ) -> Option<()> {
-        let (pops, [append, get, len]) = (self.top - at, &*COMMON);
+        let (pc, fuel) = (self.pc, self.fuel);
+        self.fuel -= NATIVE_CALL_FUEL as u64;
+        let outcome = self.common_native(callee, self.top - at, first);
+        if self.pc == pc && self.interrupt.is_none() {
+            self.fuel = fuel;
+        }
+        outcome
+    }
+
+    #[inline(always)]
+    fn common_native(&mut self, callee: Value, pops: usize, first: usize) -> Option<()> {
+        let [append, get, len, abs, sqrt, isinstance] = &*COMMON;
         match *self.stack.get(first..self.top)? {
             [list, item] if callee == *append => {
                 let Object::List(_) = self.heap.peek(list)? else { return None };
@@ -34,11 +47,30 @@ impl Sprint<'_> {
             }
             [dict, key] if callee == *get => self.get_or(pops, dict, key, Value::NONE),
             [dict, key, default] if callee == *get => self.get_or(pops, dict, key, default),
+            [text] if callee == *len && text.is_short_ascii() => {
+                self.give(pops, Value::count(text.as_short_bytes()?.len()))
+            }
             [sized] if callee == *len => {
                 self.give(pops, Value::count(length(self.heap.peek(sized)?)?))
             }
             [number] if callee == Value::builtin_type(Type::Str) => {
                 self.give(pops, short_decimal(number)?)
+            }
+            [number] if callee == *abs => {
+                self.give(pops, Value::int(number.as_int()?.checked_abs()?))
+            }
+            [number] if callee == *sqrt => {
+                let root = number.as_float().filter(|it| *it >= 0.0)?.sqrt();
+                self.fuel -= library::number::math::FUNCTION_FUEL as u64;
+                self.give(pops, Value::float(root))
+            }
+            [value, class] if callee == *isinstance => {
+                let Object::Instance(instance) = self.heap.peek(value)? else { return None };
+                require(instance.class == class)?;
+                require(self.heap.lacks(class, const { Value::name("__membership__") }))?;
+                // Each candidate class costs a unit.
+                self.fuel -= 1;
+                self.give(pops, Value::TRUE)
             }
             _ => None,
         }

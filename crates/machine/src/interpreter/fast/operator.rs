@@ -4,7 +4,7 @@ use super::call::Entry;
 use super::{Sprint, require};
 use crate::bytecode::{BinaryOp, Comparison, Op, UnaryOp};
 use crate::heap::{Heap, Object};
-use crate::interpreter::callback::{QUESTION_SLOTS, topic};
+use crate::interpreter::callback::QUESTION_SLOTS;
 use crate::interpreter::operator::{SPELLINGS, comparison_spelling};
 use crate::library::number::small_binary;
 use crate::library::text::short_decimal;
@@ -12,21 +12,33 @@ use crate::stack::{Frame, Role};
 use crate::value::Value;
 
 const EMPTY: Value = Value::name("");
+/// In the order of [`Comparison`].
+const COMPARISON_NAMES: [Value; 6] = {
+    use Comparison::*;
+    const fn name(op: Comparison) -> Value {
+        Value::name(comparison_spelling(op).1)
+    }
+    [
+        name(Equal),
+        name(NotEqual),
+        name(Less),
+        name(LessOrEqual),
+        name(Greater),
+        name(GreaterOrEqual),
+    ]
+};
 
 impl Sprint<'_> {
     #[inline(always)]
     pub(super) fn has_two_strings(&self) -> bool {
-        let is_str_at = |depth| self.peek(depth).is_some_and(|value| is_str(self.heap, value));
-        is_str_at(0) && is_str_at(1)
+        let (Some(left), Some(right)) = (self.peek(1), self.peek(0)) else { return false };
+        is_str(self.heap, left) && is_str(self.heap, right)
     }
 
     #[inline(always)]
     pub(super) fn concatenate(&mut self) -> Option<()> {
         let (left, right) = (self.peek(1)?, self.peek(0)?);
-        match left.short_concatenation(right) {
-            Some(short) => self.give(2, short),
-            None => self.make(2, |heap| heap.concatenate(left, right)),
-        }
+        self.make(2, |heap| heap.concatenate(left, right))
     }
 
     /// Enters the special method of an operator, whose operands stay where they are.
@@ -64,24 +76,22 @@ pub(super) fn field(heap: &Heap, value: Value, spec: Value) -> Option<Value> {
 }
 
 /// The left operand's special method and its name, where the right operand has no claim to go first.
+#[inline(always)]
 fn overload(heap: &Heap, op: Op, left: Value, right: Value) -> Option<(Value, Value)> {
     let Object::Instance(instance) = heap.peek(left)? else { return None };
     let is_alike =
         matches!(heap.peek(right), Some(Object::Instance(it)) if it.class == instance.class);
     require(instance.payload.is_unbound() && (is_alike || right.is_immediate_data()))?;
-    let find = |name| {
-        let name = topic(name);
-        Some(heap.inherited(instance.class, name).ok()?.map(|method| (name, method)))
-    };
-    match op {
-        Op::Binary(op) => find(SPELLINGS[op as usize].forward)?,
+    let name = match op {
+        Op::Binary(op) => SPELLINGS[op as usize].names[0],
         Op::InPlace(op) => {
-            let spelling = &SPELLINGS[op as usize];
-            find(spelling.in_place)?.or_else(|| find(spelling.forward)?)
+            let [forward, in_place] = SPELLINGS[op as usize].names;
+            if heap.lacks(instance.class, in_place) { forward } else { in_place }
         }
-        Op::Compare(op) => find(comparison_spelling(op).1)?,
-        _ => None,
-    }
+        Op::Compare(op) => COMPARISON_NAMES[op as usize],
+        _ => return None,
+    };
+    Some((name, heap.inherited(instance.class, name).ok()??))
 }
 
 #[inline(always)]
@@ -93,7 +103,16 @@ fn is_str(heap: &Heap, value: Value) -> bool {
 #[inline(always)]
 pub(super) fn arithmetic(op: BinaryOp, left: Value, right: Value) -> Option<Value> {
     if let (Some(left), Some(right)) = (left.as_int(), right.as_int()) {
-        return small_binary(op, left, right);
+        // Two comparisons cost less than the jump table that the other operators need.
+        return match op {
+            BinaryOp::Add => left.checked_add(right).map(Value::int),
+            _ if op == BinaryOp::Subtract => left.checked_sub(right).map(Value::int),
+            _ => small_binary(op, left, right),
+        };
+    }
+    if left.is_short_str() {
+        require(op == BinaryOp::Add)?;
+        return left.short_concatenation(right);
     }
     let (left, right) = (real(left)?, real(right)?);
     let result = match op {

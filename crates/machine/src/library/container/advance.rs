@@ -12,7 +12,7 @@ use crate::value::Value;
 /// Adapters nested deeper than this are left to the prelude, which bounds the recursion here.
 const NATIVE_NESTING_MAX: u32 = 3;
 /// A table's iterator keeps its entry in so many low bits of its position.
-const ENTRY_BITS: u32 = 32;
+pub const ENTRY_BITS: u32 = 32;
 /// Stepping over a removed entry is one comparison.
 const HOLES_PER_FUEL: usize = 16;
 

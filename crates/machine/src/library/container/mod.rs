@@ -19,10 +19,11 @@ pub mod slice;
 mod sort;
 pub mod wide_range;
 
-pub use advance::{Step, advance};
+pub use advance::{ENTRY_BITS, Step, advance};
 pub use compare::compare;
 pub use item::{contains, delete_item, get_item, length, position, set_item};
 pub use iterate::builtin_iter;
+pub use iterate::{new_iterator, range_iterator};
 
 use super::Native;
 use crate::bytecode::BinaryOp;

@@ -79,7 +79,7 @@ fn sort_natively(
     if items.len() != keys.len() {
         return Err(type_error("a sort needs one key for each item"));
     }
-    heap.reserve(items.len() * VALUE_BYTES)?;
+    heap.reserve_scratch(items.len() * WORKING_BYTES_PER_ITEM)?;
     heap.charge_bytes(items.len() * WORKING_BYTES_PER_ITEM)?;
     if let Some(numbers) = keys.iter().map(|key| key.as_int()).collect() {
         return sort_totally::<i64>(heap, items, numbers, reverse).map(Some);

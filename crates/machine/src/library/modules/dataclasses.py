@@ -8,6 +8,7 @@ from copy import deepcopy as _deepcopy
 from _records import is_name as _is_name
 
 _bind = _native("records.bind")
+_fill = _native("records.fill")
 _store = _native("records.store")
 _values = _native("records.values")
 _namespace = _native("records.namespace")
@@ -257,6 +258,16 @@ def _initializer(cls, entries, is_frozen, has_slots):
             index = _store(self, names, values, index + 1, _FROM_FACTORY, is_frozen)
         if has_post_init:
             self.__post_init__(*[values[each] for each in passed_on])
+
+    if has_post_init or any([factory is not MISSING for factory in factories]):
+        return __init__
+    return _quick_initializer((signature, names, _FROM_FACTORY, is_frozen), __init__)
+
+
+def _quick_initializer(plan, general):
+    def __init__(self, /, *args, **kwargs):
+        if not _fill(self, plan, args, kwargs):
+            general(self, *args, **kwargs)
 
     return __init__
 

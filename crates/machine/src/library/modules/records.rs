@@ -4,7 +4,7 @@
 use smallvec::{SmallVec, smallvec};
 
 use crate::error::{Result, fault, type_error};
-use crate::heap::{Heap, Object};
+use crate::heap::{Heap, Instance, Object};
 use crate::library::{Args, Native};
 use crate::machine::Machine;
 use crate::value::Value;
@@ -14,6 +14,7 @@ const FUEL_PER_FIELD: usize = 2;
 
 pub const NATIVES: &[Native] = &[
     Native::function("records.bind", bind),
+    Native::function("records.fill", fill),
     Native::function("records.store", store),
     Native::function("records.values", values),
     Native::function("records.namespace", namespace),
@@ -27,8 +28,13 @@ pub const NATIVES: &[Native] = &[
 /// A signature is the function's name; the field of each positional parameter; a dict of the field
 /// of each keyword; each field's default; and the marker that stands for having none.
 fn bind(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
-    let [signature, positional, keywords] = args.exactly()?;
-    let heap = &machine.heap;
+    let values = bound_values(&machine.heap, args.exactly()?)?;
+    machine.heap.new_tuple(&values[..])
+}
+
+type Values = SmallVec<[Value; 8]>;
+
+fn bound_values(heap: &Heap, [signature, positional, keywords]: [Value; 3]) -> Result<Values> {
     let &[name, by_position, by_keyword, defaults, required] = heap.items(signature)? else {
         return Err(fault("a bad signature"));
     };
@@ -41,7 +47,7 @@ fn bind(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     }
     let (defaults, by_keyword) = (heap.items(defaults)?, heap.dict(by_keyword)?);
     heap.charge((defaults.len() + positional.len()) * FUEL_PER_FIELD)?;
-    let mut values: SmallVec<[Value; 8]> = smallvec![Value::UNBOUND; defaults.len()];
+    let mut values: Values = smallvec![Value::UNBOUND; defaults.len()];
     for (field, value) in by_position.iter().zip(positional) {
         *slot(&mut values, *field)? = *value;
     }
@@ -63,7 +69,36 @@ fn bind(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
         }
         *value = if value.is_unbound() { *default } else { *value };
     }
-    machine.heap.new_tuple(&values[..])
+    Ok(values)
+}
+
+/// `fill(object, (signature, names, marker, is_frozen), args, kwargs)` is `bind` and `store` in one,
+/// for the usual case. If any field needs the program, it sets none and returns `False`.
+fn fill(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [object, plan, positional, keywords] = args.exactly()?;
+    let heap = &mut machine.heap;
+    let &[signature, names, marker, is_frozen] = heap.items(plan)? else {
+        return Err(fault("a bad plan"));
+    };
+    let Some(instance) = unwatched(heap, object, is_frozen)? else { return Ok(Value::FALSE) };
+    let values = bound_values(heap, [signature, positional, keywords])?;
+    let names = Values::from_slice(heap.items(names)?);
+    heap.charge(names.len() * FUEL_PER_FIELD)?;
+    for (name, value) in names.iter().zip(&values) {
+        if name.is_none() || *value == marker || has_descriptor(heap, instance.class, *name)? {
+            return Ok(Value::FALSE);
+        }
+    }
+    for (name, value) in names.into_iter().zip(values) {
+        heap.insert(instance.attributes, name, value)?;
+    }
+    Ok(Value::TRUE)
+}
+
+/// The instance, unless its class would see its attributes being set.
+fn unwatched(heap: &Heap, object: Value, is_frozen: Value) -> Result<Option<Instance>> {
+    let is_watched = is_frozen != Value::TRUE && heap.special(object, "__setattr__")?.is_some();
+    Ok(heap.instance(object)?.copied().filter(|_| !is_watched))
 }
 
 fn slot(values: &mut [Value], field: Value) -> Result<&mut Value> {
@@ -77,8 +112,7 @@ fn slot(values: &mut [Value], field: Value) -> Result<&mut Value> {
 fn store(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [object, names, values, first, marker, is_frozen] = args.exactly()?;
     let heap = &mut machine.heap;
-    let is_watched = is_frozen != Value::TRUE && heap.special(object, "__setattr__")?.is_some();
-    let instance = heap.instance(object)?.copied().filter(|_| !is_watched);
+    let instance = unwatched(heap, object, is_frozen)?;
     let count = heap.items(names)?.len().min(heap.items(values)?.len());
     for field in first.as_int().unwrap_or(0) as usize..count {
         heap.charge(FUEL_PER_FIELD)?;
@@ -113,7 +147,7 @@ fn values(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 
 /// Whether the class may take charge of this attribute of its instances.
 fn has_descriptor(heap: &Heap, class: Value, name: Value) -> Result<bool> {
-    let Some(found) = heap.class_attribute(class, heap.str(&name)?)? else { return Ok(false) };
+    let Some(found) = heap.inherited(class, name)? else { return Ok(false) };
     Ok(matches!(heap.object(found)?, Some(Object::Property { .. }))
         || heap.special(found, "__set__")?.is_some()
         || heap.special(found, "__delete__")?.is_some())

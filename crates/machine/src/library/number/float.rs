@@ -20,6 +20,11 @@ pub fn has_operator(op: BinaryOp) -> bool {
 
 pub fn binary(heap: &mut Heap, op: BinaryOp, left: f64, right: f64) -> Result<Value> {
     let divisor = |message| if right == 0.0 { Err(zero_division(message)) } else { Ok(right) };
+    if matches!(op, BinaryOp::FloorDivide | BinaryOp::Modulo | BinaryOp::DivMod) {
+        // An exact remainder is a long division, over as many bits as the exponents are apart.
+        let exponent = |number: f64| (number.abs().to_bits() >> 52) as usize;
+        heap.charge(exponent(left).saturating_sub(exponent(right)) / u64::BITS as usize)?;
+    }
     let result = match op {
         BinaryOp::Add => left + right,
         BinaryOp::Subtract => left - right,

@@ -69,6 +69,8 @@ fn as_integer_ratio(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 }
 
 fn hex(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    const HEX_FUEL: usize = 20;
+    machine.heap.charge(HEX_FUEL)?;
     machine.heap.new_str(float_text::hex(receiver(machine, args)?))
 }
 

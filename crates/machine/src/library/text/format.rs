@@ -8,6 +8,9 @@ use crate::library::{Native, number};
 use crate::machine::Machine;
 use crate::value::Value;
 
+/// Reading a spec, and laying a value out by it.
+const SPEC_FUEL: usize = 10;
+
 pub const NATIVES: &[Native] = &[Native::function("format", |machine, args| {
     let ([value], [spec]) = args.bind([""], [""])?;
     let spec = spec.map_or_else(|| machine.heap.new_str(""), Ok)?;
@@ -76,7 +79,7 @@ pub fn builtin_format(machine: &mut Machine, value: Value, spec: Value) -> Resul
         return machine.str(value);
     }
     let spec = heap.str(&spec)?;
-    heap.charge(spec.len())?;
+    heap.charge(SPEC_FUEL + spec.len())?;
     let text = match heap.plain_view(&value)? {
         View::Str(text) => format_str(heap, text, Spec::parse(spec)?)?,
         View::Bool(_) | View::Int(_) | View::BigInt(_) | View::Float(_) => {

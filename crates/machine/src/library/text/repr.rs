@@ -148,7 +148,7 @@ impl Writer<'_> {
 
     fn pay_for_quoting(&self, text: &[u8]) -> Result<()> {
         let heap = &self.machine.heap;
-        heap.charge_bytes(text.len())?;
+        super::kind::charge_units(heap, text.len())?;
         let doubtful = text.iter().filter(|byte| !quote::is_plain(**byte)).count();
         heap.charge(doubtful.saturating_mul(FUEL_PER_ESCAPE))?;
         heap.reserve(self.out.len() + text.len() + doubtful * (quote::GROWTH_MAX - 1))

@@ -22,7 +22,7 @@ use crate::value::Value;
 pub const SOURCE: &str = include_str!("../math.py");
 
 /// What a transcendental function costs, beyond its call.
-const FUNCTION_FUEL: usize = 4;
+pub const FUNCTION_FUEL: usize = 4;
 
 pub const NATIVES: &[Native] = &[
     Native::function("math.acos", |m, args| unary(m, args, pxfm::f_acos)),

@@ -1,0 +1,12 @@
+//! What the interpreter's costlier steps pay, besides the unit of their instruction.
+//!
+//! Each was set by timing a loop of nothing else, so that no loop lasts much more than twice as long
+//! on the same fuel as an ordinary program does.
+
+pub const NATIVE_CALL_FUEL: usize = 3;
+/// Finding a function of the prelude, and leaving the instruction for it.
+pub const HELPER_FUEL: usize = 6;
+/// Making an exception: four objects, and usually a message.
+pub const EXCEPTION_FUEL: usize = 12;
+/// Searching all the built-in ancestors for a name, and then CPython's list of them.
+pub const MEMBER_SEARCH_FUEL: usize = 10;
