@@ -68,6 +68,9 @@ pub enum Post {
         end: End,
         unreceived: u64,
     },
+    /// The machine is about to end because its launch is cancelled. A place can hear of a cancelled
+    /// batch before the home does, and no other agent may take that end for a failure and go on.
+    Cancelled,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

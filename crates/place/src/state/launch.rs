@@ -157,6 +157,7 @@ impl Launch {
     ) -> Option<AgentId> {
         match post {
             Post::Output(text) => self.print(&text, effects),
+            Post::Cancelled => self.doom(Doom::Cancelled, effects),
             Post::Born { agent, is_server } => self.admit(agent, is_server, effects),
             Post::Parted { agent } => {
                 self.machines.entry(agent).or_default().is_announced = true;

@@ -18,11 +18,15 @@ impl Step {
     pub(super) fn doomed(&self, doom: Doom) -> Effects {
         let (kind, message) = doom.describe();
         let spares_others = doom == Doom::MailboxFull;
-        self.fail(spares_others, |machine, is_server| match machine {
+        let mut effects = self.fail(spares_others, |machine, is_server| match machine {
             _ if is_server && !spares_others => None,
             Some(machine) => Some(machine.failure(kind, message)),
             None => Some(Report::bare(kind, message, self.place, 0).failure),
-        })
+        });
+        if doom == Doom::Cancelled {
+            effects.posts.insert(0, Post::Cancelled);
+        }
+        effects
     }
 
     /// The traceback shows where the step broke off, and the frames show the state before it.
