@@ -2,7 +2,7 @@
 
 from waypoint import agent, receive, ref, sleep, spawn, travel
 
-from trail import Trail
+from trail import Trail, burn
 
 
 class Sleeper:
@@ -26,12 +26,20 @@ def listen(place):
     receive()
 
 
+def toil(place, work):
+    """The cancel may come in the middle of its step."""
+    travel(place)
+    burn(work)
+    sleep(1e6)
+
+
 def call(server):
     server.doze()
 
 
-def main(launch, route):
+def main(launch, route, work):
     wanderer = spawn(wander, launch, route)
     spawn(listen, route[0])
+    spawn(toil, route[-1], work)
     spawn(call, ref(Sleeper()))
     agent(wanderer.join)

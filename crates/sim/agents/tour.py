@@ -1,6 +1,6 @@
 """Hops in every way that the language allows, with a cargo that must arrive whole."""
 
-from waypoint import go, here, now, randbytes, random, sleep, travel
+from waypoint import Refused, go, here, now, randbytes, random, sleep, travel
 
 from trail import Trail
 
@@ -54,16 +54,29 @@ def after_wrong_turn(trail, place):
     travel(place)
 
 
+def knock(trail, closed):
+    """The place has capacity 0, so each try must come back, however long it is in doubt."""
+    verdict = go(closed)
+    assert not verdict and verdict.reason == "full" and not verdict.permanent
+    try:
+        travel(closed, timeout=0.1)
+    except Refused:
+        trail.mark("refused")
+    assert here() != closed
+
+
 WAYS = [insist, in_generator, in_finally, in_sort_key, after_sleep, after_wrong_turn]
 
 
-def main(launch, stops, cargo_bytes):
+def main(launch, stops, cargo_bytes, closed):
     trail = Trail(launch, "main")
     piece = randbytes(16)
     cargo = piece * (cargo_bytes // 16)
     trail.mark("start")
     visited = []
     for place, way in stops:
+        if closed and way < 15:
+            knock(trail, closed)
         WAYS[way % len(WAYS)](trail, place)
         trail.mark("visit")
         visited.append(here())

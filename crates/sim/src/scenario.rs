@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use waypoint_node::{ClusterMap, NodeEntry, Settings};
+use waypoint_place::PlaceId;
 
 use crate::faults::{self, Fault};
 use crate::random::Random;
@@ -18,6 +19,8 @@ pub const ROOMY: u64 = 10_000;
 pub struct Scenario {
     pub map: Arc<ClusterMap>,
     pub place_names: Vec<String>,
+    /// The last place may have its capacity set to 0 for good, before anything is launched.
+    pub closed: Option<PlaceId>,
     pub settings: Settings,
     pub pace: Pace,
     pub storm: Duration,
@@ -43,7 +46,9 @@ pub struct Pace {
 impl Scenario {
     pub fn draw(random: &mut Random) -> Scenario {
         let map = draw_map(random);
+        let closed = map.place_ids().skip(2).last().filter(|_| random.percent(30));
         Scenario {
+            closed,
             place_names: map.places.iter().map(|place| place.listing.name.clone()).collect(),
             map: Arc::new(map),
             settings: draw_settings(random),

@@ -83,6 +83,10 @@ impl Sim {
         self.scenario.map.place_ids().collect()
     }
 
+    pub fn open_places(&self) -> Vec<PlaceId> {
+        self.scenario.map.place_ids().filter(|place| Some(*place) != self.scenario.closed).collect()
+    }
+
     pub async fn sleep(&self, duration: Duration) {
         let alarm = self.world().set_alarm(duration);
         alarm.await.expect("the world outlives its scripts");

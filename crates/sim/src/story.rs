@@ -4,9 +4,10 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures_util::future::{Either, join_all, select, try_join_all, try_join3};
+use waypoint_place::Command;
 
 use crate::check::Checked;
-use crate::clients::{self, Ledger};
+use crate::clients::{self, Client, Ledger};
 use crate::faults;
 use crate::sim::Sim;
 
@@ -35,7 +36,8 @@ pub async fn tell(sim: &Sim) -> Checked {
     match select(storm, work.as_mut()).await {
         Either::Left((storm, _)) => {
             storm?;
-            let reopen = join_all(sim.places().into_iter().map(|at| clients::keep_open(sim, at)));
+            let reopen =
+                join_all(sim.open_places().into_iter().map(|at| clients::keep_open(sim, at)));
             if let Either::Left((worked, _)) =
                 select(pin!(within(sim, FINISH_WITHIN, "the work", work)), pin!(reopen)).await
             {
@@ -51,6 +53,9 @@ pub async fn tell(sim: &Sim) -> Checked {
 }
 
 async fn work(sim: &Sim, ledger: &Ledger) -> Checked {
+    if let Some(closed) = sim.scenario.closed {
+        Client::new(sim).command(closed, Command::SetCapacity(0)).await;
+    }
     let orders = clients::draw_orders(sim);
     let owners = try_join_all(orders.iter().map(|order| clients::own(sim, ledger, order)));
     let clerks = try_join_all((0..sim.scenario.clerks).map(|_| clients::clerk(sim, ledger)));

@@ -53,8 +53,9 @@ fn draw_order(
     due: Duration,
     version: u64,
 ) -> Order {
-    let (workload, start) = (random.pick(&sim.scenario.workloads), random.pick(&sim.places()));
-    let plan = workload(&mut Draw { random, places: &sim.scenario.place_names, start });
+    let (workload, start) = (random.pick(&sim.scenario.workloads), random.pick(&sim.open_places()));
+    let (places, closed) = sim.scenario.place_names.split_at(sim.open_places().len());
+    let plan = workload(&mut Draw { random, places, closed: closed.first(), start });
     Order { home: sim.scenario.map.directory().home_of(&key), key, start, plan, due, version }
 }
 
@@ -62,7 +63,7 @@ pub async fn own(sim: &Sim, ledger: &Ledger, order: &Order) -> Checked {
     let Order { key: LaunchKey { id, .. }, plan, .. } = order;
     let name = plan.source.name;
     let owned = async {
-        sim.sleep(order.due).await;
+        sim.sleep(order.due.saturating_sub(sim.now())).await;
         let (home, start) = (order.home.0, order.start.0);
         sim.tell(format_args!("{id}: {name} {}, home {home}, start {start}", plan.arguments));
         launch(sim, order, order.version).await?;

@@ -11,7 +11,7 @@ use crate::clients::Client;
 use crate::scenario::ROOMY;
 
 pub async fn shrink_capacity(mut strike: Strike<'_>) -> Checked {
-    let place = strike.random.pick(&strike.sim.places());
+    let place = strike.random.pick(&strike.sim.open_places());
     let mut client = Client::new(strike.sim);
     for capacity in [strike.random.pick(&[0, 0, 1, 2]), strike.random.pick(&[3, ROOMY])] {
         strike.sim.tell(format_args!("place {} is to have capacity {capacity}", place.0));

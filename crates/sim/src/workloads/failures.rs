@@ -2,7 +2,7 @@
 
 use serde_json::json;
 
-use super::{Draw, Ending, Plan};
+use super::{Draw, Ending, LONG_STEP_WORK, Plan};
 use crate::programs::source;
 
 pub fn failure(draw: &mut Draw<'_>) -> Plan {
@@ -42,7 +42,7 @@ pub fn flood(draw: &mut Draw<'_>) -> Plan {
 
 pub fn endless(draw: &mut Draw<'_>) -> Plan {
     let route = draw.route(4);
-    let mut plan = Plan::new(source!("endless"), json!([route]), Ending::Never);
+    let mut plan = Plan::new(source!("endless"), json!([route, LONG_STEP_WORK]), Ending::Never);
     plan.marks("wanderer", "visit", &route);
     plan
 }

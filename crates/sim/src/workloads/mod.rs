@@ -15,6 +15,9 @@ use waypoint_place::{Limits, PlaceId};
 use crate::programs::Source;
 use crate::random::Random;
 
+/// Turns of an empty loop that are too many for a step's trial on the place's own thread.
+const LONG_STEP_WORK: u64 = 60_000;
+
 pub type Workload = fn(&mut Draw<'_>) -> Plan;
 
 pub const ALL: &[Workload] = &[
@@ -60,6 +63,8 @@ pub enum Ending {
 pub struct Draw<'a> {
     pub random: &'a mut Random,
     pub places: &'a [String],
+    /// One more place, which is always full.
+    pub closed: Option<&'a String>,
     pub start: PlaceId,
 }
 

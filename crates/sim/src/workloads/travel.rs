@@ -2,11 +2,8 @@
 
 use serde_json::{Value, json};
 
-use super::{Draw, Ending, Plan};
+use super::{Draw, Ending, LONG_STEP_WORK, Plan};
 use crate::programs::source;
-
-/// Turns of an empty loop that are too many for a step's trial on the place's own thread.
-const LONG_STEP_WORK: u64 = 60_000;
 
 pub fn tour(draw: &mut Draw<'_>) -> Plan {
     let route = draw.route(12);
@@ -15,7 +12,7 @@ pub fn tour(draw: &mut Draw<'_>) -> Plan {
     // The largest are announced before they are sent.
     let cargo_bytes = if draw.random.percent(8) { 300_000 } else { draw.random.scale(1..=20_000) };
     let ending = Ending::Returns(json!(route));
-    let mut plan = Plan::new(source!("tour"), json!([stops, cargo_bytes]), ending);
+    let mut plan = Plan::new(source!("tour"), json!([stops, cargo_bytes, draw.closed]), ending);
     plan.marks("main", "start", [&draw.start()]);
     plan.marks("main", "visit", &route);
     plan
