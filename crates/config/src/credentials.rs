@@ -5,7 +5,7 @@ use std::thread;
 
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose, date_time_ymd,
+    KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, date_time_ymd,
 };
 use subtle::ConstantTimeEq;
 use waypoint_node::{ClusterMap, NodeId};
@@ -67,7 +67,7 @@ fn write_authority(layout: &Layout, id: ClusterId) -> Result<Issuer<'static, Key
     let mut params = timeless_params(format!("Waypoint cluster {id}"), Vec::new())?;
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-    let key = KeyPair::generate()?;
+    let key = generate_key()?;
     files::create(&layout.authority_certificate(), PUBLIC, &params.self_signed(&key)?.pem())?;
     files::create(&layout.authority_key(), SECRET, &key.serialize_pem())?;
     Ok(Issuer::new(params, key))
@@ -87,9 +87,14 @@ fn write_node(
     params.extended_key_usages =
         vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
     params.use_authority_key_identifier_extension = true;
-    let key = KeyPair::generate()?;
+    let key = generate_key()?;
     let pem = params.signed_by(&key, authority)?.pem() + &key.serialize_pem();
     files::create(&layout.identity(node), SECRET, &pem)
+}
+
+/// P-256, which browsers accept. The default, P-384, makes every handshake several times dearer.
+fn generate_key() -> Result<KeyPair, Error> {
+    Ok(KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?)
 }
 
 /// Valid at any time that a clock can show: a wrong clock must not cut a node off.
