@@ -49,7 +49,7 @@ struct Connection<P> {
     shared: Arc<Shared<P>>,
     peer: Arc<Peer<P>>,
     lane: Lane,
-    stream: TlsStream<TcpStream>,
+    stream: Box<TlsStream<TcpStream>>,
 }
 
 enum Progress {
@@ -126,7 +126,7 @@ async fn shake_hands<P>(shared: &Arc<Shared<P>>, tcp: TcpStream) -> io::Result<C
     // Answered before it is checked, so that the dialler too can say what the mismatch is.
     Greeting::new(shared.cluster, shared.me, lane).write(&mut stream).await?;
     greeting.check(shared.cluster)?;
-    Ok(Connection { shared: shared.clone(), peer, lane, stream })
+    Ok(Connection { shared: shared.clone(), peer, lane, stream: Box::new(stream) })
 }
 
 impl<P: Payload> Connection<P> {

@@ -29,7 +29,8 @@ const MAX_INLINE_PACKET_BYTES: usize = 8 << 20;
 /// A connection that lasted this long was sound, so its end starts the backoff afresh.
 const SOUND_AFTER: Duration = Duration::from_secs(1);
 
-type Stream = TlsStream<TcpStream>;
+/// Boxed, because a future has room for a copy of it in every function that it passes through.
+type Stream = Box<TlsStream<TcpStream>>;
 
 struct Link<P> {
     shared: Arc<Shared<P>>,
@@ -61,7 +62,7 @@ impl<P: Payload> Link<P> {
         loop {
             self.outbox.wait_for_packets().await;
             let returned = self.peer.returned.notified();
-            // Boxed, so that a link without a connection takes little memory.
+            // Each stage is boxed, so that a link holds memory only for the one that it is in.
             let Err(error) = Box::pin(self.connect_and_send(&mut backoff)).await else { continue };
             self.log_failure(&error, backoff.is_fresh());
             self.report_unreachable();
@@ -71,7 +72,7 @@ impl<P: Payload> Link<P> {
 
     /// Succeeds when the connection has been closed for being idle, with nothing lost.
     async fn connect_and_send(&self, backoff: &mut Backoff) -> io::Result<()> {
-        let mut stream = self.dial().await.inspect_err(|_| {
+        let mut stream = Box::pin(self.dial()).await.inspect_err(|_| {
             count(&self.shared.counters.packets_dropped, self.outbox.take().packets.len());
         })?;
         let connected_at = Instant::now();
@@ -99,11 +100,11 @@ impl<P: Payload> Link<P> {
     async fn shake_hands(&self, tcp: TcpStream) -> io::Result<Stream> {
         let shared = &self.shared;
         let connector = TlsConnector::from(shared.tls.client.clone());
-        let mut stream = connector.connect(server_name(self.peer.id), tcp).await?;
+        let mut stream = Box::new(connector.connect(server_name(self.peer.id), tcp).await?);
         Greeting::new(shared.cluster, shared.me, self.lane).write(&mut stream).await?;
         Greeting::read(&mut stream).await?.check(shared.cluster)?;
         // `write` bounds what TLS holds, and a piece should leave in one system call.
-        stream.get_mut().1.set_buffer_limit(None);
+        stream.as_mut().get_mut().1.set_buffer_limit(None);
         Ok(stream)
     }
 
