@@ -111,7 +111,9 @@ fn provider() -> Arc<CryptoProvider> {
         ring::cipher_suite::TLS13_AES_256_GCM_SHA384,
         ring::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
     ];
-    Arc::new(CryptoProvider { cipher_suites, ..ring::default_provider() })
+    // The first is the one that peers use, and the cheapest.
+    let kx_groups = vec![ring::kx_group::X25519, ring::kx_group::SECP256R1];
+    Arc::new(CryptoProvider { cipher_suites, kx_groups, ..ring::default_provider() })
 }
 
 fn server_builder() -> ConfigBuilder<ServerConfig, WantsVerifier> {

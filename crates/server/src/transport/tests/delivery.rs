@@ -88,7 +88,7 @@ async fn peers_can_be_removed_and_moved() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 #[ignore = "a measurement, which needs 5 GiB: run it with --release --ignored --nocapture"]
-async fn measure() {
+async fn measure_packets() {
     let rig = Rig::new();
     let (mut a, mut b) = (rig.start(N0), rig.start(N1));
     let start = Instant::now();
@@ -114,4 +114,23 @@ async fn measure() {
     drop(b);
     a.expect_unreachable(N1).await;
     println!("a closed peer is noticed in {:?}", start.elapsed());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+#[ignore = "a measurement, which needs 16,000 file descriptors: run it like the one above"]
+async fn measure_connections() {
+    let rig = Rig::of_size(50);
+    let nodes: Vec<NodeId> = rig.cluster.map().node_ids().collect();
+    let mut endpoints: Vec<Endpoint> = nodes.iter().map(|node| rig.start(*node)).collect();
+    let start = Instant::now();
+    for &from in &nodes {
+        for (&to, lane) in nodes.iter().flat_map(|to| Lane::ALL.map(|lane| (to, lane))) {
+            endpoints[from.0 as usize].send(to, lane, numbered(1, 2000));
+        }
+        for endpoint in &mut endpoints {
+            endpoint.receive(from, Lane::ALL.len()).await;
+        }
+    }
+    let connections = nodes.len() * nodes.len() * Lane::ALL.len();
+    println!("{:?} a connection, both ends on one thread", start.elapsed() / connections as u32);
 }

@@ -37,7 +37,7 @@ impl Payload for Bytes {
     }
 }
 
-/// Three nodes, of which a test starts those that it needs.
+/// A cluster, of which a test starts the nodes that it needs.
 struct Rig {
     cluster: Cluster,
     _directory: TempDir,
@@ -50,9 +50,13 @@ struct Endpoint {
 
 impl Rig {
     fn new() -> Rig {
+        Rig::of_size(3)
+    }
+
+    fn of_size(nodes: u16) -> Rig {
         static NEXT_PORT: AtomicU16 = AtomicU16::new(22_000);
-        let base_port = NEXT_PORT.fetch_add(6, Ordering::Relaxed);
-        let mut options = InitOptions { base_port, ..InitOptions::new(3, 3) };
+        let base_port = NEXT_PORT.fetch_add(2 * nodes, Ordering::Relaxed);
+        let mut options = InitOptions { base_port, ..InitOptions::new(nodes.into(), 1) };
         if cfg!(target_os = "linux") {
             // An address of its own keeps this run clear of any other on the machine.
             options.hosts = vec![format!("127.1.{}.{}", fastrand::u8(..), fastrand::u8(1..255))];
