@@ -35,3 +35,9 @@ impl Error {
         !matches!(self.code(), Some(StillRunning | SessionExpired | Superseded | Internal))
     }
 }
+
+impl From<waypoint_config::Error> for Error {
+    fn from(error: waypoint_config::Error) -> Error {
+        Error::Directory(error.to_string())
+    }
+}

@@ -11,6 +11,12 @@ use crate::transport::TransportError;
 /// Why a node could not start.
 #[derive(Debug, thiserror::Error)]
 pub enum ServeError {
+    /// The port of the HTTP API cannot be opened.
+    #[error(
+        "cannot listen for clients on {address}: {source}; stop whatever holds that port, or make \
+         the cluster with another --base-port"
+    )]
+    HttpPort { address: std::net::SocketAddr, source: io::Error },
     /// The cluster directory cannot be read, or has no such node.
     #[error(transparent)]
     Cluster(#[from] waypoint_config::Error),

@@ -18,6 +18,7 @@ mod data_directory;
 mod driver;
 mod error;
 mod handle;
+mod http;
 mod inbox;
 mod log;
 mod pool;

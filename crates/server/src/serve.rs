@@ -15,6 +15,7 @@ use crate::data_directory::{DataDirectory, Identity};
 use crate::driver::{Driver, Workers};
 use crate::error::ServeError;
 use crate::handle::NodeHandle;
+use crate::http::Api;
 use crate::inbox::{Inbox, Input};
 use crate::log::{Log, LogWriter};
 use crate::process::{self, StopSignals};
@@ -59,8 +60,9 @@ async fn run(
     let sink = Arc::clone(&inbox);
     let transport =
         Arc::new(Transport::start(cluster, id, move |event| sink.push(Input::Transport(event)))?);
-    let _handle =
+    let handle =
         NodeHandle::new(id, map, Arc::clone(&inbox), Arc::clone(&meters), Arc::clone(&transport));
+    let api = Api::bind(cluster, id)?;
 
     let driver = Driver {
         node,
@@ -74,7 +76,9 @@ async fn run(
     let thread = process::spawn_vital("node", move || driver.run())?;
     tracing::info!("{id} is serving");
 
+    let api = tokio::spawn(api.serve(handle));
     stop.wait().await;
+    api.abort();
     inbox.push(Input::Stop);
     let _ = thread.join();
     tracing::info!("{id} has stopped");

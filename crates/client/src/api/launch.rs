@@ -15,6 +15,7 @@ pub struct Upload {
 pub struct Uploaded {
     /// Its hash, in hexadecimal.
     pub program: String,
+    pub has_main: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

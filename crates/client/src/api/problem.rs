@@ -29,6 +29,7 @@ pub enum Code {
     NoSuchRoute,
     NoSuchPlace,
     NoSuchTable,
+    NoSuchRow,
     NoSuchLaunch,
     /// This node does not have the program.
     UnknownProgram,
@@ -64,7 +65,11 @@ impl Code {
         match self {
             Code::Invalid => 400,
             Code::Unauthorized => 401,
-            Code::NoSuchRoute | Code::NoSuchPlace | Code::NoSuchTable | Code::NoSuchLaunch => 404,
+            Code::NoSuchRoute
+            | Code::NoSuchPlace
+            | Code::NoSuchTable
+            | Code::NoSuchRow
+            | Code::NoSuchLaunch => 404,
             Code::UnknownProgram | Code::StillRunning | Code::Superseded => 409,
             Code::Forgotten | Code::SessionExpired => 410,
             Code::TooLarge => 413,
@@ -89,6 +94,7 @@ impl Code {
             Code::NoSuchRoute => "see docs/api.md for the methods and paths",
             Code::NoSuchPlace => "`waypoint status` lists the places",
             Code::NoSuchTable => "create it with `waypoint table create`",
+            Code::NoSuchRow => "check the place and the key",
             Code::NoSuchLaunch => "check the batch and the id",
             Code::UnknownProgram => "upload the program to this node, and try again",
             Code::Forgotten => "use another name for the batch",

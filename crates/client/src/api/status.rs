@@ -1,6 +1,8 @@
 //! A cluster in numbers. `None` stands for what could not be reached.
 
 use serde::{Deserialize, Serialize};
+use waypoint_node::{ClusterMap, Counters, LedPlace, PlaceEntry};
+use waypoint_place::{Standing, Summary};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Status {
@@ -64,4 +66,66 @@ pub struct Usage {
 #[serde(deny_unknown_fields)]
 pub struct Capacity {
     pub capacity: u64,
+}
+
+impl Status {
+    /// From each node's own view, by node. A node that is beyond the end of `views` has none.
+    pub fn gather(map: &ClusterMap, views: &[Option<waypoint_node::Status>]) -> Status {
+        let mut leaders: Vec<Option<(&str, &LedPlace)>> = vec![None; map.places.len()];
+        let mut nodes = Vec::new();
+        for (index, node) in map.nodes.iter().enumerate() {
+            let view = views.get(index).and_then(Option::as_ref);
+            for led in view.iter().flat_map(|view| &view.led) {
+                // A deposed leader may not know it yet.
+                if let Some(leader) = leaders.get_mut(led.place.0 as usize)
+                    && leader.is_none_or(|(_, other)| other.term < led.term)
+                {
+                    *leader = Some((&node.name, led));
+                }
+            }
+            let recovering = view.map(|view| view.recovering);
+            nodes.push(NodeStatus { name: node.name.clone(), up: view.is_some(), recovering });
+        }
+        let places = (map.places.iter().zip(leaders))
+            .filter(|(place, _)| !matches!(place.listing.standing, Standing::Retired { .. }))
+            .map(|(place, leader)| PlaceStatus::new(map, place, leader));
+        Status { nodes, places: places.collect(), totals: Totals::sum(views) }
+    }
+}
+
+impl PlaceStatus {
+    fn new(map: &ClusterMap, place: &PlaceEntry, leader: Option<(&str, &LedPlace)>) -> PlaceStatus {
+        let figure = |pick: fn(&Summary) -> u64| leader.map(|(_, led)| pick(&led.summary));
+        let replicas = place.replicas.iter().filter_map(|node| map.node(*node));
+        PlaceStatus {
+            name: place.listing.name.clone(),
+            leader: leader.map(|(name, _)| name.to_owned()),
+            replicas: replicas.map(|node| node.name.clone()).collect(),
+            agents: figure(|summary| summary.agents),
+            in_doubt: figure(|summary| summary.in_doubt),
+            mailboxes: figure(|summary| summary.mailboxes),
+            servers: figure(|summary| summary.servers),
+            capacity: figure(|summary| summary.capacity),
+            launches_running: figure(|summary| summary.launches_running),
+            launches_waiting: figure(|summary| summary.launches_waiting),
+            rows: figure(|summary| summary.rows),
+        }
+    }
+}
+
+impl Totals {
+    fn sum(views: &[Option<waypoint_node::Status>]) -> Totals {
+        let sum = |pick: fn(&Counters) -> u64| {
+            views.iter().flatten().map(|view| pick(&view.counters)).reduce(u64::saturating_add)
+        };
+        Totals {
+            hops: sum(|counters| counters.hops),
+            refusals: sum(|counters| counters.refusals),
+            code_fetches: sum(|counters| counters.code_fetches),
+            code_bytes: sum(|counters| counters.code_bytes),
+            steps: sum(|counters| counters.steps),
+            elections: sum(|counters| counters.elections),
+            snapshots: sum(|counters| counters.snapshots_installed),
+        }
+    }
 }

@@ -20,7 +20,7 @@ mod limits;
 mod outbound;
 mod outbox;
 mod peers;
-mod socket;
+pub(crate) mod socket;
 #[cfg(test)]
 mod tests;
 

@@ -12,7 +12,7 @@ use super::limits::Limits;
 /// Every lane of every peer may dial at the same moment.
 const LISTEN_BACKLOG: u32 = 4096;
 
-pub(super) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+pub(crate) fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = open(address)?;
     socket.bind(address)?;
     socket.listen(LISTEN_BACKLOG)

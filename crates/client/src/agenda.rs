@@ -1,0 +1,122 @@
+//! Which homes are due for a request, gathered by node so that several share one.
+//!
+//! The first home that is due goes at once. Those that follow within a short pause go together, so
+//! the number of requests depends on the nodes, and not on the homes or on the load.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures_util::stream::{self, BoxStream, StreamExt};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep_until};
+use waypoint_node::NodeId;
+use waypoint_place::PlaceId;
+
+use crate::request::Setback;
+use crate::route::Route;
+use crate::{Client, Result};
+
+/// How many chunks may wait for the caller before the work that makes them is held back.
+const OUTLET_CHUNKS_MAX: usize = 16;
+
+pub struct Agenda {
+    client: Client,
+    /// By home.
+    routes: Vec<Route>,
+    due: BTreeSet<(Instant, PlaceId)>,
+    pause: Duration,
+    paused_until: Instant,
+}
+
+/// The homes that are to be asked through one node.
+#[derive(Default)]
+pub struct Party {
+    pub homes: Vec<PlaceId>,
+    pub patience: Duration,
+}
+
+pub type Outlet<T> = mpsc::Sender<Result<Vec<T>>>;
+
+impl Agenda {
+    pub fn new(client: &Client, pause: Duration) -> Agenda {
+        Agenda {
+            client: client.clone(),
+            routes: client.directory.homes().map(Route::to).collect(),
+            due: BTreeSet::new(),
+            pause,
+            paused_until: Instant::now(),
+        }
+    }
+
+    /// The home must be neither due already nor in a request.
+    pub fn add(&mut self, home: PlaceId) {
+        self.due.insert((Instant::now(), home));
+    }
+
+    /// Like `add`, but after a pause. It fails if the setback is for good.
+    pub fn add_again(&mut self, home: PlaceId, node: NodeId, setback: Setback) -> Result<()> {
+        let pause = self.routes[home.0 as usize].suffer(&self.client, node, setback)?;
+        self.due.insert((Instant::now() + pause, home));
+        Ok(())
+    }
+
+    pub fn succeed(&mut self, home: PlaceId) {
+        self.routes[home.0 as usize].succeed();
+    }
+
+    /// Waits until some homes are due, and takes them. Dropping the future loses nothing.
+    pub async fn next(&mut self) -> BTreeMap<NodeId, Party> {
+        let Some((first, _)) = self.due.first() else { return std::future::pending().await };
+        let start = self.paused_until.max(*first);
+        // Even a sleep that is already over would cost a tick of the timer.
+        if start > Instant::now() {
+            sleep_until(start).await;
+        }
+        let now = Instant::now();
+        self.paused_until = now + self.pause;
+        let mut parties: BTreeMap<NodeId, Party> = BTreeMap::new();
+        while let Some(&(at, home)) = self.due.first()
+            && at <= now
+        {
+            self.due.pop_first();
+            let route = &self.routes[home.0 as usize];
+            let party = parties.entry(route.pick(&self.client)).or_default();
+            party.homes.push(home);
+            party.patience = party.patience.max(route.patience());
+        }
+        parties
+    }
+}
+
+/// Runs `work` as a task for as long as the stream is kept. An error is the stream's last item.
+pub fn produce<T, F>(work: impl FnOnce(Outlet<T>) -> F) -> BoxStream<'static, Result<T>>
+where
+    T: Send + 'static,
+    F: Future<Output = Result<()>> + Send + 'static,
+{
+    let (outlet, chunks) = mpsc::channel(OUTLET_CHUNKS_MAX);
+    let work = work(outlet.clone());
+    let task = tokio::spawn(async move {
+        tokio::select! {
+            () = outlet.closed() => {}
+            result = work => {
+                if let Err(error) = result {
+                    let _ = outlet.send(Err(error)).await;
+                }
+            }
+        }
+    });
+    let chunks = stream::unfold((chunks, task), |(mut chunks, task)| async {
+        let items = match chunks.recv().await {
+            Some(Ok(items)) => items.into_iter().map(Ok).collect(),
+            Some(Err(error)) => vec![Err(error)],
+            None => {
+                // The end of the stream means success, so a task that died must not pass for it.
+                task.await.expect("the stream's task neither panics nor is aborted");
+                return None;
+            }
+        };
+        Some((stream::iter(items), (chunks, task)))
+    });
+    chunks.flatten().fuse().boxed()
+}

@@ -1,0 +1,58 @@
+//! Following one launch, and cancelling or forgetting.
+
+use futures_util::stream::BoxStream;
+use hyper::Method;
+use waypoint_place::LaunchKey;
+
+use crate::agenda::produce;
+use crate::api::{Progress, check_name};
+use crate::request::Request;
+use crate::route::Route;
+use crate::{Client, Result};
+
+impl Client {
+    /// One launch's output as it comes. The last item has its outcome.
+    pub fn follow(&self, batch: &str, id: &str) -> BoxStream<'static, Result<Progress>> {
+        let (client, route) = (self.clone(), self.route_home(batch, id));
+        let request = Request::new(Method::GET, &["batches", batch, "launches", id]);
+        produce(|outlet| async move {
+            let (mut route, mut from) = (route?, 0);
+            loop {
+                let path = format!("{}?from={from}", request.path);
+                let request = Request { path, ..request.clone() };
+                let progress: Progress = client.call(&mut route, &request).await?;
+                from += progress.output.len();
+                let is_last = progress.outcome.is_some();
+                if is_last || !progress.output.is_empty() {
+                    let _ = outlet.send(Ok(vec![progress])).await;
+                }
+                if is_last {
+                    return Ok(());
+                }
+            }
+        })
+    }
+
+    pub async fn cancel(&self, batch: &str, id: Option<&str>) -> Result<()> {
+        check_name("a batch's name", batch)?;
+        let (route, path) = match id {
+            Some(id) => {
+                (self.route_home(batch, id)?, &["batches", batch, "launches", id, "cancel"][..])
+            }
+            None => (Route::anywhere(), &["batches", batch, "cancel"][..]),
+        };
+        self.tell(route, Request::new(Method::POST, path)).await
+    }
+
+    /// While any of the batch runs it fails, and frees nothing.
+    pub async fn forget(&self, batch: &str) -> Result<()> {
+        check_name("a batch's name", batch)?;
+        self.tell(Route::anywhere(), Request::new(Method::DELETE, &["batches", batch])).await
+    }
+
+    fn route_home(&self, batch: &str, id: &str) -> Result<Route> {
+        check_name("a batch's name", batch)?;
+        check_name("a launch's id", id)?;
+        Ok(Route::to(self.directory.home_of(&LaunchKey { batch: batch.into(), id: id.into() })))
+    }
+}

@@ -1,0 +1,214 @@
+//! Carries a request to one node, and remembers which nodes have fallen silent.
+//!
+//! A slow answer says nothing, since the node may be waiting for a place. So a request that is kept
+//! waiting has the node probed on another connection, and is given up only if the probe fails. The
+//! node is then avoided until a later probe succeeds, which keeps a frozen node from costing every
+//! request a timeout.
+
+use std::error::Error as StdError;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use bytes::Bytes;
+use http_body_util::Full;
+use hyper::Method;
+use hyper::header::AUTHORIZATION;
+use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
+use hyper_util::client::legacy::connect::HttpConnector;
+use hyper_util::client::legacy::{self, Client as Http};
+use hyper_util::rt::{TokioExecutor, TokioTimer};
+use tokio::time::{Instant, sleep, timeout};
+use waypoint_config::Cluster;
+use waypoint_node::{ClusterMap, NodeId};
+
+use crate::api::{CLUSTER_HEADER, Code, Problem, Refusal, TIMEOUT_HEADER};
+use crate::error::{Error, Result};
+use crate::request::{Request, Response, Setback};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// Shorter than a node's own, so that a request does not race with the closing of its connection.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+const IDLE_CONNECTIONS_MAX: usize = 64;
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+/// One connection can die while the node lives. It is given up this long after an answer was due.
+const GRACE: Duration = Duration::from_secs(5);
+/// The slowest that a body is expected to travel.
+const BYTES_PER_SECOND_MIN: f64 = 256_000.0;
+
+pub struct Nodes {
+    pub map: ClusterMap,
+    /// It connects directly, whatever proxies the environment names.
+    http: Http<HttpsConnector<HttpConnector>, Full<Bytes>>,
+    cluster: String,
+    authorization: String,
+    /// By node.
+    origins: Vec<String>,
+    health: Vec<Mutex<Health>>,
+}
+
+#[derive(Default)]
+struct Health {
+    is_suspect: bool,
+    is_being_probed: bool,
+    probed_at: Option<Instant>,
+    failed_probes: u64,
+}
+
+impl Nodes {
+    pub fn new(cluster: &Cluster) -> Result<Nodes> {
+        let map = cluster.map().clone();
+        let origin = |node: NodeId| {
+            let scheme = if cluster.http_uses_tls(node) { "https" } else { "http" };
+            let origin = format!("{scheme}://{}", cluster.node(node)?.http_address);
+            match origin.parse::<hyper::Uri>() {
+                Ok(_) => Ok(origin),
+                Err(_) => Err(Error::Directory(format!("{node} cannot be at {origin}"))),
+            }
+        };
+        Ok(Nodes {
+            http: connection_pool(cluster.http_client_tls()?),
+            cluster: cluster.id().to_string(),
+            authorization: format!("Bearer {}", cluster.token()?.expose()),
+            origins: map.node_ids().map(origin).collect::<Result<_>>()?,
+            health: map.node_ids().map(|_| Mutex::default()).collect(),
+            map,
+        })
+    }
+
+    /// Every node, from a random one on.
+    pub fn shuffled(&self) -> impl Iterator<Item = NodeId> + use<> {
+        let count = self.map.nodes.len() as u32;
+        let first = fastrand::u32(..count);
+        (0..count).map(move |step| NodeId((first + step) % count))
+    }
+
+    pub fn seems_alive(self: &Arc<Self>, node: NodeId) -> bool {
+        let is_suspect = self.health(node).is_suspect;
+        if is_suspect {
+            self.probe_if_due(node);
+        }
+        !is_suspect
+    }
+
+    pub fn suspect(&self, node: NodeId) {
+        self.health(node).is_suspect = true;
+    }
+
+    /// `patience` is how long the node may wait for a place.
+    pub async fn send(
+        self: &Arc<Self>,
+        node: NodeId,
+        request: &Request,
+        patience: Duration,
+    ) -> std::result::Result<Response, Setback> {
+        let travel = Duration::from_secs_f64(request.body.len() as f64 / BYTES_PER_SECOND_MIN);
+        // A request may need two commands, one after the other.
+        let longest = 2 * patience + travel + GRACE;
+        tokio::select! {
+            biased;
+            response = self.exchange(node, request, patience) => response,
+            _ = timeout(longest, self.until_a_probe_fails(node)) => {
+                Err(Setback::Silent("it does not answer".to_owned()))
+            }
+        }
+    }
+
+    /// Like `send`, but it waits for ever.
+    pub async fn exchange(
+        &self,
+        node: NodeId,
+        request: &Request,
+        patience: Duration,
+    ) -> std::result::Result<Response, Setback> {
+        let origin = &self.origins[node.0 as usize];
+        let request = hyper::Request::builder()
+            .method(&request.method)
+            .uri(format!("{origin}{}", request.path))
+            .header(AUTHORIZATION, &self.authorization)
+            .header(CLUSTER_HEADER, &self.cluster)
+            .header(TIMEOUT_HEADER, format!("{:.3}", patience.as_secs_f64()))
+            .body(Full::new(request.body.clone()))
+            .map_err(|error| Setback::Refused(Problem::new(Code::Invalid, error.to_string())))?;
+        let response = self.http.request(request).await.map_err(|error| explain(origin, &error))?;
+        let status = response.status();
+        let response = Response::new(response.into_body());
+        if status.is_success() {
+            self.health(node).is_suspect = false;
+            return Ok(response);
+        }
+        Err(match response.whole().await {
+            Ok(Refusal { error }) if error.code == Code::WrongCluster => another_cluster(origin),
+            Ok(Refusal { error }) => Setback::Refused(error),
+            Err(_) => Setback::Silent(format!("something at {origin} says {status}")),
+        })
+    }
+
+    async fn until_a_probe_fails(self: &Arc<Self>, node: NodeId) {
+        let failed_before = self.health(node).failed_probes;
+        loop {
+            sleep(PROBE_INTERVAL).await;
+            if self.health(node).failed_probes > failed_before {
+                return;
+            }
+            self.probe_if_due(node);
+        }
+    }
+
+    fn probe_if_due(self: &Arc<Self>, node: NodeId) {
+        let mut health = self.health(node);
+        let is_due = health.probed_at.is_none_or(|at| at.elapsed() >= PROBE_INTERVAL);
+        if is_due && !health.is_being_probed {
+            (health.is_being_probed, health.probed_at) = (true, Some(Instant::now()));
+            tokio::spawn(self.clone().probe(node));
+        }
+    }
+
+    async fn probe(self: Arc<Self>, node: NodeId) {
+        let request = Request::new(Method::GET, &["health"]);
+        let answer = timeout(PROBE_TIMEOUT, self.exchange(node, &request, PROBE_TIMEOUT)).await;
+        // A refusal is a sign of life, and the next real request will report it.
+        let has_failed = matches!(answer, Err(_) | Ok(Err(Setback::Silent(_))));
+        let mut health = self.health(node);
+        (health.is_being_probed, health.is_suspect) = (false, has_failed);
+        health.failed_probes += u64::from(has_failed);
+    }
+
+    fn health(&self, node: NodeId) -> MutexGuard<'_, Health> {
+        self.health[node.0 as usize].lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+fn connection_pool(tls: rustls::ClientConfig) -> Http<HttpsConnector<HttpConnector>, Full<Bytes>> {
+    let mut tcp = HttpConnector::new();
+    tcp.enforce_http(false);
+    tcp.set_nodelay(true);
+    tcp.set_connect_timeout(Some(CONNECT_TIMEOUT));
+    let connector = HttpsConnectorBuilder::new().with_tls_config(tls).https_or_http();
+    Http::builder(TokioExecutor::new())
+        .pool_timer(TokioTimer::new())
+        .pool_idle_timeout(IDLE_TIMEOUT)
+        .pool_max_idle_per_host(IDLE_CONNECTIONS_MAX)
+        .build(connector.enable_http1().wrap_connector(tcp))
+}
+
+fn explain(origin: &str, error: &legacy::Error) -> Setback {
+    let cause = root_cause(error);
+    match cause.downcast_ref() {
+        Some(rustls::Error::InvalidCertificate(_)) => another_cluster(origin),
+        _ => Setback::Silent(cause.to_string()),
+    }
+}
+
+fn root_cause<'a>(error: &'a (dyn StdError + 'static)) -> &'a (dyn StdError + 'static) {
+    // The `source` of an IO error skips the error that it wraps.
+    match error.downcast_ref().and_then(std::io::Error::get_ref) {
+        Some(wrapped) => root_cause(wrapped),
+        None => error.source().map_or(error, root_cause),
+    }
+}
+
+fn another_cluster(origin: &str) -> Setback {
+    let message = format!("the node at {origin} belongs to another cluster");
+    Setback::Refused(Problem::new(Code::WrongCluster, message))
+}

@@ -1,0 +1,75 @@
+//! A program, and which nodes have been given it. A node keeps an upload only for a while, and not
+//! across a restart, so the client keeps the bytes.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use hyper::Method;
+use tokio::sync::Mutex;
+use waypoint_machine::Module;
+use waypoint_node::NodeId;
+
+use crate::api::{Upload, Uploaded};
+use crate::request::{Request, Setback};
+use crate::route::Route;
+use crate::{Client, Result};
+
+/// A program that a node has accepted. Cheap to clone.
+#[derive(Clone)]
+pub struct Program(Arc<Inner>);
+
+struct Inner {
+    uploaded: Uploaded,
+    upload: Request,
+    /// By node. It is locked during an upload, so that requests that come meanwhile share it.
+    is_at: Vec<Mutex<bool>>,
+}
+
+impl Client {
+    /// Each module comes after those that it depends on: first the prelude, last the main one.
+    pub async fn put_program(&self, modules: &[Module]) -> Result<Program> {
+        let modules = modules.iter().map(|each| BASE64_STANDARD.encode(each.bytes())).collect();
+        let upload = Request::new(Method::POST, &["programs"]).with(&Upload { modules });
+        let uploaded = self.call(&mut Route::anywhere(), &upload).await?;
+        let is_at = self.nodes.map.node_ids().map(|_| Mutex::new(false)).collect();
+        Ok(Program(Arc::new(Inner { uploaded, upload, is_at })))
+    }
+}
+
+impl Program {
+    /// In hexadecimal.
+    pub fn hash(&self) -> &str {
+        &self.0.uploaded.program
+    }
+
+    pub fn has_main(&self) -> bool {
+        self.0.uploaded.has_main
+    }
+
+    pub(crate) async fn make_known_at(
+        &self,
+        client: &Client,
+        node: NodeId,
+        patience: Duration,
+    ) -> std::result::Result<(), Setback> {
+        let is_at = &self.0.is_at[node.0 as usize];
+        let was_under_way = is_at.try_lock().is_err();
+        let mut is_at = is_at.lock().await;
+        if *is_at {
+            return Ok(());
+        }
+        // Or each request in the queue would time out in turn at a frozen node.
+        if was_under_way && !client.nodes.seems_alive(node) {
+            return Err(Setback::Silent("it did not take the program".to_owned()));
+        }
+        let response = client.nodes.send(node, &self.0.upload, patience).await?;
+        response.whole::<Uploaded>().await?;
+        *is_at = true;
+        Ok(())
+    }
+
+    pub(crate) async fn note_unknown_at(&self, node: NodeId) {
+        *self.0.is_at[node.0 as usize].lock().await = false;
+    }
+}

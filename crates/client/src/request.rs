@@ -1,0 +1,121 @@
+//! One request, and reading its response.
+
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use http_body_util::BodyExt;
+use hyper::Method;
+use hyper::body::Incoming;
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::time::timeout;
+
+use crate::api::{Code, Problem};
+
+/// A node sends something at least once a second while a response lasts.
+const SILENCE_MAX: Duration = Duration::from_secs(3);
+
+#[derive(Clone)]
+pub struct Request {
+    pub method: Method,
+    pub path: String,
+    pub body: Bytes,
+}
+
+/// Why one try came to nothing.
+#[derive(Clone, Debug)]
+pub enum Setback {
+    /// The node is dead, frozen or out of reach.
+    Silent(String),
+    Refused(Problem),
+}
+
+/// A successful response whose body is still arriving.
+pub struct Response {
+    body: Incoming,
+    buffer: BytesMut,
+    /// How much of the buffer is known to hold no newline.
+    searched: usize,
+}
+
+impl Request {
+    /// Each segment is escaped, so it can be any name.
+    pub fn new(method: Method, segments: &[&str]) -> Request {
+        let mut path = String::from("/v1");
+        for segment in segments {
+            path.push('/');
+            path.extend(utf8_percent_encode(segment, NON_ALPHANUMERIC));
+        }
+        Request { method, path, body: Bytes::new() }
+    }
+
+    pub fn with(self, body: &impl Serialize) -> Request {
+        let body = serde_json::to_vec(body).expect("the API's types are plain data");
+        Request { body: body.into(), ..self }
+    }
+}
+
+impl Response {
+    pub fn new(body: Incoming) -> Response {
+        Response { body, buffer: BytesMut::new(), searched: 0 }
+    }
+
+    pub async fn whole<T: DeserializeOwned>(mut self) -> Result<T, Setback> {
+        while self.read_more().await? {}
+        decode(&self.buffer)
+    }
+
+    /// The whole lines that have arrived: one at least, unless the response has ended.
+    pub async fn lines<T: DeserializeOwned>(&mut self) -> Result<Vec<T>, Setback> {
+        while self.read_more().await? {
+            let last = memchr::memrchr(b'\n', &self.buffer[self.searched..]);
+            let whole = self.buffer.split_to(last.map_or(0, |last| self.searched + last + 1));
+            self.searched = self.buffer.len();
+            let lines = whole[..].split(|byte| *byte == b'\n').filter(|line| !line.is_empty());
+            let lines = lines.map(decode).collect::<Result<Vec<T>, _>>()?;
+            if !lines.is_empty() {
+                return Ok(lines);
+            }
+        }
+        Ok(Vec::new())
+    }
+
+    async fn read_more(&mut self) -> Result<bool, Setback> {
+        let frame = match timeout(SILENCE_MAX, self.body.frame()).await {
+            Ok(None) => return Ok(false),
+            Ok(Some(Ok(frame))) => frame,
+            Ok(Some(Err(_))) => return Err(Setback::cut_short()),
+            Err(_) => return Err(Setback::Silent("it fell silent".to_owned())),
+        };
+        self.buffer.extend_from_slice(&frame.into_data().unwrap_or_default());
+        Ok(true)
+    }
+}
+
+impl Setback {
+    pub fn cut_short() -> Setback {
+        Setback::Silent("its response was cut short".to_owned())
+    }
+
+    /// No retry would mend a node that breaks the API's rules.
+    pub fn nonsense(what: impl std::fmt::Display) -> Setback {
+        let message = format!("a node's response makes no sense: {what}");
+        Setback::Refused(Problem::new(Code::Internal, message))
+    }
+
+    pub fn code(&self) -> Option<Code> {
+        match self {
+            Setback::Silent(_) => None,
+            Setback::Refused(problem) => Some(problem.code),
+        }
+    }
+
+    pub fn is_transient(&self) -> bool {
+        self.code().is_none_or(|code| code.is_transient() || code == Code::UnknownProgram)
+    }
+}
+
+fn decode<T: DeserializeOwned>(text: &[u8]) -> Result<T, Setback> {
+    serde_json::from_slice(text).map_err(Setback::nonsense)
+}

@@ -1,0 +1,181 @@
+//! Reading a batch's outcomes, each exactly once.
+//!
+//! The client keeps a cursor for each home, and has one long request open at each node for all the
+//! homes that are there. A cursor moves only as its outcomes are handed to the caller. So whatever
+//! is lost with a request is read again by the next, and nothing else is.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures_util::stream::BoxStream;
+use hyper::Method;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use waypoint_node::NodeId;
+use waypoint_place::PlaceId;
+
+use crate::agenda::{Agenda, Outlet, Party, produce};
+use crate::api::{Cursor, ITEMS_MAX, Outcome, Page, Read, Until, check_name};
+use crate::request::{Request, Setback};
+use crate::{Client, Result};
+
+/// Long, because requests last, and homes that failed together should share the next one.
+const GATHER_PAUSE: Duration = Duration::from_millis(100);
+/// Pages that have been read, and wait for the caller.
+const PAGES_WAITING_MAX: usize = 16;
+
+enum News {
+    Page(PlaceId, Page),
+    Setback(PlaceId, NodeId, Setback),
+}
+
+struct Reader {
+    client: Client,
+    batch: String,
+    /// By home.
+    cursors: Vec<u64>,
+    outlet: Outlet<Outcome>,
+}
+
+/// One request, and the homes that it is still reading.
+struct Visit {
+    client: Client,
+    node: NodeId,
+    homes: BTreeSet<PlaceId>,
+    news: mpsc::Sender<News>,
+}
+
+impl Client {
+    /// With `wait`, it ends once every launch that was acknowledged before the call has.
+    pub fn results(&self, batch: &str, wait: bool) -> BoxStream<'static, Result<Outcome>> {
+        produce(|outlet| {
+            let mut reader = Reader::new(self, batch, outlet);
+            async move { reader.read(if wait { Until::Ended } else { Until::Now }).await }
+        })
+    }
+
+    /// Keeps following until `launching` has completed, and then until every launch has ended.
+    pub fn results_while(
+        &self,
+        batch: &str,
+        launching: impl Future<Output = ()> + Send + 'static,
+    ) -> BoxStream<'static, Result<Outcome>> {
+        produce(|outlet| {
+            let mut reader = Reader::new(self, batch, outlet);
+            async move {
+                tokio::select! {
+                    stopped = reader.read(Until::Closed) => stopped?,
+                    () = launching => {}
+                }
+                reader.read(Until::Ended).await
+            }
+        })
+    }
+}
+
+impl Reader {
+    fn new(client: &Client, batch: &str, outlet: Outlet<Outcome>) -> Reader {
+        let cursors = client.directory.homes().map(|_| 0).collect();
+        Reader { client: client.clone(), batch: batch.to_owned(), cursors, outlet }
+    }
+
+    /// Dropping the future ends its requests, and leaves the cursors right.
+    async fn read(&mut self, until: Until) -> Result<()> {
+        check_name("a batch's name", &self.batch)?;
+        let mut agenda = Agenda::new(&self.client, GATHER_PAUSE);
+        self.client.directory.homes().for_each(|home| agenda.add(home));
+        let (news, mut inbox) = mpsc::channel(PAGES_WAITING_MAX);
+        let mut visits = JoinSet::new();
+        let mut unfinished = self.cursors.len();
+        while unfinished > 0 {
+            tokio::select! {
+                parties = agenda.next() => {
+                    while visits.try_join_next().is_some() {}
+                    for (node, party) in parties {
+                        self.visit(node, party, until, &news, &mut visits);
+                    }
+                }
+                Some(news) = inbox.recv() => match news {
+                    News::Setback(home, node, setback) => agenda.add_again(home, node, setback)?,
+                    News::Page(home, page) => {
+                        agenda.succeed(home);
+                        unfinished -= usize::from(page.finished);
+                        self.deliver(home, page.outcomes).await;
+                    }
+                },
+            }
+        }
+        Ok(())
+    }
+
+    fn visit(
+        &self,
+        node: NodeId,
+        party: Party,
+        until: Until,
+        news: &mpsc::Sender<News>,
+        visits: &mut JoinSet<()>,
+    ) {
+        let cursor = |home: &PlaceId| Cursor {
+            home: self.client.directory.name(*home).to_owned(),
+            from: self.cursors[home.0 as usize],
+        };
+        for homes in party.homes.chunks(ITEMS_MAX) {
+            let request = Request::new(Method::POST, &["batches", &self.batch, "pages"])
+                .with(&Read { cursors: homes.iter().map(cursor).collect(), until });
+            let homes = homes.iter().copied().collect();
+            let visit = Visit { client: self.client.clone(), node, homes, news: news.clone() };
+            visits.spawn(visit.run(request, party.patience));
+        }
+    }
+
+    async fn deliver(&mut self, home: PlaceId, outcomes: Vec<Outcome>) {
+        // There must be no wait between moving the cursor and handing over what it passed.
+        if !outcomes.is_empty()
+            && let Ok(room) = self.outlet.reserve().await
+        {
+            self.cursors[home.0 as usize] += outcomes.len() as u64;
+            room.send(Ok(outcomes));
+        }
+    }
+}
+
+impl Visit {
+    /// For each home, the last news is a finished page or a setback.
+    async fn run(mut self, request: Request, patience: Duration) {
+        let setback = self.relay(request, patience).await.err().unwrap_or_else(Setback::cut_short);
+        for home in self.homes {
+            let _ = self.news.send(News::Setback(home, self.node, setback.clone())).await;
+        }
+    }
+
+    async fn relay(
+        &mut self,
+        request: Request,
+        patience: Duration,
+    ) -> std::result::Result<(), Setback> {
+        let mut response = self.client.nodes.send(self.node, &request, patience).await?;
+        loop {
+            let pages: Vec<Page> = response.lines().await?;
+            if pages.is_empty() {
+                return Ok(());
+            }
+            for page in pages {
+                let news = self.interpret(page)?;
+                let _ = self.news.send(news).await;
+            }
+        }
+    }
+
+    fn interpret(&mut self, mut page: Page) -> std::result::Result<News, Setback> {
+        let home = self.client.directory.find(&page.home).filter(|home| self.homes.contains(home));
+        let home = home.ok_or_else(|| Setback::nonsense("a page that was not asked for"))?;
+        if page.finished || page.error.is_some() {
+            self.homes.remove(&home);
+        }
+        Ok(match page.error.take() {
+            Some(problem) => News::Setback(home, self.node, Setback::Refused(problem)),
+            None => News::Page(home, page),
+        })
+    }
+}

@@ -1,0 +1,173 @@
+//! Where and when to try next, and telling the user what the wait is for.
+
+use std::sync::{Mutex, PoisonError};
+use std::time::Duration;
+
+use serde::de::DeserializeOwned;
+use tokio::time::{Instant, sleep};
+use waypoint_node::NodeId;
+use waypoint_place::PlaceId;
+
+use crate::api::Code;
+use crate::request::{Request, Setback};
+use crate::{Client, Result};
+
+const FIRST_PAUSE: Duration = Duration::from_millis(5);
+const PAUSE_MAX: Duration = Duration::from_millis(500);
+/// How long a node may wait for a place. It doubles with each timeout, or a cluster that is merely
+/// slow would never get to answer.
+const FIRST_PATIENCE: Duration = Duration::from_secs(2);
+const PATIENCE_DOUBLINGS_MAX: u32 = 3;
+/// The slowest that a place is expected to make a request's bytes durable.
+const BYTES_PER_SECOND_MIN: f64 = 4e6;
+/// A node that could not reach the place gets another chance after this.
+const DETOUR_TIME: Duration = Duration::from_secs(30);
+const REPORT_AFTER: Duration = Duration::from_secs(1);
+const REPORT_INTERVAL: Duration = Duration::from_secs(3);
+
+/// The tries to reach one place, or with `None` the cluster as a whole.
+pub struct Route {
+    place: Option<PlaceId>,
+    /// How many nodes have been passed over because they could not reach the place, and when last.
+    detour: Option<(usize, Instant)>,
+    /// Since the last success.
+    setbacks: u32,
+    timeouts: u32,
+    held_up_since: Option<Instant>,
+    doublings_max: u32,
+}
+
+pub type Hook = Box<dyn Fn(&str) + Send + Sync>;
+
+pub struct Reporter {
+    hook: Hook,
+    reported_at: Mutex<Option<Instant>>,
+}
+
+impl Route {
+    pub fn to(place: PlaceId) -> Route {
+        Route { place: Some(place), ..Route::anywhere() }
+    }
+
+    pub fn anywhere() -> Route {
+        Route {
+            place: None,
+            detour: None,
+            setbacks: 0,
+            timeouts: 0,
+            held_up_since: None,
+            doublings_max: PATIENCE_DOUBLINGS_MAX,
+        }
+    }
+
+    /// For a request whose answer may be hundreds of megabytes.
+    pub fn for_a_large_answer(self) -> Route {
+        Route { doublings_max: 2 * PATIENCE_DOUBLINGS_MAX, ..self }
+    }
+
+    /// The place's own nodes come first, since one of them leads it. After each round of them comes
+    /// any other node, which may reach what this client cannot.
+    pub fn pick(&self, client: &Client) -> NodeId {
+        let nodes = &client.nodes;
+        let living = self.place.map(|place| client.directory.resolve(place));
+        let replicas = living.map_or(&[][..], |place| nodes.map.replicas(place));
+        let own = replicas.iter().copied().skip(self.passed_over() % (replicas.len() + 1));
+        let alive = own.chain(nodes.shuffled()).find(|node| nodes.seems_alive(*node));
+        alive.or_else(|| nodes.shuffled().next()).expect("a cluster has a node")
+    }
+
+    pub fn patience(&self) -> Duration {
+        FIRST_PATIENCE * (1 << self.timeouts.min(self.doublings_max))
+    }
+
+    pub fn succeed(&mut self) {
+        (self.setbacks, self.timeouts, self.held_up_since) = (0, 0, None);
+    }
+
+    /// Returns how long to pause before the next try, or the error if there should be none.
+    pub fn suffer(&mut self, client: &Client, node: NodeId, setback: Setback) -> Result<Duration> {
+        let is_transient = setback.is_transient();
+        let reason = match setback {
+            Setback::Refused(problem) if !is_transient => return Err(problem.into()),
+            Setback::Refused(problem) => {
+                if problem.code == Code::Unavailable {
+                    self.detour = Some((self.passed_over() + 1, Instant::now()));
+                    self.timeouts = self.timeouts.saturating_add(1);
+                }
+                problem.message
+            }
+            Setback::Silent(reason) => {
+                client.nodes.suspect(node);
+                format!("cannot reach {node}: {reason}")
+            }
+        };
+        self.report(client, &reason);
+        let pause = FIRST_PAUSE.saturating_mul(2u32.saturating_pow(self.setbacks));
+        self.setbacks = self.setbacks.saturating_add(1);
+        Ok(pause.min(PAUSE_MAX))
+    }
+
+    fn passed_over(&self) -> usize {
+        self.detour.filter(|(_, at)| at.elapsed() < DETOUR_TIME).map_or(0, |(count, _)| count)
+    }
+
+    fn report(&mut self, client: &Client, reason: &str) {
+        let held_up_for = self.held_up_since.get_or_insert_with(Instant::now).elapsed();
+        if let Some(reporter) = &client.reporter
+            && (self.timeouts > 0 || held_up_for >= REPORT_AFTER)
+            && reporter.take_turn()
+        {
+            let whom = self.place.map_or("the cluster", |place| client.directory.name(place));
+            (reporter.hook)(&format!("waiting for {whom} ({reason})"));
+        }
+    }
+}
+
+impl Reporter {
+    pub fn new(hook: Hook) -> Reporter {
+        Reporter { hook, reported_at: Mutex::new(None) }
+    }
+
+    /// Hundreds of homes can be held up at once, and one of them speaks for all.
+    fn take_turn(&self) -> bool {
+        let mut reported_at = self.reported_at.lock().unwrap_or_else(PoisonError::into_inner);
+        let is_due = reported_at.is_none_or(|at| at.elapsed() >= REPORT_INTERVAL);
+        if is_due {
+            *reported_at = Some(Instant::now());
+        }
+        is_due
+    }
+}
+
+/// The patience that a request needs on top of its route's, for its size.
+pub fn time_to_store(request: &Request) -> Duration {
+    Duration::from_secs_f64(request.body.len() as f64 / BYTES_PER_SECOND_MIN)
+}
+
+impl Client {
+    /// Tries until it has an answer, or an error that no retry would mend.
+    pub(crate) async fn call<T: DeserializeOwned>(
+        &self,
+        route: &mut Route,
+        request: &Request,
+    ) -> Result<T> {
+        loop {
+            let node = route.pick(self);
+            let patience = route.patience() + time_to_store(request);
+            let trying = async { self.nodes.send(node, request, patience).await?.whole().await };
+            let setback = match trying.await {
+                Ok(answer) => {
+                    route.succeed();
+                    return Ok(answer);
+                }
+                Err(setback) => setback,
+            };
+            sleep(route.suffer(self, node, setback)?).await;
+        }
+    }
+
+    /// A call whose answer says nothing but that it is done.
+    pub(crate) async fn tell(&self, mut route: Route, request: Request) -> Result<()> {
+        self.call::<serde::de::IgnoredAny>(&mut route, &request).await.map(drop)
+    }
+}

@@ -1,0 +1,96 @@
+//! The cluster's status and settings. Status is the one call that does not wait for what is down.
+
+use std::time::Duration;
+
+use futures_util::stream::{self, FuturesUnordered, StreamExt, TryStreamExt};
+use hyper::Method;
+use serde::de::{DeserializeOwned, IgnoredAny};
+use tokio::sync::Mutex;
+use tokio::time::{sleep, timeout};
+use waypoint_node::NodeId;
+
+use crate::api::{Capacity, Status, Usage};
+use crate::request::{Request, Setback};
+use crate::route::Route;
+use crate::{Client, Result};
+
+/// With time to spare for starting and printing, within 5 s.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(4);
+/// For one node's answer. It waits 1.5 s for the others.
+const NODE_TIMEOUT: Duration = Duration::from_millis(2200);
+/// Each time this passes, as many nodes again are tried: 600 within a second.
+const HEDGE_INTERVAL: Duration = Duration::from_millis(100);
+const USAGE_REQUESTS_MAX: usize = 128;
+
+impl Client {
+    /// Answers within 5 s, with `None` for what it cannot reach.
+    pub async fn status(&self) -> Result<Status> {
+        let turn = Mutex::new(());
+        let nodes = self.nodes.shuffled().zip(1u32..);
+        let mut tries: FuturesUnordered<_> =
+            nodes.map(|(node, rank)| self.status_at(node, rank, &turn)).collect();
+        let mut best = Status::gather(&self.nodes.map, &[]);
+        let searching = async {
+            while let Some(status) = tries.try_next().await? {
+                if let Some(status) = status.filter(|status| count_up(status) > count_up(&best)) {
+                    best = status;
+                }
+                // A node that sees only a minority may itself be the one that is cut off.
+                if 2 * count_up(&best) >= best.nodes.len() {
+                    break;
+                }
+            }
+            Ok(())
+        };
+        let searched: Result<()> = timeout(STATUS_TIMEOUT, searching).await.unwrap_or(Ok(()));
+        searched.map(|()| best)
+    }
+
+    /// By node, with `None` for one that does not answer.
+    pub async fn usage(&self) -> Result<Vec<Option<Usage>>> {
+        let asking = stream::iter(self.nodes.map.node_ids()).map(|node| self.ask(node, "usage"));
+        asking.buffered(USAGE_REQUESTS_MAX).try_collect().await
+    }
+
+    /// Returns once every place has shown that it can commit.
+    pub async fn wait_for_service(&self) -> Result<()> {
+        self.tell(Route::anywhere(), Request::new(Method::GET, &["ready"])).await
+    }
+
+    pub async fn set_capacity(&self, place: &str, capacity: u64) -> Result<()> {
+        let route = Route::to(self.find_place(place)?);
+        let request = Request::new(Method::PUT, &["places", place, "capacity"]);
+        self.tell(route, request.with(&Capacity { capacity })).await
+    }
+
+    /// Many nodes may be probed at once, but only one at a time asks all the others.
+    async fn status_at(&self, node: NodeId, rank: u32, turn: &Mutex<()>) -> Result<Option<Status>> {
+        if rank > 1 {
+            sleep(HEDGE_INTERVAL * rank.ilog2()).await;
+        }
+        drop(turn.lock().await);
+        if self.ask::<IgnoredAny>(node, "health").await?.is_none() {
+            return Ok(None);
+        }
+        let _turn = turn.lock().await;
+        self.ask(node, "status").await
+    }
+
+    /// Asks one node, once.
+    async fn ask<T: DeserializeOwned>(&self, node: NodeId, what: &str) -> Result<Option<T>> {
+        let request = Request::new(Method::GET, &[what]);
+        let asking =
+            async { self.nodes.exchange(node, &request, NODE_TIMEOUT).await?.whole().await };
+        match timeout(NODE_TIMEOUT, asking).await {
+            Ok(Ok(answer)) => Ok(Some(answer)),
+            Ok(Err(Setback::Refused(problem))) if !problem.code.is_transient() => {
+                Err(problem.into())
+            }
+            _ => Ok(None),
+        }
+    }
+}
+
+fn count_up(status: &Status) -> usize {
+    status.nodes.iter().filter(|node| node.up).count()
+}

@@ -1,0 +1,221 @@
+//! Tables. A write is numbered in a session of its place, so that it applies once however many
+//! nodes it is sent to.
+
+use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::pin::pin;
+use std::sync::{MutexGuard, PoisonError};
+use std::time::Duration;
+
+use futures_util::stream::{self, BoxStream, FuturesUnordered, Stream, StreamExt, TryStreamExt};
+use hyper::Method;
+use serde_json::value::RawValue;
+use tokio::time::Instant;
+use waypoint_place::PlaceId;
+
+use crate::api::{
+    Answer, Answers, Code, Json, Once, Operation, Problem, Row, Session, Transaction, check_name,
+};
+use crate::request::Request;
+use crate::route::Route;
+use crate::{Client, Error, Result};
+
+/// A place forgets its idlest sessions, and a write in a forgotten one has an unknown fate. So only
+/// a session that was used moments ago is used again.
+const SESSION_IDLE_MAX: Duration = Duration::from_secs(1);
+/// Of rows that `load` has read, and that are not durable yet.
+const LOAD_BYTES_MAX: usize = 64 << 20;
+const LOAD_WRITES_MAX: usize = 128;
+/// A write is full once it has reached either of these.
+const WRITE_ROWS_MAX: usize = 4096;
+const WRITE_BYTES_MAX: usize = 1 << 20;
+const DUMP_SCANS_MAX: usize = 8;
+
+/// The sessions that have no write under way, by place, with each one's next write.
+#[derive(Default)]
+pub struct Sessions(HashMap<PlaceId, Vec<(Once, Instant)>>);
+
+/// The rows that wait to be loaded. A place has one write at a time, which keeps its rows in order.
+#[derive(Default)]
+struct Backlog {
+    /// A place is here while it has rows or a write.
+    queues: BTreeMap<PlaceId, VecDeque<Row>>,
+    /// Those that have rows and no write.
+    ready: VecDeque<PlaceId>,
+    bytes: usize,
+}
+
+impl Client {
+    pub async fn create_table(&self, table: &str) -> Result<()> {
+        check_name("a table's name", table)?;
+        self.tell(Route::anywhere(), Request::new(Method::PUT, &["tables", table])).await
+    }
+
+    /// One atomic step, applied once.
+    pub async fn transact(
+        &self,
+        place: &str,
+        table: &str,
+        operations: Vec<Operation>,
+    ) -> Result<Vec<Answer>> {
+        check_name("a table's name", table)?;
+        let id = self.find_place(place)?;
+        let mut route = Route::to(id).for_a_large_answer();
+        let once = match operations.iter().any(Operation::is_write) {
+            true => Some(self.take_session(id, &mut route).await?),
+            false => None,
+        };
+        let request = Request::new(Method::POST, &["places", place, "tables", table])
+            .with(&Transaction { operations, once });
+        let Answers { answers } = self.call(&mut route, &request).await?;
+        if let Some(once) = once {
+            let next = Once { number: once.number + 1, ..once };
+            self.idle_sessions().0.entry(id).or_default().push((next, Instant::now()));
+        }
+        Ok(answers)
+    }
+
+    pub async fn get(&self, place: &str, table: &str, key: &str) -> Result<Option<Json>> {
+        self.perform(place, table, Operation::Get { key: key.to_owned() }).await
+    }
+
+    pub async fn put(&self, place: &str, table: &str, key: &str, value: Json) -> Result<()> {
+        self.perform(place, table, Operation::Put { key: key.to_owned(), value }).await.map(drop)
+    }
+
+    /// Returns the sum.
+    pub async fn add(&self, place: &str, table: &str, key: &str, amount: Json) -> Result<Json> {
+        let sum = self.perform(place, table, Operation::Add { key: key.to_owned(), amount });
+        sum.await?.ok_or_else(no_answer)
+    }
+
+    pub async fn delete(&self, place: &str, table: &str, key: &str) -> Result<()> {
+        self.perform(place, table, Operation::Delete { key: key.to_owned() }).await.map(drop)
+    }
+
+    /// Returns how many rows it wrote, once all are durable. Of two for one key, the later stands.
+    /// A bad row gives `BadLine`, after all earlier ones are durable.
+    pub async fn load(&self, table: &str, rows: impl Stream<Item = Row>) -> Result<u64> {
+        check_name("a table's name", table)?;
+        let mut rows = pin!(rows);
+        let (mut backlog, mut writes) = (Backlog::default(), FuturesUnordered::new());
+        // How the input ended, once it has.
+        let (mut number, mut ending) = (0, None);
+        loop {
+            while writes.len() < LOAD_WRITES_MAX
+                && let Some((place, rows)) = backlog.take_write()
+            {
+                writes.push(self.write_rows(place, table, rows));
+            }
+            if let Some(ending) = ending.take_if(|_| writes.is_empty()) {
+                return ending;
+            }
+            tokio::select! {
+                Some(written) = writes.next() => {
+                    let (place, bytes) = written?;
+                    backlog.end_write(place, bytes);
+                }
+                row = rows.next(), if ending.is_none() && backlog.bytes < LOAD_BYTES_MAX => {
+                    let Some(row) = row else {
+                        ending = Some(Ok(number));
+                        continue;
+                    };
+                    number += 1;
+                    match row.check().and_then(|()| self.find_place(&row.place)) {
+                        Ok(place) => backlog.push(place, row),
+                        Err(problem) => ending = Some(Err(Error::BadLine { number, problem })),
+                    }
+                }
+            }
+        }
+    }
+
+    /// Place by place, in key order. Each place's rows come from one scan, and so are consistent.
+    pub fn dump(&self, table: &str, place: Option<&str>) -> BoxStream<'static, Result<Row>> {
+        let places = place.map_or_else(|| self.places(), |place| vec![place.to_owned()]);
+        let (client, table) = (self.clone(), table.to_owned());
+        let scans =
+            stream::iter(places).map(move |place| client.clone().scan(place, table.clone()));
+        scans.buffered(DUMP_SCANS_MAX).map_ok(stream::iter).try_flatten().boxed()
+    }
+
+    async fn scan(self, place: String, table: String) -> Result<impl Iterator<Item = Result<Row>>> {
+        let everything = Operation::Scan { prefix: String::new(), after: None, limit: None };
+        let pairs = self.perform(&place, &table, everything).await?.ok_or_else(no_answer)?;
+        let pairs: Vec<(String, Box<RawValue>)> = pairs.decode().map_err(|_| no_answer())?;
+        let row =
+            move |(key, raw)| Ok(Row { place: place.clone(), key, value: Json::unchecked(raw) });
+        Ok(pairs.into_iter().map(row))
+    }
+
+    /// Returns the place, and the size of the rows.
+    async fn write_rows(
+        &self,
+        id: PlaceId,
+        table: &str,
+        rows: Vec<Row>,
+    ) -> Result<(PlaceId, usize)> {
+        let bytes = rows.iter().map(row_bytes).sum();
+        let puts = rows.into_iter().map(|Row { key, value, .. }| Operation::Put { key, value });
+        self.transact(self.directory.name(id), table, puts.collect()).await.map(|_| (id, bytes))
+    }
+
+    async fn perform(&self, place: &str, table: &str, what: Operation) -> Result<Option<Json>> {
+        Ok(self.transact(place, table, vec![what]).await?.pop().ok_or_else(no_answer)?.value)
+    }
+
+    async fn take_session(&self, place: PlaceId, route: &mut Route) -> Result<Once> {
+        let idle = self.idle_sessions().0.get_mut(&place).and_then(Vec::pop);
+        if let Some((once, _)) = idle.filter(|(_, since)| since.elapsed() < SESSION_IDLE_MAX) {
+            return Ok(once);
+        }
+        let path = ["places", self.directory.name(place), "sessions"];
+        let Session { session } = self.call(route, &Request::new(Method::POST, &path)).await?;
+        Ok(Once { session, number: 1 })
+    }
+
+    fn idle_sessions(&self) -> MutexGuard<'_, Sessions> {
+        self.sessions.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl Backlog {
+    fn push(&mut self, place: PlaceId, row: Row) {
+        self.bytes += row_bytes(&row);
+        let queue = self.queues.entry(place).or_insert_with(|| {
+            self.ready.push_back(place);
+            VecDeque::new()
+        });
+        queue.push_back(row);
+    }
+
+    fn take_write(&mut self) -> Option<(PlaceId, Vec<Row>)> {
+        let place = self.ready.pop_front()?;
+        let queue = self.queues.get_mut(&place)?;
+        let (mut rows, mut bytes) = (Vec::new(), 0);
+        while rows.len() < WRITE_ROWS_MAX
+            && bytes < WRITE_BYTES_MAX
+            && let Some(row) = queue.pop_front()
+        {
+            bytes += row_bytes(&row);
+            rows.push(row);
+        }
+        Some((place, rows))
+    }
+
+    fn end_write(&mut self, place: PlaceId, bytes: usize) {
+        self.bytes -= bytes;
+        if self.queues.get(&place).is_some_and(VecDeque::is_empty) {
+            self.queues.remove(&place);
+        } else {
+            self.ready.push_back(place);
+        }
+    }
+}
+
+fn row_bytes(row: &Row) -> usize {
+    size_of::<Row>() + row.size_bytes()
+}
+
+fn no_answer() -> Error {
+    Problem::new(Code::Internal, "a node's answer to a table operation makes no sense").into()
+}

@@ -1,0 +1,40 @@
+//! Cancelling and forgetting a whole batch. Every place is told, and may be told again.
+
+use axum::extract::Path;
+use waypoint_client::api::{Code, Problem};
+use waypoint_place::{Command, Name, Reply};
+
+use super::body::done;
+use super::gateway::{Call, batch_name, unexpected};
+use super::guard::Answered;
+use super::results::count_command;
+
+pub async fn cancel(call: Call, Path(batch): Path<String>) -> Answered {
+    call.tell_everywhere(Command::CancelBatch(batch_name(&batch)?)).await?;
+    Ok(done())
+}
+
+/// Each place would refuse for itself, but the others would have freed their outcomes by then. So
+/// all are asked first.
+pub async fn forget(call: Call, Path(batch): Path<String>) -> Answered {
+    let batch = batch_name(&batch)?;
+    let running = count_running(&call, &batch).await?;
+    if running > 0 {
+        let message = format!("the batch `{batch}` is still running ({running} of its launches)");
+        return Err(Problem::new(Code::StillRunning, message).into());
+    }
+    call.tell_everywhere(Command::Forget(batch)).await?;
+    Ok(done())
+}
+
+async fn count_running(call: &Call, batch: &Name) -> Result<u64, Problem> {
+    let replies = call.ask_each(call.directory().homes().collect(), count_command(batch)).await?;
+    let running = replies.into_iter().map(|reply| match reply {
+        Ok(Reply::Results(results)) => Ok(results.running),
+        Ok(_) => Err(unexpected()),
+        // An earlier try got as far as this home.
+        Err(problem) if problem.code == Code::Forgotten => Ok(0),
+        Err(problem) => Err(problem),
+    });
+    running.sum()
+}

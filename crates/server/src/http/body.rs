@@ -1,0 +1,132 @@
+//! Bodies: reading them within bounds, and writing them whole or a line at a time.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::{Body, Bytes, HttpBody};
+use axum::extract::{FromRequest, Request};
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use futures_util::{FutureExt, Stream, StreamExt, stream};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::timeout;
+use waypoint_client::api::{BODY_BYTES_MAX, Code, ITEMS_MAX, Problem, parse_object};
+
+use super::gateway::Gateway;
+use super::guard::Refused;
+
+pub const JSON: &str = "application/json";
+const JSON_LINES: &str = "application/x-ndjson";
+
+/// A sender that stalls for this long loses the room that was kept for it.
+const STALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// Work on more than this leaves the threads that also carry the peers' heartbeats.
+const INLINE_BYTES_MAX: usize = 256 << 10;
+/// A stream with nothing to say sends an empty line so often, to show that the node is not frozen.
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+/// Lines that are ready together are written together, up to about this size.
+const CHUNK_BYTES: usize = 64 << 10;
+
+/// A request's body, whatever its `Content-Type` says: `curl -d` says that it is a form.
+pub struct Payload {
+    pub bytes: Bytes,
+    /// Its share of the gateway's memory. Keep it for as long as anything made from the bytes.
+    pub room: OwnedSemaphorePermit,
+}
+
+impl FromRequest<Arc<Gateway>> for Payload {
+    type Rejection = Refused;
+
+    async fn from_request(request: Request, gateway: &Arc<Gateway>) -> Result<Payload, Refused> {
+        let body = request.into_body();
+        let size = body.size_hint().exact().unwrap_or(BODY_BYTES_MAX as u64);
+        if size > BODY_BYTES_MAX as u64 {
+            return Err(too_large().into());
+        }
+        let room = gateway.body_room.clone().acquire_many_owned(size as u32).await;
+        Ok(Payload { bytes: read(body).await?, room: room.expect("the room is never closed") })
+    }
+}
+
+impl Payload {
+    pub async fn parse<T: DeserializeOwned + Send + 'static>(&mut self) -> Result<T, Problem> {
+        let bytes = std::mem::take(&mut self.bytes);
+        in_proportion(bytes.len(), move || parse_object(&bytes)).await
+    }
+}
+
+async fn read(body: Body) -> Result<Bytes, Problem> {
+    let mut bytes = Vec::with_capacity(body.size_hint().lower() as usize);
+    let mut chunks = body.into_data_stream();
+    loop {
+        match timeout(STALL_TIMEOUT, chunks.next()).await {
+            Ok(None) => return Ok(bytes.into()),
+            Ok(Some(Ok(chunk))) if bytes.len() + chunk.len() > BODY_BYTES_MAX => {
+                return Err(too_large());
+            }
+            Ok(Some(Ok(chunk))) => bytes.extend_from_slice(&chunk),
+            _ => return Err(Problem::new(Code::Unavailable, "the request's body was cut short")),
+        }
+    }
+}
+
+fn too_large() -> Problem {
+    Problem::new(Code::TooLarge, format!("a body may have {BODY_BYTES_MAX} bytes at most"))
+}
+
+pub fn check_count(what: &str, count: usize) -> Result<(), Problem> {
+    let message = || format!("a request may have {ITEMS_MAX} {what} at most, not {count}");
+    (count <= ITEMS_MAX).then_some(()).ok_or_else(|| Problem::new(Code::TooLarge, message()))
+}
+
+/// Does work whose time is in proportion to `bytes`: here if that is little, or else on a thread.
+pub async fn in_proportion<T: Send + 'static>(
+    bytes: usize,
+    work: impl FnOnce() -> Result<T, Problem> + Send + 'static,
+) -> Result<T, Problem> {
+    if bytes <= INLINE_BYTES_MAX { work() } else { on_a_thread(work).await }
+}
+
+pub async fn on_a_thread<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T, Problem> + Send + 'static,
+) -> Result<T, Problem> {
+    let done = tokio::task::spawn_blocking(work).await;
+    // A node that is stopping drops the work, and the client should then ask another.
+    done.map_err(|error| {
+        let code = if error.is_cancelled() { Code::Unavailable } else { Code::Internal };
+        Problem::new(code, error.to_string())
+    })?
+}
+
+pub fn line(value: &impl Serialize) -> Vec<u8> {
+    let mut line = serde_json::to_vec(value).expect("the API's types are plain data");
+    line.push(b'\n');
+    line
+}
+
+pub fn json(value: &impl Serialize) -> Response {
+    ([(CONTENT_TYPE, JSON)], line(value)).into_response()
+}
+
+pub fn done() -> Response {
+    json(&serde_json::Map::new())
+}
+
+/// The stream is polled only as fast as the client reads, and dropped when the client hangs up.
+pub fn lines(lines: impl Stream<Item = Vec<u8>> + Send + 'static) -> Response {
+    let chunks = stream::unfold(Box::pin(lines.fuse()), |mut lines| async move {
+        let heartbeat = |_| Some(b"\n".to_vec());
+        let mut chunk =
+            timeout(HEARTBEAT_INTERVAL, lines.next()).await.unwrap_or_else(heartbeat)?;
+        while chunk.len() < CHUNK_BYTES
+            && let Some(Some(line)) = lines.next().now_or_never()
+        {
+            chunk.extend_from_slice(&line);
+        }
+        Some((Ok::<_, Infallible>(chunk), lines))
+    });
+    ([(CONTENT_TYPE, JSON_LINES)], Body::from_stream(chunks)).into_response()
+}

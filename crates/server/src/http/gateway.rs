@@ -1,0 +1,180 @@
+//! Asking places on a client's behalf, for as long as the client is willing to wait.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::FromRequestParts;
+use axum::http::request::Parts;
+use futures_util::future::join_all;
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+use waypoint_client::api::{Code, Problem, TIMEOUT_HEADER, check_name};
+use waypoint_config::{ClusterId, Token};
+use waypoint_node::{NodeId, Request, Response};
+use waypoint_place::{Command, Directory, LaunchKey, Name, PlaceId, Rejection, Reply};
+
+use super::guard::Refused;
+use crate::NodeHandle;
+
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
+const TIMEOUT_MAX: Duration = Duration::from_secs(600);
+/// Of all the request bodies under way. Beyond it, the next is not read yet.
+const BODIES_BYTES_MAX: usize = 256 << 20;
+const BUSY_PAUSE: Duration = Duration::from_millis(20);
+/// Of the places that a message names.
+const NAMES_SHOWN_MAX: usize = 5;
+
+/// What all requests share.
+pub struct Gateway {
+    pub cluster: String,
+    pub me: NodeId,
+    pub token: Token,
+    pub node: NodeHandle,
+    pub directory: Directory,
+    pub body_room: Arc<Semaphore>,
+    /// One program is compiled at a time, since each may use a whole budget.
+    pub compiler: Arc<Semaphore>,
+}
+
+impl Gateway {
+    pub fn new(cluster: ClusterId, token: Token, node: NodeHandle) -> Gateway {
+        Gateway {
+            cluster: cluster.to_string(),
+            me: node.id(),
+            token,
+            directory: node.map().directory(),
+            node,
+            body_room: Arc::new(Semaphore::new(BODIES_BYTES_MAX)),
+            compiler: Arc::new(Semaphore::new(1)),
+        }
+    }
+}
+
+/// One request's way to the places. Cheap to clone.
+#[derive(Clone)]
+pub struct Call {
+    pub gateway: Arc<Gateway>,
+    /// For each command.
+    pub timeout: Duration,
+}
+
+impl FromRequestParts<Arc<Gateway>> for Call {
+    type Rejection = Refused;
+
+    async fn from_request_parts(head: &mut Parts, gateway: &Arc<Gateway>) -> Result<Call, Refused> {
+        let Some(given) = head.headers.get(TIMEOUT_HEADER) else {
+            return Ok(Call { gateway: gateway.clone(), timeout: DEFAULT_TIMEOUT });
+        };
+        let seconds = given.to_str().ok().and_then(|text| text.parse().ok());
+        let timeout = seconds
+            .and_then(|seconds| Duration::try_from_secs_f64(seconds).ok())
+            .ok_or_else(|| Problem::new(Code::Invalid, "`Waypoint-Timeout` must be seconds"))?;
+        Ok(Call { gateway: gateway.clone(), timeout: timeout.min(TIMEOUT_MAX) })
+    }
+}
+
+impl Call {
+    pub fn directory(&self) -> &Directory {
+        &self.gateway.directory
+    }
+
+    pub fn place(&self, name: &str) -> Result<PlaceId, Problem> {
+        self.directory().find(name).ok_or_else(|| Problem::no_such_place(name))
+    }
+
+    /// The same call, for a command that the place may hold back while it waits for news.
+    pub fn watching(&self) -> Call {
+        Call { gateway: self.gateway.clone(), timeout: self.timeout + Duration::from_secs(1) }
+    }
+
+    /// Tries again while the place is busy.
+    pub async fn ask(&self, place: PlaceId, command: Command) -> Result<Reply, Problem> {
+        let asking = async {
+            loop {
+                match self.send(place, command.clone()).await {
+                    Err(problem) if problem.code == Code::Busy => sleep(BUSY_PAUSE).await,
+                    answered => return answered,
+                }
+            }
+        };
+        timeout(self.timeout, asking).await.map_err(|_| self.unavailable(&[place]))?
+    }
+
+    /// Passes `busy` on, so that the client slows down.
+    pub async fn ask_once(&self, place: PlaceId, command: Command) -> Result<Reply, Problem> {
+        let answered = timeout(self.timeout, self.send(place, command)).await;
+        answered.map_err(|_| self.unavailable(&[place]))?
+    }
+
+    /// Asks all at once. If any is silent, the error names them together.
+    pub async fn ask_each(
+        &self,
+        places: Vec<PlaceId>,
+        command: Command,
+    ) -> Result<Vec<Result<Reply, Problem>>, Problem> {
+        let replies = join_all(places.iter().map(|place| self.ask(*place, command.clone()))).await;
+        let is_silent = |reply: &Result<_, Problem>| {
+            reply.as_ref().is_err_and(|problem| problem.code == Code::Unavailable)
+        };
+        let silent = places.iter().zip(&replies).filter(|(_, reply)| is_silent(reply));
+        let silent: Vec<PlaceId> = silent.map(|(place, _)| *place).collect();
+        if silent.is_empty() { Ok(replies) } else { Err(self.unavailable(&silent)) }
+    }
+
+    /// Succeeds once every place that has replicas has obeyed.
+    pub async fn tell_everywhere(&self, command: Command) -> Result<(), Problem> {
+        let replies = self.ask_each(self.directory().living().collect(), command).await?;
+        replies.into_iter().try_for_each(|reply| reply.map(drop))
+    }
+
+    async fn send(&self, place: PlaceId, command: Command) -> Result<Reply, Problem> {
+        let name = self.directory().name(place);
+        match self.gateway.node.request(Request::Command { place, command }).await {
+            Response::Reply(Reply::Rejected(rejection)) => Err(rejected(name, rejection)),
+            Response::Reply(reply) => Ok(reply),
+            Response::UnknownPlace => Err(Problem::no_such_place(name)),
+            Response::UnknownProgram(program) => {
+                let message = format!("{} does not have the program {program}", self.gateway.me);
+                Err(Problem::new(Code::UnknownProgram, message))
+            }
+            Response::Unreachable => Err(self.unavailable(&[place])),
+            _ => Err(unexpected()),
+        }
+    }
+
+    fn unavailable(&self, places: &[PlaceId]) -> Problem {
+        let shown = places.iter().take(NAMES_SHOWN_MAX).map(|place| self.directory().name(*place));
+        let mut names = shown.collect::<Vec<_>>().join(", ");
+        if places.len() > NAMES_SHOWN_MAX {
+            names += &format!(" and {} more", places.len() - NAMES_SHOWN_MAX);
+        }
+        Problem::new(Code::Unavailable, format!("{} has no answer from {names}", self.gateway.me))
+    }
+}
+
+fn rejected(place: &str, rejection: Rejection) -> Problem {
+    let code = match rejection {
+        Rejection::Busy => return Problem::new(Code::Busy, format!("{place} is busy")),
+        Rejection::NoSuchTable(_) => Code::NoSuchTable,
+        Rejection::NoSuchLaunch => return Problem::new(Code::NoSuchLaunch, rejection.to_string()),
+        Rejection::Forgotten(_) => return Problem::new(Code::Forgotten, rejection.to_string()),
+        Rejection::StillRunning(_) => Code::StillRunning,
+        Rejection::SessionExpired => Code::SessionExpired,
+        Rejection::Superseded => Code::Superseded,
+        Rejection::Invalid(_) => Code::Invalid,
+    };
+    Problem::new(code, format!("{place}: {rejection}"))
+}
+
+pub fn unexpected() -> Problem {
+    Problem::new(Code::Internal, "a reply was of the wrong kind")
+}
+
+pub fn batch_name(name: &str) -> Result<Name, Problem> {
+    check_name("a batch's name", name).map(|()| name.into())
+}
+
+pub fn launch_key(batch: &str, id: &str) -> Result<LaunchKey, Problem> {
+    check_name("a launch's id", id)?;
+    Ok(LaunchKey { batch: batch_name(batch)?, id: id.into() })
+}

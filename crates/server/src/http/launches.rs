@@ -1,0 +1,103 @@
+//! Launching in bulk, and following or cancelling one launch.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use axum::extract::{Path, Query};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use serde::Deserialize;
+use waypoint_client::api::{self, Launches, Problem, Progress, Verdict};
+use waypoint_place::{Command, LaunchKey, Limits, Name, NewLaunch, Reply, Terms};
+
+use super::body::{Payload, check_count, done, json, line, lines};
+use super::gateway::{Call, batch_name, launch_key, unexpected};
+use super::guard::Answered;
+use super::{outcomes, programs};
+
+/// The first launch of a request with some id. Commands can overtake each other, so later ones with
+/// that id are never sent: they share its verdict.
+struct Distinct {
+    launch: NewLaunch,
+    positions: Vec<usize>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Position {
+    #[serde(default)]
+    from: u64,
+}
+
+/// Every launch is checked before any is sent, so a request that is refused has done nothing.
+pub async fn launch(call: Call, Path(batch): Path<String>, mut payload: Payload) -> Answered {
+    let distinct = prepare(&call, batch_name(&batch)?, payload.parse().await?)?;
+    let verdicts: FuturesUnordered<_> =
+        distinct.into_iter().map(|each| send(call.clone(), each)).collect();
+    Ok(lines(verdicts.inspect(move |_| {
+        let _kept = &payload.room;
+    })))
+}
+
+pub async fn follow(
+    call: Call,
+    Path((batch, id)): Path<(String, String)>,
+    Query(Position { from }): Query<Position>,
+) -> Answered {
+    let launch = launch_key(&batch, &id)?;
+    let home = call.directory().home_of(&launch);
+    let reply = call.watching().ask(home, Command::Follow { launch, from }).await?;
+    let Reply::Progress { output, outcome } = reply else { return Err(unexpected().into()) };
+    if output.is_empty() && outcome.is_none() {
+        // A leader that has been cut off would say "no news" for ever.
+        call.ask(home, Command::Ping).await?;
+    }
+    let outcome = outcome.map(|outcome| outcomes::publish(call.directory(), &outcome));
+    Ok(json(&Progress { output, outcome: outcome.transpose()? }))
+}
+
+pub async fn cancel(call: Call, Path((batch, id)): Path<(String, String)>) -> Answered {
+    let launch = launch_key(&batch, &id)?;
+    call.ask(call.directory().home_of(&launch), Command::Cancel(launch)).await?;
+    Ok(done())
+}
+
+fn prepare(call: &Call, batch: Name, request: Launches) -> Result<Vec<Distinct>, Problem> {
+    check_count("launches", request.launches.len())?;
+    let (program, limits) = (programs::parse_hash(&request.program)?, limits(request.limits));
+    let mut distinct: Vec<Distinct> = Vec::with_capacity(request.launches.len());
+    let mut by_id: HashMap<Name, usize> = HashMap::with_capacity(request.launches.len());
+    for (position, launch) in request.launches.into_iter().enumerate() {
+        let start = launch.check().and_then(|()| call.place(&launch.place)).map_err(|problem| {
+            Problem { message: format!("launch {position}: {problem}"), ..problem }
+        })?;
+        let key = LaunchKey { batch: batch.clone(), id: launch.id.into() };
+        let first = *by_id.entry(key.id.clone()).or_insert(distinct.len());
+        if first == distinct.len() {
+            let terms = Arc::new(Terms { launch: key, program, limits, tables: None });
+            let launch = NewLaunch { terms, start, arguments: launch.args.into_text().into() };
+            distinct.push(Distinct { launch, positions: Vec::new() });
+        }
+        distinct[first].positions.push(position);
+    }
+    Ok(distinct)
+}
+
+/// Returns the lines of its verdicts.
+async fn send(call: Call, Distinct { launch, positions }: Distinct) -> Vec<u8> {
+    let id = launch.terms.launch.id.to_string();
+    let home = call.directory().home_of(&launch.terms.launch);
+    let error = call.ask_once(home, Command::Launch(launch)).await.err();
+    let verdict = |index| line(&Verdict { index, id: id.clone(), error: error.clone() });
+    positions.into_iter().flat_map(verdict).collect()
+}
+
+fn limits(given: api::Limits) -> Limits {
+    let default = Limits::default();
+    Limits {
+        fuel: given.fuel.unwrap_or(default.fuel),
+        memory_bytes: given.memory_bytes.unwrap_or(default.memory_bytes),
+        children: given.children.unwrap_or(default.children),
+        mailbox: given.mailbox.unwrap_or(default.mailbox),
+    }
+}

@@ -1,0 +1,66 @@
+//! Giving this node a program, compiled or as source. Others fetch it when they need it.
+
+use axum::body::Bytes;
+use axum::extract::Path;
+use base64::prelude::{BASE64_STANDARD, Engine};
+use waypoint_client::api::{Code, Problem, Upload, Uploaded, check_name};
+use waypoint_compiler::Sources;
+use waypoint_machine::{Budget, Manifest, Module, ProgramHash};
+use waypoint_node::{Request, Response};
+
+use super::body::{Payload, check_count, in_proportion, json, on_a_thread};
+use super::gateway::{Call, unexpected};
+use super::guard::Answered;
+
+pub async fn upload(call: Call, mut payload: Payload) -> Answered {
+    let size = payload.bytes.len();
+    let Upload { modules } = payload.parse().await?;
+    check_count("modules", modules.len())?;
+    let modules = in_proportion(size, move || modules.iter().map(|text| decode(text)).collect());
+    store(&call, modules.await?).await
+}
+
+/// For a program of one file, so that `curl` alone can launch agents.
+pub async fn compile(call: Call, Path(file): Path<String>, payload: Payload) -> Answered {
+    check_name("a file's name", &file)?;
+    let turn = call.gateway.compiler.clone().acquire_owned().await;
+    let built = on_a_thread(move || {
+        let _turn = turn;
+        let source = str::from_utf8(&payload.bytes).map_err(invalid)?;
+        waypoint_compiler::build(&Sources::single(&file, source), Budget::default())
+            .map_err(invalid)
+    });
+    store(&call, built.await?.modules).await
+}
+
+pub fn parse_hash(text: &str) -> Result<ProgramHash, Problem> {
+    let hash = blake3::Hash::from_hex(text);
+    let hash = hash.map_err(|_| invalid("`program` must be 64 hexadecimal digits"))?;
+    Ok(ProgramHash(hash.into()))
+}
+
+async fn store(call: &Call, modules: Vec<Module>) -> Answered {
+    let manifest = Manifest { modules: modules.iter().map(Module::hash).collect() };
+    let modules = modules.iter().map(|module| module.bytes().clone()).collect();
+    match call.gateway.node.request(Request::PutProgram { manifest, modules }).await {
+        Response::ProgramStored { program, has_main } => {
+            let program = blake3::Hash::from(program.0).to_string();
+            Ok(json(&Uploaded { program, has_main }))
+        }
+        Response::InvalidProgram(reason) => Err(invalid(reason).into()),
+        // Any other means that the node is stopping, or has too many requests.
+        Response::Unreachable | Response::Reply(_) => {
+            Err(Problem::new(Code::Unavailable, "the node cannot take a program now").into())
+        }
+        _ => Err(unexpected().into()),
+    }
+}
+
+fn decode(text: &str) -> Result<Module, Problem> {
+    let bytes = BASE64_STANDARD.decode(text).map_err(invalid)?;
+    Module::from_bytes(Bytes::from(bytes)).map_err(invalid)
+}
+
+fn invalid(reason: impl ToString) -> Problem {
+    Problem::new(Code::Invalid, reason.to_string())
+}

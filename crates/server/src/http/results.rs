@@ -1,0 +1,176 @@
+//! Streaming a batch's outcomes from many homes at once.
+//!
+//! A home's outcomes only ever grow, and in the same order at every replica. So a position is a
+//! cursor that is good at any node, and reading outcomes needs no quorum. Only "there are no more"
+//! must be current. A home that is followed therefore costs one quorum read at the start, one at
+//! the end, and one now and then while it is silent.
+
+use std::sync::Arc;
+
+use axum::extract::{Path, Query};
+use futures_util::{Stream, StreamExt, stream};
+use serde::Deserialize;
+use tokio::sync::Semaphore;
+use waypoint_client::api::{self, Cursor, Page, Problem, Read, Refusal, Until};
+use waypoint_place::{Command, Name, PlaceId, Reply, Results};
+
+use super::body::{Payload, check_count, line, lines};
+use super::gateway::{Call, batch_name, unexpected};
+use super::guard::Answered;
+use super::outcomes;
+
+/// Pages of a backlog that one request fetches at a time. Each has about 1 MiB.
+const BACKLOG_PAGES_MAX: usize = 16;
+/// After this many polls without news, the home must show that its leader has not been cut off.
+const SILENT_POLLS_MAX: u32 = 8;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Options {
+    #[serde(default)]
+    wait: bool,
+}
+
+/// Reads one home.
+struct Reader {
+    call: Call,
+    backlog_pages: Arc<Semaphore>,
+    batch: Name,
+    home: PlaceId,
+    until: Until,
+    from: u64,
+    /// How many outcomes the home is known to have.
+    ended: u64,
+    next: Next,
+    silent_polls: u32,
+}
+
+/// What a reader does once it has no backlog.
+#[derive(Clone, Copy, PartialEq)]
+enum Next {
+    Count,
+    Poll,
+    Finish,
+}
+
+/// Pages, for a client that keeps cursors.
+pub async fn pages(call: Call, Path(batch): Path<String>, mut payload: Payload) -> Answered {
+    let Read { cursors, until } = payload.parse().await?;
+    check_count("cursors", cursors.len())?;
+    let find = |Cursor { home, from }| match call.place(&home)? {
+        place if call.directory().homes().any(|home| home == place) => Ok((place, from)),
+        _ => Err(Problem::new(api::Code::Invalid, format!("{home} is not a home"))),
+    };
+    let cursors = cursors.into_iter().map(find).collect::<Result<_, _>>()?;
+    Ok(lines(read(call, batch_name(&batch)?, cursors, until).map(|page| line(&page))))
+}
+
+/// Bare outcomes from every home, for `curl`. An error is the last line.
+pub async fn all(call: Call, Path(batch): Path<String>, options: Query<Options>) -> Answered {
+    let until = if options.wait { Until::Ended } else { Until::Now };
+    let cursors = call.directory().homes().map(|home| (home, 0)).collect();
+    let pages = read(call, batch_name(&batch)?, cursors, until);
+    Ok(lines(stream::unfold(Some(pages), |pages| async {
+        let mut pages = pages?;
+        let page = pages.next().await?;
+        Some(match page.error {
+            Some(error) => (line(&Refusal { error }), None),
+            None => (page.outcomes.iter().flat_map(line).collect(), Some(pages)),
+        })
+    })))
+}
+
+/// Asks for a home's current counts, and none of its outcomes.
+pub fn count_command(batch: &Name) -> Command {
+    Command::Results { batch: batch.clone(), from: u64::MAX, wait: false }
+}
+
+fn read(
+    call: Call,
+    batch: Name,
+    cursors: Vec<(PlaceId, u64)>,
+    until: Until,
+) -> impl Stream<Item = Page> + Unpin + Send {
+    let backlog_pages = Arc::new(Semaphore::new(BACKLOG_PAGES_MAX));
+    stream::select_all(cursors.into_iter().map(|(home, from)| {
+        let reader = Reader {
+            call: call.clone(),
+            backlog_pages: backlog_pages.clone(),
+            batch: batch.clone(),
+            home,
+            until,
+            from,
+            ended: 0,
+            next: Next::Count,
+            silent_polls: 0,
+        };
+        reader.into_pages().boxed()
+    }))
+}
+
+impl Reader {
+    fn into_pages(self) -> impl Stream<Item = Page> {
+        stream::unfold(Some(self), |reader| async {
+            let mut reader = reader?;
+            let home = reader.call.directory().name(reader.home).to_owned();
+            let mut page = Page { home, from: reader.from, ..Page::default() };
+            match reader.step().await {
+                Ok(outcomes) => (page.outcomes, page.finished) = (outcomes, reader.is_finished()),
+                Err(problem) => page.error = Some(problem),
+            }
+            let goes_on = !page.finished && page.error.is_none();
+            Some((page, goes_on.then_some(reader)))
+        })
+    }
+
+    fn is_finished(&self) -> bool {
+        self.next == Next::Finish && self.from >= self.ended
+    }
+
+    async fn step(&mut self) -> Result<Vec<api::Outcome>, Problem> {
+        if self.from < self.ended {
+            let backlog_pages = self.backlog_pages.clone();
+            let _permit = backlog_pages.acquire().await;
+            return self.poll().await;
+        }
+        match self.next {
+            Next::Count => self.count().await.map(|()| Vec::new()),
+            Next::Poll | Next::Finish => self.poll().await,
+        }
+    }
+
+    async fn count(&mut self) -> Result<(), Problem> {
+        let counts = self.ask(&self.call, count_command(&self.batch)).await?;
+        (self.ended, self.silent_polls) = (counts.ended, 0);
+        self.next = match self.until {
+            Until::Now => Next::Finish,
+            Until::Ended if counts.running == 0 => Next::Finish,
+            Until::Ended | Until::Closed => Next::Poll,
+        };
+        Ok(())
+    }
+
+    async fn poll(&mut self) -> Result<Vec<api::Outcome>, Problem> {
+        // A backlog that does not come is with a leader newer than the one that is answering.
+        let wait = self.silent_polls == 0 || self.from >= self.ended;
+        let command = Command::Results { batch: self.batch.clone(), from: self.from, wait };
+        let results = self.ask(&self.call.watching(), command).await?;
+        self.from += results.outcomes.len() as u64;
+        self.silent_polls = if results.outcomes.is_empty() { self.silent_polls + 1 } else { 0 };
+        if self.next != Next::Finish {
+            self.ended = self.ended.max(results.ended);
+            let may_be_over = self.until == Until::Ended && results.running == 0;
+            if may_be_over || self.silent_polls >= SILENT_POLLS_MAX {
+                self.next = Next::Count;
+            }
+        }
+        results.outcomes.iter().map(|each| outcomes::publish(self.call.directory(), each)).collect()
+    }
+
+    async fn ask(&self, call: &Call, command: Command) -> Result<Results, Problem> {
+        match call.ask(self.home, command).await? {
+            Reply::Results(results) => Ok(results),
+            _ => Err(unexpected()),
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! The cluster as this node can see it, and the operator's settings.
+
+use std::time::Duration;
+
+use axum::extract::Path;
+use axum::response::Response as HttpResponse;
+use futures_util::future::join_all;
+use tokio::time::timeout;
+use waypoint_client::api::{Capacity, Code, Problem, Status, Usage};
+use waypoint_node::{NodeId, Request, Response};
+use waypoint_place::Command;
+
+use super::body::{Payload, done, json};
+use super::gateway::{Call, Gateway};
+use super::guard::Answered;
+
+/// Short enough that a client can ask a second node and still answer within 5 s.
+const PEER_TIMEOUT: Duration = Duration::from_millis(1500);
+
+/// Says only that this process is not frozen.
+pub async fn health() -> HttpResponse {
+    done()
+}
+
+pub async fn ready(call: Call) -> Answered {
+    call.tell_everywhere(Command::Ping).await?;
+    Ok(done())
+}
+
+pub async fn status(Call { gateway, .. }: Call) -> Answered {
+    let map = gateway.node.map();
+    let views = join_all(map.node_ids().map(|node| view_of(&gateway, node))).await;
+    if views.iter().all(Option::is_none) {
+        return Err(Problem::new(Code::Unavailable, "no node gave its status in time").into());
+    }
+    Ok(json(&Status::gather(&map, &views)))
+}
+
+pub async fn usage(call: Call) -> HttpResponse {
+    let used = call.gateway.node.usage();
+    json(&Usage {
+        cpu_seconds: Duration::from_micros(used.cpu_micros).as_secs_f64(),
+        peak_memory_bytes: used.peak_memory_bytes,
+        disk_bytes: used.disk_bytes,
+        syncs: used.syncs,
+        wire_bytes: used.wire_bytes,
+        packets: used.packets,
+    })
+}
+
+pub async fn set_capacity(call: Call, Path(place): Path<String>, mut body: Payload) -> Answered {
+    let Capacity { capacity } = body.parse().await?;
+    call.ask(call.place(&place)?, Command::SetCapacity(capacity)).await?;
+    Ok(done())
+}
+
+async fn view_of(gateway: &Gateway, node: NodeId) -> Option<waypoint_node::Status> {
+    let request = if node == gateway.me { Request::Status } else { Request::PeerStatus(node) };
+    match timeout(PEER_TIMEOUT, gateway.node.request(request)).await {
+        Ok(Response::Status(status)) => Some(*status),
+        _ => None,
+    }
+}

@@ -1,0 +1,146 @@
+//! Tables, for outside clients.
+//!
+//! This node sends a command again when a leader fails, so every write needs a session. A client
+//! that brings its own can also repeat the write at another node. One that does not gets a fresh
+//! session here, which covers this request alone.
+
+use axum::extract::{Path, Query};
+use serde::Deserialize;
+use waypoint_client::api::{
+    self, Answers, Code, Json, Operation, Problem, Session, Transaction, check_name,
+};
+use waypoint_machine::{Answer, TableOperation};
+use waypoint_place::{Command, Once, PlaceId, Reply, SessionId};
+
+use super::body::{Payload, check_count, done, in_proportion, json};
+use super::gateway::{Call, unexpected};
+use super::guard::Answered;
+
+type TablePath = Path<(String, String)>;
+type RowPath = Path<(String, String, String)>;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Range {
+    #[serde(default)]
+    prefix: String,
+    after: Option<String>,
+    limit: Option<u64>,
+}
+
+pub async fn create(call: Call, Path(table): Path<String>) -> Answered {
+    check_name("a table's name", &table)?;
+    call.tell_everywhere(Command::CreateTable(table.into())).await?;
+    Ok(done())
+}
+
+pub async fn open_session(call: Call, Path(place): Path<String>) -> Answered {
+    Ok(json(&Session { session: new_session(&call, call.place(&place)?).await?.0 }))
+}
+
+pub async fn transact(call: Call, Path((place, table)): TablePath, mut body: Payload) -> Answered {
+    let answers = perform(&call, &place, &table, body.parse().await?).await?;
+    Ok(json(&Answers { answers }))
+}
+
+pub async fn scan(call: Call, Path((place, table)): TablePath, range: Query<Range>) -> Answered {
+    let Query(Range { prefix, after, limit }) = range;
+    Ok(json(&perform_one(&call, &place, &table, Operation::Scan { prefix, after, limit }).await?))
+}
+
+pub async fn get(call: Call, Path((place, table, key)): RowPath) -> Answered {
+    let missing = Problem::new(Code::NoSuchRow, format!("{place} has no `{key}` in `{table}`"));
+    Ok(json(&perform_one(&call, &place, &table, Operation::Get { key }).await?.ok_or(missing)?))
+}
+
+pub async fn put(call: Call, Path((place, table, key)): RowPath, body: Payload) -> Answered {
+    let Payload { bytes, room: _room } = body;
+    let value = in_proportion(bytes.len(), move || match str::from_utf8(&bytes) {
+        Ok(text) => Json::parse(text),
+        Err(error) => Err(Problem::new(Code::Invalid, error.to_string())),
+    });
+    perform_one(&call, &place, &table, Operation::Put { key, value: value.await? }).await?;
+    Ok(done())
+}
+
+pub async fn delete(call: Call, Path((place, table, key)): RowPath) -> Answered {
+    perform_one(&call, &place, &table, Operation::Delete { key }).await?;
+    Ok(done())
+}
+
+async fn perform_one(
+    call: &Call,
+    place: &str,
+    table: &str,
+    operation: Operation,
+) -> Result<Option<Json>, Problem> {
+    let transaction = Transaction { operations: vec![operation], once: None };
+    Ok(perform(call, place, table, transaction).await?.pop().ok_or_else(unexpected)?.value)
+}
+
+async fn perform(
+    call: &Call,
+    place: &str,
+    table: &str,
+    Transaction { operations, once }: Transaction,
+) -> Result<Vec<api::Answer>, Problem> {
+    let place = call.place(place)?;
+    check_name("a table's name", table)?;
+    check_count("operations", operations.len())?;
+    check_scans(&operations)?;
+    let once = match once {
+        Some(api::Once { session, number }) => Some(Once { session: SessionId(session), number }),
+        None if operations.iter().any(Operation::is_write) => {
+            Some(Once { session: new_session(call, place).await?, number: 1 })
+        }
+        None => None,
+    };
+    let operations = operations.into_iter().map(lower).collect();
+    match call.ask(place, Command::Table { name: table.into(), operations, once }).await? {
+        Reply::Answers(answers) => {
+            let size = answers.iter().map(answer_bytes).sum();
+            in_proportion(size, || answers.into_iter().map(publish).collect()).await
+        }
+        _ => Err(unexpected()),
+    }
+}
+
+/// A place bounds the answer to one scan, but not the answers to thousands.
+fn check_scans(operations: &[Operation]) -> Result<(), Problem> {
+    match operations.iter().filter(|each| matches!(each, Operation::Scan { .. })).count() {
+        0 | 1 => Ok(()),
+        _ => Err(Problem::new(Code::Invalid, "a transaction may have one scan at most")),
+    }
+}
+
+async fn new_session(call: &Call, place: PlaceId) -> Result<SessionId, Problem> {
+    match call.ask(place, Command::OpenSession).await? {
+        Reply::Session(session) => Ok(session),
+        _ => Err(unexpected()),
+    }
+}
+
+fn lower(operation: Operation) -> TableOperation {
+    match operation {
+        Operation::Get { key } => TableOperation::Get { key },
+        Operation::Put { key, value } => TableOperation::Put { key, value: value.into_text() },
+        Operation::Add { key, amount } => TableOperation::Add { key, amount: amount.into_text() },
+        Operation::Delete { key } => TableOperation::Delete { key },
+        Operation::Scan { prefix, after, limit } => TableOperation::Scan { prefix, after, limit },
+    }
+}
+
+fn publish(answer: Answer) -> Result<api::Answer, Problem> {
+    match answer {
+        Answer::Done | Answer::Missing => Ok(api::Answer { value: None }),
+        Answer::Json(text) => Ok(api::Answer { value: Some(Json::from_cluster(text)?) }),
+        _ => Err(unexpected()),
+    }
+}
+
+fn answer_bytes(answer: &Answer) -> usize {
+    match answer {
+        Answer::Json(text) => text.len(),
+        _ => 0,
+    }
+}
