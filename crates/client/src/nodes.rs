@@ -53,6 +53,9 @@ struct Health {
     is_being_probed: bool,
     probed_at: Option<Instant>,
     failed_probes: u64,
+    /// What the last probe was told. A node that refuses a token hangs up without reading the body,
+    /// so a large request may see only the broken connection.
+    refusal: Option<Problem>,
 }
 
 impl Nodes {
@@ -102,6 +105,9 @@ impl Nodes {
         request: &Request,
         patience: Duration,
     ) -> std::result::Result<Response, Setback> {
+        if let Some(problem) = self.health(node).refusal.take() {
+            return Err(Setback::Refused(problem));
+        }
         let travel = Duration::from_secs_f64(request.body.len() as f64 / BYTES_PER_SECOND_MIN);
         // A request may need two commands, one after the other.
         let longest = 2 * patience + travel + GRACE;
@@ -167,11 +173,14 @@ impl Nodes {
     async fn probe(self: Arc<Self>, node: NodeId) {
         let request = Request::new(Method::GET, &["health"]);
         let answer = timeout(PROBE_TIMEOUT, self.exchange(node, &request, PROBE_TIMEOUT)).await;
-        // A refusal is a sign of life, and the next real request will report it.
         let has_failed = matches!(answer, Err(_) | Ok(Err(Setback::Silent(_))));
         let mut health = self.health(node);
         (health.is_being_probed, health.is_suspect) = (false, has_failed);
         health.failed_probes += u64::from(has_failed);
+        health.refusal = match answer {
+            Ok(Err(Setback::Refused(problem))) => Some(problem),
+            _ => None,
+        };
     }
 
     fn health(&self, node: NodeId) -> MutexGuard<'_, Health> {
