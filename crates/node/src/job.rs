@@ -1,19 +1,113 @@
 //! Work that is too long for the node's own thread.
 
-#[derive(Debug)]
-pub struct Job {}
+use std::collections::BTreeSet;
+use std::fmt;
+use std::sync::Arc;
 
-#[derive(Debug)]
-pub struct JobDone {}
+use bytes::Bytes;
+use waypoint_machine::{Module, ModuleError, Program, ProgramHash};
+use waypoint_place::{State, Step, Stepped};
+
+use crate::disk::GroupId;
+use crate::interface::RequestId;
+use crate::map::NodeId;
+use crate::packet::{Incarnation, Snapshot};
+use crate::rejoin::Position;
+
+pub struct Job(pub(crate) Work);
+
+pub struct JobDone(pub(crate) Done);
+
+pub enum Work {
+    Step(GroupId, Box<Step>),
+    Encode { group: GroupId, purpose: Purpose, position: Position, state: Box<State> },
+    Decode { group: GroupId, origin: Origin, snapshot: Snapshot },
+    Link { hash: ProgramHash, modules: Vec<Module>, request: Option<RequestId> },
+}
+
+pub enum Done {
+    Stepped(GroupId, Box<Stepped>),
+    Encoded { group: GroupId, purpose: Purpose, snapshot: Snapshot },
+    Decoded { group: GroupId, origin: Origin, decoded: Option<Box<Decoded>> },
+    Linked(Linked),
+}
+
+#[derive(Clone, Copy)]
+pub enum Purpose {
+    Checkpoint,
+    Snapshot { to: NodeId },
+}
+
+/// The leader that sent a snapshot.
+#[derive(Clone, Copy)]
+pub struct Origin {
+    pub node: NodeId,
+    pub incarnation: Option<Incarnation>,
+    pub term: u64,
+}
+
+pub struct Decoded {
+    pub position: Position,
+    pub data: Bytes,
+    pub state: State,
+    pub programs: BTreeSet<ProgramHash>,
+}
+
+pub struct Linked {
+    pub hash: ProgramHash,
+    pub modules: Vec<Module>,
+    /// The client that put it, if it was not fetched.
+    pub request: Option<RequestId>,
+    pub program: Result<Arc<Program>, ModuleError>,
+}
 
 impl Job {
     pub fn run(self) -> JobDone {
-        JobDone {}
+        JobDone(match self.0 {
+            Work::Step(group, step) => Done::Stepped(group, Box::new(step.run())),
+            Work::Encode { group, purpose, position, state } => {
+                let programs = state.programs().into_iter().collect();
+                let snapshot = Snapshot { position, data: state.encode().into(), programs };
+                Done::Encoded { group, purpose, snapshot }
+            }
+            Work::Decode { group, origin, snapshot: Snapshot { position, data, .. } } => {
+                let decoded = State::decode(&data).ok().map(|state| {
+                    Box::new(Decoded { position, data, programs: state.programs(), state })
+                });
+                Done::Decoded { group, origin, decoded }
+            }
+            Work::Link { hash, modules, request } => {
+                let program = Program::link(&modules).map(Arc::new);
+                Done::Linked(Linked { hash, modules, request, program })
+            }
+        })
     }
 
     /// Whether it runs an agent, and so may take as long as its fuel lasts. A host should not let
     /// such jobs occupy all of its workers.
     pub fn is_step(&self) -> bool {
-        false
+        matches!(self.0, Work::Step(..))
+    }
+}
+
+impl fmt::Debug for Job {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.0 {
+            Work::Step(group, _) => write!(formatter, "Step({group:?})"),
+            Work::Encode { group, .. } => write!(formatter, "Encode({group:?})"),
+            Work::Decode { group, .. } => write!(formatter, "Decode({group:?})"),
+            Work::Link { hash, .. } => write!(formatter, "Link({hash:?})"),
+        }
+    }
+}
+
+impl fmt::Debug for JobDone {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.0 {
+            Done::Stepped(group, _) => write!(formatter, "Stepped({group:?})"),
+            Done::Encoded { group, .. } => write!(formatter, "Encoded({group:?})"),
+            Done::Decoded { group, .. } => write!(formatter, "Decoded({group:?})"),
+            Done::Linked(linked) => write!(formatter, "Linked({:?})", linked.hash),
+        }
     }
 }

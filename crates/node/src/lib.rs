@@ -1,12 +1,40 @@
-//! One node: many replicas, each in its place's Raft group.
+//! One node: many replicas, each in its place's Raft group, and all that they share.
+//!
+//! There is no IO here, and no clock, thread or randomness but the seed: the same inputs give the
+//! same outputs. Give the [`Node`] any number of inputs (`handle_*`), call [`Node::advance`], poll
+//! its outputs, and call `advance` again by [`Node::next_deadline`]. Each call of `advance` gives at
+//! most one batch of writes, and about one packet for each peer and lane, so the busier a node is,
+//! the less each hop costs it.
+//!
+//! | module | what it decides |
+//! |---|---|
+//! | `group` | everything about one replica: elections, replication, snapshots, checkpoints |
+//! | `rejoin` | when a replica whose disk may have forgotten can take part again |
+//! | `peers` | which neighbours are alive, and what goes in which packet |
+//! | `writer` | what waits for the disk |
+//! | `code` | which programs the node holds, and how it gets those that it lacks |
+//! | `router` | which node leads each place |
+//! | `requests` | how clients' commands outlast failovers |
+//!
+//! Raft is never ticked. An idle group has no timer and sends nothing: it is woken by a message, or
+//! by a change in the liveness of one of its nodes.
 
+mod code;
 mod disk;
+mod group;
 mod interface;
 mod job;
 mod map;
 mod node;
 mod packet;
+mod peers;
+pub mod rejoin;
+mod requests;
+mod router;
+mod schedule;
 mod settings;
+mod shared;
+mod writer;
 
 pub use disk::{BlobKey, Checkpoint, Entry, GroupId, Stored, StoredGroup, Write, WriteNumber};
 pub use interface::{

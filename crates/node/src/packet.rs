@@ -1,7 +1,17 @@
-//! What nodes say to each other.
+//! What nodes say to each other. A packet is an envelope and any number of items.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use waypoint_machine::{Manifest, ModuleHash, ProgramHash};
+use waypoint_place::{Body, Command, Message, PlaceId, Reply};
+
+use crate::disk::{Entry, GroupId};
+use crate::interface::{RequestId, Status};
+use crate::map::NodeId;
+use crate::rejoin::{Answer, Position};
+
+/// The first byte of an encoded packet.
+const PROTOCOL_VERSION: u8 = 1;
 
 /// Each lane between two nodes is ordered by itself, and may lose packets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -18,8 +28,130 @@ impl Lane {
     pub const ALL: [Lane; 3] = [Lane::Control, Lane::Normal, Lane::Bulk];
 }
 
+/// One start of one node. It is random, so that it needs nothing from a disk that may have forgotten.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Incarnation(pub [u8; 8]);
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Packet {}
+pub struct Packet {
+    /// Only between nodes that share a group.
+    pub(crate) envelope: Option<Envelope>,
+    pub(crate) items: Vec<Item>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Envelope {
+    pub sender: Incarnation,
+    /// As far as the sender knows.
+    pub receiver: Option<Incarnation>,
+    /// Whether the sender has lately heard from the receiver.
+    pub is_hearing: bool,
+    /// The bytes of appends sent to the receiver so far, or 0 in a lane that could overtake them.
+    pub appends_sent: u64,
+    /// The highest such count that the sender has seen from the receiver.
+    pub appends_seen: u64,
+}
+
+/// Names a client's request in a way that a later start of its node cannot mistake for its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Call {
+    pub incarnation: Incarnation,
+    pub id: RequestId,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Item {
+    Raft {
+        group: GroupId,
+        term: u64,
+        message: RaftMessage,
+    },
+    /// From replicas that are rejoining.
+    Question {
+        nonce: Incarnation,
+        groups: Vec<GroupId>,
+    },
+    Answers {
+        nonce: Incarnation,
+        answers: Vec<(GroupId, Answer)>,
+    },
+
+    /// The sender leads `message.from` in this term.
+    Place {
+        term: u64,
+        message: Message,
+    },
+    Command {
+        call: Call,
+        at: PlaceId,
+        command: Command,
+    },
+    Reply {
+        call: Call,
+        reply: Reply,
+    },
+    WhoLeads(PlaceId),
+    /// `is_redirect` says that the sender has dropped something that was meant for the leader.
+    Leader {
+        place: PlaceId,
+        term: u64,
+        leader: Option<NodeId>,
+        is_redirect: bool,
+    },
+
+    WantManifest(ProgramHash),
+    Manifest(Manifest),
+    WantModules(Vec<ModuleHash>),
+    Module(Bytes),
+
+    WantStatus(Call),
+    Status(Call, Box<Status>),
+}
+
+/// `held_by_all` is an index up to which no replica will need entries from another's memory.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum RaftMessage {
+    Append {
+        after: Position,
+        entries: Vec<Entry>,
+        commit: u64,
+        held_by_all: u64,
+    },
+    Appended {
+        index: u64,
+        commit: u64,
+    },
+    NotAppended {
+        index: u64,
+        hint: Position,
+        commit: u64,
+    },
+    Heartbeat {
+        commit: u64,
+        held_by_all: u64,
+    },
+    HeartbeatHeard {
+        commit: u64,
+    },
+    Snapshot(Snapshot),
+    WantVote {
+        is_trial: bool,
+        last: Position,
+    },
+    Vote {
+        is_trial: bool,
+        is_granted: bool,
+    },
+    /// The leader hands over.
+    StandNow,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Snapshot {
+    pub position: Position,
+    pub data: Bytes,
+    pub programs: Vec<ProgramHash>,
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("a peer's packet cannot be read: {0}")]
@@ -27,14 +159,55 @@ pub struct MalformedPacket(String);
 
 impl Packet {
     /// Appends it to the buffer.
-    pub fn encode_into(&self, _buffer: &mut Vec<u8>) {}
-
-    pub fn decode(_bytes: Bytes) -> Result<Packet, MalformedPacket> {
-        Ok(Packet {})
+    pub fn encode_into(&self, buffer: &mut Vec<u8>) {
+        buffer.push(PROTOCOL_VERSION);
+        postcard::to_io(self, buffer).expect("writing to a vector cannot fail");
     }
 
-    /// Roughly its encoded size, without encoding it.
+    pub fn decode(bytes: Bytes) -> Result<Packet, MalformedPacket> {
+        match bytes.split_first() {
+            Some((&PROTOCOL_VERSION, rest)) => {
+                postcard::from_bytes(rest).map_err(|error| MalformedPacket(error.to_string()))
+            }
+            _ => Err(MalformedPacket("another version of Waypoint sent it".to_owned())),
+        }
+    }
+
+    /// Its encoded size, without encoding it.
     pub fn size_bytes(&self) -> usize {
-        0
+        1 + encoded_size(self)
+    }
+}
+
+fn encoded_size(value: &impl Serialize) -> usize {
+    postcard::experimental::serialized_size(value).expect("counting cannot fail")
+}
+
+impl Item {
+    pub fn size_bytes(&self) -> usize {
+        encoded_size(self)
+    }
+
+    pub fn is_raft(&self) -> bool {
+        matches!(self, Item::Raft { .. })
+    }
+
+    pub fn is_append(&self) -> bool {
+        matches!(self, Item::Raft { message: RaftMessage::Append { .. }, .. })
+    }
+
+    pub fn lane(&self, size_bytes: usize, bulk_bytes_min: usize) -> Lane {
+        let by_size = |bytes| if bytes >= bulk_bytes_min { Lane::Bulk } else { Lane::Normal };
+        match self {
+            // Whatever their size, for one that overtook another would be turned down.
+            Item::Raft { message: RaftMessage::Append { .. }, .. } => Lane::Normal,
+            Item::Raft { message: RaftMessage::Snapshot(_), .. } => Lane::Bulk,
+            Item::Place { message, .. } => match message.body {
+                Body::Offer { .. } | Body::Probe { .. } => by_size(message.cargo_bytes()),
+                Body::Want { .. } | Body::Verdict { .. } => Lane::Control,
+            },
+            Item::Command { .. } | Item::Reply { .. } | Item::Module(_) => by_size(size_bytes),
+            _ => Lane::Control,
+        }
     }
 }

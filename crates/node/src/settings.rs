@@ -23,7 +23,7 @@ pub struct Settings {
     pub ask_again_after: Duration,
     /// A place's replicas are asked who leads it no more often than this.
     pub search_interval: Duration,
-    /// A command without a reply is sent again after this, doubled each time up to eight times as long.
+    /// A command without a reply is sent again after this, and from then on after twice as long.
     pub request_retry: Duration,
     pub requests_max: usize,
 
@@ -47,7 +47,7 @@ pub struct Settings {
     pub checkpoint_log_bytes_min: usize,
     /// A group that has applied nothing for this long is quiet.
     pub quiet_after: Duration,
-    /// A quiet group does not checkpoint for a smaller log, unless that would free code.
+    /// A quiet group with a smaller log waits several times as long before it checkpoints.
     pub quiet_log_bytes_min: usize,
     pub checkpoints_max: usize,
 
@@ -80,7 +80,7 @@ impl Default for Settings {
             transfers_max: 8,
             ask_again_after: Duration::from_millis(300),
             search_interval: Duration::from_millis(100),
-            request_retry: Duration::from_secs(1),
+            request_retry: Duration::from_millis(1200),
             requests_max: 1 << 17,
             append_bytes_max: 1 << 20,
             group_flight_bytes_max: 8 << 20,
@@ -88,9 +88,9 @@ impl Default for Settings {
             bulk_bytes_min: 128 << 10,
             retained_bytes_max: 256 << 20,
             retained_age_max: Duration::from_secs(20),
-            snapshots_max: 4,
+            snapshots_max: 8,
             snapshot_timeout: Duration::from_secs(3),
-            checkpoint_log_bytes_min: 4 << 20,
+            checkpoint_log_bytes_min: 2 << 20,
             quiet_after: Duration::from_secs(5),
             quiet_log_bytes_min: 16 << 10,
             checkpoints_max: 2,
@@ -99,7 +99,7 @@ impl Default for Settings {
             agents_under_way_max: 2000,
             unsynced_bytes_max: 64 << 20,
             load_bytes_max: 1 << 30,
-            turns_per_advance_max: 128,
+            turns_per_advance_max: 64,
         }
     }
 }

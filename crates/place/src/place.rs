@@ -175,6 +175,11 @@ impl Place {
         self.leader.as_ref().map_or(0, |leader| leader.agents_under_way())
     }
 
+    /// The code that a leader has been given work for, and that no proposal names yet.
+    pub fn programs_not_proposed(&self) -> impl Iterator<Item = ProgramHash> + '_ {
+        self.leader.iter().flat_map(|leader| leader.programs_not_proposed())
+    }
+
     /// For display only: a leader's includes what it has yet to commit.
     pub fn summary(&self) -> Summary {
         self.leader.as_ref().map_or(&self.committed, |leader| leader.speculative()).summary()

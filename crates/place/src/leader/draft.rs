@@ -69,6 +69,10 @@ impl Draft {
         &mut self.open.counters
     }
 
+    pub fn open_programs(&self) -> impl Iterator<Item = ProgramHash> + '_ {
+        self.open.programs.iter().copied()
+    }
+
     pub fn has_room(&self) -> bool {
         self.open.bytes < OPEN_BYTES_MAX && self.open.changes.len() < OPEN_CHANGES_MAX
     }

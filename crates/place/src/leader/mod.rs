@@ -15,6 +15,7 @@ mod transmit;
 use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
+use waypoint_machine::ProgramHash;
 
 use self::arrive::Admission;
 use self::clock::Clock;
@@ -88,6 +89,14 @@ impl Leader {
 
     pub fn agents_under_way(&self) -> usize {
         self.transmitter.fresh_agents() + self.scheduler.len() + self.queued_offers.len()
+    }
+
+    pub fn programs_not_proposed(&self) -> impl Iterator<Item = ProgramHash> + '_ {
+        let of_inputs = self.inputs.iter().filter_map(|input| match input {
+            Input::Offer(message) => message.program(),
+            Input::Command { command, .. } => command.program(),
+        });
+        of_inputs.chain(self.draft.open_programs())
     }
 
     pub fn handle_message(&mut self, committed: &State, context: Context<'_>, message: Message) {

@@ -1,0 +1,161 @@
+//! Who leads, without ticks. None of this bears on safety, which is Raft's and `rejoin`'s.
+//!
+//! A replica that has no living leader holds a trial election, Raft's pre-vote. One that has ignores
+//! such trials, so a replica with a bad link cannot unseat a leader that has a quorum. A leader
+//! without a quorum steps down, and one that is not its place's first replica hands over when it can.
+
+use raft::eraftpb::MessageType;
+use raft::{INVALID_ID, ProgressState};
+use waypoint_place::Moment;
+
+use super::{Group, wire};
+use crate::map::NodeId;
+use crate::packet::RaftMessage;
+use crate::rejoin::Position;
+use crate::schedule::backoff;
+use crate::shared::Shared;
+
+/// A replica that lacks no more entries than this is near enough to be handed the lead.
+const TRANSFER_LAG_MAX: u64 = 8;
+
+#[derive(Default)]
+pub struct Election {
+    stand_at: Option<Moment>,
+    failures: u32,
+    step_down_at: Option<Moment>,
+    /// When the transfer under way is given up. While there is one, it holds a slot.
+    transfer_ends_at: Option<Moment>,
+    no_transfer_before: Moment,
+}
+
+impl Group {
+    /// It may be this replica.
+    pub(super) fn living_leader(&self, shared: &Shared) -> Option<NodeId> {
+        wire::node_id(self.raw.raft.leader_id).filter(|leader| shared.peers.is_alive(*leader))
+    }
+
+    fn has_living_quorum(&self, shared: &Shared) -> bool {
+        let living = self.replicas.iter().filter(|node| shared.peers.is_alive(**node));
+        living.count() > self.replicas.len() / 2
+    }
+
+    pub(super) fn tend_election(&mut self, shared: &mut Shared) -> Option<Moment> {
+        let step_down_at = self.tend_quorum(shared);
+        if self.living_leader(shared).is_some()
+            || !self.rejoin.is_done()
+            || !self.has_living_quorum(shared)
+        {
+            (self.election.stand_at, self.election.failures) = (None, 0);
+            return step_down_at;
+        }
+        let now = shared.now.moment;
+        let stand_at = self.election.stand_at.unwrap_or_else(|| self.first_stand_at(shared));
+        self.election.stand_at = Some(stand_at);
+        if now < stand_at {
+            return Some(stand_at);
+        }
+        // While its own vote is not synced, nobody has been asked yet.
+        if shared.writer.is_synced(self.last_write) {
+            let _ = self.raw.campaign();
+        }
+        self.postpone_standing(shared);
+        self.election.failures = self.election.failures.saturating_add(1);
+        self.election.stand_at
+    }
+
+    /// The living replicas stand in the order of the map, so that they seldom split the vote.
+    fn first_stand_at(&self, shared: &mut Shared) -> Moment {
+        let before_me = self.replicas.iter().take_while(|node| **node != shared.me);
+        let rank = before_me.filter(|node| shared.peers.is_alive(**node)).count() as u32;
+        let stagger = shared.settings.election_stagger * rank;
+        shared.now.moment + stagger + shared.random.jitter(stagger / 4)
+    }
+
+    fn postpone_standing(&mut self, shared: &mut Shared) {
+        let pause = backoff(shared.settings.election_retry, self.election.failures)
+            .min(shared.settings.election_retry_max);
+        self.election.stand_at = Some(shared.now.moment + pause + shared.random.jitter(pause));
+    }
+
+    /// It waits a little, for a broken connection is usually made again at once.
+    fn tend_quorum(&mut self, shared: &Shared) -> Option<Moment> {
+        let now = shared.now.moment;
+        let step_down_at = self.election.step_down_at.take();
+        if !self.is_raft_leader() || self.has_living_quorum(shared) {
+            return None;
+        }
+        let step_down_at = step_down_at.unwrap_or(now + shared.settings.dead_after);
+        match step_down_at <= now {
+            true => self.raw.raft.become_follower(self.raw.raft.term, INVALID_ID),
+            false => self.election.step_down_at = Some(step_down_at),
+        }
+        self.election.step_down_at
+    }
+
+    pub(super) fn handle_want_vote(
+        &mut self,
+        shared: &mut Shared,
+        from: NodeId,
+        term: u64,
+        is_trial: bool,
+        last: Position,
+    ) {
+        if is_trial && self.is_raft_leader() {
+            self.expect_progress(from);
+            return self.send_heartbeat(shared, from);
+        }
+        if is_trial && term > self.raw.raft.term {
+            // A leader that stands has stepped down, and this is the only way that it says so.
+            self.forget_leader_if(from);
+        }
+        let is_content = is_trial && self.living_leader(shared).is_some_and(|node| node != from);
+        if is_content || !self.rejoin.may_vote_for(last) {
+            return;
+        }
+        let said_before = self.raw.raft.msgs.len();
+        self.step(from, term, RaftMessage::WantVote { is_trial, last });
+        let kinds = [MessageType::MsgRequestVoteResponse, MessageType::MsgRequestPreVoteResponse];
+        let said = self.raw.raft.msgs.get(said_before);
+        if said.is_some_and(|said| kinds.contains(&said.msg_type) && !said.reject) {
+            self.postpone_standing(shared);
+        }
+    }
+
+    pub(super) fn is_transferring(&self) -> bool {
+        self.raw.raft.lead_transferee.is_some()
+    }
+
+    pub(super) fn tend_transfer(&mut self, shared: &mut Shared) -> Option<Moment> {
+        let now = shared.now.moment;
+        if let Some(ends_at) = self.election.transfer_ends_at {
+            if self.is_transferring() && now < ends_at {
+                return Some(ends_at);
+            }
+            self.raw.raft.abort_leader_transfer();
+            self.election.transfer_ends_at = None;
+            self.election.no_transfer_before = now + shared.settings.stable_after;
+            shared.transfer_slots.give_back();
+            self.handle_place_input(shared);
+        }
+        let first = self.replicas[0];
+        if first == shared.me || self.tenure.is_none() || !self.is_raft_leader() {
+            return None;
+        }
+        let stable_at = shared.peers.alive_since(first)? + shared.settings.stable_after;
+        let due = stable_at.max(self.election.no_transfer_before);
+        if now < due {
+            return Some(due);
+        }
+        if self.is_nearly_caught_up(first) && shared.transfer_slots.take(self.id) {
+            self.raw.transfer_leader(wire::raft_id(first));
+            self.election.transfer_ends_at = Some(now + shared.settings.transfer_timeout);
+        }
+        self.election.transfer_ends_at
+    }
+
+    fn is_nearly_caught_up(&self, node: NodeId) -> bool {
+        let progress = self.progress(node);
+        let lag = self.raw.raft.raft_log.last_index() - progress.matched;
+        lag == 0 || (progress.state == ProgressState::Replicate && lag <= TRANSFER_LAG_MAX)
+    }
+}

@@ -1,0 +1,206 @@
+//! Between a place and the world, while this replica leads it; and redirects while it does not.
+//!
+//! The place leads from when the entry that began Raft's term is applied, for then all the records of
+//! earlier leaders are too, until Raft's term or role changes in any way.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use raft::eraftpb::{self, MessageType};
+use waypoint_place::{Command, Message, Moment, Output, PlaceId, Stepped, Ticket};
+
+use super::{Group, wire};
+use crate::disk::Entry;
+use crate::interface::LedPlace;
+use crate::job::Work;
+use crate::map::NodeId;
+use crate::packet::{Call, Item};
+use crate::shared::Shared;
+
+#[derive(Default)]
+pub struct Tenure {
+    term: u64,
+    /// Commands that the place has yet to reply to.
+    callers: BTreeMap<Ticket, (NodeId, Call)>,
+    /// The same, so that a command that is sent again is not queued again.
+    calls: BTreeSet<(NodeId, Call)>,
+    tickets_issued: u64,
+}
+
+impl Group {
+    pub(super) fn begin_tenure(&mut self, shared: &mut Shared) {
+        let seed = shared.random.bytes();
+        self.place.lead(shared.context(), seed);
+        self.tenure = Some(Tenure { term: self.raw.raft.term, ..Tenure::default() });
+        shared.led.insert(self.id);
+        shared.counters.elections += 1;
+    }
+
+    /// The term, if the place leads and Raft still agrees.
+    fn leading_term(&self) -> Option<u64> {
+        let term = self.tenure.as_ref()?.term;
+        (self.is_raft_leader() && term == self.raw.raft.term).then_some(term)
+    }
+
+    pub(super) fn tend_tenure(&mut self, shared: &mut Shared) {
+        if self.leading_term().is_none()
+            && let Some(tenure) = self.tenure.take()
+        {
+            self.place.depose();
+            shared.led.remove(&self.id);
+            let callers: BTreeSet<NodeId> = tenure.calls.iter().map(|(node, _)| *node).collect();
+            callers.into_iter().for_each(|node| self.tell_leader(shared, node, true));
+        }
+    }
+
+    pub fn led_place(&self) -> Option<LedPlace> {
+        let term = self.leading_term()?;
+        Some(LedPlace { place: self.id.place(), term, summary: self.place.summary() })
+    }
+
+    /// A leader that cannot serve yet is no use to anyone who asks.
+    fn serving_leader(&self, shared: &Shared) -> Option<NodeId> {
+        self.living_leader(shared)
+            .filter(|node| *node != shared.me || self.leading_term().is_some())
+    }
+
+    pub fn tell_leader(&mut self, shared: &mut Shared, to: NodeId, is_redirect: bool) {
+        let (place, term) = (self.id.place(), self.raw.raft.term);
+        let leader = self.serving_leader(shared);
+        if leader.is_none() {
+            self.askers.insert(to);
+        }
+        if leader.is_some() || is_redirect {
+            shared.peers.send(to, Item::Leader { place, term, leader, is_redirect });
+        }
+    }
+
+    pub(super) fn announce_leader(&mut self, shared: &mut Shared) {
+        let Some(leader) = self.serving_leader(shared) else { return };
+        let term = self.raw.raft.term;
+        if self.announced.replace((leader, term)) != Some((leader, term)) {
+            self.askers.insert(shared.me);
+        }
+        for node in std::mem::take(&mut self.askers) {
+            self.tell_leader(shared, node, false);
+        }
+    }
+
+    pub fn handle_message(
+        &mut self,
+        shared: &mut Shared,
+        from: NodeId,
+        term: u64,
+        message: Message,
+    ) {
+        if self.leading_term().is_none() {
+            return self.tell_leader(shared, from, true);
+        }
+        if let Some(hash) = message.program().filter(|hash| !shared.code.has(*hash)) {
+            return shared.park(hash, from, Item::Place { term, message });
+        }
+        self.place.handle_message(shared.context(), message);
+        self.handle_place_input(shared);
+    }
+
+    pub fn handle_command(
+        &mut self,
+        shared: &mut Shared,
+        from: NodeId,
+        call: Call,
+        at: PlaceId,
+        command: Command,
+    ) {
+        let is_leading = self.leading_term().is_some();
+        let Some(tenure) = self.tenure.as_mut().filter(|_| is_leading) else {
+            return self.tell_leader(shared, from, true);
+        };
+        if let Some(hash) = command.program().filter(|hash| !shared.code.has(*hash)) {
+            return shared.park(hash, from, Item::Command { call, at, command });
+        }
+        if tenure.calls.insert((from, call)) {
+            tenure.tickets_issued += 1;
+            let ticket = Ticket(tenure.tickets_issued);
+            tenure.callers.insert(ticket, (from, call));
+            self.place.handle_command(ticket, at, command);
+            self.handle_place_input(shared);
+        }
+    }
+
+    pub fn handle_stepped(&mut self, shared: &mut Shared, stepped: Stepped) {
+        self.place.handle_stepped(shared.context(), stepped);
+        self.handle_place_input(shared);
+    }
+
+    pub fn handle_rerouted(&mut self, shared: &mut Shared, place: PlaceId) {
+        self.place.handle_rerouted(shared.context(), place);
+        self.handle_place_input(shared);
+    }
+
+    /// What the input let out goes at once. Any work that it calls for waits for the place's turn.
+    pub(super) fn handle_place_input(&mut self, shared: &mut Shared) {
+        if self.tenure.is_some() {
+            self.send_outputs(shared);
+            shared.runnable.push(self.id);
+        }
+    }
+
+    /// Raft would drop a proposal during a transfer, and the place must never have one dropped.
+    fn can_propose(&self) -> bool {
+        self.leading_term().is_some() && !self.is_transferring()
+    }
+
+    pub fn take_turn(&mut self, shared: &mut Shared) {
+        if !self.can_propose() {
+            return;
+        }
+        self.place.advance(shared.context());
+        while let Some(proposal) = self.place.poll_proposal(shared.now.moment) {
+            let programs = proposal.programs.into_iter().collect();
+            self.propose(Entry { data: proposal.record, programs, index: 0, term: 0 });
+            shared.counters.records += 1;
+        }
+        self.send_outputs(shared);
+        self.update_share(shared);
+    }
+
+    /// `RawNode::propose` would want the record as a vector, and so copy it.
+    fn propose(&mut self, entry: Entry) {
+        let message = eraftpb::Message {
+            msg_type: MessageType::MsgPropose,
+            from: self.raw.raft.id,
+            entries: vec![wire::entry_to_raft(&entry)].into(),
+            ..Default::default()
+        };
+        self.raw.raft.step(message).expect("a leader that is not handing over takes any proposal");
+    }
+
+    pub(super) fn place_deadline(&self, shared: &mut Shared) -> Option<Moment> {
+        let now = shared.now.moment;
+        let due = self.place.next_deadline(now).filter(|_| self.can_propose())?;
+        if due <= now {
+            shared.runnable.push(self.id);
+        }
+        (due > now).then_some(due)
+    }
+
+    fn send_outputs(&mut self, shared: &mut Shared) {
+        let Some(tenure) = &mut self.tenure else { return };
+        while let Some(output) = self.place.poll_output() {
+            match output {
+                Output::Send { message, is_retry } => {
+                    let place = shared.directory.resolve(message.to);
+                    if let Some(to) = shared.router.route(shared.now.moment, place, is_retry) {
+                        shared.peers.send(to, Item::Place { term: tenure.term, message });
+                    }
+                }
+                Output::Reply { ticket, reply } => {
+                    if let Some((to, call)) = tenure.callers.remove(&ticket) {
+                        tenure.calls.remove(&(to, call));
+                        shared.peers.send(to, Item::Reply { call, reply });
+                    }
+                }
+                Output::Run(step) => shared.start_job(Work::Step(self.id, step)),
+            }
+        }
+    }
+}

@@ -1,0 +1,119 @@
+//! The entries that a replica has in memory. Raft reads only these, never the disk, and they are
+//! trimmed with no regard to checkpoints.
+
+use std::collections::VecDeque;
+
+use raft::eraftpb::{self, ConfState, HardState};
+use raft::{GetEntriesContext, RaftState, Storage, StorageError};
+
+use super::wire;
+use crate::disk::Entry;
+use crate::rejoin::Position;
+
+pub struct Log {
+    /// As they were when the node started.
+    initial: RaftState,
+    /// Of the entry before the first.
+    base: Position,
+    entries: VecDeque<Entry>,
+    bytes: usize,
+}
+
+impl Log {
+    pub fn new(hard_state: HardState, members: ConfState, base: Position) -> Log {
+        let initial = RaftState::new(hard_state, members);
+        Log { initial, base, entries: VecDeque::new(), bytes: 0 }
+    }
+
+    pub fn members(&self) -> &ConfState {
+        &self.initial.conf_state
+    }
+
+    pub fn base(&self) -> Position {
+        self.base
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        self.bytes
+    }
+
+    /// They replace any from the first one's index on.
+    pub fn append(&mut self, entries: &[Entry]) {
+        let Some(first) = entries.first() else { return };
+        while let Some(replaced) = self.entries.pop_back_if(|entry| entry.index >= first.index) {
+            self.bytes -= replaced.size_bytes();
+        }
+        assert_eq!(first.index, self.last() + 1, "a log has no gaps");
+        self.bytes += entries.iter().map(Entry::size_bytes).sum::<usize>();
+        self.entries.extend(entries.iter().cloned());
+    }
+
+    /// Drops the entries up to and including this one.
+    pub fn trim(&mut self, index: u64) {
+        while let Some(entry) = self.entries.pop_front_if(|entry| entry.index <= index) {
+            self.bytes -= entry.size_bytes();
+            self.base = Position { term: entry.term, index: entry.index };
+        }
+        if self.entries.is_empty() {
+            self.entries.shrink_to(16);
+        }
+    }
+
+    pub fn restart_at(&mut self, base: Position) {
+        (self.base, self.entries, self.bytes) = (base, VecDeque::new(), 0);
+    }
+
+    fn last(&self) -> u64 {
+        self.base.index + self.entries.len() as u64
+    }
+
+    fn offset(&self, index: u64) -> raft::Result<usize> {
+        let offset = index.checked_sub(self.base.index + 1).ok_or(StorageError::Compacted)?;
+        Ok(offset as usize)
+    }
+}
+
+impl Storage for Log {
+    fn initial_state(&self) -> raft::Result<RaftState> {
+        Ok(self.initial.clone())
+    }
+
+    fn entries(
+        &self,
+        low: u64,
+        high: u64,
+        max_size: impl Into<Option<u64>>,
+        _: GetEntriesContext,
+    ) -> raft::Result<Vec<eraftpb::Entry>> {
+        let bytes_max = max_size.into().unwrap_or(u64::MAX);
+        let (mut taken, mut bytes) = (Vec::new(), 0);
+        for entry in self.entries.range(self.offset(low)?..self.offset(high)?) {
+            bytes += entry.size_bytes() as u64;
+            if bytes > bytes_max && !taken.is_empty() {
+                break;
+            }
+            taken.push(wire::entry_to_raft(entry));
+        }
+        Ok(taken)
+    }
+
+    fn term(&self, index: u64) -> raft::Result<u64> {
+        if index == self.base.index {
+            return Ok(self.base.term);
+        }
+        Ok(self.entries.get(self.offset(index)?).ok_or(StorageError::Unavailable)?.term)
+    }
+
+    fn first_index(&self) -> raft::Result<u64> {
+        Ok(self.base.index + 1)
+    }
+
+    fn last_index(&self) -> raft::Result<u64> {
+        Ok(self.last())
+    }
+
+    /// The group sends snapshots itself, once another thread has encoded them.
+    fn snapshot(&self, _: u64, _: u64) -> raft::Result<eraftpb::Snapshot> {
+        Err(StorageError::SnapshotTemporarilyUnavailable.into())
+    }
+}

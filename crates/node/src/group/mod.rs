@@ -1,0 +1,202 @@
+//! One replica: a place, and the Raft that replicates it.
+//!
+//! Inputs only change the group's state. [`Group::tend`] then looks at that state as a whole, does
+//! whatever it calls for, and says when to look again. Nothing depends on catching a particular
+//! event, so tending too often is harmless, and no order of events can leave a duty forgotten.
+
+mod checkpoint;
+mod election;
+mod lead;
+mod log;
+mod ready;
+mod receive;
+mod replicate;
+mod snapshot;
+mod wire;
+
+use std::collections::BTreeSet;
+
+use raft::eraftpb::{ConfState, HardState};
+use raft::{RawNode, StateRole};
+use waypoint_machine::ProgramHash;
+use waypoint_place::{Moment, Place, State};
+
+use self::checkpoint::Checkpoints;
+use self::election::Election;
+use self::lead::Tenure;
+use self::log::Log;
+use self::replicate::Follower;
+use crate::disk::{GroupId, StoredGroup, WriteNumber};
+use crate::job::Decoded;
+use crate::map::NodeId;
+use crate::rejoin::{Position, Rejoin};
+use crate::shared::{Shared, Totals};
+
+/// A replica that is far behind applies this much at a time, so that its node stays responsive.
+const APPLY_BYTES_MAX: u64 = 4 << 20;
+
+pub struct Group {
+    id: GroupId,
+    replicas: Vec<NodeId>,
+    raw: RawNode<Log>,
+    place: Place,
+    /// Of the last entry in the place's committed state.
+    applied: Position,
+    rejoin: Rejoin,
+    election: Election,
+    /// The other replicas, as a leader sees them.
+    followers: Vec<Follower>,
+    /// There is one while the place leads, which begins a little after Raft does.
+    tenure: Option<Tenure>,
+    /// Nodes to tell when there is a leader.
+    askers: BTreeSet<NodeId>,
+    /// The last leader that they were told of, and its term.
+    announced: Option<(NodeId, u64)>,
+    checkpoints: Checkpoints,
+
+    /// The batch with the last of Raft's writes.
+    last_write: WriteNumber,
+    /// The term and the vote, as last written.
+    written_vote: (u64, u64),
+    held_by_all: u64,
+    is_in_retained: bool,
+    /// The program for which an append is parked. Later appends queue behind it.
+    awaited_program: Option<ProgramHash>,
+    is_decoding: bool,
+    /// A snapshot that Raft has accepted, until its next `Ready`.
+    installing: Option<Box<Decoded>>,
+    share: Totals,
+}
+
+impl Group {
+    /// The error says what is wrong with what was stored.
+    pub fn recover(shared: &mut Shared, id: GroupId, stored: StoredGroup) -> Result<Group, String> {
+        let replicas = shared.map.replicas(id.place()).to_vec();
+        let (state, base) = match &stored.checkpoint {
+            Some(checkpoint) => (
+                State::decode(&checkpoint.data).map_err(|error| error.to_string())?,
+                Position { term: checkpoint.term, index: checkpoint.index },
+            ),
+            None => {
+                let (capacity, tables) = (shared.map.initial_capacity, &shared.map.initial_tables);
+                (State::new(id.place(), capacity, tables), Position::default())
+            }
+        };
+        if !wire::can_follow(base, &stored.entries, stored.term) {
+            return Err("its entries do not follow from its checkpoint and its term".to_owned());
+        }
+        let bytes = stored.checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.data.len());
+        let mut checkpoints = Checkpoints::new(base.index, bytes, state.programs());
+        checkpoints.note_logged(&stored.entries);
+        if let Some(hash) = checkpoints.programs().find(|hash| !shared.code.has(*hash)) {
+            return Err(format!("the program {hash} is missing"));
+        }
+        let raw = start_raft(shared, &replicas, base, &stored)?;
+        let peers = || replicas.iter().copied().filter(|node| *node != shared.me);
+        Ok(Group {
+            id,
+            written_vote: (raw.raft.term, raw.raft.vote),
+            raw,
+            place: Place::new(state),
+            applied: base,
+            rejoin: Rejoin::new(peers()),
+            election: Election::default(),
+            followers: peers().map(Follower::new).collect(),
+            tenure: None,
+            askers: BTreeSet::new(),
+            announced: None,
+            checkpoints,
+            last_write: WriteNumber::default(),
+            held_by_all: 0,
+            is_in_retained: false,
+            awaited_program: None,
+            is_decoding: false,
+            installing: None,
+            share: Totals::default(),
+            replicas,
+        })
+    }
+
+    /// Does what is due, and says when it must be called again if there is no input first.
+    pub fn tend(&mut self, shared: &mut Shared) -> Option<Moment> {
+        self.rejoin.handle_own_position(self.last_position());
+        let election = self.tend_election(shared);
+        let transfer = self.tend_transfer(shared);
+        self.tend_tenure(shared);
+        self.handle_ready(shared);
+        let followers = self.tend_followers(shared);
+        let checkpoint = self.tend_checkpoint(shared);
+        self.tend_memory(shared);
+        self.announce_leader(shared);
+        self.update_share(shared);
+        let more = self.raw.has_ready().then_some(shared.now.moment);
+        let place = self.place_deadline(shared);
+        [election, transfer, followers, checkpoint, more, place].into_iter().flatten().min()
+    }
+
+    fn update_share(&mut self, shared: &mut Shared) {
+        let share = Totals {
+            agents_under_way: self.place.agents_under_way(),
+            load_bytes: self.place.state().load_bytes(),
+            retained_bytes: self.raw.store().size_bytes(),
+        };
+        shared.totals.replace_share(std::mem::replace(&mut self.share, share), share);
+    }
+
+    pub fn has_replica_at(&self, node: NodeId) -> bool {
+        self.replicas.contains(&node)
+    }
+
+    pub fn rejoin(&self) -> &Rejoin {
+        &self.rejoin
+    }
+
+    pub fn applied(&self) -> (u64, &State) {
+        (self.applied.index, self.place.state())
+    }
+
+    /// The code that the node must keep for this replica's sake.
+    pub fn programs(&self) -> impl Iterator<Item = ProgramHash> + '_ {
+        self.checkpoints.programs().chain(self.place.programs_not_proposed())
+    }
+
+    fn is_raft_leader(&self) -> bool {
+        self.raw.raft.state == StateRole::Leader
+    }
+
+    fn last_position(&self) -> Position {
+        let log = &self.raw.raft.raft_log;
+        Position { term: log.last_term(), index: log.last_index() }
+    }
+}
+
+fn start_raft(
+    shared: &Shared,
+    replicas: &[NodeId],
+    base: Position,
+    stored: &StoredGroup,
+) -> Result<RawNode<Log>, String> {
+    let hard_state = HardState {
+        term: stored.term,
+        vote: stored.vote.map_or(raft::INVALID_ID, wire::raft_id),
+        commit: stored.commit.clamp(base.index, base.index + stored.entries.len() as u64),
+        ..Default::default()
+    };
+    let voters = replicas.iter().copied().map(wire::raft_id).collect();
+    let mut log = Log::new(hard_state, ConfState { voters, ..Default::default() }, base);
+    log.append(&stored.entries);
+    let append_bytes_max = shared.settings.append_bytes_max.max(1);
+    let config = raft::Config {
+        id: wire::raft_id(shared.me),
+        applied: base.index,
+        pre_vote: true,
+        // A follower learns of a commit with the next append, or else by a heartbeat.
+        skip_bcast_commit: true,
+        max_size_per_msg: append_bytes_max as u64,
+        max_inflight_msgs: (shared.settings.group_flight_bytes_max / append_bytes_max).max(1),
+        max_committed_size_per_ready: APPLY_BYTES_MAX,
+        ..Default::default()
+    };
+    let logger = slog::Logger::root(slog::Discard, slog::o!());
+    RawNode::new(&config, log, &logger).map_err(|error| error.to_string())
+}

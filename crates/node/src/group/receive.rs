@@ -1,0 +1,122 @@
+//! What a replica hears from and about its peers, and what of it Raft is allowed to see.
+
+use raft::INVALID_ID;
+use waypoint_machine::ProgramHash;
+
+use super::{Group, wire};
+use crate::map::NodeId;
+use crate::packet::{Item, RaftMessage};
+use crate::rejoin::Answer;
+use crate::shared::Shared;
+
+impl Group {
+    /// The message must have been addressed to this incarnation of the node.
+    pub fn handle_raft(
+        &mut self,
+        shared: &mut Shared,
+        from: NodeId,
+        term: u64,
+        message: RaftMessage,
+    ) {
+        let is_from_peer = from != shared.me && self.has_replica_at(from);
+        if !is_from_peer || !self.rejoin.may_acknowledge() || !self.is_possible(term, &message) {
+            return;
+        }
+        if let Some(hash) = self.missing_program(shared, &message) {
+            self.awaited_program = Some(hash);
+            return shared.park(hash, from, Item::Raft { group: self.id, term, message });
+        }
+        match message {
+            RaftMessage::WantVote { is_trial, last } => {
+                self.handle_want_vote(shared, from, term, is_trial, last);
+            }
+            RaftMessage::Snapshot(snapshot) => self.handle_snapshot(shared, from, term, snapshot),
+            RaftMessage::StandNow if !self.rejoin.is_done() => {}
+            RaftMessage::Append { held_by_all, .. }
+            | RaftMessage::Heartbeat { held_by_all, .. } => {
+                self.held_by_all = held_by_all;
+                self.step(from, term, message);
+            }
+            _ => self.step(from, term, message),
+        }
+    }
+
+    /// Raft panics at some things that no working peer says.
+    fn is_possible(&self, term: u64, message: &RaftMessage) -> bool {
+        let last_index = self.raw.raft.raft_log.last_index();
+        let is_stale = term < self.raw.raft.term;
+        let is_possible = match message {
+            RaftMessage::Append { after, entries, .. } => wire::can_follow(*after, entries, term),
+            RaftMessage::Snapshot(snapshot) => {
+                snapshot.position.index > 0 && wire::can_follow(snapshot.position, &[], term)
+            }
+            RaftMessage::Heartbeat { commit, .. } => is_stale || *commit <= last_index,
+            RaftMessage::Appended { index, .. } => *index <= last_index,
+            RaftMessage::NotAppended { hint, .. } => hint.index < wire::NUMBER_MAX,
+            _ => true,
+        };
+        is_possible && (1..wire::NUMBER_MAX).contains(&term)
+    }
+
+    fn missing_program(&self, shared: &Shared, message: &RaftMessage) -> Option<ProgramHash> {
+        let is_missing = |hash: &&ProgramHash| !shared.code.has(**hash);
+        match message {
+            RaftMessage::Append { entries, .. } => {
+                let mut named = entries.iter().flat_map(|entry| &entry.programs);
+                let awaited = self.awaited_program.filter(|hash| shared.is_fetching(*hash));
+                awaited.or_else(|| named.find(is_missing).copied())
+            }
+            RaftMessage::Snapshot(snapshot) => snapshot.programs.iter().find(is_missing).copied(),
+            _ => None,
+        }
+    }
+
+    pub(super) fn step(&mut self, from: NodeId, term: u64, message: RaftMessage) {
+        let mut message = wire::to_raft(message);
+        (message.from, message.to, message.term) = (wire::raft_id(from), self.raw.raft.id, term);
+        if message.has_snapshot() {
+            message
+                .mut_snapshot()
+                .mut_metadata()
+                .set_conf_state(self.raw.store().members().clone());
+        }
+        // It fails only for a message that it has no use for.
+        let _ = self.raw.step(message);
+    }
+
+    /// It must not be sent before all that the group has written is synced.
+    pub fn answer(&mut self, asker: NodeId) -> Answer {
+        self.expect_progress(asker);
+        Answer { term: self.raw.raft.term, position: self.last_position() }
+    }
+
+    pub fn handle_answer(&mut self, from: NodeId, answer: Answer) {
+        if answer.term >= wire::NUMBER_MAX {
+            return;
+        }
+        let Some(term) = self.rejoin.handle_answer(from, answer) else { return };
+        let raft = &mut self.raw.raft;
+        if term > raft.term {
+            raft.become_follower(term, INVALID_ID);
+        }
+        // A vote for itself is one that no other candidate can claim.
+        if raft.term == term && raft.vote == INVALID_ID && term > 0 {
+            raft.vote = raft.id;
+        }
+    }
+
+    /// Nothing that was known of the peer holds any more, and it leads nothing.
+    pub fn handle_peer_restarted(&mut self, shared: &mut Shared, peer: NodeId) {
+        self.rejoin.handle_peer_restarted(peer);
+        self.raw.raft.msgs.retain(|message| message.to != wire::raft_id(peer));
+        self.forget_leader_if(peer);
+        self.forget_progress(shared, peer);
+    }
+
+    pub(super) fn forget_leader_if(&mut self, peer: NodeId) {
+        let raft = &mut self.raw.raft;
+        if raft.leader_id == wire::raft_id(peer) {
+            raft.become_follower(raft.term, INVALID_ID);
+        }
+    }
+}

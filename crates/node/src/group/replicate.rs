@@ -1,0 +1,123 @@
+//! A leader's care for its followers. Raft sends the appends; this makes up for what gets lost.
+//!
+//! There is a heartbeat only for a living follower that lacks entries or the commit index, and that
+//! no append has gone to lately. Its answer makes Raft send whatever is needed.
+
+use raft::Progress;
+use waypoint_place::Moment;
+
+use super::snapshot::Sending;
+use super::{Group, wire};
+use crate::map::NodeId;
+use crate::packet::{Item, RaftMessage};
+use crate::schedule::backoff;
+use crate::shared::Shared;
+
+pub struct Follower {
+    pub node: NodeId,
+    sent_at: Moment,
+    /// How many heartbeats have gone since it last made progress.
+    stalls: u32,
+    /// What it had matched and knew to be committed then.
+    progress: (u64, u64),
+    pub snapshot: Option<Sending>,
+    pub snapshots_lost: u32,
+}
+
+impl Follower {
+    pub fn new(node: NodeId) -> Follower {
+        let sent_at = Moment::default();
+        Follower { node, sent_at, stalls: 0, progress: (0, 0), snapshot: None, snapshots_lost: 0 }
+    }
+}
+
+impl Group {
+    pub(super) fn progress(&self, node: NodeId) -> &Progress {
+        self.raw.raft.prs().get(wire::raft_id(node)).expect("every replica has a progress")
+    }
+
+    pub(super) fn progress_mut(&mut self, node: NodeId) -> &mut Progress {
+        self.raw.raft.mut_prs().get_mut(wire::raft_id(node)).expect("every replica has a progress")
+    }
+
+    pub(super) fn follower(&mut self, node: NodeId) -> Option<&mut Follower> {
+        self.followers.iter_mut().find(|follower| follower.node == node)
+    }
+
+    pub(super) fn note_sent(&mut self, node: NodeId, now: Moment) {
+        if let Some(follower) = self.follower(node) {
+            follower.sent_at = now;
+        }
+    }
+
+    /// Whatever kept the follower from answering may be over, so heartbeats start afresh.
+    pub fn expect_progress(&mut self, node: NodeId) {
+        if let Some(follower) = self.follower(node) {
+            follower.stalls = 0;
+        }
+    }
+
+    /// What it acknowledged before may be gone from its disk.
+    pub(super) fn forget_progress(&mut self, shared: &mut Shared, node: NodeId) {
+        self.end_snapshot(shared, node);
+        self.probe_afresh(node);
+        let progress = self.progress_mut(node);
+        (progress.matched, progress.committed_index) = (0, 0);
+    }
+
+    /// Has Raft find out again where the follower's log ends, starting from the end of ours.
+    pub(super) fn probe_afresh(&mut self, node: NodeId) {
+        let next_index = self.raw.raft.raft_log.last_index() + 1;
+        let progress = self.progress_mut(node);
+        progress.become_probe();
+        (progress.next_idx, progress.recent_active) = (next_index, false);
+    }
+
+    pub(super) fn tend_followers(&mut self, shared: &mut Shared) -> Option<Moment> {
+        if self.is_raft_leader() {
+            let matched = self.followers.iter().map(|each| self.progress(each.node).matched);
+            self.held_by_all = matched.fold(self.raw.raft.raft_log.committed, u64::min);
+        }
+        let positions = 0..self.followers.len();
+        let tend = |position: usize| {
+            let node = self.followers[position].node;
+            if !self.is_raft_leader() || !shared.peers.is_alive(node) {
+                self.abandon_snapshot(shared, node);
+                return None;
+            }
+            let snapshot = self.tend_snapshot(shared, position);
+            match self.followers[position].snapshot {
+                Some(_) => snapshot,
+                None => self.tend_heartbeat(shared, position),
+            }
+        };
+        positions.filter_map(tend).min()
+    }
+
+    fn tend_heartbeat(&mut self, shared: &mut Shared, position: usize) -> Option<Moment> {
+        let node = self.followers[position].node;
+        let Progress { matched, committed_index, .. } = *self.progress(node);
+        let log = &self.raw.raft.raft_log;
+        let follower = &mut self.followers[position];
+        if follower.progress != (matched, committed_index) {
+            (follower.progress, follower.stalls) = ((matched, committed_index), 0);
+        }
+        if matched == log.last_index() && committed_index >= log.committed {
+            return None;
+        }
+        let interval = shared.settings.heartbeat_interval;
+        if follower.sent_at + backoff(interval, follower.stalls) <= shared.now.moment {
+            follower.stalls = follower.stalls.saturating_add(1);
+            self.send_heartbeat(shared, node);
+        }
+        let follower = &self.followers[position];
+        Some(follower.sent_at + backoff(interval, follower.stalls))
+    }
+
+    pub(super) fn send_heartbeat(&mut self, shared: &mut Shared, to: NodeId) {
+        let commit = self.progress(to).matched.min(self.raw.raft.raft_log.committed);
+        let message = RaftMessage::Heartbeat { commit, held_by_all: self.held_by_all };
+        shared.peers.send(to, Item::Raft { group: self.id, term: self.raw.raft.term, message });
+        self.note_sent(to, shared.now.moment);
+    }
+}

@@ -1,0 +1,142 @@
+//! One round of the node's work. It touches only the groups that have had an input or are due.
+
+use waypoint_place::Moment;
+
+use super::Node;
+use crate::disk::GroupId;
+use crate::interface::Now;
+use crate::map::NodeId;
+
+impl Node {
+    pub fn advance(&mut self, now: Now) {
+        self.shared.now = now;
+        self.has_input = false;
+        self.fire_timers();
+        self.hand_out_slots();
+        // Commits come first, so that what they send to places on this node is in time for its turn.
+        self.deliver_locally();
+        self.tend_dirty_groups();
+        self.deliver_locally();
+        self.give_turns();
+        self.tend_dirty_groups();
+        // From here on, all that any group holds has been written or is about to be.
+        self.answer_questions();
+        self.trim_memory();
+        self.free_code();
+        let shared = &mut self.shared;
+        shared.outputs.extend(shared.writer.flush());
+        shared.counters.packets_sent += shared.peers.flush(now.moment, &mut shared.outputs);
+    }
+
+    /// When to call `advance` if there is no input first. It may have passed.
+    pub fn next_deadline(&self) -> Option<Moment> {
+        let (shared, now) = (&self.shared, self.shared.now.moment);
+        let slots = [&shared.checkpoint_slots, &shared.snapshot_slots, &shared.transfer_slots];
+        let has_work = self.has_input
+            || !self.dirty.is_empty()
+            || !shared.runnable.is_empty()
+            || shared.peers.local_len() > 0
+            || slots.iter().any(|slots| slots.has_any_to_wake());
+        let deadlines = [
+            has_work.then_some(now),
+            self.timers.next_deadline(),
+            self.requests.next_deadline(),
+            (!self.recovering.is_empty()).then_some(self.ask_at),
+            shared.peers.next_deadline(),
+            shared.router.next_deadline(now),
+            shared.next_fetch_retry(),
+            shared.next_sweep(),
+            shared.retained.front().map(|oldest| oldest.since + shared.settings.retained_age_max),
+        ];
+        deadlines.into_iter().flatten().min()
+    }
+
+    fn fire_timers(&mut self) {
+        let now = self.shared.now.moment;
+        for peer in self.shared.peers.tick(now) {
+            self.handle_death(peer);
+        }
+        while let Some(group) = self.timers.pop_due(now) {
+            self.dirty.push(group);
+        }
+        if !self.recovering.is_empty() && self.ask_at <= now {
+            self.ask_at = now + self.shared.settings.ask_again_after;
+            let peers = &self.shared.peers;
+            let living: Vec<NodeId> = peers.neighbours().filter(|it| peers.is_alive(*it)).collect();
+            living.into_iter().for_each(|peer| self.ask(peer));
+        }
+        self.requests.advance(&mut self.shared);
+        self.shared.retry_fetches();
+        self.shared.router.advance(now, &self.shared.map, &mut self.shared.peers);
+    }
+
+    /// Before any other group is tended, so that those that have waited get the slots.
+    fn hand_out_slots(&mut self) {
+        while let Some(group) = (self.shared.checkpoint_slots.pop_to_wake())
+            .or_else(|| self.shared.snapshot_slots.pop_to_wake())
+            .or_else(|| self.shared.transfer_slots.pop_to_wake())
+        {
+            self.tend(group);
+        }
+    }
+
+    fn deliver_locally(&mut self) {
+        // What these give rise to waits for the next call, which bounds this one.
+        for _ in 0..self.shared.peers.local_len() {
+            let Some(item) = self.shared.peers.pop_local() else { break };
+            self.handle_item(self.shared.me, item);
+        }
+        while let Some(place) = self.shared.router.pop_rerouted() {
+            self.requests.handle_rerouted(&mut self.shared, place);
+            for id in self.shared.led.iter().copied().collect::<Vec<GroupId>>() {
+                self.with_group(id, |group, shared| group.handle_rerouted(shared, place));
+            }
+        }
+    }
+
+    fn tend_dirty_groups(&mut self) {
+        while let Some(group) = self.dirty.pop() {
+            self.tend(group);
+        }
+    }
+
+    fn tend(&mut self, id: GroupId) {
+        let Some(group) = self.groups.get_mut(&id) else { return };
+        if let Some(due) = group.tend(&mut self.shared) {
+            self.timers.wake_by(id, due);
+        }
+        if group.rejoin().is_done() {
+            self.recovering.remove(&id);
+        }
+    }
+
+    fn give_turns(&mut self) {
+        for _ in 0..self.shared.runnable.len().min(self.shared.settings.turns_per_advance_max) {
+            let Some(id) = self.shared.runnable.pop() else { break };
+            self.with_group(id, |group, shared| group.take_turn(shared));
+        }
+    }
+
+    fn trim_memory(&mut self) {
+        let shared = &mut self.shared;
+        // A group that cannot let go of its entries goes to the back, and is not asked twice.
+        for _ in 0..shared.retained.len() {
+            let is_over_budget = shared.totals.retained_bytes > shared.settings.retained_bytes_max;
+            let (now, age_max) = (shared.now.moment, shared.settings.retained_age_max);
+            let expired =
+                shared.retained.pop_front_if(|it| is_over_budget || it.since + age_max <= now);
+            let Some(expired) = expired else { break };
+            if let Some(group) = self.groups.get_mut(&expired.group) {
+                group.handle_retention_over(shared, expired.index);
+            }
+        }
+    }
+
+    /// The only work that visits every group, a few times a minute.
+    fn free_code(&mut self) {
+        if self.shared.next_sweep().is_some_and(|due| due <= self.shared.now.moment) {
+            let of_groups = self.groups.values().flat_map(|group| group.programs());
+            self.shared.sweep_code(&of_groups.chain(self.requests.programs()).collect());
+        }
+    }
+}

@@ -1,0 +1,218 @@
+//! The node as its host sees it: starting, and the inputs other than packets.
+
+mod advance;
+mod receive;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+
+use waypoint_place::{Moment, PlaceId, State};
+
+use self::receive::Question;
+use crate::code::Code;
+use crate::disk::{GroupId, Stored, WriteNumber};
+use crate::group::Group;
+use crate::interface::{Now, Output, Request, RequestId, Response, StartError, Status};
+use crate::job::{Done, JobDone, Purpose};
+use crate::map::{ClusterMap, NodeId};
+use crate::packet::Incarnation;
+use crate::peers::Peers;
+use crate::requests::Requests;
+use crate::router::Router;
+use crate::schedule::{Line, Slots, Timers};
+use crate::settings::Settings;
+use crate::shared::{Random, Shared};
+use crate::writer::{Held, Writer};
+
+pub struct Node {
+    groups: BTreeMap<GroupId, Box<Group>>,
+    shared: Shared,
+    requests: Requests,
+    /// Groups that have had an input since they were last tended.
+    dirty: Line,
+    timers: Timers<GroupId>,
+    /// Groups that have not finished rejoining.
+    recovering: BTreeSet<GroupId>,
+    /// When their peers are next asked.
+    ask_at: Moment,
+    /// What other nodes' rejoining replicas have asked since the last call of `advance`.
+    questions: Vec<Question>,
+    has_input: bool,
+}
+
+impl Node {
+    /// The seed must be new at each start.
+    pub fn new(
+        settings: Settings,
+        id: NodeId,
+        map: impl Into<Arc<ClusterMap>>,
+        mut stored: Stored,
+        seed: [u8; 32],
+        now: Now,
+    ) -> Result<Node, StartError> {
+        let map: Arc<ClusterMap> = map.into();
+        map.node(id).ok_or(StartError::UnknownNode(id))?;
+        let is_mine = |place: &PlaceId| map.replicas(*place).contains(&id);
+        let places: Vec<PlaceId> = map.place_ids().filter(is_mine).collect();
+        let mut shared = share(settings, id, map, &places, seed, now);
+        shared.code = Code::recover(stored.blobs, now.moment, &mut shared.writer);
+        let (mut groups, mut dirty) = (BTreeMap::new(), Line::default());
+        for group in places.into_iter().map(GroupId::from) {
+            let stored = stored.groups.remove(&group).unwrap_or_default();
+            let recovered = Group::recover(&mut shared, group, stored)
+                .map_err(|reason| StartError::DamagedGroup { group, reason })?;
+            groups.insert(group, Box::new(recovered));
+            dirty.push(group);
+        }
+        Ok(Node {
+            recovering: groups.keys().copied().collect(),
+            groups,
+            shared,
+            requests: Requests::default(),
+            dirty,
+            timers: Timers::default(),
+            ask_at: now.moment,
+            questions: Vec::new(),
+            has_input: true,
+        })
+    }
+
+    pub fn map(&self) -> &Arc<ClusterMap> {
+        &self.shared.map
+    }
+
+    fn note_input(&mut self, now: Now) {
+        self.shared.now = now;
+        self.has_input = true;
+    }
+
+    /// Gives a group an input, if this node has the group.
+    fn with_group(&mut self, id: GroupId, input: impl FnOnce(&mut Group, &mut Shared)) {
+        if let Some(group) = self.groups.get_mut(&id) {
+            input(group, &mut self.shared);
+            self.dirty.push(id);
+        }
+    }
+
+    /// Every batch up to and including this one is on disk.
+    pub fn handle_synced(&mut self, now: Now, number: WriteNumber) {
+        self.note_input(now);
+        for held in self.shared.writer.handle_synced(number) {
+            match held {
+                Held::Send(to, item) => self.shared.peers.send(to, *item),
+                Held::Persisted { group, ready } => {
+                    self.with_group(group, |group, _| group.handle_persisted(ready));
+                }
+            }
+        }
+    }
+
+    pub fn handle_job_done(&mut self, now: Now, done: JobDone) {
+        self.note_input(now);
+        match done.0 {
+            Done::Stepped(group, stepped) => {
+                self.with_group(group, |group, shared| group.handle_stepped(shared, *stepped));
+            }
+            Done::Encoded { group, purpose, snapshot } => {
+                self.with_group(group, |group, shared| match purpose {
+                    Purpose::Checkpoint => group.handle_checkpoint_encoded(shared, snapshot),
+                    Purpose::Snapshot { to } => group.handle_snapshot_encoded(shared, to, snapshot),
+                });
+            }
+            Done::Decoded { group, origin, decoded } => self.with_group(group, |group, shared| {
+                group.handle_snapshot_decoded(shared, origin, decoded);
+            }),
+            Done::Linked(linked) => {
+                for parked in self.shared.handle_linked(linked) {
+                    self.handle_item(parked.from, parked.item);
+                }
+            }
+        }
+    }
+
+    pub fn handle_request(&mut self, now: Now, id: RequestId, request: Request) {
+        self.note_input(now);
+        match request {
+            Request::Command { place, command } => {
+                self.requests.handle_command(&mut self.shared, id, place, command);
+            }
+            Request::PutProgram { manifest, modules } => {
+                self.shared.handle_put_program(id, manifest, modules);
+            }
+            Request::Status => self.shared.respond(id, Response::Status(Box::new(self.status()))),
+            Request::PeerStatus(node) => {
+                self.requests.handle_peer_status(&mut self.shared, id, node)
+            }
+        }
+    }
+
+    /// It is not sent again, but may still take effect, and a response may already be on its way.
+    pub fn cancel_request(&mut self, id: RequestId) {
+        self.requests.cancel(id);
+    }
+
+    /// These groups' old entries keep the log from freeing space.
+    pub fn handle_checkpoints_wanted(&mut self, groups: impl IntoIterator<Item = GroupId>) {
+        for group in groups {
+            self.with_group(group, |group, _| group.handle_checkpoint_wanted());
+        }
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.shared.outputs.pop_front()
+    }
+
+    pub fn status(&self) -> Status {
+        let shared = &self.shared;
+        Status {
+            node: shared.me,
+            replicas: self.groups.len() as u64,
+            recovering: self.recovering.len() as u64,
+            led: shared.led.iter().filter_map(|id| self.groups[id].led_place()).collect(),
+            counters: shared.counters,
+            programs: shared.code.programs().len() as u64,
+            retained_bytes: shared.totals.retained_bytes as u64,
+            is_congested: shared.is_congested(),
+        }
+    }
+
+    /// The index of the last entry that this node's replica has applied, and the state after it.
+    pub fn replica(&self, place: PlaceId) -> Option<(u64, &State)> {
+        self.groups.get(&place.into()).map(|group| group.applied())
+    }
+}
+
+fn share(
+    settings: Settings,
+    me: NodeId,
+    map: Arc<ClusterMap>,
+    places: &[PlaceId],
+    seed: [u8; 32],
+    now: Now,
+) -> Shared {
+    let mut random = Random::new(seed);
+    let incarnation = Incarnation(random.bytes());
+    let replicas = places.iter().flat_map(|place| map.replicas(*place)).copied();
+    let neighbours = replicas.filter(|node| *node != me);
+    Shared {
+        me,
+        directory: Arc::new(map.directory()),
+        now,
+        random,
+        peers: Peers::new(me, incarnation, settings.clone(), neighbours, now.moment),
+        writer: Writer::default(),
+        code: Code::default(),
+        router: Router::new(&map, settings.search_interval),
+        outputs: VecDeque::new(),
+        counters: Default::default(),
+        totals: Default::default(),
+        led: BTreeSet::new(),
+        runnable: Line::default(),
+        retained: VecDeque::new(),
+        checkpoint_slots: Slots::new(settings.checkpoints_max),
+        snapshot_slots: Slots::new(settings.snapshots_max),
+        transfer_slots: Slots::new(settings.transfers_max),
+        settings,
+        map,
+    }
+}

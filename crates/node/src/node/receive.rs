@@ -1,0 +1,164 @@
+//! What the node hears from and about other nodes, and who it is for.
+
+use waypoint_place::PlaceId;
+
+use super::Node;
+use crate::disk::GroupId;
+use crate::group::Group;
+use crate::interface::{Now, Response};
+use crate::map::NodeId;
+use crate::packet::{Incarnation, Item, Packet};
+use crate::peers::News;
+use crate::shared::Shared;
+
+pub struct Question {
+    from: NodeId,
+    nonce: Incarnation,
+    groups: Vec<GroupId>,
+}
+
+impl Node {
+    pub fn handle_packet(&mut self, now: Now, from: NodeId, packet: Packet) {
+        self.note_input(now);
+        if from == self.shared.me || self.shared.map.node(from).is_none() {
+            return;
+        }
+        self.shared.counters.packets_received += 1;
+        let news = packet.envelope.map_or_else(News::default, |envelope| {
+            self.shared.peers.handle_envelope(now.moment, from, envelope)
+        });
+        if news.has_restarted {
+            self.shared.writer.purge_raft_messages(from);
+            self.shared.purge_parked_raft_messages(from);
+            self.with_groups_of(from, |group, shared| group.handle_peer_restarted(shared, from));
+        }
+        if news.has_revived {
+            self.with_groups_of(from, |group, _| group.expect_progress(from));
+            self.ask(from);
+        }
+        for item in packet.items {
+            // What Raft said to an earlier incarnation rests on promises that this one may not keep.
+            if news.is_for_me || !item.is_raft() {
+                self.handle_item(from, item);
+            }
+        }
+    }
+
+    /// A connection to the peer broke, or could not be made.
+    pub fn handle_unreachable(&mut self, now: Now, peer: NodeId) {
+        self.note_input(now);
+        self.requests.handle_unreachable(&mut self.shared, peer);
+        match self.shared.peers.handle_unreachable(peer) {
+            true => self.handle_death(peer),
+            false => self.shared.router.handle_unreachable(now.moment, peer),
+        }
+    }
+
+    pub(super) fn handle_death(&mut self, peer: NodeId) {
+        self.shared.router.handle_unreachable(self.shared.now.moment, peer);
+        // Tending them is enough: each looks at who is alive.
+        self.with_groups_of(peer, |_, _| {});
+    }
+
+    fn with_groups_of(&mut self, peer: NodeId, input: impl Fn(&mut Group, &mut Shared)) {
+        for (id, group) in self.groups.iter_mut().filter(|(_, group)| group.has_replica_at(peer)) {
+            input(group, &mut self.shared);
+            self.dirty.push(*id);
+        }
+    }
+
+    pub(super) fn handle_item(&mut self, from: NodeId, item: Item) {
+        let shared = &mut self.shared;
+        match item {
+            Item::Raft { group, term, message } => {
+                self.with_group(group, |group, shared| {
+                    group.handle_raft(shared, from, term, message)
+                });
+            }
+            Item::Question { nonce, groups } => {
+                self.questions.push(Question { from, nonce, groups })
+            }
+            Item::Answers { nonce, .. } if nonce != shared.peers.incarnation() => {}
+            Item::Answers { answers, .. } => {
+                for (group, answer) in answers {
+                    self.with_group(group, |group, _| group.handle_answer(from, answer));
+                }
+            }
+            Item::Place { message, .. } if shared.directory.listing(message.from).is_none() => {}
+            Item::Place { term, message } => {
+                shared.router.learn(from, shared.directory.resolve(message.from), from, term);
+                self.with_place(from, message.to, |group, shared| {
+                    group.handle_message(shared, from, term, message);
+                });
+            }
+            Item::Command { call, at, command } => self.with_place(from, at, |group, shared| {
+                group.handle_command(shared, from, call, at, command);
+            }),
+            Item::Reply { call, reply } => {
+                self.requests.handle_response(shared, call, Response::Reply(reply));
+            }
+            Item::WhoLeads(place) => {
+                self.with_group(place.into(), |group, shared| {
+                    group.tell_leader(shared, from, false)
+                });
+            }
+            Item::Leader { place, term, leader, is_redirect } => {
+                if is_redirect {
+                    shared.router.handle_redirect(shared.now.moment, from, place);
+                }
+                if let Some(leader) = leader.filter(|node| shared.map.node(*node).is_some()) {
+                    shared.router.learn(from, place, leader, term);
+                }
+            }
+            Item::WantManifest(hash) => shared.handle_want_manifest(from, hash),
+            Item::Manifest(manifest) => shared.handle_manifest(from, manifest),
+            Item::WantModules(hashes) => shared.handle_want_modules(from, hashes),
+            Item::Module(bytes) => shared.handle_module(bytes),
+            Item::WantStatus(call) => {
+                let status = Box::new(self.status());
+                self.shared.peers.send(from, Item::Status(call, status));
+            }
+            Item::Status(call, status) => {
+                self.requests.handle_response(shared, call, Response::Status(status));
+            }
+        }
+    }
+
+    /// Gives the input to the group that answers for the place, or tells the sender that it is not here.
+    fn with_place(
+        &mut self,
+        from: NodeId,
+        at: PlaceId,
+        input: impl FnOnce(&mut Group, &mut Shared),
+    ) {
+        let place = self.shared.directory.resolve(at);
+        if self.groups.contains_key(&place.into()) {
+            return self.with_group(place.into(), input);
+        }
+        self.shared
+            .peers
+            .send(from, Item::Leader { place, term: 0, leader: None, is_redirect: true });
+    }
+
+    /// One question for all the rejoining replicas that still need this peer's answer.
+    pub(super) fn ask(&mut self, peer: NodeId) {
+        let wants_answer = |id: &GroupId| self.groups[id].rejoin().wants_answer_from(peer);
+        let groups: Vec<GroupId> = self.recovering.iter().copied().filter(wants_answer).collect();
+        if !groups.is_empty() {
+            let nonce = self.shared.peers.incarnation();
+            self.shared.peers.send(peer, Item::Question { nonce, groups });
+        }
+    }
+
+    /// Every group must have been tended since its last input, so that all it knows is written.
+    pub(super) fn answer_questions(&mut self) {
+        for Question { from, nonce, groups } in std::mem::take(&mut self.questions) {
+            let mut answers = Vec::new();
+            for id in groups {
+                self.with_group(id, |group, _| answers.push((id, group.answer(from))));
+            }
+            let written = self.shared.writer.latest();
+            self.shared.send_once_synced(written, from, Item::Answers { nonce, answers });
+        }
+    }
+}

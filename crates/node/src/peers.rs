@@ -1,0 +1,261 @@
+//! Other nodes: which of them are alive, and what goes to them in which packet.
+//!
+//! A *neighbour* is a node that shares a group with this one. Only neighbours are watched, and one
+//! watch serves all the groups that they share. A neighbour is alive if it has lately said that it
+//! hears us, so a link that works one way only is dead at both ends.
+//!
+//! Silence is counted in ticks, not by the clock. A node that was itself stalled has heard nothing
+//! through no fault of its neighbours, and to it the whole stall is one tick.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use waypoint_place::Moment;
+
+use crate::interface::Output;
+use crate::map::NodeId;
+use crate::packet::{Envelope, Incarnation, Item, Lane, Packet};
+use crate::settings::Settings;
+
+/// A packet takes no more items once it is this large.
+const PACKET_BYTES_FULL: usize = 2 << 20;
+/// Appends that wait for room in a neighbour's window beyond this are dropped, and Raft sends again.
+const WAITING_APPENDS_MAX: usize = 16_384;
+
+pub struct Peers {
+    me: NodeId,
+    incarnation: Incarnation,
+    settings: Settings,
+    neighbours: BTreeMap<NodeId, Neighbour>,
+    next_tick: Moment,
+    outgoing: BTreeMap<(NodeId, Lane), Vec<(Item, usize)>>,
+    /// What the node says to itself.
+    local: VecDeque<Item>,
+}
+
+#[derive(Default)]
+struct Neighbour {
+    incarnation: Option<Incarnation>,
+    /// How many more ticks we go on saying that we hear it.
+    hearing_ticks: u32,
+    /// How many more ticks it stays alive.
+    alive_ticks: u32,
+    alive_since: Moment,
+    control_sent_at: Moment,
+    window: Window,
+}
+
+/// Bounds the bytes of appends on their way to one neighbour. The counts are cumulative, so any later
+/// packet makes up for one that is lost.
+#[derive(Default)]
+struct Window {
+    sent: u64,
+    /// How much of that the neighbour has seen, or seen to be lost.
+    passed: u64,
+    /// The same for what it sends to us.
+    seen: u64,
+    waiting: VecDeque<(Item, usize)>,
+}
+
+/// What an envelope told of its sender.
+#[derive(Clone, Copy, Default)]
+pub struct News {
+    /// It is not the incarnation that we knew, or we knew none.
+    pub has_restarted: bool,
+    pub has_revived: bool,
+    /// The packet is for this very incarnation of ours.
+    pub is_for_me: bool,
+}
+
+impl Peers {
+    pub fn new(
+        me: NodeId,
+        incarnation: Incarnation,
+        settings: Settings,
+        neighbours: impl Iterator<Item = NodeId>,
+        now: Moment,
+    ) -> Peers {
+        let neighbours: BTreeMap<_, _> = neighbours.map(|id| (id, Neighbour::default())).collect();
+        let outgoing = neighbours.keys().map(|id| ((*id, Lane::Control), Vec::new())).collect();
+        let (next_tick, local) = (now + settings.ping_interval, VecDeque::new());
+        Peers { me, incarnation, settings, neighbours, next_tick, outgoing, local }
+    }
+
+    pub fn incarnation(&self) -> Incarnation {
+        self.incarnation
+    }
+
+    pub fn incarnation_of(&self, peer: NodeId) -> Option<Incarnation> {
+        self.neighbours.get(&peer)?.incarnation
+    }
+
+    pub fn neighbours(&self) -> impl Iterator<Item = NodeId> + '_ {
+        self.neighbours.keys().copied()
+    }
+
+    pub fn is_alive(&self, node: NodeId) -> bool {
+        node == self.me || self.alive_since(node).is_some()
+    }
+
+    pub fn alive_since(&self, peer: NodeId) -> Option<Moment> {
+        let neighbour = self.neighbours.get(&peer)?;
+        (neighbour.alive_ticks > 0).then_some(neighbour.alive_since)
+    }
+
+    fn ticks_of_grace(&self) -> u32 {
+        let interval_us = self.settings.ping_interval.as_micros().max(1);
+        // The first tick may come at once.
+        self.settings.dead_after.as_micros().div_ceil(interval_us) as u32 + 1
+    }
+
+    pub fn handle_envelope(&mut self, now: Moment, from: NodeId, envelope: Envelope) -> News {
+        let grace = self.ticks_of_grace();
+        let Some(neighbour) = self.neighbours.get_mut(&from) else { return News::default() };
+        let has_restarted = neighbour.incarnation != Some(envelope.sender);
+        let is_new_to_us = has_restarted || neighbour.hearing_ticks == 0;
+        if has_restarted {
+            // The count goes on, for a stray packet of an old incarnation can bring us here too.
+            let sent = neighbour.window.sent;
+            let window = Window { sent, passed: sent, ..Window::default() };
+            let incarnation = Some(envelope.sender);
+            *neighbour = Neighbour { incarnation, window, ..Neighbour::default() };
+        }
+        neighbour.hearing_ticks = grace;
+        let is_for_me = envelope.receiver == Some(self.incarnation);
+        let has_revived = is_for_me && envelope.is_hearing && neighbour.alive_ticks == 0;
+        if has_revived {
+            neighbour.alive_since = now;
+        }
+        if is_for_me && envelope.is_hearing {
+            neighbour.alive_ticks = grace;
+        }
+        if is_for_me {
+            let window = &mut neighbour.window;
+            window.seen = window.seen.max(envelope.appends_sent);
+            window.passed = window.passed.max(envelope.appends_seen.min(window.sent));
+        }
+        if has_restarted {
+            for lane in Lane::ALL {
+                let queue = self.outgoing.entry((from, lane));
+                queue.and_modify(|items| items.retain(|(item, _)| !item.is_raft()));
+            }
+        }
+        if is_new_to_us {
+            self.outgoing.entry((from, Lane::Control)).or_default();
+        }
+        News { has_restarted, has_revived, is_for_me }
+    }
+
+    /// Says whether it was alive.
+    pub fn handle_unreachable(&mut self, peer: NodeId) -> bool {
+        let Some(neighbour) = self.neighbours.get_mut(&peer) else { return false };
+        neighbour.window.waiting.clear();
+        std::mem::take(&mut neighbour.alive_ticks) > 0
+    }
+
+    /// Pings where that is due, and gives the neighbours that have just died.
+    pub fn tick(&mut self, now: Moment) -> Vec<NodeId> {
+        let mut dead = Vec::new();
+        if now < self.next_tick {
+            return dead;
+        }
+        let was_paused = now.since(self.next_tick) >= self.settings.dead_after;
+        let grace = self.ticks_of_grace();
+        self.next_tick = now + self.settings.ping_interval;
+        for (&id, neighbour) in &mut self.neighbours {
+            neighbour.hearing_ticks = neighbour.hearing_ticks.saturating_sub(1);
+            match neighbour.alive_ticks {
+                0 => {}
+                _ if was_paused => neighbour.alive_ticks = grace,
+                1 => {
+                    neighbour.alive_ticks = 0;
+                    neighbour.window.waiting.clear();
+                    dead.push(id);
+                }
+                _ => neighbour.alive_ticks -= 1,
+            }
+            if now.since(neighbour.control_sent_at) >= self.settings.ping_interval / 2 {
+                self.outgoing.entry((id, Lane::Control)).or_default();
+            }
+            // If what fills the window was lost, only a packet behind it can show that.
+            if !neighbour.window.waiting.is_empty() {
+                self.outgoing.entry((id, Lane::Normal)).or_default();
+            }
+        }
+        dead
+    }
+
+    pub fn next_deadline(&self) -> Option<Moment> {
+        (!self.neighbours.is_empty()).then_some(self.next_tick)
+    }
+
+    pub fn send(&mut self, to: NodeId, item: Item) {
+        if to == self.me {
+            return self.local.push_back(item);
+        }
+        let bytes = item.size_bytes();
+        if !item.is_append() {
+            let lane = item.lane(bytes, self.settings.bulk_bytes_min);
+            self.outgoing.entry((to, lane)).or_default().push((item, bytes));
+        } else if let Some(neighbour) = self.neighbours.get_mut(&to)
+            && neighbour.alive_ticks > 0
+            && neighbour.window.waiting.len() < WAITING_APPENDS_MAX
+        {
+            neighbour.window.waiting.push_back((item, bytes));
+        }
+    }
+
+    pub fn pop_local(&mut self) -> Option<Item> {
+        self.local.pop_front()
+    }
+
+    pub fn local_len(&self) -> usize {
+        self.local.len()
+    }
+
+    /// Turns all that may go into packets, and says how many.
+    pub fn flush(&mut self, now: Moment, outputs: &mut VecDeque<Output>) -> u64 {
+        self.open_windows();
+        let before = outputs.len();
+        for ((to, lane), queue) in std::mem::take(&mut self.outgoing) {
+            let (mut items, mut packet_bytes) = (Vec::with_capacity(queue.len()), 0);
+            for (item, bytes) in queue {
+                if packet_bytes >= PACKET_BYTES_FULL {
+                    outputs.push_back(self.seal(now, to, lane, std::mem::take(&mut items)));
+                    packet_bytes = 0;
+                }
+                packet_bytes += bytes;
+                items.push(item);
+            }
+            outputs.push_back(self.seal(now, to, lane, items));
+        }
+        (outputs.len() - before) as u64
+    }
+
+    fn open_windows(&mut self) {
+        let bytes_max = self.settings.peer_flight_bytes_max as u64;
+        for (&id, Neighbour { window, .. }) in &mut self.neighbours {
+            while window.sent - window.passed < bytes_max
+                && let Some((item, bytes)) = window.waiting.pop_front()
+            {
+                window.sent += bytes as u64;
+                self.outgoing.entry((id, Lane::Normal)).or_default().push((item, bytes));
+            }
+        }
+    }
+
+    fn seal(&mut self, now: Moment, to: NodeId, lane: Lane, items: Vec<Item>) -> Output {
+        let envelope = self.neighbours.get_mut(&to).map(|neighbour| {
+            if lane == Lane::Control {
+                neighbour.control_sent_at = now;
+            }
+            Envelope {
+                sender: self.incarnation,
+                receiver: neighbour.incarnation,
+                is_hearing: neighbour.hearing_ticks > 0,
+                appends_sent: if lane == Lane::Normal { neighbour.window.sent } else { 0 },
+                appends_seen: neighbour.window.seen,
+            }
+        });
+        Output::Send { to, lane, packet: Packet { envelope, items } }
+    }
+}

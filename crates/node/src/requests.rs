@@ -1,0 +1,143 @@
+//! Clients' requests that wait for another node. Each is sent again until it is answered or
+//! cancelled, which is safe because every command can be repeated without harm.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use waypoint_machine::ProgramHash;
+use waypoint_place::{Command, Moment, PlaceId, Rejection, Reply};
+
+use crate::interface::{RequestId, Response};
+use crate::map::NodeId;
+use crate::packet::{Call, Item};
+use crate::schedule::{Timers, backoff};
+use crate::shared::Shared;
+
+#[derive(Default)]
+pub struct Requests {
+    pending: BTreeMap<RequestId, Pending>,
+    by_target: BTreeSet<(Target, RequestId)>,
+    retries: Timers<RequestId>,
+}
+
+struct Pending {
+    target: Target,
+    /// With the place that it names, which may be retired. A request for status has none.
+    command: Option<(PlaceId, Command)>,
+    retries: u32,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Target {
+    Place(PlaceId),
+    Node(NodeId),
+}
+
+impl Requests {
+    pub fn handle_command(
+        &mut self,
+        shared: &mut Shared,
+        id: RequestId,
+        at: PlaceId,
+        command: Command,
+    ) {
+        let place = shared.directory.resolve(at);
+        let now = shared.now.moment;
+        if shared.map.replicas(place).is_empty() {
+            shared.respond(id, Response::UnknownPlace);
+        } else if let Some(hash) = command.program().filter(|hash| !shared.code.touch(now, *hash)) {
+            shared.respond(id, Response::UnknownProgram(hash));
+        } else if self.pending.len() >= shared.settings.requests_max {
+            shared.respond(id, Response::Reply(Reply::Rejected(Rejection::Busy)));
+        } else {
+            self.start(shared, id, Target::Place(place), Some((at, command)));
+        }
+    }
+
+    pub fn handle_peer_status(&mut self, shared: &mut Shared, id: RequestId, node: NodeId) {
+        match shared.map.node(node).is_some() && self.pending.len() < shared.settings.requests_max {
+            true => self.start(shared, id, Target::Node(node), None),
+            false => shared.respond(id, Response::Unreachable),
+        }
+    }
+
+    fn start(
+        &mut self,
+        shared: &mut Shared,
+        id: RequestId,
+        target: Target,
+        command: Option<(PlaceId, Command)>,
+    ) {
+        self.pending.insert(id, Pending { target, command, retries: 0 });
+        self.by_target.insert((target, id));
+        self.send(shared, id, false);
+    }
+
+    fn send(&mut self, shared: &mut Shared, id: RequestId, is_retry: bool) {
+        let Some(pending) = self.pending.get_mut(&id) else { return };
+        pending.retries = pending.retries.saturating_add(u32::from(is_retry));
+        let now = shared.now.moment;
+        let call = Call { incarnation: shared.peers.incarnation(), id };
+        let (to, first_pause) = match pending.target {
+            Target::Place(place) => {
+                (shared.router.route(now, place, is_retry), shared.settings.request_retry)
+            }
+            Target::Node(node) => (Some(node), shared.settings.ask_again_after),
+        };
+        let item = match pending.command.clone() {
+            Some((at, command)) => Item::Command { call, at, command },
+            None => Item::WantStatus(call),
+        };
+        if let Some(to) = to {
+            shared.peers.send(to, item);
+        }
+        // Slower than this, and the router would take it that nobody wants the place any more.
+        self.retries.set(id, now + backoff(first_pause, pending.retries.min(1)));
+    }
+
+    pub fn handle_response(&mut self, shared: &mut Shared, call: Call, response: Response) {
+        if call.incarnation == shared.peers.incarnation() && self.cancel(call.id) {
+            shared.respond(call.id, response);
+        }
+    }
+
+    /// Says whether it was pending.
+    pub fn cancel(&mut self, id: RequestId) -> bool {
+        let Some(pending) = self.pending.remove(&id) else { return false };
+        self.by_target.remove(&(pending.target, id));
+        self.retries.cancel(id);
+        true
+    }
+
+    pub fn handle_rerouted(&mut self, shared: &mut Shared, place: PlaceId) {
+        for id in self.waiting_for(Target::Place(place)) {
+            self.send(shared, id, false);
+        }
+    }
+
+    pub fn handle_unreachable(&mut self, shared: &mut Shared, node: NodeId) {
+        for id in self.waiting_for(Target::Node(node)) {
+            self.cancel(id);
+            shared.respond(id, Response::Unreachable);
+        }
+    }
+
+    fn waiting_for(&self, target: Target) -> Vec<RequestId> {
+        let all = (target, RequestId(0))..=(target, RequestId(u64::MAX));
+        self.by_target.range(all).map(|(_, id)| *id).collect()
+    }
+
+    pub fn advance(&mut self, shared: &mut Shared) {
+        while let Some(id) = self.retries.pop_due(shared.now.moment) {
+            self.send(shared, id, true);
+        }
+    }
+
+    pub fn next_deadline(&self) -> Option<Moment> {
+        self.retries.next_deadline()
+    }
+
+    /// The code that homes may yet want to fetch from here.
+    pub fn programs(&self) -> impl Iterator<Item = ProgramHash> + '_ {
+        self.pending.values().filter_map(|pending| pending.command.as_ref()?.1.program())
+    }
+}

@@ -1,0 +1,134 @@
+//! Which node leads each place, as far as this one knows.
+//!
+//! A hint is only ever a guess. What goes to the wrong node is dropped there, and its sender, a place
+//! or a client's request, will try again in any case. The router's job is to make that happen soon:
+//! it asks the replicas who leads, and reports a place as *rerouted* once there is a better guess.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use waypoint_place::{Moment, PlaceId};
+
+use crate::map::{ClusterMap, NodeId};
+use crate::packet::Item;
+use crate::peers::Peers;
+use crate::schedule::{Timers, backoff};
+
+/// A place to which nothing has been sent for this long is not searched for. It is longer than the
+/// pause between a place's retries.
+const DEMAND_LASTS: Duration = Duration::from_secs(3);
+
+pub struct Router {
+    search_interval: Duration,
+    /// By [`PlaceId`].
+    routes: Vec<Route>,
+    searches: Timers<PlaceId>,
+    rerouted: BTreeSet<PlaceId>,
+}
+
+#[derive(Default)]
+struct Route {
+    leader: NodeId,
+    /// Zero while the leader is merely the place's first replica.
+    term: u64,
+    used_at: Option<Moment>,
+    /// Something that was sent has probably not arrived.
+    has_lost: bool,
+    /// How often the replicas have been asked in this search, if there is one.
+    search: Option<u32>,
+    next_search_at: Moment,
+}
+
+impl Route {
+    fn is_in_demand(&self, now: Moment) -> bool {
+        self.used_at.is_some_and(|used_at| now.since(used_at) < DEMAND_LASTS)
+    }
+}
+
+impl Router {
+    pub fn new(map: &ClusterMap, search_interval: Duration) -> Router {
+        let first = |place| map.replicas(place).first().copied().unwrap_or_default();
+        let routes = map.place_ids().map(|id| Route { leader: first(id), ..Route::default() });
+        let (searches, rerouted) = Default::default();
+        Router { search_interval, routes: routes.collect(), searches, rerouted }
+    }
+
+    /// Where to send something for a place that has replicas.
+    pub fn route(&mut self, now: Moment, place: PlaceId, is_retry: bool) -> Option<NodeId> {
+        let route = self.routes.get_mut(place.0 as usize)?;
+        route.used_at = Some(now);
+        let leader = route.leader;
+        if is_retry || route.has_lost {
+            self.search(now, place);
+        }
+        Some(leader)
+    }
+
+    fn search(&mut self, now: Moment, place: PlaceId) {
+        let route = &mut self.routes[place.0 as usize];
+        if route.search.is_none() {
+            route.search = Some(0);
+            self.searches.set(place, now.max(route.next_search_at));
+        }
+    }
+
+    /// `from` says that `leader` leads the place.
+    pub fn learn(&mut self, from: NodeId, place: PlaceId, leader: NodeId, term: u64) {
+        let Some(route) = self.routes.get_mut(place.0 as usize) else { return };
+        let is_first_hand = from == leader;
+        // A deposed leader's word is better than a hint that is known not to work.
+        if term < route.term && !(is_first_hand && route.has_lost) {
+            return;
+        }
+        let is_new = leader != route.leader || (term != route.term && route.term != 0);
+        (route.leader, route.term) = (leader, term);
+        if is_new || (is_first_hand && route.has_lost) {
+            route.has_lost = false;
+            self.rerouted.extend(route.used_at.map(|_| place));
+        }
+        if is_first_hand && route.search.take().is_some() {
+            self.searches.cancel(place);
+        }
+    }
+
+    /// `from` has dropped something for the place. Call it before learning what `from` suggests.
+    pub fn handle_redirect(&mut self, now: Moment, from: NodeId, place: PlaceId) {
+        if let Some(route) = self.routes.get_mut(place.0 as usize)
+            && route.leader == from
+        {
+            route.has_lost = true;
+            self.search(now, place);
+        }
+    }
+
+    pub fn handle_unreachable(&mut self, now: Moment, node: NodeId) {
+        for place in (0..self.routes.len() as u32).map(PlaceId) {
+            if self.routes[place.0 as usize].is_in_demand(now) {
+                self.handle_redirect(now, node, place);
+            }
+        }
+    }
+
+    /// A replica that knows of no leader remembers who asked, and tells them when there is one. So
+    /// asking again is only for what gets lost, and can slow down.
+    pub fn advance(&mut self, now: Moment, map: &ClusterMap, peers: &mut Peers) {
+        while let Some(place) = self.searches.pop_due(now) {
+            let route = &mut self.routes[place.0 as usize];
+            let Some(tries) = route.search.take().filter(|_| route.is_in_demand(now)) else {
+                continue;
+            };
+            route.search = Some(tries + 1);
+            route.next_search_at = now + self.search_interval;
+            self.searches.set(place, now + backoff(self.search_interval, tries / 4));
+            map.replicas(place).iter().for_each(|node| peers.send(*node, Item::WhoLeads(place)));
+        }
+    }
+
+    pub fn pop_rerouted(&mut self) -> Option<PlaceId> {
+        self.rerouted.pop_first()
+    }
+
+    pub fn next_deadline(&self, now: Moment) -> Option<Moment> {
+        if self.rerouted.is_empty() { self.searches.next_deadline() } else { Some(now) }
+    }
+}

@@ -1,0 +1,127 @@
+//! All of a node but its groups, so that a group can use it while the node holds the group.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use waypoint_place::{Context, Directory, Moment};
+
+use crate::code::Code;
+use crate::disk::{GroupId, WriteNumber};
+use crate::interface::{Counters, Now, Output, RequestId, Response};
+use crate::job::{Job, Work};
+use crate::map::{ClusterMap, NodeId};
+use crate::packet::Item;
+use crate::peers::Peers;
+use crate::router::Router;
+use crate::schedule::{Line, Slots};
+use crate::settings::Settings;
+use crate::writer::{Held, Writer};
+
+pub struct Shared {
+    pub me: NodeId,
+    pub settings: Settings,
+    pub map: Arc<ClusterMap>,
+    pub directory: Arc<Directory>,
+    pub now: Now,
+    pub random: Random,
+    pub peers: Peers,
+    pub writer: Writer,
+    pub code: Code,
+    pub router: Router,
+    pub outputs: VecDeque<Output>,
+    pub counters: Counters,
+    pub totals: Totals,
+
+    /// The groups whose places this node leads.
+    pub led: BTreeSet<GroupId>,
+    /// Those of them that have work to do.
+    pub runnable: Line,
+    /// Groups with applied entries in memory, oldest first.
+    pub retained: VecDeque<Retained>,
+    pub checkpoint_slots: Slots,
+    pub snapshot_slots: Slots,
+    pub transfer_slots: Slots,
+}
+
+/// Sums over all groups, which each keeps up to date with its own share.
+#[derive(Clone, Copy, Default)]
+pub struct Totals {
+    pub agents_under_way: usize,
+    pub load_bytes: usize,
+    pub retained_bytes: usize,
+}
+
+/// The group's entries up to `index` had been applied by `since`.
+#[derive(Clone, Copy)]
+pub struct Retained {
+    pub group: GroupId,
+    pub index: u64,
+    pub since: Moment,
+}
+
+impl Totals {
+    pub fn replace_share(&mut self, old: Totals, new: Totals) {
+        self.agents_under_way = self.agents_under_way + new.agents_under_way - old.agents_under_way;
+        self.load_bytes = self.load_bytes + new.load_bytes - old.load_bytes;
+        self.retained_bytes = self.retained_bytes + new.retained_bytes - old.retained_bytes;
+    }
+}
+
+impl Shared {
+    pub fn context(&self) -> Context<'_> {
+        Context {
+            now: self.now.moment,
+            wall_clock: self.now.wall_clock,
+            directory: &self.directory,
+            programs: self.code.programs(),
+            is_congested: self.is_congested(),
+            is_short_of_room: self.is_short_of_room(),
+        }
+    }
+
+    pub fn is_congested(&self) -> bool {
+        self.totals.agents_under_way > self.settings.agents_under_way_max
+            || self.writer.unsynced_bytes() > self.settings.unsynced_bytes_max
+            || self.is_short_of_room()
+    }
+
+    fn is_short_of_room(&self) -> bool {
+        self.totals.load_bytes > self.settings.load_bytes_max
+    }
+
+    pub fn send_once_synced(&mut self, number: WriteNumber, to: NodeId, item: Item) {
+        match self.writer.is_synced(number) {
+            true => self.peers.send(to, item),
+            false => self.writer.hold(number, Held::Send(to, Box::new(item))),
+        }
+    }
+
+    pub fn start_job(&mut self, work: Work) {
+        self.outputs.push_back(Output::Job(Job(work)));
+    }
+
+    pub fn respond(&mut self, id: RequestId, response: Response) {
+        self.outputs.push_back(Output::Respond { id, response });
+    }
+}
+
+/// Everything random in a node comes from its seed, through this.
+pub struct Random(blake3::OutputReader);
+
+impl Random {
+    pub fn new(seed: [u8; 32]) -> Random {
+        Random(blake3::Hasher::new_keyed(&seed).finalize_xof())
+    }
+
+    pub fn bytes<const COUNT: usize>(&mut self) -> [u8; COUNT] {
+        let mut bytes = [0; COUNT];
+        self.0.fill(&mut bytes);
+        bytes
+    }
+
+    /// Anything from nothing to `most`.
+    pub fn jitter(&mut self, most: Duration) -> Duration {
+        most * u32::from(u16::from_le_bytes(self.bytes())) / u32::from(u16::MAX)
+    }
+}

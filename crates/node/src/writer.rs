@@ -1,0 +1,86 @@
+//! Gathers all the groups' writes into one batch, and holds back what depends on them.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use crate::disk::{GroupId, Write, WriteNumber};
+use crate::interface::Output;
+use crate::map::NodeId;
+use crate::packet::Item;
+
+/// Something that would be a lie if the node crashed before a write was synced.
+pub enum Held {
+    Send(NodeId, Box<Item>),
+    /// Telling Raft that this one of its `Ready`s is on disk.
+    Persisted {
+        group: GroupId,
+        ready: u64,
+    },
+}
+
+#[derive(Default)]
+pub struct Writer {
+    open: Vec<Write>,
+    open_bytes: usize,
+    issued: WriteNumber,
+    synced: WriteNumber,
+    /// The size of each batch that is issued and not synced, oldest first.
+    unsynced: VecDeque<(WriteNumber, usize)>,
+    unsynced_bytes: usize,
+    held: BTreeMap<WriteNumber, Vec<Held>>,
+}
+
+impl Writer {
+    /// Gives the batch that it will be in.
+    pub fn write(&mut self, write: Write) -> WriteNumber {
+        self.open_bytes += write.size_bytes();
+        self.open.push(write);
+        self.latest()
+    }
+
+    /// The batch that completes all that has been written so far.
+    pub fn latest(&self) -> WriteNumber {
+        WriteNumber(self.issued.0 + u64::from(!self.open.is_empty()))
+    }
+
+    pub fn is_synced(&self, number: WriteNumber) -> bool {
+        number <= self.synced
+    }
+
+    pub fn unsynced_bytes(&self) -> usize {
+        self.unsynced_bytes
+    }
+
+    pub fn hold(&mut self, until: WriteNumber, held: Held) {
+        assert!(!self.is_synced(until), "what is held for a synced batch would never be released");
+        self.held.entry(until).or_default().push(held);
+    }
+
+    pub fn purge_raft_messages(&mut self, peer: NodeId) {
+        for held in self.held.values_mut() {
+            held.retain(
+                |held| !matches!(held, Held::Send(to, item) if *to == peer && item.is_raft()),
+            );
+        }
+    }
+
+    pub fn flush(&mut self) -> Option<Output> {
+        if self.open.is_empty() {
+            return None;
+        }
+        self.issued = self.latest();
+        self.unsynced_bytes += self.open_bytes;
+        self.unsynced.push_back((self.issued, std::mem::take(&mut self.open_bytes)));
+        Some(Output::Store { number: self.issued, writes: std::mem::take(&mut self.open) })
+    }
+
+    /// Releases what waited, in the order in which it was held.
+    pub fn handle_synced(&mut self, number: WriteNumber) -> impl Iterator<Item = Held> + use<> {
+        assert!(number <= self.issued, "the disk has synced a batch that it was never given");
+        self.synced = self.synced.max(number);
+        while let Some((_, bytes)) = self.unsynced.pop_front_if(|(batch, _)| *batch <= number) {
+            self.unsynced_bytes -= bytes;
+        }
+        let later = self.held.split_off(&WriteNumber(number.0 + 1));
+        std::mem::replace(&mut self.held, later).into_values().flatten()
+    }
+}
