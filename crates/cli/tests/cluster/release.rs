@@ -29,7 +29,6 @@ fn a_release_costs_each_node_one_fetch_of_the_changed_module() {
     // This takes the modules that will not change to every node.
     cluster.write("rules.py", "def version(): return 'current'");
     cluster.launch(PROGRAM, "current", &launches(1, "depot-0"));
-    cluster.wait_for_agents_at("depot-0", "released", 10);
     cluster.results("current");
 
     let before = fetches(&cluster);
