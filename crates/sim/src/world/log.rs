@@ -10,7 +10,7 @@ use crate::check::Checked;
 use crate::{Detail, Paths, Run};
 
 /// A traced packet is cut short here, since it may hold a whole image.
-const LINE_CHARS_MAX: usize = 320;
+const LINE_CHARS_MAX: usize = 700;
 
 pub struct Log {
     pub(super) now: Duration,
@@ -30,7 +30,7 @@ impl Log {
 
     pub fn note(&self, detail: Detail, line: Arguments<'_>) {
         if self.shows(detail) {
-            let (seconds, line) = (self.now.as_secs_f64(), without_bytes(&line.to_string()));
+            let (seconds, line) = (self.now.as_secs_f64(), readable(&line.to_string()));
             match detail {
                 Detail::Everything => println!("{seconds:11.6}      {line:.LINE_CHARS_MAX$}"),
                 _ => println!("{seconds:11.6}  {line}"),
@@ -63,6 +63,15 @@ impl Log {
         let seconds = self.now.as_secs_f64();
         let violation = checked.err().map(|violation| format!("at {seconds:.6} s, {violation}"));
         Run { violation, digest: self.digest, paths: self.paths }
+    }
+}
+
+fn readable(line: &str) -> String {
+    let line = without_bytes(line);
+    // Every packet has an envelope, which is mostly two random numbers.
+    match (line.split_once("Packet {"), line.split_once(" items: ")) {
+        (Some((before, _)), Some((_, items))) => before.to_owned() + items.trim_end_matches(" }"),
+        _ => line,
     }
 }
 
