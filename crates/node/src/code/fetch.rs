@@ -61,7 +61,12 @@ impl Fetches {
 }
 
 impl Shared {
-    pub fn is_fetching(&self, hash: ProgramHash) -> bool {
+    /// Whether it is worth queueing behind. Code that a stray message named may never come.
+    pub fn is_coming_soon(&self, hash: ProgramHash) -> bool {
+        self.code.fetches.by_program.get(&hash).is_some_and(|fetch| fetch.retries == 0)
+    }
+
+    fn is_fetching(&self, hash: ProgramHash) -> bool {
         self.code.fetches.by_program.contains_key(&hash)
     }
 

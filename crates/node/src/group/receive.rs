@@ -61,9 +61,13 @@ impl Group {
     fn missing_program(&self, shared: &Shared, message: &RaftMessage) -> Option<ProgramHash> {
         let is_missing = |hash: &&ProgramHash| !shared.code.has(**hash);
         match message {
+            // Raft stores nothing of a late copy, whose code may have been freed everywhere.
+            RaftMessage::Append { after, .. } if after.index < self.raw.raft.raft_log.committed => {
+                None
+            }
             RaftMessage::Append { entries, .. } => {
                 let mut named = entries.iter().flat_map(|entry| &entry.programs);
-                let awaited = self.awaited_program.filter(|hash| shared.is_fetching(*hash));
+                let awaited = self.awaited_program.filter(|hash| shared.is_coming_soon(*hash));
                 awaited.or_else(|| named.find(is_missing).copied())
             }
             RaftMessage::Snapshot(snapshot) => snapshot.programs.iter().find(is_missing).copied(),
