@@ -97,11 +97,14 @@ impl Leader {
                     refusal => self.pronounce(&message, floor, claim, refusal),
                 }
             }
-            _ => {
+            Body::Offer { ref cargo, .. } => {
+                let is_launch = cargo.claim() == Claim::Launch;
                 if self.enqueue(Input::Offer(message)) {
                     self.queued_offers.insert(key);
+                    self.queued_launches += usize::from(is_launch);
                 }
             }
+            Body::Want { .. } | Body::Verdict { .. } => {}
         }
     }
 
@@ -138,12 +141,13 @@ impl Leader {
     pub(super) fn decide(&mut self, context: Context<'_>, message: Message) {
         self.queued_offers.remove(&(message.to, message.from, message.sequence));
         let Body::Offer { floor, ref cargo } = message.body else { return };
+        let claim = cargo.claim();
+        self.queued_launches -= usize::from(claim == Claim::Launch);
         let has_code =
             message.program().is_none_or(|program| context.programs.contains_key(&program));
         if known(self.draft.state(), &message) != Some(Known::New) || !has_code {
             return;
         }
-        let claim = cargo.claim();
         let verdict = self.judge(context, message.to, claim);
         self.pronounce(&message, floor, claim, verdict);
         match message.body {

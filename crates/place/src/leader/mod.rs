@@ -44,6 +44,8 @@ pub struct Leader {
     input_bytes: usize,
     /// The offers among the inputs, each by its destination, source and number.
     queued_offers: BTreeSet<(PlaceId, PlaceId, Sequence)>,
+    /// How many of those are launches.
+    queued_launches: usize,
     admission: Admission,
     scheduler: Scheduler,
     dispatcher: Dispatcher,
@@ -74,6 +76,7 @@ impl Leader {
             inputs: VecDeque::new(),
             input_bytes: 0,
             queued_offers: BTreeSet::new(),
+            queued_launches: 0,
             admission: Admission::default(),
             scheduler: Scheduler::new(committed, seed),
             dispatcher: Dispatcher::new(committed),
@@ -87,8 +90,10 @@ impl Leader {
         self.draft.state()
     }
 
+    /// Launches on offer do not count: enough of them would refuse each other for ever.
     pub fn agents_under_way(&self) -> usize {
-        self.transmitter.fresh_agents() + self.scheduler.len() + self.queued_offers.len()
+        let arrivals = self.queued_offers.len() - self.queued_launches;
+        self.transmitter.fresh_agents() + self.scheduler.len() + arrivals
     }
 
     pub fn programs_not_proposed(&self) -> impl Iterator<Item = ProgramHash> + '_ {

@@ -39,12 +39,12 @@ struct Attempts {
     probes: u32,
     /// How many probes had gone when the cargo last went.
     probes_before_cargo: u32,
-    is_agent: bool,
+    is_hop: bool,
 }
 
 impl Attempts {
     fn is_fresh_agent(&self) -> bool {
-        self.is_agent && self.probes < FRESH_ATTEMPTS_MAX
+        self.is_hop && self.probes < FRESH_ATTEMPTS_MAX
     }
 }
 
@@ -53,10 +53,10 @@ impl Transmitter {
     pub fn new(committed: &State, now: Moment) -> Transmitter {
         let mut transmitter = Transmitter::default();
         for (to, sequence, item) in committed.outbox.iter() {
-            let is_agent = !matches!(item, Item::Letter(_));
+            let is_hop = matches!(item, Item::Hop(_));
             transmitter.track(
                 (to, sequence),
-                Attempts { due: now, probes: 0, probes_before_cargo: 0, is_agent },
+                Attempts { due: now, probes: 0, probes_before_cargo: 0, is_hop },
             );
         }
         transmitter
@@ -94,10 +94,10 @@ impl Transmitter {
         let key = (to, sequence);
         let cargo = cargo(committed, key)?;
         let is_large = cargo.size_bytes() > UNANNOUNCED_BYTES_MAX;
-        let (due, is_agent) = (now + FIRST_RETRY_AFTER, cargo.claim() != Claim::Letter);
+        let (due, is_hop) = (now + FIRST_RETRY_AFTER, cargo.claim() == Claim::Hop);
         self.track(
             key,
-            Attempts { due, probes: u32::from(is_large), probes_before_cargo: 0, is_agent },
+            Attempts { due, probes: u32::from(is_large), probes_before_cargo: 0, is_hop },
         );
         let message =
             if is_large { probe(committed, key, &cargo, 1) } else { offer(committed, key, cargo) };
