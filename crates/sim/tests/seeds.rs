@@ -1,0 +1,33 @@
+//! The first seeds, those that have failed before, and that a seed replays exactly.
+
+use waypoint_sim::{Detail, run, survey};
+
+const FRESH_SEEDS: u64 = 80;
+const THREADS: usize = 2;
+
+fn require_no_violation(seeds: impl Iterator<Item = u64> + Send) {
+    let violations = survey(seeds, THREADS, 1).violations;
+    if let Some((seed, violation)) = violations.first_key_value() {
+        panic!("{violation}\nTo watch it: cargo run --release -p waypoint-sim -- trace {seed}");
+    }
+}
+
+#[test]
+fn the_first_seeds_keep_every_promise() {
+    require_no_violation(0..FRESH_SEEDS);
+}
+
+#[test]
+fn seeds_that_once_failed_keep_every_promise() {
+    let lines = include_str!("failed-seeds.txt").lines().filter(|line| !line.starts_with('#'));
+    let words = lines.filter_map(|line| line.split_whitespace().next());
+    require_no_violation(words.map(|seed| seed.parse().expect("each line starts with a seed")));
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 0..8 {
+        assert_eq!(run(seed, Detail::Nothing), run(seed, Detail::Nothing), "seed {seed}");
+    }
+    assert_ne!(run(0, Detail::Nothing).digest, run(1, Detail::Nothing).digest);
+}
