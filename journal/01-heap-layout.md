@@ -77,3 +77,12 @@ which stores each key once. Shapes fix that, and also make decoding faster.
 Collection, compression, hashed dicts, and many shapes: the spike has one, and finds it by linear search. A real table needs a
 hash and a bound, and dicts used as maps should keep their keys inline. B had no shapes either. They would save it 96 bytes a
 record, leaving about 21 MB by arithmetic: still twice the winner.
+
+## Why a NaN is a heap object
+
+Every other float lives in its value, where `is` compares bits. But CPython's containers try identity before `==`, and a NaN is
+the one number that is unequal to itself. So with `x = float("nan")`, `x in [x]` is true and `float("nan") in [x]` is false,
+and a set keeps two NaNs that were made apart. Bits cannot tell those cases apart, and a serial number in the payload would
+need a counter that stays unique across hops and messages. An object has an identity already, which images and parcels keep.
+It costs one test after each float operation, and an allocation only when the result is a NaN. The NaNs of `json` are still
+immediate, and asking a container to tell two of those apart is `Unsupported`.

@@ -6,7 +6,7 @@ no slower than CPython 3.11 in the geometric mean of four cases, without a secon
 `benchmarks/interpreter.py` takes the least CPU time of several runs of the whole process. The machine was a shared Xeon
 with no performance counters, usually under load, so differences under a tenth mean little.
 
-## Where it stands
+## Where the first round ended
 
 Against Debian's CPython 3.11.2, the least of seven runs:
 
@@ -68,14 +68,63 @@ of what classes inherit. There is no `unsafe`: the bounds check on a push double
 - **That compiler options would close the gap.** Fat LTO with one code unit gave at most a seventh, mostly nothing, for a build
   of two minutes. Duplicating the dispatch jump, with vectorisation and store merging off, gave nothing. Neither is used.
 
+## The second round
+
+The least of five runs, on a machine whose load reached 80. Some of CPython's times are inflated (`classes`, `sorting`), and so
+is our `exceptions`. On quieter runs the second mean was about 0.8.
+
+```
+                        Waypoint     CPython   speedup
+calls                     193 ms      224 ms     1.16x
+dict_updates              171 ms      231 ms     1.35x
+string_building           190 ms      225 ms     1.18x
+record_processing         191 ms      255 ms     1.33x
+geometric mean                                   1.25x
+
+classes                   323 ms      348 ms     1.08x
+comprehensions            140 ms      117 ms     0.83x
+exceptions                381 ms      247 ms     0.65x
+floats                    134 ms      133 ms     0.99x
+formatting                298 ms      182 ms     0.61x
+generators                298 ms      215 ms     0.72x
+globals                    92 ms      112 ms     1.22x
+library                   450 ms      224 ms     0.50x
+sorting                   176 ms      275 ms     1.56x
+special_methods           299 ms      177 ms     0.59x
+while_loops                71 ms      117 ms     1.64x
+geometric mean                                   0.88x
+```
+
+The profiles were flat, and the loop was bound by its count of instructions, so each step removes some:
+
+- Only a jump looks at the fuel. A frame is entered with enough to run straight to its end.
+- The inner loop says which op stopped it, so a call or a return needs no second dispatch, and each has a short common case.
+- Loading a method, and setting an attribute or an item that exists, are in the inner loop. One look at the class cache says
+  whether an attribute may be read or written.
+- A `for` over `enumerate`, `zip` or `items` pays for the pair that it unpacks, and never makes it.
+
+The class cache had one place for each name. A change elsewhere made two names of `classes` collide, and it went from 407 ms
+to 552. It now has two. A dozen more superinstructions (`x[k] += …`, cells, unpacking) gained nothing overall, and were dropped.
+
 ## What is left
 
-The profiles of calls and generators are flat: a switch of frame is a chain of dependent loads, from frame to routine to op.
-The other slow cases have plainer causes. Each item of `enumerate`, `zip` and `items` allocates a tuple that is unpacked at
-once; an instance is two objects, and setting an attribute takes three looks at the class cache; a dataclass's `__init__`
-goes through `*args` and `**kwargs`; and raising, `super()`, `__slots__` and format specs all take the general path.
+The four cases have a margin, though not the 1.5 times that was hoped for. Programs that live on instances, generators or format
+specs are still slower than CPython, by up to half. An instance is two objects; a dataclass's `__init__` goes through `*args` and
+`**kwargs`; a generator's frame is copied at each switch; and raising, `super()`, `__slots__` and format specs take the general path.
 
 ## Fuel
 
-Ten million units took from 15 ms (integer loops) to 100 ms (exceptions), and 250 ms for format specs, with a median of about
-70 ms over eight cases. So the default of 150 million is about a second of an ordinary program.
+The default of 150 million is about a second of an ordinary program. To find what is too cheap, we timed 128 loops of one
+builtin each, on a tenth of that fuel and a busy machine. Scaled up, the median was 1.7 s. The worst was 60 s, for a long
+attribute name that 190 base classes all lack; it now goes through the class cache. Next came `repr` of bytes at 7 s. Calls of
+natives, exceptions, new keys and format specs now have prices. The median became 1.5 s, and the worst 5.6 s under a heavier load.
+
+Two costs are still not charged, because they depend on caches, which a program must not be able to observe: misses of the class
+cache in a very deep hierarchy, and keys chosen to collide in a dict.
+
+## Memory
+
+Of 38 programs that allocate without end under the budget of 256 MiB, the worst held 1.1 GB of the host's memory. Lists now give
+back spare room sooner, a sort reserves its working space, and what one instruction may allocate is tied to the last collection.
+That mended some. But one instruction may still build a whole budget's worth on top of a full heap, and a vector that doubles is
+held twice for a moment, so a huge `json.loads` or `items += items` still reaches about 1.1 GB. Many small objects reach 700 MB.

@@ -46,7 +46,10 @@ only the calls of the key are in the agent language.
 - A native and its twin are two implementations, which can drift apart. The corpus holds both to CPython.
 - Nothing enforces "change nothing before the last question". A native that breaks the rule does its effect twice.
 - The second run must take the same path as the first, and the program can defeat that. A `__bool__` that deletes itself from its
-  class is not found again, so its answer is dropped. This is a known limit.
+  class was not found again, so its answer was dropped. Auditing some seventy places that ask would have left the next one
+  unguarded. Instead each answer now lies on the stack beside its question (the method's name and its receiver), and an
+  instruction that asks something else, or ends with an answer unused, is `Unsupported`. The guard at once caught `in` on a list
+  that its items empty, which had been right by luck.
 - A twin's frames are real frames, so Python's rules about the exception being handled would see them. They are hidden from tracebacks
   and from `__context__`. Even so, `yield from` at first gave thrown exceptions the wrong context, which random programs found.
 - Helpers that turn `StopIteration` into "no more items" lose its value, so `next` and `yield from` have their own.

@@ -32,6 +32,7 @@ heapq, bisect and copy. It leans on modules of which we promise only the everyda
 |---|---|---|---|---|---|---|
 | before (5d7931c) | 1,950 | 1,684 (86.4%) | 207 | 58 | 1 | 0 |
 | after | 1,950 | 1,792 (91.9%) | 140 | 17 | 1 | 0 |
+| with stand-ins made right or `Unsupported` | 1,950 | 1,794 (92.0%) | 148 | 7 | 1 | 0 |
 | second set, before | 499 | 371 (74.3%) | 115 | 12 | 1 | 0 |
 | second set, after | 499 | 423 (84.8%) | 70 | 5 | 1 | 0 |
 
@@ -46,7 +47,7 @@ Two mistakes came from the design, rather than from a missing case.
   raises `RuntimeError`. Now only `popitem` gives the place back.
 - `bytes(items)` asked the program for its result, and so ran again afterwards. If an `__index__` had emptied the list, the
   second run took the native path and ignored the answer. It now delegates. Any native that chooses whether to ask by looking
-  at mutable data has this risk; we did not audit the others.
+  at mutable data has this risk, so there is now [a general guard](05-callbacks.md).
 
 The rest were corners: `__slots__` unchecked, keywords meant for a subclass's `__init__`, repeated keys in `**mapping`.
 Some wrong answers became `Unsupported` rather than right, such as a dataclass's generated `__doc__`, which needs the values
@@ -55,18 +56,15 @@ of annotations. The commonest gaps that an ordinary program would meet were inhe
 
 ## What is still wrong
 
-Of the 17, six compare an error's wording or an address, which may differ. Eleven are real:
+Of the 7, six compare an error's wording or an address, which may differ. One is real: `sort` misses an addition to the list
+that is undone at once. To notice it, a list under a sort would need a state of its own in the image.
 
-- a class's `__dict__` is a plain copy (five);
-- `str.__add__` placed in a subclass of `int` does not raise;
-- `sort` misses an addition to the list that is undone at once;
-- `__eq__` as a property that raises `AttributeError` is not treated as absent;
-- the type of `reversed(deque)` cannot be called;
-- `throw` of a class whose `__new__` returns no exception raises outside the generator;
-- `super()` after `del self` raises `UnboundLocalError`, not `RuntimeError`.
+Ten others were real, and are now right or `Unsupported`; five of them were a class's `__dict__`, which is now a live view.
+That cost six programs that had passed by luck, and are now `Unsupported`.
 
-In the second set, four give `isinstance` or `issubclass` an object that poses as a class by `__bases__`, and one counts the
-entries of `deepcopy`'s memo. The pattern `[x, y, *_]` unpacks the whole subject, so on a huge range it runs out of memory.
+In the second set, which was not run again, four gave `isinstance` or `issubclass` an object that poses as a class by
+`__bases__`, which is now refused, and one counts the entries of `deepcopy`'s memo. The pattern `[x, y, *_]` unpacks the whole
+subject, so on a huge range it runs out of memory.
 
 The commonest `Unsupported` that remain are a traceback's links (11), `__doc__` of a property (10)
 or a dataclass (10), subclasses of `enumerate` (9), and the inner modules of `json` (15).

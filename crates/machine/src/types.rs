@@ -18,6 +18,7 @@ macro_rules! builtin_types {
             }
 
             /// `None` only for `object`.
+            #[inline]
             pub fn base(self) -> Option<Type> {
                 let base = match self {
                     $(Type::$variant => Type::$base,)*
@@ -163,6 +164,7 @@ builtin_types! {
 }
 
 impl Type {
+    #[inline]
     pub fn is_subtype_of(self, ancestor: Type) -> bool {
         std::iter::successors(Some(self), |current| current.base()).any(|each| each == ancestor)
     }
