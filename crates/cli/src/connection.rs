@@ -41,6 +41,8 @@ impl ClusterOption {
 
 /// A client that says on standard error what it is waiting for.
 pub async fn connect(directory: &Path) -> Result<Client, Error> {
+    // It may have several connections to each of hundreds of nodes.
+    waypoint_server::raise_open_file_limit();
     Ok(Client::connect(directory).await?.on_waiting(output::note))
 }
 

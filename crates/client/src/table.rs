@@ -59,7 +59,8 @@ impl Client {
     ) -> Result<Vec<Answer>> {
         check_name("a table's name", table)?;
         let id = self.find_place(place)?;
-        let mut route = Route::to(id).for_a_large_answer();
+        let has_scan = operations.iter().any(|each| matches!(each, Operation::Scan { .. }));
+        let mut route = if has_scan { Route::to(id).for_a_large_answer() } else { Route::to(id) };
         let once = match operations.iter().any(Operation::is_write) {
             true => Some(self.take_session(id, &mut route).await?),
             false => None,

@@ -30,5 +30,6 @@ mod usage;
 pub use error::ServeError;
 pub use handle::NodeHandle;
 pub use log::LogError;
+pub use process::raise_open_file_limit;
 pub use serve::serve;
 pub use usage::Usage;
