@@ -1,0 +1,151 @@
+//! What the client promises while nodes die and freeze.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use futures_util::{StreamExt, TryStreamExt, future, stream};
+use waypoint_client::api::{Code, Json, Launch, Limits, Outcome, Row};
+use waypoint_client::{Client, Error};
+
+use crate::{start, upload};
+
+const ECHO: &str = "def main(value):\n    return value\n";
+
+fn launch(id: impl ToString, value: u64) -> Launch {
+    Launch { id: id.to_string(), place: "depot-0".to_owned(), args: Json::of(&[value]).unwrap() }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_first_line_wins_and_each_outcome_comes_once_while_nodes_fail() {
+    const IDS: u64 = 30_000;
+    let (mut cluster, client) = start(3, 12).await;
+    let program = upload(&client, ECHO).await;
+    let (launched, launching) = tokio::sync::oneshot::channel::<()>();
+    let results = client.results_while("b", async { launching.await.unwrap() });
+    let results = tokio::spawn(results.try_collect::<Vec<Outcome>>());
+
+    // Every id comes twice running, first with an even value.
+    let lines = stream::iter((0..2 * IDS).map(|line| launch(line / 2, line)));
+    let mut acknowledgements = client.launch(&program, "b", Limits::default(), lines);
+    let mut numbers = Vec::new();
+    while let Some(acknowledged) = acknowledgements.try_next().await.unwrap() {
+        numbers.push(acknowledged.number);
+        match numbers.len() {
+            1_000 => cluster.restart(0).unwrap(),
+            20_000 => cluster.kill(0).unwrap(),
+            _ => {}
+        }
+    }
+    launched.send(()).unwrap();
+    numbers.sort_unstable();
+    assert!(numbers.into_iter().eq(1..=2 * IDS));
+
+    let outcomes = results.await.unwrap().unwrap();
+    let value = |outcome: &Outcome| outcome.result.as_ref().unwrap().decode::<u64>().unwrap();
+    let values: BTreeMap<u64, u64> =
+        outcomes.iter().map(|outcome| (outcome.id.parse().unwrap(), value(outcome))).collect();
+    assert_eq!(outcomes.len() as u64, IDS);
+    assert!(values.into_iter().eq((0..IDS).map(|id| (id, 2 * id))));
+}
+
+#[tokio::test]
+async fn a_bad_line_stops_the_stream_after_the_earlier_ones() {
+    let (_cluster, client) = start(1, 4).await;
+    let program = upload(&client, ECHO).await;
+    let bad = Launch { place: "moon".to_owned(), ..launch("bad", 0) };
+    let lines = (0..100).map(|id| launch(id, id)).chain([bad, launch("late", 0)]);
+    let mut heard: Vec<_> =
+        client.launch(&program, "b", Limits::default(), stream::iter(lines)).collect().await;
+    assert!(matches!(heard.pop(), Some(Err(Error::BadLine { number: 101, .. }))));
+    assert!(heard.len() == 100 && heard.iter().all(Result::is_ok));
+    assert_eq!(client.results("b", true).count().await, 100);
+}
+
+#[tokio::test]
+async fn a_launch_can_have_32_mib_of_arguments() {
+    let (_cluster, client) = start(3, 3).await;
+    let program = upload(&client, "def main(text):\n    return len(text)\n").await;
+    let large = Launch { args: Json::of(&["x".repeat(32 << 20)]).unwrap(), ..launch("a", 0) };
+    let mut heard = client.launch(&program, "b", Limits::default(), stream::iter([large]));
+    assert_eq!(heard.try_next().await.unwrap().unwrap().id, "a");
+    let outcome = client.results("b", true).try_next().await.unwrap().unwrap();
+    assert_eq!(outcome.result, Some(Json::of(&(32 << 20)).unwrap()), "{:?}", outcome.error);
+}
+
+#[tokio::test]
+async fn a_refusal_to_forget_frees_nothing() {
+    let (_cluster, client) = start(1, 4).await;
+    let program =
+        upload(&client, "from waypoint import sleep\ndef main(seconds):\n    sleep(seconds)\n")
+            .await;
+    let lines = (0..20).map(|id| launch(id, 0)).chain([launch("slow", 3600)]);
+    client.launch(&program, "b", Limits::default(), stream::iter(lines)).count().await;
+    assert_eq!(client.results("b", true).take(20).count().await, 20);
+
+    assert_eq!(client.forget("b").await.unwrap_err().code(), Some(Code::StillRunning));
+    assert_eq!(client.results("b", false).try_collect::<Vec<_>>().await.unwrap().len(), 20);
+    client.cancel("b", Some("slow")).await.unwrap();
+    assert_eq!(client.results("b", true).try_collect::<Vec<_>>().await.unwrap().len(), 21);
+    client.forget("b").await.unwrap();
+    client.forget("b").await.unwrap();
+    let refusal = client.results("b", false).try_next().await.unwrap_err();
+    assert_eq!(refusal.code(), Some(Code::Forgotten));
+}
+
+#[tokio::test]
+async fn writes_apply_once_while_their_node_freezes_and_dies() {
+    const WRITERS: u64 = 8;
+    const WRITES: u64 = 150;
+    let (mut cluster, client) = start(3, 1).await;
+    let write = async || {
+        for _ in 0..WRITES {
+            client.add("depot-0", "inventory", "n", Json::of(&1).unwrap()).await.unwrap();
+        }
+    };
+    let faults = async {
+        wait_for_count(&client, 100).await;
+        cluster.pause(0).unwrap();
+        wait_for_count(&client, 400).await;
+        cluster.resume(0).unwrap();
+        wait_for_count(&client, 700).await;
+        cluster.kill(1).unwrap();
+    };
+    tokio::join!(future::join_all((0..WRITERS).map(|_| write())), faults);
+    assert_eq!(count(&client).await, WRITERS * WRITES);
+}
+
+#[tokio::test]
+async fn the_last_line_for_a_key_stands() {
+    let (_cluster, client) = start(3, 3).await;
+    let row = |line: u64| Row {
+        place: format!("depot-{}", line % 3),
+        key: format!("k{}", line % 30),
+        value: Json::of(&line).unwrap(),
+    };
+    assert_eq!(client.load("inventory", stream::iter((0..60_000).map(row))).await, Ok(60_000));
+    let mut rows: Vec<Row> = client.dump("inventory", None).try_collect().await.unwrap();
+    rows.sort_by_key(|row| row.value.decode::<u64>().unwrap());
+    assert_eq!(rows, (59_970..60_000).map(row).collect::<Vec<_>>());
+}
+
+#[tokio::test]
+async fn status_answers_in_time_however_many_nodes_are_frozen() {
+    let (mut cluster, client) = start(5, 5).await;
+    for (frozen, up) in [(0..0, 5), (0..4, 1), (4..5, 0)] {
+        frozen.for_each(|node| cluster.pause(node).unwrap());
+        let start = Instant::now();
+        let status = client.status().await.unwrap();
+        assert!(start.elapsed() < Duration::from_secs(5));
+        assert_eq!(status.nodes.iter().filter(|node| node.up).count(), up);
+        assert_eq!(status.totals.hops.is_some(), up > 0);
+    }
+}
+
+async fn count(client: &Client) -> u64 {
+    let value = client.get("depot-0", "inventory", "n").await.unwrap();
+    value.map_or(0, |value| value.decode().unwrap())
+}
+
+async fn wait_for_count(client: &Client, wanted: u64) {
+    while count(client).await < wanted {}
+}

@@ -1,0 +1,121 @@
+//! The API as `curl` sees it.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use serde_json::{Value, json};
+use waypoint_config::Cluster;
+
+use crate::start;
+
+struct Caller {
+    address: String,
+    token: String,
+}
+
+impl Caller {
+    fn new(directory: &std::path::Path) -> Caller {
+        let cluster = Cluster::open(directory).unwrap();
+        let address = cluster.map().nodes[0].http_address.clone();
+        Caller { address, token: cluster.token().unwrap().expose().to_owned() }
+    }
+
+    /// In HTTP/1.0, so that a stream comes without chunks.
+    fn call(&self, method: &str, path: &str, body: &str) -> (u16, String) {
+        let mut socket = TcpStream::connect(&self.address).unwrap();
+        let head =
+            format!("Authorization: Bearer {}\r\nContent-Length: {}", self.token, body.len());
+        let request = format!("{method} /v1/{path} HTTP/1.0\r\n{head}\r\n\r\n{body}");
+        socket.write_all(request.as_bytes()).unwrap();
+        let mut response = String::new();
+        socket.read_to_string(&mut response).unwrap();
+        let (head, body) = response.split_once("\r\n\r\n").unwrap();
+        (head[9..12].parse().unwrap(), body.trim().to_owned())
+    }
+
+    fn ok(&self, method: &str, path: &str, body: &str) -> String {
+        let (status, body) = self.call(method, path, body);
+        assert_eq!(status, 200, "{body}");
+        body
+    }
+
+    fn refused(&self, method: &str, path: &str, body: &str) -> String {
+        let (status, body) = self.call(method, path, body);
+        let error = &parse(&body)["error"];
+        assert!(error["message"].is_string() && error["remedy"].is_string(), "{body}");
+        format!("{status} {}", error["code"].as_str().unwrap())
+    }
+}
+
+fn parse(text: &str) -> Value {
+    serde_json::from_str(text).unwrap()
+}
+
+#[tokio::test]
+async fn a_value_passes_exactly_from_a_row_through_an_agent_to_a_result() {
+    let (cluster, _) = start(1, 2).await;
+    let api = Caller::new(cluster.directory());
+    let value = r#"{"z":1.0,"a":[1,123456789012345678901234567890,null]}"#;
+    let row = "places/depot-1/tables/inventory/a/b";
+    api.ok("PUT", row, &value.replace(',', " ,\n"));
+    assert_eq!(api.ok("GET", row, ""), value);
+
+    let source = "from waypoint import go, rebind\n\
+                  def main(key):\n    go('depot-1')\n    return rebind('inventory').get(key)\n";
+    let program = parse(&api.ok("POST", "sources/a.py", source))["program"].clone();
+    let launch = |key| json!({"id": "a", "place": "depot-0", "args": [key]});
+    let request = json!({"program": program, "launches": [launch("a/b"), launch("second")]});
+    let verdicts = api.ok("POST", "batches/b/launches", &request.to_string());
+    assert_eq!(verdicts, "{\"index\":0,\"id\":\"a\"}\n{\"index\":1,\"id\":\"a\"}");
+
+    let outcome = api.ok("GET", "batches/b/results?wait=true", "").replace(' ', "");
+    let rest = r#""output":[],"failures":[],"dead_letters":0"#;
+    assert_eq!(outcome, format!(r#"{{"id":"a","status":"done","result":{value},{rest}}}"#));
+}
+
+#[tokio::test]
+async fn a_write_that_is_sent_again_applies_once() {
+    let (cluster, _) = start(1, 1).await;
+    let api = Caller::new(cluster.directory());
+    let session = parse(&api.ok("POST", "places/depot-0/sessions", ""))["session"].clone();
+    let add = |number| {
+        let operations = [json!({"add": {"key": "n", "amount": 5}})];
+        json!({"operations": operations, "once": {"session": session, "number": number}})
+            .to_string()
+    };
+    let table = "places/depot-0/tables/inventory";
+    assert_eq!(api.ok("POST", table, &add(1)), r#"{"answers":[{"value":5}]}"#);
+    assert_eq!(api.ok("POST", table, &add(1)), r#"{"answers":[{"value":5}]}"#);
+    assert_eq!(api.ok("POST", table, &add(2)), r#"{"answers":[{"value":10}]}"#);
+    assert_eq!(api.refused("POST", table, &add(1)), "409 superseded");
+    assert_eq!(api.ok("GET", table, ""), r#"[["n",10]]"#);
+}
+
+#[tokio::test]
+async fn every_error_has_a_code_and_a_remedy() {
+    let (cluster, _) = start(1, 1).await;
+    let mut api = Caller::new(cluster.directory());
+    let row = "places/depot-0/tables/inventory/k";
+    let unknown = json!({"program": "0".repeat(64), "launches": [{"id": "a", "place": "moon"}]});
+    let cases = [
+        ("GET", "nothing", "", "404 no_such_route"),
+        ("POST", "status", "", "404 no_such_route"),
+        ("GET", row, "", "404 no_such_row"),
+        ("GET", "places/moon/tables/inventory", "", "404 no_such_place"),
+        ("GET", "places/depot-0/tables/other", "", "404 no_such_table"),
+        ("GET", "batches/b/launches/a", "", "404 no_such_launch"),
+        ("POST", "batches/b/launches", &unknown.to_string(), "404 no_such_place"),
+        ("GET", "batches/b/results?wait=perhaps", "", "400 invalid"),
+        ("GET", "batches/%ff/results", "", "400 invalid"),
+        ("PUT", row, "NaN", "400 invalid"),
+        ("PUT", row, r#""\ud800""#, "400 invalid"),
+        ("POST", "sources/a.py", "def", "400 invalid"),
+        ("POST", "programs", r#"{"modules": ["AAAA"]}"#, "400 invalid"),
+        ("POST", "programs", r#"{"modules": []}"#, "400 invalid"),
+    ];
+    for (method, path, body, expected) in cases {
+        assert_eq!(api.refused(method, path, body), expected, "{method} {path}");
+    }
+    api.token.pop();
+    assert_eq!(api.refused("GET", "status", ""), "401 unauthorized");
+}
