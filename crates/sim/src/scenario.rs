@@ -16,6 +16,9 @@ use crate::workloads::{self, Workload};
 /// A capacity that no run fills.
 pub const ROOMY: u64 = 10_000;
 
+/// How much sooner things happen in a frenzy.
+const FRENZY_HASTE: u32 = 10;
+
 pub struct Scenario {
     pub map: Arc<ClusterMap>,
     pub place_names: Vec<String>,
@@ -31,6 +34,8 @@ pub struct Scenario {
     pub workloads: Vec<Workload>,
     pub launches: u64,
     pub clerks: u64,
+    /// Faults and clients divide their times by this.
+    pub haste: u32,
 }
 
 /// The longest that things take when nothing is wrong.
@@ -65,7 +70,39 @@ impl Scenario {
             workloads: some_of(random, workloads::ALL),
             launches: random.number(4..=40),
             clerks: random.number(0..=3),
+            haste: 1,
         }
+    }
+
+    /// Hundreds of short faults under constant writes, with timeouts that are barely longer than a
+    /// round trip. It is for the bugs that take several elections in a row.
+    pub fn whip_into_frenzy(&mut self) {
+        self.haste = FRENZY_HASTE;
+        self.storm = self.storm.min(Duration::from_secs(6));
+        self.saboteurs += 1;
+        self.clerks += 2;
+        self.pace.packet_us /= 4;
+        self.pace.sync_us /= 4;
+        let settings = &mut self.settings;
+        for time in [
+            &mut settings.ping_interval,
+            &mut settings.dead_after,
+            &mut settings.election_stagger,
+            &mut settings.election_retry,
+            &mut settings.election_retry_max,
+            &mut settings.heartbeat_interval,
+            &mut settings.stable_after,
+            &mut settings.transfer_timeout,
+            &mut settings.ask_again_after,
+            &mut settings.search_interval,
+            &mut settings.request_retry,
+            &mut settings.retained_age_max,
+            &mut settings.snapshot_timeout,
+            &mut settings.quiet_after,
+        ] {
+            *time /= FRENZY_HASTE;
+        }
+        settings.code_kept_for = settings.code_kept_for.min(Duration::from_secs(2));
     }
 }
 

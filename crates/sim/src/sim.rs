@@ -16,6 +16,9 @@ use crate::random::Random;
 use crate::scenario::Scenario;
 use crate::world::World;
 
+/// Blocks of this many seeds are by turns ordinary and frenzied.
+const SEEDS_PER_MOOD: u64 = 1000;
+
 pub struct Sim {
     pub scenario: Scenario,
     world: RefCell<World>,
@@ -33,7 +36,10 @@ impl Wake for Woken {
 impl Sim {
     pub fn new(seed: u64, detail: Detail) -> Sim {
         let mut random = Random::new(seed);
-        let scenario = Scenario::draw(&mut random);
+        let mut scenario = Scenario::draw(&mut random);
+        if (seed / SEEDS_PER_MOOD) % 2 == 1 {
+            scenario.whip_into_frenzy();
+        }
         let world = World::new(&scenario, random.fork(), detail);
         Sim { scenario, world: RefCell::new(world), random: RefCell::new(random) }
     }

@@ -1,8 +1,11 @@
 //! The first seeds, those that have failed before, and that a seed replays exactly.
 
+use std::ops::Range;
+
 use waypoint_sim::{Detail, run, survey};
 
-const FRESH_SEEDS: u64 = 80;
+const ORDINARY_SEEDS: Range<u64> = 0..50;
+const FRENZIED_SEEDS: Range<u64> = 1000..1015;
 const THREADS: usize = 2;
 
 fn require_no_violation(seeds: impl Iterator<Item = u64> + Send) {
@@ -14,7 +17,7 @@ fn require_no_violation(seeds: impl Iterator<Item = u64> + Send) {
 
 #[test]
 fn the_first_seeds_keep_every_promise() {
-    require_no_violation(0..FRESH_SEEDS);
+    require_no_violation(ORDINARY_SEEDS.chain(FRENZIED_SEEDS));
 }
 
 #[test]
@@ -26,7 +29,7 @@ fn seeds_that_once_failed_keep_every_promise() {
 
 #[test]
 fn a_seed_replays_exactly() {
-    for seed in 0..8 {
+    for seed in [0, 1, 2, 3, 4, 1000, 1001] {
         assert_eq!(run(seed, Detail::Nothing), run(seed, Detail::Nothing), "seed {seed}");
     }
     assert_ne!(run(0, Detail::Nothing).digest, run(1, Detail::Nothing).digest);

@@ -20,7 +20,7 @@ pub async fn clerk(sim: &Sim, ledger: &Ledger) -> Checked {
     };
     let mut once = Once { session, number: 0 };
     while sim.is_stormy() {
-        sim.sleep(client.random.millis(5..=pause_max_ms)).await;
+        sim.sleep(client.random.millis(5..=pause_max_ms) / sim.scenario.haste).await;
         if client.random.percent(50) {
             once.number += 1;
             take_ticket(&mut client, ledger, place, once).await?;

@@ -59,6 +59,7 @@ impl<'a> Client<'a> {
 
     async fn ask(&mut self, request: Request) -> Option<Response> {
         let patience = if self.random.percent(15) { 1..=300 } else { 300..=8000 };
-        self.sim.ask(self.node, request, self.random.millis(patience)).await
+        let patience = self.random.millis(patience) / self.sim.scenario.haste;
+        self.sim.ask(self.node, request, patience).await
     }
 }

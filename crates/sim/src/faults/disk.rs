@@ -7,7 +7,7 @@ use crate::check::Checked;
 use crate::world::Stop;
 
 pub async fn slow_disk(mut strike: Strike<'_>) -> Checked {
-    let slowness = strike.random.millis(10..=4000);
+    let slowness = strike.random.millis(10..=4000) / strike.sim.scenario.haste;
     strike.sim.world().host(strike.victim).disk.slowness += slowness;
     strike.last().await;
     strike.sim.world().host(strike.victim).disk.slowness -= slowness;
@@ -21,7 +21,7 @@ pub async fn wipe(strike: Strike<'_>) -> Checked {
 /// A backup is taken now, and restored later.
 pub async fn roll_back(mut strike: Strike<'_>) -> Checked {
     let backup = strike.sim.world().host(strike.victim).disk.durable.clone();
-    strike.sim.sleep(strike.random.millis(5..=5000)).await;
+    strike.sim.sleep(strike.random.millis(5..=5000) / strike.sim.scenario.haste).await;
     replace_disk(strike, backup).await
 }
 

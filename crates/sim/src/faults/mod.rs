@@ -71,14 +71,14 @@ const AMBUSH_LOOK_EVERY: Duration = Duration::from_millis(1);
 pub async fn sabotage(sim: &Sim) -> Checked {
     let mut random = sim.random();
     loop {
-        sim.sleep(random.millis(1..=sim.scenario.fault_gap_max_ms)).await;
+        sim.sleep(random.millis(1..=sim.scenario.fault_gap_max_ms) / sim.scenario.haste).await;
         if !sim.is_stormy() {
             return Ok(());
         }
         let busy = if random.percent(70) { ambush(sim, &mut random).await } else { None };
         let victim = busy.unwrap_or_else(|| random.pick(&sim.nodes()));
         let duration = if random.percent(50) { 1..=1000 } else { 500..=8000 };
-        let duration = random.millis(duration);
+        let duration = random.millis(duration) / sim.scenario.haste;
         let Fault { name, script } = random.pick(&sim.scenario.faults);
         sim.reach(name);
         sim.tell(format_args!("{name}, at {victim}, for {duration:?}"));
