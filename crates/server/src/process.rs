@@ -11,7 +11,9 @@ use tracing_subscriber::EnvFilter;
 
 /// The environment variable that says what to log, as in `WAYPOINT_LOG=debug`.
 const LOG_VARIABLE: &str = "WAYPOINT_LOG";
-const DEFAULT_LOG_FILTER: &str = "warn";
+
+/// After every kill, the log's engine warns of the unwritten end of its last file.
+const DEFAULT_LOG_FILTER: &str = "warn,raft_engine=error";
 
 /// Plenty for a connection to each node and many clients, and below what any system allows at most.
 const WANTED_OPEN_FILES: u64 = 65_536;
@@ -46,7 +48,8 @@ pub fn spawn_vital(
     thread::Builder::new().name(name.into()).stack_size(STACK_BYTES).spawn(move || {
         if catch_unwind(AssertUnwindSafe(body)).is_err() {
             tracing::error!(
-                "the {name} thread panicked, so this node stops. This is a bug: please report it"
+                "the {name} thread panicked, so this node stops. Unless its disk is full or failing, \
+                 this is a bug: please report it"
             );
             std::process::abort();
         }

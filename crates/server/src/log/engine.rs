@@ -7,17 +7,21 @@ use std::path::Path;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use raft_engine::internals::LogQueue;
 use raft_engine::{Command, Config, Engine, LogBatch, ReadableSize, RecoveryMode};
 use waypoint_node::{BlobKey, Entry, GroupId, Stored, Write};
 
 use super::region::{Envelope, HARD_STATE_KEY, ONLY_INDEX, Region};
 
-/// Old files are purged once the log is this large for each replica, within the bounds below. It is
-/// twice the log at which a group checkpoints, so most of an old file is dead by then.
-const PURGE_BYTES_PER_REPLICA: u64 = 8 << 20;
+/// Old files are left alone until the log is this large for each replica, within the bounds below.
+const PURGE_BYTES_PER_REPLICA: u64 = 2 << 20;
 const PURGE_BYTES_MIN: u64 = 32 << 20;
-const PURGE_BYTES_MAX: u64 = 1 << 30;
+const PURGE_BYTES_MAX: u64 = 192 << 20;
 const FILES_BEFORE_PURGE: u64 = 16;
+
+/// A purge has every checkpoint written or copied again. Waiting until the log is this many times
+/// their size keeps that a small share of all that is written, however large the places grow.
+const PURGE_BYTES_PER_CHECKPOINT_BYTE: usize = 3;
 
 /// Less garbage than this is not worth waking an idle node for.
 const GARBAGE_BYTES_MIN: usize = 1 << 20;
@@ -44,7 +48,7 @@ pub struct Log {
     /// Held for the whole of a purge.
     purging: Arc<Mutex<()>>,
     batch: LogBatch,
-    purge_bytes: usize,
+    purge_bytes: u64,
     blobs: BTreeMap<BlobKey, Region>,
     next_blob_number: u64,
     /// Roughly what each region holds, so as to tell how much of the files is garbage.
@@ -84,7 +88,7 @@ impl Log {
             engine,
             purging: Arc::default(),
             batch: LogBatch::default(),
-            purge_bytes: purge_bytes as usize,
+            purge_bytes,
             blobs: BTreeMap::new(),
             next_blob_number: 0,
             region_bytes: BTreeMap::new(),
@@ -110,9 +114,14 @@ impl Log {
         Ok(written_bytes)
     }
 
-    /// Whether [`Purger::purge`] would find anything to do.
+    /// Whether it is time for [`Purger::purge`].
     pub fn is_large(&self) -> bool {
-        self.engine.get_used_size() > self.purge_bytes
+        let checkpoints = Region::Checkpoint(GroupId(0))..=Region::Checkpoint(GroupId(u32::MAX));
+        let checkpoint_bytes: usize = self.region_bytes.range(checkpoints).map(|(_, it)| it).sum();
+        let (first_file, last_file) = self.engine.file_span(LogQueue::Append);
+        let appended_bytes = (last_file - first_file) * self.purge_bytes / FILES_BEFORE_PURGE;
+        let amortised_bytes = (checkpoint_bytes * PURGE_BYTES_PER_CHECKPOINT_BYTE) as u64;
+        appended_bytes > self.purge_bytes.max(amortised_bytes)
     }
 
     /// Whether [`Log::shrink`] would free more than it copies.

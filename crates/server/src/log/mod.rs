@@ -53,7 +53,7 @@ pub struct LogWriter {
 impl LogWriter {
     pub fn start(log: Log, inbox: Arc<Inbox>, meters: Arc<Meters>) -> io::Result<LogWriter> {
         let (batches, queue) = mpsc::channel();
-        let writer = Writer { log, queue, inbox, meters, purge: None, purged_at: Instant::now() };
+        let writer = Writer { log, queue, inbox, meters, purge: None, looked_at: Instant::now() };
         Ok(LogWriter { batches, thread: process::spawn_vital("log", move || writer.run())? })
     }
 
@@ -76,7 +76,8 @@ struct Writer {
     inbox: Arc<Inbox>,
     meters: Arc<Meters>,
     purge: Option<JoinHandle<()>>,
-    purged_at: Instant,
+    /// When old files were last looked for.
+    looked_at: Instant,
 }
 
 impl Writer {
@@ -114,8 +115,11 @@ impl Writer {
         if written_bytes > 0 {
             self.meters.count_sync(written_bytes);
         }
-        if self.purged_at.elapsed() > PURGE_INTERVAL && self.log.is_large() {
-            self.start_purge();
+        if self.looked_at.elapsed() > PURGE_INTERVAL {
+            self.looked_at = Instant::now();
+            if self.log.is_large() {
+                self.start_purge();
+            }
         }
     }
 
@@ -130,7 +134,6 @@ impl Writer {
             let groups = purger.purge().unwrap_or_else(|error| fail(&error));
             inbox.push(Input::CheckpointsWanted(groups));
         };
-        self.purged_at = Instant::now();
         self.purge = process::spawn_vital("purge", purge)
             .inspect_err(|error| tracing::warn!("cannot start to free old log files: {error}"))
             .ok();
