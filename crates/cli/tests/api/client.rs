@@ -6,6 +6,8 @@ use std::time::{Duration, Instant};
 use futures_util::{StreamExt, TryStreamExt, future, stream};
 use waypoint_client::api::{Code, Json, Launch, Limits, Outcome, Row};
 use waypoint_client::{Client, Error};
+use waypoint_config::Cluster;
+use waypoint_place::{LaunchKey, PlaceId};
 
 use crate::{start, upload};
 
@@ -46,6 +48,28 @@ async fn the_first_line_wins_and_each_outcome_comes_once_while_nodes_fail() {
         outcomes.iter().map(|outcome| (outcome.id.parse().unwrap(), value(outcome))).collect();
     assert_eq!(outcomes.len() as u64, IDS);
     assert!(values.into_iter().eq((0..IDS).map(|id| (id, 2 * id))));
+}
+
+#[tokio::test]
+async fn a_home_that_is_down_holds_up_only_its_own_launches() {
+    let (mut cluster, client) = start(6, 6).await;
+    let program = upload(&client, ECHO).await;
+    // Of the places, only depot-0 and depot-5 have replicas on both of these.
+    (0..2).for_each(|node| cluster.kill(node).unwrap());
+    let directory = Cluster::open(cluster.directory()).unwrap().map().directory();
+    let is_served = |id: &str| {
+        let home = directory.home_of(&LaunchKey { batch: "b".into(), id: id.into() });
+        !matches!(home, PlaceId(0 | 5))
+    };
+    let served = (0..20_000).filter(|id: &u64| is_served(&id.to_string())).count();
+
+    let lines = (0..20_000).map(|id| Launch { place: "depot-2".to_owned(), ..launch(id, id) });
+    let mut heard = client.launch(&program, "b", Limits::default(), stream::iter(lines));
+    for _ in 0..served {
+        assert!(is_served(&heard.try_next().await.unwrap().unwrap().id));
+    }
+    (0..2).for_each(|node| cluster.start_node(node).unwrap());
+    assert_eq!(heard.try_collect::<Vec<_>>().await.unwrap().len(), 20_000 - served);
 }
 
 #[tokio::test]

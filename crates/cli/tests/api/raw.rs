@@ -60,8 +60,8 @@ async fn a_value_passes_exactly_from_a_row_through_an_agent_to_a_result() {
     api.ok("PUT", row, &value.replace(',', " ,\n"));
     assert_eq!(api.ok("GET", row, ""), value);
 
-    let source = "from waypoint import go, rebind\n\
-                  def main(key):\n    go('depot-1')\n    return rebind('inventory').get(key)\n";
+    let source = "from waypoint import rebind, travel\n\
+                  def main(key):\n    travel('depot-1')\n    return rebind('inventory').get(key)\n";
     let program = parse(&api.ok("POST", "sources/a.py", source))["program"].clone();
     let launch = |key| json!({"id": "a", "place": "depot-0", "args": [key]});
     let request = json!({"program": program, "launches": [launch("a/b"), launch("second")]});
