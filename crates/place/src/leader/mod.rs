@@ -110,6 +110,8 @@ impl Leader {
             Body::Offer { .. } | Body::Probe { .. } => {
                 self.handle_offer(committed, context, message)
             }
+            // It answers an offer of a retired place, whose numbers mean nothing in this outbox.
+            _ if message.to != committed.id => {}
             Body::Want { attempt } => {
                 self.outputs.extend(self.transmitter.handle_want(
                     committed,
