@@ -51,10 +51,7 @@ impl Tables {
 
     pub fn write(&mut self, Write { table, key, value }: Write) {
         let Some(rows) = self.tables.get_mut(&table) else { return };
-        match value {
-            Some(value) => rows.insert(key, value),
-            None => rows.remove(&key),
-        };
+        set_row(rows, key, value);
         self.version += 1;
     }
 }
@@ -63,12 +60,15 @@ impl Tables {
 pub struct Transaction<'a> {
     tables: &'a Tables,
     changed: BTreeMap<Name, BTreeMap<Name, Option<Name>>>,
+    /// Each changed table that has been scanned, with the changes made. Merging the two instead
+    /// would pass over every deleted row at every scan, which no fuel pays for.
+    scanned: BTreeMap<Name, Rows>,
     written_bytes: usize,
 }
 
 impl<'a> Transaction<'a> {
     pub fn new(tables: &'a Tables) -> Transaction<'a> {
-        Transaction { tables, changed: BTreeMap::new(), written_bytes: 0 }
+        Transaction { tables, changed: BTreeMap::new(), scanned: BTreeMap::new(), written_bytes: 0 }
     }
 
     pub fn written_bytes(&self) -> usize {
@@ -101,7 +101,9 @@ impl<'a> Transaction<'a> {
                     _ => Bound::Included(prefix.as_str()),
                 };
                 let found = self
-                    .rows_from(name, rows, start)
+                    .current_rows(name, rows)
+                    .range::<_, str>((start, Bound::Unbounded))
+                    .map(|(key, value)| (&**key, &**value))
                     .take_while(|(key, _)| key.starts_with(prefix));
                 rows_as_json(found.take(limit.map_or(usize::MAX, |limit| limit as usize)))
             }
@@ -124,6 +126,9 @@ impl<'a> Transaction<'a> {
 
     fn set(&mut self, name: &Name, key: &str, value: Option<&str>) -> Answer {
         let size = |value: Option<&str>| size_of::<Write>() + key.len() + value.map_or(0, str::len);
+        if let Some(rows) = self.scanned.get_mut(name) {
+            set_row(rows, key.into(), value.map(Name::from));
+        }
         let earlier =
             self.changed.entry(name.clone()).or_default().insert(key.into(), value.map(Name::from));
         self.written_bytes += size(value);
@@ -131,34 +136,21 @@ impl<'a> Transaction<'a> {
         Answer::Done
     }
 
-    /// The stored rows merged with the changed ones, in order.
-    fn rows_from<'s>(
-        &'s self,
-        name: &str,
-        rows: &'s Rows,
-        start: Bound<&'s str>,
-    ) -> impl Iterator<Item = (&'s str, &'s str)> {
-        let range = (start, Bound::Unbounded);
-        let mut stored = rows.range::<_, str>(range).peekable();
-        let mut changed = self
-            .changed
-            .get(name)
-            .map(|rows| rows.range::<str, _>(range))
-            .unwrap_or_default()
-            .peekable();
-        let merged = std::iter::from_fn(move || {
-            let limit = changed.peek().map(|(key, _)| *key);
-            if let Some((key, value)) =
-                stored.next_if(|(key, _)| limit.is_none_or(|limit| *key < limit))
-            {
-                return Some(Some((&**key, &**value)));
-            }
-            let (key, value) = changed.next()?;
-            stored.next_if(|(hidden, _)| *hidden == key);
-            Some(value.as_deref().map(|value| (&**key, value)))
-        });
-        merged.flatten()
+    fn current_rows<'s>(&'s mut self, name: &Name, stored: &'s Rows) -> &'s Rows {
+        let Some(changed) = self.changed.get(name) else { return stored };
+        self.scanned.entry(name.clone()).or_insert_with(|| {
+            let mut rows = stored.clone();
+            changed.iter().for_each(|(key, value)| set_row(&mut rows, key.clone(), value.clone()));
+            rows
+        })
     }
+}
+
+fn set_row(rows: &mut Rows, key: Name, value: Option<Name>) {
+    match value {
+        Some(value) => rows.insert(key, value),
+        None => rows.remove(&key),
+    };
 }
 
 fn rows_as_json<'a>(rows: impl Iterator<Item = (&'a str, &'a str)>) -> Answer {
