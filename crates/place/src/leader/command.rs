@@ -19,6 +19,10 @@ const WAITING_BYTES_MAX: usize = 32 << 20;
 /// A client that waits for news is told that there is none after this long.
 const WATCH_TIME: Duration = Duration::from_secs(1);
 const WATCHERS_MAX: usize = 4096;
+/// A client's transaction may not go on once its answers have passed this.
+const ANSWERS_BYTES_MAX: usize = 64 << 20;
+/// Every replica keeps the last answers of each session.
+const REMEMBERED_BYTES_MAX: usize = 1 << 20;
 
 /// A command that waits for news. It is answered from the committed state, in which output and
 /// outcomes only ever grow, so it needs no proof that this is still the leader.
@@ -154,8 +158,7 @@ impl Leader {
             Some(Recalled::Expired) => return Err(Rejection::SessionExpired),
         }
         let mut transaction = Transaction::new(&state.tables);
-        let mut answers: Vec<Answer> =
-            operations.iter().map(|each| transaction.perform(&name, each)).collect();
+        let mut answers = perform_all(&mut transaction, &name, operations, once.is_some());
         let mut writes = transaction.into_writes();
         // A failure is remembered too, or a stray copy of the write could succeed later.
         let error = answers.iter().find(|answer| matches!(answer, Answer::Error(..))).cloned();
@@ -173,6 +176,29 @@ impl Leader {
         }
         answered(answers)
     }
+}
+
+/// A few bytes can ask for one large row many times over, so the answers have a bound of their own.
+fn perform_all(
+    transaction: &mut Transaction<'_>,
+    name: &str,
+    operations: &[TableOperation],
+    is_remembered: bool,
+) -> Vec<Answer> {
+    let (mut answers, mut bytes) = (Vec::with_capacity(operations.len()), 0);
+    for operation in operations {
+        let was_too_much = bytes > ANSWERS_BYTES_MAX;
+        let answer = transaction.perform(name, operation);
+        if let Answer::Json(json) = &answer {
+            bytes += json.len();
+        }
+        if was_too_much || (is_remembered && bytes > REMEMBERED_BYTES_MAX) {
+            let message = "the answers are too large: read less at once, and apart from writing";
+            return vec![Answer::Error(waypoint_machine::Problem::ValueError, message.to_owned())];
+        }
+        answers.push(answer);
+    }
+    answers
 }
 
 fn answered(answers: Vec<Answer>) -> Obeyed {
