@@ -146,6 +146,16 @@ impl Command {
 }
 
 impl Report {
+    pub(crate) fn size_bytes(&self) -> usize {
+        let Failure { message, traceback, frames, .. } = &self.failure;
+        let variables = frames.iter().flat_map(|frame| &frame.variables);
+        size_of::<Report>()
+            + message.len()
+            + traceback.len()
+            + frames.iter().map(|frame| size_of_val(frame) + frame.source.len()).sum::<usize>()
+            + variables.map(|each| size_of_val(each) + each.0.len() + each.1.len()).sum::<usize>()
+    }
+
     /// For an agent that has no frames to show.
     pub(crate) fn bare(kind: &str, message: &str, place: PlaceId, hops: u64) -> Report {
         let failure = Failure {

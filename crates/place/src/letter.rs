@@ -108,6 +108,7 @@ pub enum Doom {
     TooMuchOutput,
     /// The only one that spares the launch's other agents.
     MailboxFull,
+    TooMuchKept,
 }
 
 impl Doom {
@@ -126,6 +127,21 @@ impl Doom {
                 "BudgetExceeded",
                 "the agent's mailbox is full: receive sooner, or raise --max-mailbox",
             ),
+            Doom::TooMuchKept => (
+                "BudgetExceeded",
+                "the launch's ended agents have left too much: return less, or raise --max-memory",
+            ),
+        }
+    }
+}
+
+impl End {
+    pub fn size_bytes(&self) -> usize {
+        match self {
+            End::Json(text) => text.len(),
+            End::Parcel(parcel) => parcel.len(),
+            End::Failed(report) => report.size_bytes(),
+            End::Closed => 0,
         }
     }
 }
@@ -133,11 +149,11 @@ impl Doom {
 impl Post {
     pub fn size_bytes(&self) -> usize {
         let contents = match self {
-            Post::Output(text) | Post::Ended { end: End::Json(text), .. } => text.len(),
+            Post::Output(text) => text.len(),
+            Post::Ended { end, .. } => end.size_bytes(),
             Post::Send { message: parcel, .. }
             | Post::Reply { reply: parcel, .. }
-            | Post::Await { awaited: Awaited::Reply { call: parcel, .. }, .. }
-            | Post::Ended { end: End::Parcel(parcel), .. } => parcel.len(),
+            | Post::Await { awaited: Awaited::Reply { call: parcel, .. }, .. } => parcel.len(),
             _ => 0,
         };
         size_of::<Post>() + contents

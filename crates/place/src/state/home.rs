@@ -71,12 +71,11 @@ impl Home {
 }
 
 fn outcome_bytes(outcome: &Outcome) -> usize {
-    let report_bytes = |report: &Report| 4 * report.failure.traceback.len();
-    let result = outcome.result.as_ref().map_or_else(|report| report_bytes(report), String::len);
+    let result = outcome.result.as_ref().map_or_else(|report| report.size_bytes(), String::len);
     size_of::<Outcome>()
         + result
         + outcome.output.len()
-        + outcome.failures.iter().map(report_bytes).sum::<usize>()
+        + outcome.failures.iter().map(Report::size_bytes).sum::<usize>()
 }
 
 /// The launches that wait for room, by their first place and then oldest first.

@@ -19,6 +19,10 @@ const OUTPUT_BYTES_MAX: usize = 64 << 20;
 /// A budget of children does not stop children that each have a few, so the launch has one too:
 /// this many at once, on top of one agent's budget.
 const AGENTS_SPARE: u64 = 100_000;
+/// An agent may be joined at any time, so its value or report is kept until the launch ends. They
+/// may come to so many of an agent's memory budgets, and the spare bytes on top.
+const KEPT_BUDGETS_MAX: u64 = 4;
+const KEPT_BYTES_SPARE: u64 = 64 << 20;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Launch {
@@ -33,6 +37,8 @@ pub struct Launch {
     output: String,
     result: Option<Result<String, Box<Report>>>,
     failures: Vec<Report>,
+    /// What its ended agents have left behind.
+    kept_bytes: u64,
 }
 
 /// A machine, as its home knows it.
@@ -80,6 +86,7 @@ impl Launch {
             output: String::new(),
             result: None,
             failures: Vec::new(),
+            kept_bytes: 0,
         }
     }
 
@@ -168,10 +175,20 @@ impl Launch {
             Post::Await { agent, awaited } => self.wait(agent, machine, address, awaited, effects),
             Post::Ended { agent, end, unreceived } => {
                 self.dead_letters += unreceived;
+                let kept_bytes = size_of::<Member>() + end.size_bytes();
                 self.end(agent, end, effects);
+                self.count_kept(kept_bytes, effects);
             }
         }
         None
+    }
+
+    fn count_kept(&mut self, bytes: usize, effects: &mut Effects) {
+        self.kept_bytes += bytes as u64;
+        let budgets_bytes = self.limits.memory_bytes.saturating_mul(KEPT_BUDGETS_MAX);
+        if self.kept_bytes > budgets_bytes.saturating_add(KEPT_BYTES_SPARE) {
+            self.doom(Doom::TooMuchKept, effects);
+        }
     }
 
     fn print(&mut self, text: &str, effects: &mut Effects) {
@@ -219,8 +236,11 @@ impl Launch {
         for agent in waiting {
             self.wake(agent, Wakeup::Doomed(doom), effects);
         }
-        // With no agent left to call it, a server is on its way to wait here.
-        if !is_everyone && doom != Doom::LaunchEnded {
+        // With no agent left to call it, a server is on its way to wait here, unless it is still
+        // at work for a caller that has failed.
+        let will_all_come =
+            doom == Doom::LaunchEnded && !self.members.values().any(Member::is_serving);
+        if !is_everyone && !will_all_come {
             effects.dooms.push((None, doom));
         }
     }

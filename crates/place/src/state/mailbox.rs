@@ -62,6 +62,10 @@ impl Member {
         self.waiter.is_some()
     }
 
+    pub fn is_serving(&self) -> bool {
+        self.serving.is_some()
+    }
+
     pub fn has_mailbox(&self) -> bool {
         self.end.is_none()
     }
