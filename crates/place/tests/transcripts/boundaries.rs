@@ -1,0 +1,134 @@
+//! Boundaries inside boundaries, when they are refused, dropped or doomed.
+
+use serde_json::json;
+use waypoint_place::{Command, Limits};
+
+use crate::world::{A, B, HOME, World, failures, result, the_launch};
+
+fn little_fuel() -> Limits {
+    Limits { fuel: 500_000, ..Limits::default() }
+}
+
+#[test]
+fn a_refused_boundary_has_moved_nothing_and_still_holds_up_its_caller() {
+    let mut world = World::new();
+    world.ask(B, Command::SetCapacity(0));
+    let source = "
+def inner(box):
+    box.append(go('b').reason)
+    travel('home')
+    return box
+def main():
+    box = move([])
+    child = agent(inner, box)
+    try:
+        len(box)
+    except Moved:
+        return [child.join(), here()]
+";
+    world.launch(Limits::default(), source);
+    assert_eq!(result(&world.finish()), json!([["full"], "a"]));
+}
+
+#[test]
+fn a_dropped_step_fails_only_the_boundary_that_began_it() {
+    let mut world = World::new();
+    let source = "
+def inner(log):
+    log.append('kept')
+    sleep(0)
+    log.append('dropped')
+    stock.put('dropped', 1)
+    print('dropped')
+    while True:
+        pass
+def main():
+    log = []
+    try:
+        agent(inner, log).join()
+    except AgentFailed:
+        return log
+";
+    world.launch(little_fuel(), source);
+    let outcome = world.finish();
+    assert_eq!((result(&outcome), failures(&outcome)), (json!(["kept"]), vec!["BudgetExceeded"]));
+    assert_eq!((outcome.output.as_str(), world.row(A, "dropped")), ("", None));
+}
+
+#[test]
+fn a_boundary_that_has_left_outlives_its_callers_dropped_step() {
+    let source = "
+def inner(boss):
+    travel('b')
+    send(boss, here())
+def middle(boss):
+    agent(inner, boss)
+    while True:
+        pass
+def main():
+    agent(middle, me())
+    return receive()
+";
+    let outcome = World::run(little_fuel(), source);
+    assert_eq!((result(&outcome), failures(&outcome)), (json!("b"), vec!["BudgetExceeded"]));
+}
+
+#[test]
+fn two_callers_in_turn_can_have_their_steps_dropped() {
+    let source = "
+def spin(depth):
+    if depth:
+        agent(spin, depth - 1)
+    else:
+        sleep(0)
+    while True:
+        pass
+def main():
+    agent(spin, 2)
+    return 'alive'
+";
+    let outcome = World::run(little_fuel(), source);
+    assert_eq!((result(&outcome), failures(&outcome)), (json!("alive"), vec!["BudgetExceeded"; 3]));
+}
+
+#[test]
+fn a_cancel_reports_every_boundary_once_wherever_it_waits() {
+    let mut world = World::new();
+    let source = "
+def away():
+    travel('b')
+    sleep(1e9)
+def middle():
+    agent(away)
+    agent(receive)
+def main():
+    server = ref([])
+    agent(middle)
+";
+    world.launch(Limits::default(), source);
+    world.pass(5.0);
+    world.ask(HOME, Command::Cancel(the_launch()));
+    assert_eq!(failures(&world.finish()), ["Cancelled"; 4]);
+}
+
+#[test]
+fn an_inner_boundarys_full_mailbox_spares_its_caller() {
+    let source = "
+def inner():
+    for number in range(10):
+        send(me(), number)
+    sleep(1e9)
+def main():
+    agent(inner)
+    return 'alive'
+";
+    let outcome = World::run(Limits { mailbox: 3, ..Limits::default() }, source);
+    assert_eq!((result(&outcome), failures(&outcome)), (json!("alive"), vec!["BudgetExceeded"]));
+    assert_eq!(outcome.dead_letters, 10);
+}
+
+#[test]
+fn a_step_that_one_costly_operation_makes_long_is_not_failed() {
+    let source = "def main():\n    return len(sorted(('ab' * 3_000_000).split('b', 1000)))\n";
+    assert_eq!(result(&World::run(Limits::default(), source)), json!(1001));
+}

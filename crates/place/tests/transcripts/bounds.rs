@@ -1,0 +1,59 @@
+//! Programs that would exhaust a place, and so each of its replicas in turn.
+
+use std::time::{Duration, Instant};
+
+use serde_json::json;
+use waypoint_place::Limits;
+
+use crate::world::{World, failures, result};
+
+fn little_memory() -> Limits {
+    Limits { memory_bytes: 4 << 20, ..Limits::default() }
+}
+
+#[test]
+fn the_reports_that_one_step_makes_count_against_its_memory() {
+    let source = "
+def fail():
+    raise ValueError('x' * 10_000)
+def main():
+    for _ in range(1000):
+        agent(fail)
+";
+    assert_eq!(failures(&World::run(little_memory(), source)), ["BudgetExceeded"]);
+}
+
+/// No agent here has two children, and no two are alive for long, but each leaves its value behind.
+#[test]
+fn a_chain_of_spawns_cannot_fill_the_home() {
+    let source = "
+def link(left):
+    sleep(0.1)
+    if left:
+        spawn(link, left - 1)
+    return 'x' * (1 << 20)
+def main():
+    spawn(link, 200)
+";
+    let outcome = World::run(little_memory(), source);
+    assert_eq!(failures(&outcome).first(), Some(&"BudgetExceeded"));
+}
+
+/// Fuel pays for the rows that a scan returns, so it must not pass over those that the step deleted.
+#[test]
+fn emptying_a_table_from_the_front_takes_linear_time() {
+    let source = "
+def main():
+    for number in range(60_000):
+        stock.put(str(number), number)
+    sleep(0)
+    total = 0
+    while rows := stock.scan(limit=1):
+        total += rows[0][1]
+        stock.delete(rows[0][0])
+    return total
+";
+    let start = Instant::now();
+    assert_eq!(result(&World::run(Limits::default(), source)), json!(59_999 * 30_000));
+    assert!(start.elapsed() < Duration::from_secs(20), "it took {:?}", start.elapsed());
+}

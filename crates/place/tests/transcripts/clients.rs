@@ -1,0 +1,74 @@
+//! Outside clients and their sessions.
+
+use serde_json::json;
+use waypoint_machine::{Answer, TableOperation};
+use waypoint_place::{Command, Limits, Once, Rejection, Reply, SessionId};
+
+use crate::world::{A, World, result};
+
+fn open_session(world: &mut World) -> SessionId {
+    let Reply::Session(session) = world.ask(A, Command::OpenSession) else { panic!() };
+    session
+}
+
+fn write(session: SessionId, number: u64, operations: Vec<TableOperation>) -> Command {
+    Command::Table { name: "stock".into(), operations, once: Some(Once { session, number }) }
+}
+
+fn add_one() -> TableOperation {
+    TableOperation::Add { key: "count".to_owned(), amount: "1".to_owned() }
+}
+
+#[test]
+fn a_write_applies_once_across_leaders() {
+    let mut world = World::new();
+    let session = open_session(&mut world);
+    let first = write(session, 1, vec![add_one()]);
+    world.tell(A, first.clone());
+    for _ in 0..2 {
+        world.fail_over(A);
+        assert_eq!(world.ask(A, first.clone()), Reply::Answers(vec![Answer::Json("1".into())]));
+    }
+    world.ask(A, write(session, 2, vec![add_one()]));
+    assert_eq!(world.ask(A, first), Reply::Rejected(Rejection::Superseded));
+    assert_eq!(world.row(A, "count"), Some(json!(2)));
+}
+
+/// A session keeps its last answers, at every replica.
+#[test]
+fn a_small_request_cannot_ask_for_a_vast_answer() {
+    let mut world = World::new();
+    let session = open_session(&mut world);
+    let (key, value) = ("large".to_owned(), format!("\"{}\"", "x".repeat(1 << 20)));
+    world.ask(A, write(session, 1, vec![TableOperation::Put { key: key.clone(), value }]));
+
+    let mut operations = vec![TableOperation::Get { key }; 600];
+    let read = Command::Table { name: "stock".into(), operations: operations.clone(), once: None };
+    assert!(matches!(world.ask(A, read), Reply::Rejected(Rejection::Invalid(_))));
+
+    operations.truncate(40);
+    operations.push(add_one());
+    let reply = world.ask(A, write(session, 2, operations));
+    assert!(matches!(reply, Reply::Rejected(Rejection::Invalid(_))));
+    assert_eq!(world.row(A, "count"), None);
+}
+
+#[test]
+fn a_scan_sees_its_own_steps_writes_before_and_after_an_earlier_scan() {
+    let source = "
+def keys():
+    return ''.join(key for key, _ in stock.scan())
+def main():
+    for key in 'bdf':
+        stock.put(key, 0)
+    sleep(0)
+    seen = [keys()]
+    stock.put('a', 0)
+    stock.delete('d')
+    seen.append(keys())
+    stock.put('d', 0)
+    stock.delete('b')
+    return seen + [keys()]
+";
+    assert_eq!(result(&World::run(Limits::default(), source)), json!(["bdf", "abf", "adf"]));
+}

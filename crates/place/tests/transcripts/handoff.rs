@@ -1,0 +1,175 @@
+//! The traps of the handoff.
+
+use serde_json::json;
+use waypoint_machine::RefusalReason;
+use waypoint_place::{Body, Command, Limits, Message, PlaceId, Verdict};
+
+use crate::world::{A, B, World, result};
+
+const FULL: Verdict = Verdict::Refused(RefusalReason::Full);
+const ONE_TRY: &str = "
+def main():
+    went = bool(go('b'))
+    stock.add('visits', 1)
+    return [went, here()]
+";
+
+fn launched(source: &str) -> World {
+    let mut world = World::new();
+    world.launch(Limits::default(), source);
+    world
+}
+
+#[track_caller]
+fn verdict(message: &Message) -> Verdict {
+    match message.body {
+        Body::Verdict { verdict, .. } => verdict,
+        _ => panic!("no verdict: {message:?}"),
+    }
+}
+
+#[test]
+fn a_refusal_is_repeated_after_room_has_come_and_a_later_offer_was_accepted() {
+    let mut world = launched(
+        "
+def visit():
+    went = bool(go('b'))
+    stock.add('visits', 1)
+    return went
+def main():
+    return [each.join() for each in [spawn(visit), spawn(visit)]]
+",
+    );
+    world.ask(B, Command::SetCapacity(0));
+    let (first, second) = (world.intercept(A, B), world.intercept(A, B));
+    world.deliver(&first);
+    assert_eq!(verdict(&world.intercept(B, A)), FULL);
+
+    world.ask(B, Command::SetCapacity(10));
+    world.deliver(&second);
+    assert_eq!(verdict(&world.intercept(B, A)), Verdict::Accepted);
+    world.fail_over(B);
+    world.deliver(&first);
+    assert_eq!(verdict(&world.intercept(B, A)), FULL);
+
+    assert_eq!(result(&world.finish()), json!([false, true]));
+    assert_eq!([world.row(A, "visits"), world.row(B, "visits")], [Some(json!(1)), Some(json!(1))]);
+}
+
+#[test]
+fn a_late_verdict_does_not_touch_the_agent_that_came_back() {
+    let mut world = launched(
+        "
+def main():
+    travel('b')
+    travel('a')
+    sleep(5)
+    return stock.add('visits', 1)
+",
+    );
+    let out = world.intercept(A, B);
+    world.deliver(&out);
+    let (late, back) = (world.intercept(B, A), world.intercept(B, A));
+    assert_eq!(verdict(&late), Verdict::Accepted);
+    world.deliver(&back);
+    assert_eq!((world.summary(A).agents, world.summary(A).in_doubt), (2, 1));
+
+    world.deliver(&late);
+    world.pass(1.0);
+    world.deliver(&late);
+    world.deliver(&out);
+    assert_eq!((world.summary(A).agents, world.summary(A).in_doubt), (1, 0));
+    assert_eq!(result(&world.finish()), json!(1));
+}
+
+#[test]
+fn an_offer_below_the_floor_is_ignored() {
+    let mut world = launched(
+        "
+def main():
+    for _ in range(2):
+        travel('b')
+        stock.add('visits', 1)
+        travel('a')
+        sleep(1)
+",
+    );
+    let stray = world.intercept(A, B);
+    world.finish();
+    world.deliver(&stray);
+    assert_eq!(world.wire, []);
+    assert_eq!(world.row(B, "visits"), Some(json!(2)));
+}
+
+#[test]
+fn nothing_leaves_before_its_record_is_committed() {
+    let mut world = launched("def main():\n    travel('b')\n    print('hi')\n    travel('a')\n");
+    let offer = world.intercept(A, B);
+    world.wire.clear();
+    world.hand(B, &offer);
+    world.hand(B, &offer);
+    let read = world.tell(B, Command::Ping);
+    assert_eq!((world.wire.len(), world.reply(read)), (0, None));
+
+    world.work(B);
+    assert_eq!(world.wire.len(), 3, "the verdict, the output and the next offer");
+    assert!(world.reply(read).is_some());
+    assert_eq!(world.finish().output, "hi\n");
+}
+
+#[test]
+fn a_deposed_leaders_acceptance_never_happened() {
+    let mut world = launched(ONE_TRY);
+    let offer = world.intercept(A, B);
+    world.hand(B, &offer);
+    world.fail_over(B);
+    world.ask(B, Command::SetCapacity(0));
+    assert_eq!(result(&world.finish()), json!([false, "a"]));
+    assert_eq!(world.row(B, "visits"), None);
+}
+
+#[test]
+fn a_source_that_loses_a_refusal_with_its_leader_hears_the_same_again() {
+    let mut world = launched(ONE_TRY);
+    world.ask(B, Command::SetCapacity(0));
+    let refusal = world.intercept(B, A);
+    world.hand(A, &refusal);
+    world.fail_over(A);
+    world.ask(B, Command::SetCapacity(10));
+    assert_eq!(result(&world.finish()), json!([false, "a"]));
+    assert_eq!([world.row(A, "visits"), world.row(B, "visits")], [Some(json!(1)), None]);
+}
+
+#[test]
+fn silence_and_a_cancel_leave_a_hop_in_doubt() {
+    let mut world = launched(ONE_TRY);
+    world.intercept(A, B);
+    world.ask(A, Command::CancelBatch("batch".into()));
+    for _ in 0..100 {
+        world.intercept(A, B);
+    }
+    assert_eq!(world.summary(A).in_doubt, 1);
+    assert_eq!(result(&world.finish()), json!([true, "b"]));
+}
+
+#[test]
+fn a_full_place_refuses_a_large_offer_unseen() {
+    let mut world =
+        launched("def main():\n    load = 'x' * (4 << 20)\n    return go('b').reason\n");
+    world.ask(B, Command::SetCapacity(0));
+    let probe = world.intercept(A, B);
+    assert!(matches!(probe.body, Body::Probe { .. }));
+    world.deliver(&probe);
+    assert_eq!(verdict(&world.intercept(B, A)), FULL);
+    assert_eq!(result(&world.finish()), json!("full"));
+}
+
+/// What is addressed to a retired place goes to its successor, whose own offers have the same numbers.
+#[test]
+fn a_successor_does_not_take_its_predecessors_verdict_for_its_own() {
+    let mut world = launched(ONE_TRY);
+    let lost = world.intercept(A, B);
+    let body = Body::Verdict { verdict: Verdict::Accepted, is_crowded: false };
+    world.hand(A, &Message { from: B, to: PlaceId(7), sequence: lost.sequence, body });
+    assert_eq!(result(&world.finish()), json!([true, "b"]));
+}

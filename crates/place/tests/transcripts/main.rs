@@ -1,0 +1,10 @@
+//! Transcripts: three places wired together by hand, so that a test can say exactly which message
+//! arrives when, and which record is committed. The simulator finds orders that nobody thought of,
+//! and these pin down the ones that somebody did.
+
+mod boundaries;
+mod bounds;
+mod clients;
+mod handoff;
+mod messages;
+mod world;

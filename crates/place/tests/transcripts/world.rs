@@ -1,0 +1,238 @@
+//! The places, the wire between them, and the clock. Nothing happens unless the test says so.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use serde_json::Value;
+use waypoint_compiler::Sources;
+use waypoint_machine::{Answer, Budget, Program, ProgramHash, TableOperation};
+use waypoint_place::{
+    Command, Context, Directory, LaunchKey, Limits, Listing, Message, Moment, NewLaunch, Outcome,
+    Output, Place, PlaceId, Reply, Standing, State, Summary, Terms, Ticket, Timestamp,
+};
+
+/// The home of every launch.
+pub const HOME: PlaceId = PlaceId(0);
+/// Where every launch starts.
+pub const A: PlaceId = PlaceId(1);
+pub const B: PlaceId = PlaceId(2);
+
+const CAPACITY: u64 = 1000;
+const PREAMBLE: &str = "from waypoint import agent, spawn, me, go, travel, here, ref, send, \
+    receive, sleep, now, rebind, move, AgentFailed, Deadlock, Gone, Moved\n\
+    stock = rebind('stock')\n";
+
+pub struct World {
+    places: Vec<Place>,
+    around: Surroundings,
+    /// Sent and not yet delivered, oldest first.
+    pub wire: VecDeque<Message>,
+    replies: HashMap<Ticket, Reply>,
+    /// Numbers both tickets and leaders.
+    counter: u64,
+}
+
+struct Surroundings {
+    now: Moment,
+    directory: Arc<Directory>,
+    programs: HashMap<ProgramHash, Arc<Program>>,
+}
+
+impl Surroundings {
+    fn context(&self) -> Context<'_> {
+        Context {
+            now: self.now,
+            wall_clock: Timestamp(self.now.0),
+            directory: &self.directory,
+            programs: &self.programs,
+            is_congested: false,
+            is_short_of_room: false,
+        }
+    }
+}
+
+pub fn the_launch() -> LaunchKey {
+    LaunchKey { batch: "batch".into(), id: "launch".into() }
+}
+
+impl World {
+    pub fn new() -> World {
+        let listing = |name: &str| Listing { name: name.to_owned(), standing: Standing::Open };
+        let directory = Arc::new(Directory::new(["home", "a", "b"].map(listing).into(), 1));
+        let place = |id| Place::new(State::new(id, CAPACITY, &["stock".into()]));
+        let mut world = World {
+            places: [HOME, A, B].map(place).into(),
+            around: Surroundings { now: Moment(0), directory, programs: HashMap::default() },
+            wire: VecDeque::new(),
+            replies: HashMap::default(),
+            counter: 0,
+        };
+        [HOME, A, B].into_iter().for_each(|place| world.fail_over(place));
+        world
+    }
+
+    /// Runs a program to its end, with nothing going wrong around it.
+    pub fn run(limits: Limits, source: &str) -> Arc<Outcome> {
+        let mut world = World::new();
+        world.launch(limits, source);
+        world.finish()
+    }
+
+    pub fn launch(&mut self, limits: Limits, source: &str) {
+        let files = [("test.py".to_owned(), format!("{PREAMBLE}{source}"))];
+        let built =
+            waypoint_compiler::build(&Sources::in_memory("test.py", files), Budget::default());
+        let modules = built.unwrap_or_else(|error| panic!("{error}")).modules;
+        let program = Program::link(&modules).unwrap();
+        let hash = program.manifest().hash();
+        self.around.programs.insert(hash, program.into());
+        let terms = Arc::new(Terms { launch: the_launch(), program: hash, limits, tables: None });
+        let launch = NewLaunch { terms, start: A, arguments: "[]".into() };
+        assert_eq!(self.ask(HOME, Command::Launch(launch)), Reply::Done);
+    }
+
+    /// A new leader takes over, with the committed state alone, as it would read it from a disk.
+    pub fn fail_over(&mut self, at: PlaceId) {
+        self.counter += 1;
+        let place = &mut self.places[at.0 as usize];
+        *place = Place::new(State::decode(&place.state().encode()).unwrap());
+        place.lead(self.around.context(), [self.counter as u8; 32]);
+    }
+
+    /// The place does all that it can without a commit.
+    pub fn think(&mut self, at: PlaceId) {
+        let (place, context) = (&mut self.places[at.0 as usize], self.around.context());
+        place.advance(context);
+        while let Some(output) = place.poll_output() {
+            match output {
+                Output::Send { message, .. } => self.wire.push_back(message),
+                Output::Reply { ticket, reply } => drop(self.replies.insert(ticket, reply)),
+                Output::Run(step) => place.handle_stepped(context, step.run()),
+            }
+        }
+    }
+
+    /// The place thinks and commits until it has nothing more to do at this moment.
+    pub fn work(&mut self, at: PlaceId) {
+        self.think(at);
+        while self.deadline(at).is_some_and(|due| due <= self.around.now) {
+            let (place, context) = (&mut self.places[at.0 as usize], self.around.context());
+            if let Some(proposal) = place.poll_proposal(context.now) {
+                place.handle_committed(context, &proposal.record).unwrap();
+            }
+            self.think(at);
+        }
+    }
+
+    fn deadline(&self, at: PlaceId) -> Option<Moment> {
+        self.places[at.0 as usize].next_deadline(self.around.now)
+    }
+
+    /// The message reaches this place, whatever its address, and nothing is committed.
+    pub fn hand(&mut self, at: PlaceId, message: &Message) {
+        self.places[at.0 as usize].handle_message(self.around.context(), message.clone());
+        self.think(at);
+    }
+
+    pub fn deliver(&mut self, message: &Message) {
+        self.hand(message.to, message);
+        self.work(message.to);
+    }
+
+    /// Lets all else run until there is a message from one place to the other, and takes it.
+    pub fn intercept(&mut self, from: PlaceId, to: PlaceId) -> Message {
+        let end = self.after(60.0);
+        loop {
+            if let Some(index) = self.wire.iter().position(|it| (it.from, it.to) == (from, to)) {
+                return self.wire.remove(index).unwrap();
+            }
+            assert!(self.proceed(end), "nothing went from {from:?} to {to:?}");
+        }
+    }
+
+    pub fn pass(&mut self, seconds: f64) {
+        let end = self.after(seconds);
+        while self.proceed(end) {}
+        self.around.now = end;
+    }
+
+    fn after(&self, seconds: f64) -> Moment {
+        self.around.now + std::time::Duration::from_secs_f64(seconds)
+    }
+
+    /// Delivers one message, or else meets the next deadline. Says whether there was either.
+    fn proceed(&mut self, end: Moment) -> bool {
+        if let Some(message) = self.wire.pop_front() {
+            self.deliver(&message);
+            return true;
+        }
+        let deadlines = [HOME, A, B].into_iter().filter_map(|at| Some((self.deadline(at)?, at)));
+        let Some((due, at)) = deadlines.min().filter(|(due, _)| *due <= end) else { return false };
+        self.around.now = self.around.now.max(due);
+        self.work(at);
+        true
+    }
+
+    /// The command reaches the place, and nothing is committed.
+    pub fn tell(&mut self, at: PlaceId, command: Command) -> Ticket {
+        self.counter += 1;
+        let ticket = Ticket(self.counter);
+        self.places[at.0 as usize].handle_command(ticket, at, command);
+        self.think(at);
+        ticket
+    }
+
+    pub fn reply(&mut self, ticket: Ticket) -> Option<Reply> {
+        self.replies.remove(&ticket)
+    }
+
+    pub fn ask(&mut self, at: PlaceId, command: Command) -> Reply {
+        let ticket = self.tell(at, command);
+        self.work(at);
+        self.reply(ticket).expect("the place has replied")
+    }
+
+    pub fn row(&mut self, at: PlaceId, key: &str) -> Option<Value> {
+        let operations = vec![TableOperation::Get { key: key.to_owned() }];
+        match self.ask(at, Command::Table { name: "stock".into(), operations, once: None }) {
+            Reply::Answers(answers) => match &answers[0] {
+                Answer::Json(text) => Some(serde_json::from_str(text).unwrap()),
+                _ => None,
+            },
+            other => panic!("{other:?}"),
+        }
+    }
+
+    /// Of the committed state.
+    pub fn summary(&self, at: PlaceId) -> Summary {
+        self.places[at.0 as usize].state().summary()
+    }
+
+    /// Lets a minute pass. By then the launch must have ended, and left nothing behind.
+    pub fn finish(&mut self) -> Arc<Outcome> {
+        self.pass(60.0);
+        for at in [HOME, A, B] {
+            let Summary { agents, servers, mailboxes, unsettled, .. } = self.summary(at);
+            assert_eq!([agents, servers, mailboxes, unsettled], [0; 4], "left at {at:?}");
+        }
+        match self.ask(HOME, Command::Results { batch: "batch".into(), from: 0, wait: false }) {
+            Reply::Results(mut results) => results.outcomes.pop().expect("the launch has ended"),
+            other => panic!("{other:?}"),
+        }
+    }
+}
+
+#[track_caller]
+pub fn result(outcome: &Outcome) -> Value {
+    match &outcome.result {
+        Ok(json) => serde_json::from_str(json).unwrap(),
+        Err(report) => panic!("{}", report.failure.traceback),
+    }
+}
+
+/// The type of each report, `main`'s first.
+pub fn failures(outcome: &Outcome) -> Vec<&str> {
+    let of_main = outcome.result.as_ref().err().map(|report| &**report);
+    of_main.into_iter().chain(&outcome.failures).map(|it| it.failure.kind.as_str()).collect()
+}
