@@ -11,6 +11,7 @@ use raft_engine::internals::LogQueue;
 use raft_engine::{Command, Config, Engine, LogBatch, ReadableSize, RecoveryMode};
 use waypoint_node::{BlobKey, Entry, GroupId, Stored, Write};
 
+use super::order::entries_in_file_order;
 use super::region::{Envelope, HARD_STATE_KEY, ONLY_INDEX, Region};
 
 /// Old files are left alone until the log is this large for each replica, within the bounds below.
@@ -42,6 +43,9 @@ pub enum LogError {
     #[error("its path is not valid UTF-8")]
     PathNotUnicode,
 }
+
+/// Entries by group and index, read in the order of the files. It bears only on speed.
+type ReadAhead = BTreeMap<(GroupId, u64), Entry>;
 
 pub struct Log {
     engine: Arc<Engine>,
@@ -82,6 +86,7 @@ impl Log {
             enable_log_recycle: false,
             ..Config::default()
         };
+        let order = entries_in_file_order(&config)?;
         let engine = Arc::new(Engine::open(config)?);
         let file_bytes = sync_files(path)?;
         let mut log = Log {
@@ -95,7 +100,7 @@ impl Log {
             live_bytes: 0,
             file_bytes,
         };
-        let stored = log.read_all()?;
+        let stored = log.read_all(&order)?;
         Ok((log, stored))
     }
 
@@ -225,7 +230,8 @@ impl Log {
         self.live_bytes = self.live_bytes + size_bytes - old_bytes.unwrap_or(0);
     }
 
-    fn read_all(&mut self) -> Result<Stored, LogError> {
+    fn read_all(&mut self, order: &[(GroupId, u64)]) -> Result<Stored, LogError> {
+        let mut read_ahead = self.read_ahead(order)?;
         let mut regions: Vec<Region> =
             self.engine.raft_groups().into_iter().map(Region::from_id).collect();
         // A group's checkpoint says where its entries begin, so it must be read first.
@@ -233,7 +239,7 @@ impl Log {
 
         let mut stored = Stored::default();
         for region in regions {
-            let Some(write) = self.read(region, &stored)? else { continue };
+            let Some(write) = self.read(region, &stored, &mut read_ahead)? else { continue };
             if let (Region::Blob(number), Write::PutBlob { key, .. }) = (region, &write) {
                 self.blobs.insert(*key, region);
                 self.next_blob_number = self.next_blob_number.max(number + 1);
@@ -245,12 +251,31 @@ impl Log {
         Ok(stored)
     }
 
+    fn read_ahead(&self, order: &[(GroupId, u64)]) -> Result<ReadAhead, LogError> {
+        let mut entries = ReadAhead::new();
+        for &(group, index) in order {
+            entries.extend(self.read_entry(group, index)?.map(|entry| ((group, index), entry)));
+        }
+        Ok(entries)
+    }
+
+    fn read_entry(&self, group: GroupId, index: u64) -> Result<Option<Entry>, LogError> {
+        let envelope = self.engine.get_entry::<Envelope>(Region::Entries(group).id(), index)?;
+        envelope.as_ref().map(Envelope::open).transpose()
+    }
+
     /// The one write that would make the region as it is.
-    fn read(&mut self, region: Region, stored: &Stored) -> Result<Option<Write>, LogError> {
+    fn read(
+        &mut self,
+        region: Region,
+        stored: &Stored,
+        read_ahead: &mut ReadAhead,
+    ) -> Result<Option<Write>, LogError> {
         match region {
             Region::Entries(group) => {
                 let checkpoint = stored.groups.get(&group).and_then(|it| it.checkpoint.as_ref());
-                let entries = self.read_entries(group, checkpoint.map_or(0, |it| it.index))?;
+                let after = checkpoint.map_or(0, |it| it.index);
+                let entries = self.read_entries(group, after, read_ahead)?;
                 Ok(Some(Write::Entries { group, entries }))
             }
             Region::HardState(_) => {
@@ -264,7 +289,12 @@ impl Log {
         }
     }
 
-    fn read_entries(&mut self, group: GroupId, after: u64) -> Result<Vec<Entry>, LogError> {
+    fn read_entries(
+        &mut self,
+        group: GroupId,
+        after: u64,
+        read_ahead: &mut ReadAhead,
+    ) -> Result<Vec<Entry>, LogError> {
         let id = Region::Entries(group).id();
         let Some((first, last)) = self.engine.first_index(id).zip(self.engine.last_index(id))
         else {
@@ -277,8 +307,9 @@ impl Log {
         }
         let mut entries = Vec::new();
         for index in first.max(after + 1)..=last {
-            if let Some(envelope) = self.engine.get_entry::<Envelope>(id, index)? {
-                entries.push(Envelope::open(&envelope)?);
+            match read_ahead.remove(&(group, index)) {
+                Some(entry) => entries.push(entry),
+                None => entries.extend(self.read_entry(group, index)?),
             }
         }
         Ok(entries)

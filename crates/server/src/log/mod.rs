@@ -11,6 +11,7 @@
 //! and a second attempt can succeed without having written anything.
 
 mod engine;
+mod order;
 mod region;
 #[cfg(test)]
 mod tests;
