@@ -58,3 +58,18 @@ searching can slow down.
 
 **Not done:** nothing is relayed. If a node cannot reach a leader that still has its quorum, the place carries on, but hops
 and commands from that node wait until the link heals.
+
+## What was seen
+
+On a shared 32-core machine with a load average of about 50, so the times are upper bounds. Three nodes, 600 places, 4 KiB agents:
+
+- After a SIGKILL under load, the dead node's 200 places were led again at the next look, 0.5 s later, half by each survivor.
+- Restarted with an empty log, it had all 600 replicas back by snapshot in 2 s, and its 200 places in 4 s. The night had no violation.
+
+**A wrong guess.** Appends queued behind a parked one for as long as its program was being fetched, so as to keep their order.
+The simulator found a stray append whose program every node had since freed. Each later append renewed the fetch, and the
+follower never caught up. Now they queue only until the fetch is first retried.
+
+**The price of the rejoining rule** showed at once. With a node killed every 6 s and restarted 5 s later, and a restart that took
+longer than the second in between, no replica could hear from both of its peers and the night stopped. The time that a node takes
+to read its log therefore bears on availability, not only on comfort.
