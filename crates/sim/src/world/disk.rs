@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use waypoint_node::{GroupId, Stored, StoredGroup, Write, WriteNumber};
+use waypoint_node::{BlobKey, GroupId, Stored, StoredGroup, Write, WriteNumber};
 
 use super::log::Log;
 use crate::check::{Checked, require};
@@ -64,6 +64,9 @@ impl Disk {
                     let last = self.last_index(*group);
                     require!(first.index <= last + 1, "a log skips from {last} to {}", first.index);
                     log.count("disk: log's tail overwritten", u64::from(first.index <= last));
+                }
+                Write::PutBlob { key: key @ BlobKey::Module(_), .. } => {
+                    require!(!self.durable.blobs.contains_key(key), "{key:?} is stored twice");
                 }
                 Write::DropBlob { .. } => log.count("disk: code freed", 1),
                 _ => {}

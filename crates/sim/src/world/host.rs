@@ -29,6 +29,8 @@ pub(super) struct Process {
     pub paused_until: Duration,
     /// How many turns in a row have had no input, no output, and more to do at once.
     pub idle_turns: u64,
+    /// How many modules it has written to its disk.
+    pub modules_stored: u64,
     /// The places that it was last traced as leading, each with its term.
     pub led: Vec<(PlaceId, u64)>,
 }
@@ -94,6 +96,7 @@ impl World {
             next_turn: None,
             paused_until: Duration::ZERO,
             idle_turns: 0,
+            modules_stored: 0,
             led: Vec::new(),
         });
         self.plan_turn(id, Duration::ZERO);

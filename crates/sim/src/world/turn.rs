@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use waypoint_node::{Lane, NodeId, Output, Packet, WriteNumber};
+use waypoint_node::{BlobKey, Lane, NodeId, Output, Packet, Write, WriteNumber};
 
 use super::{Event, Input, Local, World};
 use crate::Detail::{Everything, Story};
@@ -97,6 +97,7 @@ impl World {
             }
             Output::Store { number, writes } => {
                 self.log.note(Everything, format_args!("{node} writes {} {writes:?}", number.0));
+                self.check_code_is_cached(node, &writes)?;
                 self.host(node).disk.write(number, writes);
             }
             Output::Job(job) => {
@@ -113,6 +114,17 @@ impl World {
                 }
             }
         }
+        Ok(())
+    }
+
+    /// However many agents name a module, it is fetched at most once for each time that it is stored.
+    fn check_code_is_cached(&mut self, node: NodeId, writes: &[Write]) -> Checked {
+        let Some(process) = &mut self.host(node).process else { return Ok(()) };
+        let is_module = |it: &&Write| matches!(it, Write::PutBlob { key: BlobKey::Module(_), .. });
+        process.modules_stored += writes.iter().filter(is_module).count() as u64;
+        let (fetched, stored) =
+            (process.node.status().counters.code_fetches, process.modules_stored);
+        require!(fetched <= stored, "{node} has fetched {fetched} modules and stored {stored}");
         Ok(())
     }
 
