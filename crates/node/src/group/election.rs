@@ -17,6 +17,9 @@ use crate::shared::Shared;
 
 /// A replica that lacks no more entries than this is near enough to be handed the lead.
 const TRANSFER_LAG_MAX: u64 = 8;
+/// In a new cluster the first replica is usually just slower to connect. Whoever won in its stead
+/// would only have to hand over, so the others wait this many times as long as after a failure.
+const FIRST_ELECTION_PATIENCE: u32 = 10;
 
 #[derive(Default)]
 pub struct Election {
@@ -67,7 +70,8 @@ impl Group {
     fn first_stand_at(&self, shared: &mut Shared) -> Moment {
         let before_me = self.replicas.iter().take_while(|node| **node != shared.me);
         let rank = before_me.filter(|node| shared.peers.is_alive(**node)).count() as u32;
-        let stagger = shared.settings.election_stagger * rank;
+        let patience = if self.raw.raft.term == 0 { FIRST_ELECTION_PATIENCE } else { 1 };
+        let stagger = shared.settings.election_stagger * rank * patience;
         shared.now.moment + stagger + shared.random.jitter(stagger / 4)
     }
 
