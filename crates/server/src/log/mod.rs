@@ -32,9 +32,11 @@ pub use engine::{Log, LogError};
 /// No more batches join a sync that carries this much, so that the first of them is not kept waiting.
 const SYNC_BYTES_MAX: usize = 16 << 20;
 
-/// How often old files are looked for while there are writes. The node is asked for checkpoints at
-/// each look, and after nine of them the log gives up and copies the entries instead.
-const PURGE_INTERVAL: Duration = Duration::from_millis(500);
+/// How often old files are looked for while there are writes.
+const PURGE_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A group that cannot commit cannot checkpoint either, so a purge waits no longer than this.
+const CHECKPOINT_PATIENCE: Duration = Duration::from_secs(5);
 
 /// After this long without a write, the log shrinks to what is live.
 const IDLE_AFTER: Duration = Duration::from_secs(8);
@@ -54,7 +56,15 @@ pub struct LogWriter {
 impl LogWriter {
     pub fn start(log: Log, inbox: Arc<Inbox>, meters: Arc<Meters>) -> io::Result<LogWriter> {
         let (batches, queue) = mpsc::channel();
-        let writer = Writer { log, queue, inbox, meters, purge: None, looked_at: Instant::now() };
+        let writer = Writer {
+            log,
+            queue,
+            inbox,
+            meters,
+            purge: None,
+            looked_at: Instant::now(),
+            asked_at: None,
+        };
         Ok(LogWriter { batches, thread: process::spawn_vital("log", move || writer.run())? })
     }
 
@@ -79,6 +89,8 @@ struct Writer {
     purge: Option<JoinHandle<()>>,
     /// When old files were last looked for.
     looked_at: Instant,
+    /// When the node was asked for the checkpoints that the next purge waits for.
+    asked_at: Option<Instant>,
 }
 
 impl Writer {
@@ -118,17 +130,29 @@ impl Writer {
         }
         if self.looked_at.elapsed() > PURGE_INTERVAL {
             self.looked_at = Instant::now();
-            if self.log.is_large() {
+            self.reclaim();
+        }
+    }
+
+    /// The engine reads a whole record for each entry that it copies out of an old file, which is
+    /// far slower than the log grows. So checkpoints come first, and leave it little to copy.
+    fn reclaim(&mut self) {
+        let is_purging = self.purge.as_ref().is_some_and(|purge| !purge.is_finished());
+        match self.asked_at {
+            None if is_purging || !self.log.is_large() => {}
+            None => {
+                self.inbox.push(Input::CheckpointsWanted(self.log.ask_for_checkpoints()));
+                self.asked_at = Some(Instant::now());
+            }
+            Some(at) if self.log.awaits_checkpoints() && at.elapsed() < CHECKPOINT_PATIENCE => {}
+            Some(_) => {
+                self.asked_at = None;
                 self.start_purge();
             }
         }
     }
 
-    /// Does nothing while the last purge is still at work.
     fn start_purge(&mut self) {
-        if self.purge.as_ref().is_some_and(|purge| !purge.is_finished()) {
-            return;
-        }
         let purger = self.log.purger();
         let inbox = Arc::clone(&self.inbox);
         let purge = move || {

@@ -40,6 +40,13 @@ impl Region {
         number << KIND_BITS | kind
     }
 
+    pub fn group_of_entries(&self) -> Option<GroupId> {
+        match self {
+            Region::Entries(group) => Some(*group),
+            _ => None,
+        }
+    }
+
     pub fn from_id(id: u64) -> Region {
         let number = id >> KIND_BITS;
         let group = GroupId(number as u32);

@@ -1,6 +1,8 @@
 //! The log's files, kept by `raft-engine`. Nothing outside `log` knows of that crate.
 
-use std::collections::BTreeMap;
+mod read;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io;
 use std::path::Path;
@@ -44,9 +46,6 @@ pub enum LogError {
     PathNotUnicode,
 }
 
-/// Entries by group and index, read in the order of the files. It bears only on speed.
-type ReadAhead = BTreeMap<(GroupId, u64), Entry>;
-
 pub struct Log {
     engine: Arc<Engine>,
     /// Held for the whole of a purge.
@@ -58,6 +57,8 @@ pub struct Log {
     /// Roughly what each region holds, so as to tell how much of the files is garbage.
     region_bytes: BTreeMap<Region, usize>,
     live_bytes: usize,
+    /// The groups that were asked to checkpoint, and have not yet.
+    asked: BTreeSet<GroupId>,
     /// An upper bound, since it is not lowered by a purge. The engine's own figure counts every file
     /// as full.
     file_bytes: usize,
@@ -98,6 +99,7 @@ impl Log {
             next_blob_number: 0,
             region_bytes: BTreeMap::new(),
             live_bytes: 0,
+            asked: BTreeSet::new(),
             file_bytes,
         };
         let stored = log.read_all(&order)?;
@@ -127,6 +129,16 @@ impl Log {
         let appended_bytes = (last_file - first_file) * self.purge_bytes / FILES_BEFORE_PURGE;
         let amortised_bytes = (checkpoint_bytes * PURGE_BYTES_PER_CHECKPOINT_BYTE) as u64;
         appended_bytes > self.purge_bytes.max(amortised_bytes)
+    }
+
+    /// The groups that should checkpoint before the next purge.
+    pub fn ask_for_checkpoints(&mut self) -> Vec<GroupId> {
+        self.asked = self.region_bytes.keys().filter_map(Region::group_of_entries).collect();
+        self.asked.iter().copied().collect()
+    }
+
+    pub fn awaits_checkpoints(&self) -> bool {
+        !self.asked.is_empty()
     }
 
     /// Whether [`Log::shrink`] would free more than it copies.
@@ -216,6 +228,7 @@ impl Log {
             Write::Checkpoint { group, .. } => {
                 self.set_size(Region::Checkpoint(group), size_bytes);
                 self.set_size(Region::Entries(group), 0);
+                self.asked.remove(&group);
             }
             Write::PutBlob { key, .. } => self.set_size(self.blobs[&key], size_bytes),
             Write::DropGroup { .. } | Write::DropBlob { .. } => {}
@@ -229,91 +242,6 @@ impl Log {
         };
         self.live_bytes = self.live_bytes + size_bytes - old_bytes.unwrap_or(0);
     }
-
-    fn read_all(&mut self, order: &[(GroupId, u64)]) -> Result<Stored, LogError> {
-        let mut read_ahead = self.read_ahead(order)?;
-        let mut regions: Vec<Region> =
-            self.engine.raft_groups().into_iter().map(Region::from_id).collect();
-        // A group's checkpoint says where its entries begin, so it must be read first.
-        regions.sort_by_key(|region| matches!(region, Region::Entries(_)));
-
-        let mut stored = Stored::default();
-        for region in regions {
-            let Some(write) = self.read(region, &stored, &mut read_ahead)? else { continue };
-            if let (Region::Blob(number), Write::PutBlob { key, .. }) = (region, &write) {
-                self.blobs.insert(*key, region);
-                self.next_blob_number = self.next_blob_number.max(number + 1);
-            }
-            self.measure(&write);
-            stored.apply(write);
-        }
-        self.engine.write(&mut self.batch, true)?;
-        Ok(stored)
-    }
-
-    fn read_ahead(&self, order: &[(GroupId, u64)]) -> Result<ReadAhead, LogError> {
-        let mut entries = ReadAhead::new();
-        for &(group, index) in order {
-            entries.extend(self.read_entry(group, index)?.map(|entry| ((group, index), entry)));
-        }
-        Ok(entries)
-    }
-
-    fn read_entry(&self, group: GroupId, index: u64) -> Result<Option<Entry>, LogError> {
-        let envelope = self.engine.get_entry::<Envelope>(Region::Entries(group).id(), index)?;
-        envelope.as_ref().map(Envelope::open).transpose()
-    }
-
-    /// The one write that would make the region as it is.
-    fn read(
-        &mut self,
-        region: Region,
-        stored: &Stored,
-        read_ahead: &mut ReadAhead,
-    ) -> Result<Option<Write>, LogError> {
-        match region {
-            Region::Entries(group) => {
-                let checkpoint = stored.groups.get(&group).and_then(|it| it.checkpoint.as_ref());
-                let after = checkpoint.map_or(0, |it| it.index);
-                let entries = self.read_entries(group, after, read_ahead)?;
-                Ok(Some(Write::Entries { group, entries }))
-            }
-            Region::HardState(_) => {
-                let value = self.engine.get(region.id(), HARD_STATE_KEY);
-                Ok(value.map(|value| postcard::from_bytes(&value)).transpose()?)
-            }
-            Region::Checkpoint(_) | Region::Blob(_) => {
-                let envelope = self.engine.get_entry::<Envelope>(region.id(), ONLY_INDEX)?;
-                envelope.as_ref().map(Envelope::open).transpose()
-            }
-        }
-    }
-
-    fn read_entries(
-        &mut self,
-        group: GroupId,
-        after: u64,
-        read_ahead: &mut ReadAhead,
-    ) -> Result<Vec<Entry>, LogError> {
-        let id = Region::Entries(group).id();
-        let Some((first, last)) = self.engine.first_index(id).zip(self.engine.last_index(id))
-        else {
-            return Ok(Vec::new());
-        };
-        // The engine forgets a trim when it purges the file that recorded it, and entries that it
-        // had copied aside before then come back. Left there, they would make a hole in the region.
-        if first <= after {
-            self.batch.add_command(id, trim_through(after));
-        }
-        let mut entries = Vec::new();
-        for index in first.max(after + 1)..=last {
-            match read_ahead.remove(&(group, index)) {
-                Some(entry) => entries.push(entry),
-                None => entries.extend(self.read_entry(group, index)?),
-            }
-        }
-        Ok(entries)
-    }
 }
 
 impl Purger {
@@ -322,11 +250,7 @@ impl Purger {
     pub fn purge(&self) -> Result<Vec<GroupId>, LogError> {
         let _purging = self.purging.lock();
         let regions = self.engine.purge_expired_files()?.into_iter().map(Region::from_id);
-        let groups = regions.filter_map(|region| match region {
-            Region::Entries(group) => Some(group),
-            _ => None,
-        });
-        Ok(groups.collect())
+        Ok(regions.filter_map(|region| region.group_of_entries()).collect())
     }
 }
 
