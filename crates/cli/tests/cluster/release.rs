@@ -20,8 +20,16 @@ fn fetches(cluster: &Cluster) -> usize {
     cluster.status()["totals"]["code_fetches"].as_u64().unwrap() as usize
 }
 
+/// Launches many agents, which must return `version`, and counts the fetches that they cause.
+fn release(cluster: &Cluster, source: &str, version: &str) -> usize {
+    let before = fetches(cluster);
+    cluster.launch(source, version, &launches(AGENTS, "depot-1"));
+    assert_eq!(cluster.results(version), [version; AGENTS]);
+    fetches(cluster) - before
+}
+
 #[test]
-fn a_release_costs_each_node_one_fetch_of_the_changed_module() {
+fn a_release_costs_each_node_one_fetch_of_each_changed_module() {
     let cluster = Cluster::start(NODES, NODES);
     cluster.write("rules.py", "def version(): return 'old'");
     cluster.launch(PROGRAM, "old", &launches(10, "depot-0"));
@@ -31,12 +39,15 @@ fn a_release_costs_each_node_one_fetch_of_the_changed_module() {
     cluster.launch(PROGRAM, "current", &launches(1, "depot-0"));
     cluster.results("current");
 
-    let before = fetches(&cluster);
+    // Nothing imports the main module, so an edit to it changes no other.
+    let edited = PROGRAM.replace("return rules.version()", "return 'edited'");
+    let cost = release(&cluster, &edited, "edited");
+    assert!(cost <= NODES, "{cost} fetches of one module");
+
+    // A module names those that it imports by hash, so this changes the main module too.
     cluster.write("rules.py", "def version(): return 'new'");
-    cluster.launch(PROGRAM, "new", &launches(AGENTS, "depot-1"));
-    assert_eq!(cluster.results("new"), ["new"; AGENTS]);
-    let cost = fetches(&cluster) - before;
-    assert!(cost <= NODES, "{cost} fetches");
+    let cost = release(&cluster, PROGRAM, "new");
+    assert!(cost <= 2 * NODES, "{cost} fetches of two modules");
 
     cluster.open_gate("depot-0", "released");
     assert_eq!(cluster.results("old"), ["old"; 10]);
