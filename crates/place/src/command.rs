@@ -22,6 +22,14 @@ pub enum Command {
     SetCapacity(u64),
     /// `Done`.
     CreateTable(Name),
+    /// `Occupancy`.
+    Inspect,
+    /// `Occupancy`. From now on the place refuses arrivals. The first part of retiring.
+    Close,
+    /// `Occupancy` while it still has agents, servers, or rows that are not to be dropped. Otherwise
+    /// the place stops for good, and replies `Busy` until the successor has taken over, then `Done`.
+    /// Only one place may be at this stage at a time, and always with the same successor.
+    Seal { successor: PlaceId, drops_tables: bool },
     /// `Session`. One that is never used is forgotten in time.
     OpenSession,
     /// `Answers`. The operations are one atomic step. Any that writes needs `once`.
@@ -63,6 +71,7 @@ pub struct Once {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Reply {
     Done,
+    Occupancy(Occupancy),
     Session(SessionId),
     /// One for each operation: `Done`, `Missing` or `Json`.
     Answers(Vec<Answer>),
@@ -72,6 +81,16 @@ pub enum Reply {
         outcome: Option<Arc<Outcome>>,
     },
     Rejected(Rejection),
+}
+
+/// What keeps a place from retiring.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Occupancy {
+    pub agents: u64,
+    pub servers: u64,
+    pub rows: u64,
+    /// The launches of the first few.
+    pub launches: Vec<LaunchKey>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

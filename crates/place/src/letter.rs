@@ -3,11 +3,12 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use waypoint_machine::TableOperation;
+use waypoint_machine::{ProgramHash, TableOperation};
 
 use crate::command::Report;
 use crate::ids::{AgentId, LaunchKey, PlaceId, ResidentId};
 use crate::resident::Wakeup;
+use crate::state::Estate;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Letter {
@@ -17,8 +18,11 @@ pub enum Letter {
     Wakeup { resident: ResidentId, wakeup: Wakeup },
     /// A call through a `resource` handle.
     TableCall { reply_to: Address, table: String, operation: TableOperation },
-    /// All that the sender wants stopped. It replaces any earlier version from that sender.
-    Dooms { version: u64, dooms: Vec<(Target, Doom)> },
+    /// All that the sender wants stopped. It replaces any earlier version from that sender, and
+    /// all from the retired places that it answers for.
+    Dooms { version: u64, predecessors: Vec<PlaceId>, dooms: Vec<(Target, Doom)> },
+    /// From a retiring place to its successor.
+    Estate(Box<Estate>),
 }
 
 /// What one step has to tell the home.
@@ -161,6 +165,12 @@ impl Post {
 }
 
 impl Letter {
+    /// The code that a place needs once it has read this.
+    pub fn programs(&self) -> impl Iterator<Item = ProgramHash> {
+        let estate = if let Letter::Estate(estate) = self { Some(estate) } else { None };
+        estate.into_iter().flat_map(|estate| estate.programs())
+    }
+
     pub fn size_bytes(&self) -> usize {
         use waypoint_machine::Answer::{Json, Parcel};
         let contents = match self {
@@ -171,6 +181,7 @@ impl Letter {
             Letter::Wakeup { wakeup: Wakeup::Answer(Parcel(parcel)), .. } => parcel.len(),
             Letter::Wakeup { wakeup: Wakeup::Answer(Json(text)), .. } => text.len(),
             Letter::TableCall { operation: TableOperation::Put { value, .. }, .. } => value.len(),
+            Letter::Estate(estate) => estate.size_bytes(),
             Letter::Dooms { dooms, .. } => dooms.len() * size_of::<Target>(),
             _ => 0,
         };

@@ -25,7 +25,9 @@ mod state;
 mod step;
 mod tables;
 
-pub use command::{Command, NewLaunch, Once, Outcome, Rejection, Reply, Report, Results, Ticket};
+pub use command::{
+    Command, NewLaunch, Occupancy, Once, Outcome, Rejection, Reply, Report, Results, Ticket,
+};
 pub use directory::{Directory, Listing, Standing};
 pub use ids::{AgentId, LaunchKey, Moment, Name, PlaceId, Sequence, SessionId, Timestamp};
 pub use message::{Body, Cargo, Claim, Message, Verdict};

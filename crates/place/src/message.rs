@@ -72,11 +72,15 @@ impl Cargo {
 
 impl Message {
     /// The code that the destination's node must have before it hands this to the place.
-    pub fn program(&self) -> Option<ProgramHash> {
-        match &self.body {
-            Body::Offer { cargo: Cargo::Agent(traveller), .. } => Some(traveller.terms.program),
-            _ => None,
-        }
+    pub fn programs(&self) -> impl Iterator<Item = ProgramHash> {
+        let (of_agent, letter) = match &self.body {
+            Body::Offer { cargo: Cargo::Agent(traveller), .. } => {
+                (Some(traveller.terms.program), None)
+            }
+            Body::Offer { cargo: Cargo::Letter(letter), .. } => (None, Some(letter)),
+            _ => (None, None),
+        };
+        of_agent.into_iter().chain(letter.into_iter().flat_map(Letter::programs))
     }
 
     /// The size of the cargo that it carries or asks about. A transport that keeps large messages

@@ -11,6 +11,7 @@ use crate::ids::{LaunchKey, Name, PlaceId, ResidentId, Sequence, Timestamp};
 use crate::letter::Letter;
 use crate::message::Verdict;
 use crate::resident::Resident;
+use crate::state::Lifecycle;
 use crate::tables::Write;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -72,6 +73,10 @@ pub enum Change {
     Forget(Name),
     /// Sends the current dooms to these places.
     Announce(Vec<PlaceId>),
+
+    // Retiring.
+    Retire(Lifecycle),
+    Bequeath,
 
     // Operators and outside clients.
     SetCapacity(u64),

@@ -6,12 +6,11 @@ use waypoint_machine::RefusalReason;
 
 use super::draft::Held;
 use super::{Input, Leader};
-use crate::directory::Standing;
 use crate::ids::{Moment, PlaceId, Sequence};
 use crate::message::{Body, Cargo, Claim, Message, Verdict};
 use crate::place::{Context, Output};
 use crate::record::Change;
-use crate::state::{Known, State};
+use crate::state::{Known, Lifecycle, State};
 
 /// Launches may fill the upper half of a place no faster than this.
 const UPPER_HALF_FILL_TIME: Duration = Duration::from_secs(2);
@@ -82,9 +81,7 @@ impl Leader {
         }
         // A verdict that is still on its way to being committed will be told when it is.
         let key = (message.to, message.from, message.sequence);
-        if known(self.draft.state(), &message) != Some(Known::New)
-            || self.queued_offers.contains(&key)
-        {
+        if !self.is_undecided(&message) || self.queued_offers.contains(&key) {
             return;
         }
         match message.body {
@@ -108,11 +105,17 @@ impl Leader {
         }
     }
 
+    /// Whether it is this place's to decide, and has not been.
+    fn is_undecided(&self, offer: &Message) -> bool {
+        let state = self.draft.state();
+        state.listens_to(offer.from) && known(state, offer) == Some(Known::New)
+    }
+
     fn judge(&self, context: Context<'_>, at: PlaceId, claim: Claim) -> Verdict {
         let state = self.draft.state();
         if claim == Claim::Letter {
             Verdict::Accepted
-        } else if at != state.id || context.directory.standing(at) != Standing::Open {
+        } else if at != state.id || state.lifecycle != Lifecycle::Open {
             Verdict::Refused(RefusalReason::Retired)
         } else if state.residents.agents() >= state.capacity
             || (claim == Claim::Launch && !self.admission.admits_launch(state, context))
@@ -143,9 +146,8 @@ impl Leader {
         let Body::Offer { floor, ref cargo } = message.body else { return };
         let claim = cargo.claim();
         self.queued_launches -= usize::from(claim == Claim::Launch);
-        let has_code =
-            message.program().is_none_or(|program| context.programs.contains_key(&program));
-        if known(self.draft.state(), &message) != Some(Known::New) || !has_code {
+        let has_code = message.programs().all(|program| context.programs.contains_key(&program));
+        if !self.is_undecided(&message) || !has_code {
             return;
         }
         let verdict = self.judge(context, message.to, claim);

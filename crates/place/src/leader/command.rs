@@ -33,7 +33,7 @@ pub struct Watcher {
     pub due: Moment,
 }
 
-type Obeyed = Result<Reply, Rejection>;
+pub(super) type Obeyed = Result<Reply, Rejection>;
 
 impl Leader {
     pub(super) fn obey(
@@ -83,7 +83,14 @@ impl Leader {
     fn perform(&mut self, context: Context<'_>, at: PlaceId, command: Command) -> Obeyed {
         let state = self.draft.state();
         let change = match command {
+            Command::Seal { successor, drops_tables } => {
+                return self.seal(at, successor, drops_tables);
+            }
+            // It is asked again, and by then the successor answers.
+            _ if state.lifecycle.is_sealed() => return Err(Rejection::Busy),
             Command::Ping => return Ok(Reply::Done),
+            Command::Inspect => return own(state, at).map(|()| Reply::Occupancy(self.occupancy())),
+            Command::Close => return own(state, at).map(|()| self.close()),
             Command::SetCapacity(capacity) => {
                 own(state, at).map(|()| Change::SetCapacity(capacity))?
             }

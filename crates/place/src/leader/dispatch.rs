@@ -81,6 +81,14 @@ impl Dispatcher {
     }
 
     pub fn advance(&mut self, draft: &mut Draft, context: Context<'_>) {
+        // What a sealed place has not sent, its successor will.
+        if draft.state().lifecycle.is_sealed() {
+            (self.gates_due, self.is_announcing) = (None, false);
+            if draft.state().is_ready_to_bequeath() {
+                draft.change(Change::Bequeath);
+            }
+            return;
+        }
         if self.gates_due.is_some_and(|due| due <= context.now) {
             self.dispatch(draft, context.now);
         }

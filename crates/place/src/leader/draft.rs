@@ -94,10 +94,11 @@ impl Draft {
 
     fn apply(&mut self, change: Change) {
         match &change {
-            Change::Put { resident, .. } => self.open.programs.insert(resident.terms.program),
-            Change::Launch { launch, .. } => self.open.programs.insert(launch.terms.program),
-            _ => false,
-        };
+            Change::Put { resident, .. } => self.open.programs.extend([resident.terms.program]),
+            Change::Launch { launch, .. } => self.open.programs.extend([launch.terms.program]),
+            Change::Read { letter, .. } => self.open.programs.extend(letter.programs()),
+            _ => {}
+        }
         self.open.bytes += change.size_bytes();
         self.state.apply(change.clone(), &mut self.events);
         self.open.changes.push(change);

@@ -9,6 +9,7 @@ mod clock;
 mod command;
 mod dispatch;
 mod draft;
+mod retire;
 mod schedule;
 mod transmit;
 

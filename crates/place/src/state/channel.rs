@@ -69,9 +69,10 @@ impl Outbox {
     }
 
     pub fn programs(&self) -> impl Iterator<Item = ProgramHash> {
-        self.items.values().filter_map(|item| match item {
-            Item::Launch(queued) => Some(queued.launch.terms.program),
-            _ => None,
+        self.items.values().flat_map(|item| match item {
+            Item::Launch(queued) => vec![queued.launch.terms.program],
+            Item::Letter(letter) => letter.programs().collect(),
+            Item::Hop(_) => Vec::new(),
         })
     }
 }

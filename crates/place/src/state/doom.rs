@@ -39,13 +39,25 @@ impl Dooms {
         }
     }
 
-    pub fn hear(&mut self, from: PlaceId, version: u64, dooms: Vec<(Target, Doom)>) {
+    pub fn hear(
+        &mut self,
+        from: PlaceId,
+        version: u64,
+        predecessors: &[PlaceId],
+        dooms: Vec<(Target, Doom)>,
+    ) {
         let heard_version = self.heard_versions.entry(from).or_default();
         if version > *heard_version {
             *heard_version = version;
-            self.heard.retain(|_, (_, source)| *source != from);
+            self.heard.retain(|_, (_, source)| *source != from && !predecessors.contains(source));
             self.heard.extend(dooms.into_iter().map(|(target, doom)| (target, (doom, from))));
         }
+    }
+
+    /// Takes over a retired place's. The next announcement replaces whatever that place last sent.
+    pub fn absorb(&mut self, other: Dooms) {
+        self.issued.extend(other.issued);
+        self.version += u64::from(other.version > 0);
     }
 
     pub fn version(&self) -> u64 {
@@ -88,11 +100,17 @@ impl State {
         let version = self.dooms.version;
         let dooms: Vec<_> =
             self.dooms.issued.iter().map(|(target, doom)| (target.clone(), *doom)).collect();
+        let predecessors: Vec<PlaceId> =
+            self.homes.keys().copied().filter(|home| *home != self.id).collect();
         for place in places {
             self.dooms.announced.insert(*place, version);
             self.outbox.push(
                 *place,
-                Item::Letter(Letter::Dooms { version, dooms: dooms.clone() }),
+                Item::Letter(Letter::Dooms {
+                    version,
+                    predecessors: predecessors.clone(),
+                    dooms: dooms.clone(),
+                }),
                 events,
             );
         }

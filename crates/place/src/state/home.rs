@@ -114,6 +114,13 @@ impl Queue {
         self.waiting.values().map(|queued| queued.launch.terms.program)
     }
 
+    pub fn absorb(&mut self, other: Queue, events: &mut Vec<Event>) {
+        for queued in other.waiting.into_values() {
+            self.admitted += 1;
+            self.push(Queued { order: self.admitted, ..queued }, events);
+        }
+    }
+
     fn push(&mut self, queued: Queued, events: &mut Vec<Event>) {
         events.push(Event::Queued { start: queued.launch.start });
         self.bytes += queued.launch.arguments.len() as u64;

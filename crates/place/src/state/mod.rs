@@ -9,6 +9,7 @@ mod home;
 mod launch;
 mod mailbox;
 mod residents;
+mod retire;
 mod session;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,6 +21,7 @@ pub use channel::{Inbound, Item, Known, Outbox};
 use doom::Dooms;
 pub use home::{Home, Queue};
 use residents::Residents;
+pub use retire::{Estate, Lifecycle};
 pub use session::{Recalled, Sessions};
 
 use crate::ids::{AgentId, LaunchKey, Name, PlaceId, ResidentId, Sequence, Timestamp};
@@ -34,6 +36,7 @@ pub const FORMAT_VERSION: u8 = 1;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct State {
     pub(crate) id: PlaceId,
+    pub(crate) lifecycle: Lifecycle,
     pub(crate) capacity: u64,
     pub(crate) clock: Timestamp,
     pub(crate) tables: Tables,
@@ -93,6 +96,7 @@ impl State {
     pub fn new(id: PlaceId, capacity: u64, tables: &[Name]) -> State {
         let mut state = State {
             id,
+            lifecycle: Lifecycle::Open,
             capacity,
             clock: Timestamp::default(),
             tables: Tables::default(),
@@ -165,6 +169,8 @@ impl State {
             Change::CancelBatch(batch) => self.cancel_batch(batch, events),
             Change::Forget(batch) => self.forget(batch),
             Change::Announce(places) => self.announce(&places, events),
+            Change::Retire(lifecycle) => self.lifecycle = lifecycle,
+            Change::Bequeath => self.bequeath(events),
             Change::SetCapacity(capacity) => self.capacity = capacity,
             Change::CreateTable(name) => self.tables.create(name),
             Change::OpenSession => self.sessions.open(),
@@ -191,8 +197,9 @@ impl State {
                 transaction.into_writes().into_iter().for_each(|write| self.tables.write(write));
                 self.outbox.answer(reply_to, crate::resident::Wakeup::Answer(answer), events);
             }
-            Letter::Dooms { version, dooms } => {
-                self.dooms.hear(from, version, dooms);
+            Letter::Estate(estate) => self.inherit(*estate, events),
+            Letter::Dooms { version, predecessors, dooms } => {
+                self.dooms.hear(from, version, &predecessors, dooms);
                 self.wake_the_doomed(events);
             }
         }

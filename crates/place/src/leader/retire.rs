@@ -1,0 +1,55 @@
+//! The commands that retire a place. The state's `retire` tells the whole story.
+
+use std::collections::BTreeSet;
+
+use super::Leader;
+use super::command::Obeyed;
+use crate::command::{Occupancy, Rejection, Reply};
+use crate::ids::PlaceId;
+use crate::record::Change;
+use crate::state::Lifecycle;
+
+const OCCUPANTS_NAMED_MAX: usize = 10;
+
+impl Leader {
+    pub(super) fn occupancy(&self) -> Occupancy {
+        let state = self.draft.state();
+        let named = state.residents.iter().take(OCCUPANTS_NAMED_MAX);
+        let launches: BTreeSet<_> =
+            named.map(|(_, resident)| resident.terms.launch.clone()).collect();
+        Occupancy {
+            agents: state.residents.agents(),
+            servers: state.residents.servers(),
+            rows: state.tables.rows(),
+            launches: launches.into_iter().collect(),
+        }
+    }
+
+    pub(super) fn close(&mut self) -> Reply {
+        if self.draft.state().lifecycle == Lifecycle::Open {
+            self.draft.change(Change::Retire(Lifecycle::Closed));
+        }
+        Reply::Occupancy(self.occupancy())
+    }
+
+    pub(super) fn seal(&mut self, at: PlaceId, successor: PlaceId, drops_tables: bool) -> Obeyed {
+        let state = self.draft.state();
+        match state.lifecycle {
+            // This is the successor, so it is all over.
+            _ if at != state.id => Ok(Reply::Done),
+            _ if successor == state.id => {
+                Err(Rejection::Invalid("a place cannot succeed itself".to_owned()))
+            }
+            Lifecycle::Bequeathed if state.outbox.len() == 0 => Ok(Reply::Done),
+            Lifecycle::Bequeathed | Lifecycle::Sealed { .. } => Err(Rejection::Busy),
+            Lifecycle::Open | Lifecycle::Closed => {
+                let Occupancy { agents, servers, rows, .. } = self.occupancy();
+                if agents + servers > 0 || (rows > 0 && !drops_tables) {
+                    return Ok(self.close());
+                }
+                self.draft.change(Change::Retire(Lifecycle::Sealed { successor }));
+                Err(Rejection::Busy)
+            }
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! Retiring: how a place ends without anything that names it going wrong.
+//!
+//! It *closes*, and refuses arrivals until its agents and servers have left by themselves. Then it is
+//! *sealed*: it decides nothing more, so that its outbox drains and its state stands still. Last it
+//! *bequeaths* all that others may still want of it to a successor, in one ordinary letter, which
+//! therefore arrives exactly once. Those who were left unanswered ask again, and once the cluster
+//! map names the successor, that answers in its name, from the same floors and verdicts.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use waypoint_machine::ProgramHash;
+
+use super::doom::Dooms;
+use super::{Alarm, Event, Home, Item, Queue, State};
+use crate::ids::{PlaceId, Timestamp};
+use crate::letter::Letter;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Lifecycle {
+    #[default]
+    Open,
+    Closed,
+    Sealed {
+        successor: PlaceId,
+    },
+    Bequeathed,
+}
+
+/// What a retired place leaves behind. Tables and agents are never part of it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Estate {
+    homes: BTreeMap<PlaceId, Home>,
+    queue: Queue,
+    alarms: Vec<(Timestamp, Alarm)>,
+    dooms: Dooms,
+}
+
+impl Lifecycle {
+    pub fn is_sealed(self) -> bool {
+        matches!(self, Lifecycle::Sealed { .. } | Lifecycle::Bequeathed)
+    }
+}
+
+impl Estate {
+    pub fn programs(&self) -> impl Iterator<Item = ProgramHash> {
+        self.queue.programs()
+    }
+
+    /// A guess, and large enough that it is announced before it is sent.
+    pub fn size_bytes(&self) -> usize {
+        (1 << 20) + self.queue.size_bytes()
+    }
+}
+
+impl State {
+    /// Whether it still decides offers from this source. What a sealed place has sent to itself
+    /// must be let in, or its outbox would never drain.
+    pub(crate) fn listens_to(&self, source: PlaceId) -> bool {
+        !self.lifecycle.is_sealed() || source == self.id
+    }
+
+    pub(crate) fn is_ready_to_bequeath(&self) -> bool {
+        matches!(self.lifecycle, Lifecycle::Sealed { .. }) && self.outbox.len() == 0
+    }
+
+    pub(super) fn bequeath(&mut self, events: &mut Vec<Event>) {
+        let Lifecycle::Sealed { successor } = self.lifecycle else { return };
+        self.lifecycle = Lifecycle::Bequeathed;
+        let estate = Estate {
+            homes: std::mem::take(&mut self.homes),
+            queue: std::mem::take(&mut self.queue),
+            alarms: std::mem::take(&mut self.alarms).into_iter().collect(),
+            dooms: std::mem::take(&mut self.dooms),
+        };
+        self.outbox.push(successor, Item::Letter(Letter::Estate(Box::new(estate))), events);
+    }
+
+    pub(super) fn inherit(&mut self, estate: Estate, events: &mut Vec<Event>) {
+        self.homes.extend(estate.homes);
+        self.queue.absorb(estate.queue, events);
+        self.alarms.extend(estate.alarms);
+        self.dooms.absorb(estate.dooms);
+    }
+}
