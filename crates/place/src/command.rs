@@ -8,6 +8,7 @@ use waypoint_machine::{Answer, Failure, ProgramHash, TableOperation};
 
 use crate::ids::{LaunchKey, Name, PlaceId, SessionId};
 use crate::resident::Terms;
+use crate::state::CensusOrder;
 
 /// Pairs a reply with its command. The caller chooses it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -30,6 +31,8 @@ pub enum Command {
     /// the place stops for good, and replies `Busy` until the successor has taken over, then `Done`.
     /// Only one place may be at this stage at a time, and always with the same successor.
     Seal { successor: PlaceId, drops_tables: bool },
+    /// `Batches` once this place has finished the phase, and `Busy` until then.
+    Census(CensusOrder),
     /// `Session`. One that is never used is forgotten in time.
     OpenSession,
     /// `Answers`. The operations are one atomic step. Any that writes needs `once`.
@@ -72,6 +75,8 @@ pub struct Once {
 pub enum Reply {
     Done,
     Occupancy(Occupancy),
+    /// After `Phase::Report`, those of which the place knows.
+    Batches(Vec<Name>),
     Session(SessionId),
     /// One for each operation: `Done`, `Missing` or `Json`.
     Answers(Vec<Answer>),
@@ -108,6 +113,9 @@ pub enum Rejection {
     Busy,
     #[error("there is no table `{0}`")]
     NoSuchTable(Name),
+    /// The batch may have had launches at this home before it was lost.
+    #[error("the place that held some of the batch's launches has been declared lost")]
+    Lost,
     #[error("there is no such launch")]
     NoSuchLaunch,
     #[error("the batch `{0}` has been forgotten, and its name cannot be used again")]

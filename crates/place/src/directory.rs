@@ -21,6 +21,10 @@ pub enum Standing {
     Retired {
         successor: PlaceId,
     },
+    /// It is gone with all that it held. The successor takes the launches that would have been its.
+    Lost {
+        successor: PlaceId,
+    },
 }
 
 #[derive(Debug)]
@@ -62,7 +66,7 @@ impl Directory {
     /// The place whose replicas answer for this one.
     pub fn resolve(&self, place: PlaceId) -> PlaceId {
         match self.standing(place) {
-            Standing::Retired { successor } => successor,
+            Standing::Retired { successor } | Standing::Lost { successor } => successor,
             Standing::Open | Standing::Retiring => place,
         }
     }
@@ -79,12 +83,7 @@ impl Directory {
 
     /// It depends on nothing that changes, so a launch that is tried again meets its first record.
     pub fn home_of(&self, launch: &LaunchKey) -> PlaceId {
-        let mut hasher = blake3::Hasher::new();
-        hasher.update(launch.batch.as_bytes()).update(&[0xff]).update(launch.id.as_bytes());
-        let bits = u64::from_le_bytes(
-            *hasher.finalize().as_bytes().first_chunk().expect("a hash is 32 bytes"),
-        );
-        PlaceId((bits % u64::from(self.homes)) as u32)
+        launch.home(self.homes)
     }
 
     pub(crate) fn open_names_json(&self) -> &str {

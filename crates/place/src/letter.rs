@@ -8,7 +8,7 @@ use waypoint_machine::{ProgramHash, TableOperation};
 use crate::command::Report;
 use crate::ids::{AgentId, LaunchKey, PlaceId, ResidentId};
 use crate::resident::Wakeup;
-use crate::state::Estate;
+use crate::state::{Estate, Sightings};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Letter {
@@ -21,6 +21,10 @@ pub enum Letter {
     /// All that the sender wants stopped. It replaces any earlier version from that sender, and
     /// all from the retired places that it answers for.
     Dooms { version: u64, predecessors: Vec<PlaceId>, dooms: Vec<(Target, Doom)> },
+    /// To a home: the last state of an agent that was in doubt towards a place that is lost.
+    Stranded { launch: LaunchKey, agent: AgentId, report: Box<Report> },
+    /// To a home: whom a census has seen alive at the sender.
+    Sightings(Vec<(LaunchKey, Sightings)>),
     /// From a retiring place to its successor.
     Estate(Box<Estate>),
 }
@@ -108,6 +112,7 @@ pub enum Doom {
     MainFailed,
     /// Only servers are left.
     LaunchEnded,
+    PlaceLost,
     TooManyAgents,
     TooMuchOutput,
     /// The only one that spares the launch's other agents.
@@ -125,6 +130,10 @@ impl Doom {
             Doom::TooManyAgents => (
                 "BudgetExceeded",
                 "the launch has too many agents at once: join some, or raise --max-children",
+            ),
+            Doom::PlaceLost => (
+                "PlaceLost",
+                "a place that it depended on was declared lost; any state shown is the newest that survives, and may be stale",
             ),
             Doom::TooMuchOutput => ("BudgetExceeded", "the launch has printed too much"),
             Doom::MailboxFull => (

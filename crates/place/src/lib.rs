@@ -33,5 +33,5 @@ pub use ids::{AgentId, LaunchKey, Moment, Name, PlaceId, Sequence, SessionId, Ti
 pub use message::{Body, Cargo, Claim, Message, Verdict};
 pub use place::{Context, Counters, Output, Place, Proposal};
 pub use resident::{Limits, Terms};
-pub use state::{Malformed, State, Summary};
+pub use state::{CensusOrder, Malformed, Phase, State, Summary};
 pub use step::{Step, Stepped};

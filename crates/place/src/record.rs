@@ -11,7 +11,7 @@ use crate::ids::{LaunchKey, Name, PlaceId, ResidentId, Sequence, Timestamp};
 use crate::letter::Letter;
 use crate::message::Verdict;
 use crate::resident::Resident;
-use crate::state::Lifecycle;
+use crate::state::{CensusOrder, Lifecycle};
 use crate::tables::Write;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -74,9 +74,10 @@ pub enum Change {
     /// Sends the current dooms to these places.
     Announce(Vec<PlaceId>),
 
-    // Retiring.
+    // Retiring, and losing a place.
     Retire(Lifecycle),
     Bequeath,
+    Census(CensusOrder),
 
     // Operators and outside clients.
     SetCapacity(u64),

@@ -80,8 +80,14 @@ pub enum Wait {
     Sleep {
         until: Timestamp,
     },
-    /// For exactly one letter, from its home or from a remote table.
-    Letter,
+    /// For exactly one letter from its launch's home.
+    Home {
+        home: PlaceId,
+    },
+    /// For exactly one letter from a remote table.
+    Table {
+        place: PlaceId,
+    },
 }
 
 /// How a step begins.
@@ -94,6 +100,8 @@ pub enum Wakeup {
     /// This agent, which was the innermost boundary, has left. Its frames are still in the image.
     Parted(AgentId),
     Doomed(Doom),
+    /// It was in doubt towards a place that has been declared lost, and must never run here again.
+    Stranded,
 }
 
 /// An agent on its way to a place.

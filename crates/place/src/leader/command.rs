@@ -86,6 +86,17 @@ impl Leader {
             Command::Seal { successor, drops_tables } => {
                 return self.seal(at, successor, drops_tables);
             }
+            Command::Census(order) => {
+                if !state.census.has_begun(&order) {
+                    self.draft.change(Change::Census(order));
+                    self.dispatcher.look_again();
+                }
+                let state = self.draft.state();
+                return state
+                    .is_census_phase_over()
+                    .then(|| Reply::Batches(state.census.batches()))
+                    .ok_or(Rejection::Busy);
+            }
             // It is asked again, and by then the successor answers.
             _ if state.lifecycle.is_sealed() => return Err(Rejection::Busy),
             Command::Ping => return Ok(Reply::Done),
@@ -229,7 +240,8 @@ fn home<'a>(state: &'a State, at: PlaceId, batch: &Name) -> Result<&'a Home, Rej
     if state.forgotten.contains(batch) {
         return Err(Rejection::Forgotten(batch.clone()));
     }
-    state.homes.get(&at).ok_or(Rejection::Busy)
+    let home = state.homes.get(&at).ok_or(Rejection::Busy)?;
+    home.vouch_for(batch).map(|()| home)
 }
 
 fn progress(state: &State, at: PlaceId, launch: &LaunchKey, from: u64) -> Obeyed {

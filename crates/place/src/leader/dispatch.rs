@@ -64,6 +64,10 @@ impl Dispatcher {
         self.gates_due = Some(Moment(0));
     }
 
+    pub fn look_again(&mut self) {
+        self.gates_due = Some(Moment(0));
+    }
+
     pub fn hear_verdict(&mut self, now: Moment, start: PlaceId, was_full: bool) {
         let gate = self.gates.entry(start).or_default();
         gate.on_offer = gate.on_offer.saturating_sub(1);
@@ -101,10 +105,15 @@ impl Dispatcher {
     }
 
     fn dispatch(&mut self, draft: &mut Draft, now: Moment) {
+        // What was on offer to a lost place will never have a verdict.
+        self.gates
+            .iter_mut()
+            .filter(|(to, _)| draft.state().census.is_lost(**to))
+            .for_each(|(_, gate)| gate.on_offer = 0);
         for (to, gate) in self.gates.iter_mut().filter(|(_, gate)| gate.closed_until <= now) {
             while gate.on_offer < gate.window && draft.state().queue.has_any_for(*to) {
                 draft.change(Change::Dispatch { to: *to });
-                gate.on_offer += 1;
+                gate.on_offer += usize::from(!draft.state().census.is_lost(*to));
             }
         }
         self.gates

@@ -177,7 +177,8 @@ impl Leader {
     }
 
     fn record_step(&mut self, directory: &crate::Directory, id: ResidentId, effects: Effects) {
-        let Effects { writes, posts, spawned, mut resident, table_call, clock, machine } = effects;
+        let Effects { writes, posts, spawned, mut resident, table_call, stranded, clock, machine } =
+            effects;
         let address = Address { place: self.draft.state().id, resident: id };
         self.clock.reach(clock);
         self.draft.counters().steps += 1;
@@ -199,6 +200,10 @@ impl Leader {
         if let Some(TableCall { place, table, operation }) = table_call {
             let letter = Letter::TableCall { reply_to: address, table, operation };
             self.draft.change(Change::Mail { to: place, letter });
+        }
+        if let Some(letter) = stranded {
+            self.draft
+                .change(Change::Mail { to: directory.home_of(&resident.terms.launch), letter });
         }
         let has_ended = resident.boundaries.is_empty();
         self.draft.change(if has_ended {

@@ -134,7 +134,8 @@ impl Transmitter {
                 return;
             };
             let attempts = self.untrack(key).expect("each timer has its attempts");
-            let cargo = cargo(committed, key).expect("what is unsettled is in the outbox");
+            // A fence empties a channel without any verdicts.
+            let Some(cargo) = cargo(committed, key) else { continue };
             let probes = attempts.probes.saturating_add(1);
             let pause = FIRST_RETRY_AFTER.saturating_mul(probes).min(RETRY_AFTER_MAX);
             self.track(key, Attempts { due: now + pause, probes, ..attempts });

@@ -8,7 +8,7 @@ use waypoint_machine::ProgramHash;
 
 use super::Event;
 use super::home::Queued;
-use crate::ids::{PlaceId, ResidentId, Sequence};
+use crate::ids::{LaunchKey, PlaceId, ResidentId, Sequence};
 use crate::letter::{Address, Letter};
 use crate::message::Verdict;
 use crate::resident::Wakeup;
@@ -43,6 +43,24 @@ impl Outbox {
 
     pub fn remove(&mut self, to: PlaceId, sequence: Sequence) -> Option<Item> {
         self.items.remove(&(to, sequence))
+    }
+
+    pub fn remove_towards(&mut self, to: PlaceId) -> Vec<Item> {
+        let removed =
+            self.items.extract_if((to, Sequence(0))..=(to, Sequence(u64::MAX)), |_, _| true);
+        removed.map(|(_, item)| item).collect()
+    }
+
+    /// For each channel with something unsettled, the floor that would show all of that settled.
+    pub fn marks(&self) -> BTreeMap<PlaceId, Sequence> {
+        self.items.keys().map(|(to, sequence)| (*to, Sequence(sequence.0 + 1))).collect()
+    }
+
+    pub fn launches(&self) -> impl Iterator<Item = &LaunchKey> {
+        self.items.values().filter_map(|item| match item {
+            Item::Launch(queued) => Some(&queued.launch.terms.launch),
+            _ => None,
+        })
     }
 
     pub fn get(&self, to: PlaceId, sequence: Sequence) -> Option<&Item> {

@@ -39,6 +39,13 @@ impl Dooms {
         }
     }
 
+    pub fn forget(&mut self, batch: &Name) {
+        self.cancelled_batches.remove(batch);
+        if self.issued.extract_if(.., |target, _| target.launch.batch == *batch).count() > 0 {
+            self.version += 1;
+        }
+    }
+
     pub fn hear(
         &mut self,
         from: PlaceId,

@@ -1,7 +1,7 @@
 //! A place as the home of launches: it records each one, holds it until its first place has room,
 //! and keeps its outcome until the batch is forgotten.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -9,10 +9,11 @@ use waypoint_machine::{ProgramHash, RefusalReason};
 
 use super::launch::{Effects, Launch};
 use super::{Alarm, Event, Inbound, Item, State};
-use crate::command::{NewLaunch, Outcome, Report, Results};
+use crate::command::{NewLaunch, Outcome, Rejection, Report, Results};
 use crate::ids::{LaunchKey, Name, PlaceId};
-use crate::letter::{Doom, Target};
+use crate::letter::{Doom, Post, Posts, Target};
 use crate::message::Verdict;
+use crate::resident::Wakeup;
 
 /// One reply holds outcomes up to about this size, and always at least one.
 const RESULTS_BYTES_MAX: usize = 1 << 20;
@@ -22,6 +23,18 @@ const RESULTS_BYTES_MAX: usize = 1 << 20;
 pub struct Home {
     pub inbound: Inbound,
     batches: BTreeMap<Name, Batch>,
+    loss: Loss,
+}
+
+/// Whether this home stands in for one that was lost with all its records.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+enum Loss {
+    #[default]
+    None,
+    /// The census has yet to say which batches existed.
+    Uncounted,
+    /// These batches may have had launches here.
+    Of(BTreeSet<Name>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -33,6 +46,37 @@ struct Batch {
 }
 
 impl Home {
+    pub fn in_place_of_a_lost_one() -> Home {
+        Home { loss: Loss::Uncounted, ..Home::default() }
+    }
+
+    pub fn learn_of_lost_batches(&mut self, batches: &[Name]) {
+        if self.loss == Loss::Uncounted {
+            self.loss = Loss::Of(batches.iter().cloned().collect());
+        }
+    }
+
+    /// Fails unless this home has every record that it was ever given for the batch.
+    pub fn vouch_for(&self, batch: &Name) -> Result<(), Rejection> {
+        match &self.loss {
+            Loss::Uncounted => Err(Rejection::Busy),
+            Loss::Of(batches) if batches.contains(batch) => Err(Rejection::Lost),
+            Loss::None | Loss::Of(_) => Ok(()),
+        }
+    }
+
+    pub fn batch_names(&self) -> impl Iterator<Item = Name> {
+        self.batches.keys().cloned()
+    }
+
+    pub fn for_each_running(&mut self, mut visit: impl FnMut(&LaunchKey, &mut Launch)) {
+        for (name, batch) in &mut self.batches {
+            for (id, launch) in &mut batch.running {
+                visit(&LaunchKey { batch: name.clone(), id: id.clone() }, launch);
+            }
+        }
+    }
+
     pub fn running(&self) -> impl Iterator<Item = &Launch> {
         self.batches.values().flat_map(|batch| batch.running.values())
     }
@@ -114,6 +158,10 @@ impl Queue {
         self.waiting.values().map(|queued| queued.launch.terms.program)
     }
 
+    pub fn launches(&self) -> impl Iterator<Item = &LaunchKey> {
+        self.waiting.values().map(|queued| &queued.launch.terms.launch)
+    }
+
     pub fn absorb(&mut self, other: Queue, events: &mut Vec<Event>) {
         for queued in other.waiting.into_values() {
             self.admitted += 1;
@@ -180,8 +228,12 @@ impl State {
     }
 
     pub(super) fn dispatch(&mut self, to: PlaceId, events: &mut Vec<Event>) {
-        if let Some(queued) = self.queue.pop(to) {
-            self.outbox.push(to, Item::Launch(queued), events);
+        match self.queue.pop(to) {
+            Some(queued) if self.census.is_lost(to) => {
+                self.abandon(&queued, Doom::PlaceLost.describe(), events)
+            }
+            Some(queued) => self.outbox.push(to, Item::Launch(queued), events),
+            None => {}
         }
     }
 
@@ -233,8 +285,19 @@ impl State {
 
     pub(super) fn forget(&mut self, batch: Name) {
         self.homes.values_mut().for_each(|home| drop(home.batches.remove(&batch)));
-        self.dooms.cancelled_batches.remove(&batch);
+        self.dooms.forget(&batch);
         self.forgotten.insert(batch);
+    }
+
+    pub(super) fn read_posts(&mut self, home: PlaceId, letter: Posts, events: &mut Vec<Event>) {
+        let key = letter.launch.clone();
+        let batch = self.homes.get(&home).and_then(|home| home.batches.get(&key.batch));
+        if batch.is_some_and(|batch| batch.running.contains_key(&key.id)) {
+            self.with_launch(home, &key, events, |launch, effects| launch.read(letter, effects));
+        } else if matches!(letter.posts.last(), Some(Post::Await { .. })) {
+            // An agent outlives its launch's record only when a place has been lost.
+            self.outbox.answer(letter.address, Wakeup::Doomed(Doom::PlaceLost), events);
+        }
     }
 
     /// Lets a running launch act, carries out what it asks for, and files its outcome if it has ended.
@@ -261,8 +324,9 @@ impl State {
         if has_ended || effects.has_printed {
             events.push(Event::News);
         }
+        let leaves_orphans = effects.leaves_orphans;
         self.carry_out(home, key, effects, events);
-        if has_ended {
+        if has_ended && !leaves_orphans {
             self.dooms.withdraw(key);
         }
     }

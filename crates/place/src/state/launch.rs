@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use super::inquest::Inquest;
 use super::mailbox::Member;
 use crate::command::{Outcome, Report};
 use crate::ids::{AgentId, Name, Timestamp};
@@ -32,6 +33,7 @@ pub struct Launch {
     pub(super) members: BTreeMap<AgentId, Member>,
     pub(super) doom: Option<Doom>,
     pub(super) dead_letters: u64,
+    pub(super) inquest: Option<Box<Inquest>>,
     live_agents: u64,
     live_servers: u64,
     output: String,
@@ -59,6 +61,8 @@ pub struct Effects {
     pub alarms: Vec<(AgentId, Timestamp, bool)>,
     pub dooms: Vec<(Option<AgentId>, Doom)>,
     pub has_printed: bool,
+    /// The launch has been written off, but some of its agents may still be about.
+    pub leaves_orphans: bool,
 }
 
 impl Effects {
@@ -69,6 +73,7 @@ impl Effects {
             alarms: Vec::new(),
             dooms: Vec::new(),
             has_printed: false,
+            leaves_orphans: false,
         }
     }
 }
@@ -81,6 +86,7 @@ impl Launch {
             members: BTreeMap::new(),
             doom: None,
             dead_letters: 0,
+            inquest: None,
             live_agents: 1,
             live_servers: 0,
             output: String::new(),
@@ -123,7 +129,7 @@ impl Launch {
     }
 
     /// Most launches say nothing until they end, so nothing is kept for them until they do.
-    fn meet_first_agent(&mut self) {
+    pub(super) fn meet_first_agent(&mut self) {
         if self.members.is_empty() {
             self.members.insert(AgentId::FIRST, Member::new(false));
             self.machines.entry(AgentId::FIRST).or_default().is_announced = true;
@@ -142,9 +148,27 @@ impl Launch {
                 }
             }
         }
+        self.close_servers_if_alone(effects);
+    }
+
+    pub(super) fn close_servers_if_alone(&mut self, effects: &mut Effects) {
         if self.live_agents == 0 {
             self.doom(Doom::LaunchEnded, effects);
         }
+    }
+
+    /// Whether a machine that has sent so many letters has had fewer read.
+    pub(super) fn lacks_letters(&self, machine: AgentId, sent: u64) -> bool {
+        let has_ended = self.members.get(&machine).is_some_and(|member| !member.has_mailbox());
+        !has_ended
+            && self
+                .machines
+                .get(&machine)
+                .is_none_or(|each| !each.is_announced || each.letters_read < sent)
+    }
+
+    pub(super) fn has_unread_letters(&self, machine: AgentId) -> bool {
+        self.machines.get(&machine).is_some_and(|each| !each.early.is_empty())
     }
 
     fn next_letter(&mut self, machine: AgentId) -> Option<(Address, Vec<Post>)> {
@@ -208,7 +232,7 @@ impl Launch {
         }
     }
 
-    fn end(&mut self, agent: AgentId, end: End, effects: &mut Effects) {
+    pub(super) fn end(&mut self, agent: AgentId, end: End, effects: &mut Effects) {
         let Some(is_server) = self.close_mailbox(agent, &end, effects) else { return };
         *(if is_server { &mut self.live_servers } else { &mut self.live_agents }) -= 1;
         self.machines.remove(&agent);

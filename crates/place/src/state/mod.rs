@@ -3,9 +3,11 @@
 //! Applying is deterministic and cannot fail. Besides changing the state it reports [`Event`]s,
 //! which only a leader has a use for.
 
+mod census;
 mod channel;
 mod doom;
 mod home;
+mod inquest;
 mod launch;
 mod mailbox;
 mod residents;
@@ -17,6 +19,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use waypoint_machine::ProgramHash;
 
+use census::Census;
+pub use census::{CensusOrder, Phase, Sightings};
 pub use channel::{Inbound, Item, Known, Outbox};
 use doom::Dooms;
 pub use home::{Home, Queue};
@@ -47,6 +51,7 @@ pub struct State {
     pub(crate) homes: BTreeMap<PlaceId, Home>,
     pub(crate) queue: Queue,
     pub(crate) dooms: Dooms,
+    pub(crate) census: Census,
     pub(crate) forgotten: imbl::OrdSet<Name>,
     pub(crate) sessions: Sessions,
 }
@@ -106,6 +111,7 @@ impl State {
             homes: BTreeMap::from([(id, Home::default())]),
             queue: Queue::default(),
             dooms: Dooms::default(),
+            census: Census::default(),
             forgotten: imbl::OrdSet::new(),
             sessions: Sessions::default(),
         };
@@ -171,6 +177,7 @@ impl State {
             Change::Announce(places) => self.announce(&places, events),
             Change::Retire(lifecycle) => self.lifecycle = lifecycle,
             Change::Bequeath => self.bequeath(events),
+            Change::Census(order) => self.take_census(order, events),
             Change::SetCapacity(capacity) => self.capacity = capacity,
             Change::CreateTable(name) => self.tables.create(name),
             Change::OpenSession => self.sessions.open(),
@@ -180,9 +187,18 @@ impl State {
 
     fn read(&mut self, at: PlaceId, from: PlaceId, letter: Letter, events: &mut Vec<Event>) {
         match letter {
-            Letter::Posts(posts) => {
-                let key = posts.launch.clone();
-                self.with_launch(at, &key, events, |launch, effects| launch.read(posts, effects));
+            Letter::Posts(posts) => self.read_posts(at, posts, events),
+            Letter::Stranded { launch, agent, report } => {
+                self.with_launch(at, &launch, events, |launch, _| {
+                    launch.hear_of_stranded(agent, *report)
+                });
+            }
+            Letter::Sightings(all) => {
+                for (launch, sightings) in all {
+                    self.with_launch(at, &launch, events, |launch, _| {
+                        launch.hear_of_sightings(sightings)
+                    });
+                }
             }
             Letter::Wakeup { resident, wakeup } if at == self.id => {
                 self.wake_by_letter(resident, wakeup, events)

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use waypoint_machine::Answer;
+use waypoint_machine::{Answer, RefusalReason};
 
 use super::{Alarm, Event, Item, State};
 use crate::ids::ResidentId;
@@ -79,11 +79,15 @@ impl State {
         {
             resident.wait = Wait::Over(Wakeup::Answer(Answer::Done));
         }
+        if matches!(resident.wait, Wait::Hop { to, .. } if self.census.is_lost(to)) {
+            resident.wait = Wait::Over(Wakeup::Answer(Answer::Refused(RefusalReason::Retired)));
+        }
+        self.census.notice(&resident);
         match resident.wait {
             Wait::Over(_) => events.push(Event::Runnable(id)),
             Wait::Hop { to, .. } => self.outbox.push(to, Item::Hop(id), events),
             Wait::Sleep { until } => drop(self.alarms.insert((until, Alarm::Sleep(id)))),
-            Wait::Letter => {}
+            Wait::Home { .. } | Wait::Table { .. } => {}
         }
         let residents = &mut self.residents;
         residents.next_id = residents.next_id.max(ResidentId(id.0 + 1));
@@ -100,7 +104,7 @@ impl State {
         Some(resident)
     }
 
-    fn wake(&mut self, id: ResidentId, wakeup: Wakeup, events: &mut Vec<Event>) {
+    pub(super) fn wake(&mut self, id: ResidentId, wakeup: Wakeup, events: &mut Vec<Event>) {
         if let Some(resident) = self.take(id) {
             self.put(id, Resident { wait: Wait::Over(wakeup), ..resident }, events);
         }
@@ -116,7 +120,11 @@ impl State {
         wakeup: Wakeup,
         events: &mut Vec<Event>,
     ) {
-        if self.residents.get(id).is_some_and(|resident| resident.wait == Wait::Letter) {
+        if self
+            .residents
+            .get(id)
+            .is_some_and(|resident| matches!(resident.wait, Wait::Home { .. } | Wait::Table { .. }))
+        {
             self.wake(id, wakeup, events);
         }
     }

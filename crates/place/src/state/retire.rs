@@ -57,7 +57,7 @@ impl State {
     /// Whether it still decides offers from this source. What a sealed place has sent to itself
     /// must be let in, or its outbox would never drain.
     pub(crate) fn listens_to(&self, source: PlaceId) -> bool {
-        !self.lifecycle.is_sealed() || source == self.id
+        !self.census.is_lost(source) && (!self.lifecycle.is_sealed() || source == self.id)
     }
 
     pub(crate) fn is_ready_to_bequeath(&self) -> bool {

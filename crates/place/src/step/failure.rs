@@ -7,7 +7,7 @@ use waypoint_machine::{Answer, Failure, Machine};
 
 use super::{Dropped, Effects, Step};
 use crate::command::Report;
-use crate::letter::{Doom, End, Post};
+use crate::letter::{Doom, End, Letter, Post};
 use crate::resident::{Form, Wait, Wakeup};
 
 pub(super) fn dropped(kind: &str, message: &str) -> Dropped {
@@ -26,6 +26,24 @@ impl Step {
         if doom == Doom::Cancelled {
             effects.posts.insert(0, Post::Cancelled);
         }
+        effects
+    }
+
+    /// Whether the agent is lost is for the census to say. To any caller it has left either way.
+    pub(super) fn stranded(&self) -> Effects {
+        let mut effects = self.no_effects();
+        let Some(boundary) = effects.resident.boundaries.pop() else { return effects };
+        let (kind, message) = Doom::PlaceLost.describe();
+        let mut report = Report::bare(kind, message, self.place, boundary.hops);
+        if let Ok(Some(failure)) =
+            catch_unwind(AssertUnwindSafe(|| Some(self.machine_before()?.failure(kind, message))))
+        {
+            report.failure = failure;
+        }
+        let launch = self.resident.terms.launch.clone();
+        effects.stranded =
+            Some(Letter::Stranded { launch, agent: boundary.agent, report: Box::new(report) });
+        effects.resident.wait = Wait::Over(Wakeup::Parted(boundary.agent));
         effects
     }
 

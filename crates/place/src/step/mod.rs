@@ -13,7 +13,7 @@ use waypoint_machine::{Answer, Program, TableOperation};
 
 use crate::directory::Directory;
 use crate::ids::{AgentId, PlaceId, ResidentId, Timestamp};
-use crate::letter::{Doom, Post};
+use crate::letter::{Doom, Letter, Post};
 use crate::resident::{Resident, Wait, Wakeup};
 use crate::tables::{Tables, Transaction, Write};
 
@@ -50,6 +50,8 @@ pub struct Effects {
     /// The machine afterwards. With no boundaries it is no more.
     pub resident: Resident,
     pub table_call: Option<TableCall>,
+    /// For its home. It is no post, since the agent may be posting from somewhere else by now.
+    pub stranded: Option<Letter>,
     /// The latest time that it saw.
     pub clock: Timestamp,
 }
@@ -101,6 +103,9 @@ impl Step {
             _ => self.doom,
         };
         let unread = Reads { version: 0, calls: Some(Vec::new()) };
+        if self.resident.wait == Wait::Over(Wakeup::Stranded) {
+            return Some((self.stranded(), unread));
+        }
         if let Some(doom) = doom {
             return Some((self.doomed(doom), unread));
         }
@@ -134,6 +139,7 @@ impl Step {
             machine: resident.outermost(),
             resident,
             table_call: None,
+            stranded: None,
             clock: self.clock,
         }
     }

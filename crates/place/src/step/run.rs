@@ -98,7 +98,7 @@ fn start(step: &Step, resident: &mut Resident, budget: Budget) -> Result<Machine
         }
     };
     machine.refuel(budget.fuel);
-    match std::mem::replace(&mut resident.wait, Wait::Letter) {
+    match std::mem::replace(&mut resident.wait, Wait::Over(Wakeup::Start)) {
         Wait::Over(Wakeup::Answer(answer)) => machine.resume(answer),
         Wait::Over(Wakeup::Parted(_)) => machine.resume(Answer::Departed),
         Wait::Over(Wakeup::Messages(_)) => {
@@ -301,7 +301,7 @@ impl Run<'_> {
             return Next::Wait(Wait::Over(Wakeup::Answer(no_such_table(&table))));
         };
         self.effects.table_call = Some(TableCall { place, table, operation });
-        Next::Wait(Wait::Letter)
+        Next::Wait(Wait::Table { place })
     }
 
     fn new_child(&mut self, is_server: bool) -> Result<AgentId, Dropped> {
@@ -336,7 +336,9 @@ impl Run<'_> {
     fn ask_home(&mut self, awaited: Awaited) -> Result<Next, Dropped> {
         let agent = self.innermost()?.agent;
         self.post(Post::Await { agent, awaited });
-        Ok(Next::Wait(Wait::Letter))
+        Ok(Next::Wait(Wait::Home {
+            home: self.step.directory.home_of(&self.step.resident.terms.launch),
+        }))
     }
 
     fn join(&mut self, agent: AgentId) -> Result<Next, Dropped> {

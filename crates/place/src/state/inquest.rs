@@ -1,0 +1,71 @@
+//! A launch's part in a census: deciding, at its home, which of its agents were lost.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use super::census::Sightings;
+use super::launch::{Effects, Launch};
+use crate::command::Report;
+use crate::ids::{AgentId, PlaceId};
+use crate::letter::{Doom, End};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Inquest {
+    unseen: BTreeSet<AgentId>,
+    /// How many letters each machine that was seen had sent.
+    letters_sent: BTreeMap<AgentId, u64>,
+    /// The newest state that survives of each agent that was in doubt towards a lost place.
+    stranded: BTreeMap<AgentId, Report>,
+}
+
+impl Launch {
+    pub fn hear_of_stranded(&mut self, agent: AgentId, report: Report) {
+        let stranded = &mut self.inquest.get_or_insert_default().stranded;
+        if stranded.get(&agent).is_none_or(|earlier| earlier.hops <= report.hops) {
+            stranded.insert(agent, report);
+        }
+    }
+
+    pub fn list_the_living(&mut self, is_unstarted: bool) {
+        self.meet_first_agent();
+        let living =
+            self.members.iter().filter(|(_, member)| member.has_mailbox() && !is_unstarted);
+        let unseen = living.map(|(agent, _)| *agent).collect();
+        let inquest = self.inquest.get_or_insert_default();
+        (inquest.unseen, inquest.letters_sent) = (unseen, BTreeMap::new());
+    }
+
+    pub fn hear_of_sightings(&mut self, sightings: Sightings) {
+        let Some(inquest) = &mut self.inquest else { return };
+        for (machine, sighting) in sightings {
+            sighting.agents.iter().for_each(|agent| _ = inquest.unseen.remove(agent));
+            let letters_sent = inquest.letters_sent.entry(machine).or_default();
+            *letters_sent = sighting.letters_sent.max(*letters_sent);
+        }
+    }
+
+    pub fn judge(&mut self, lost_place: PlaceId, effects: &mut Effects) {
+        let Some(mut inquest) = self.inquest.take() else { return };
+        // A letter that was lost may have held a message or a birth, so nothing after it can be
+        // trusted to mean what its source says. The launch is then written off as a whole.
+        let has_gap =
+            inquest.letters_sent.iter().any(|(machine, sent)| self.lacks_letters(*machine, *sent))
+                || inquest.unseen.iter().any(|agent| self.has_unread_letters(*agent));
+        if has_gap {
+            self.doom(Doom::PlaceLost, effects);
+            effects.dooms.push((None, Doom::PlaceLost));
+            effects.leaves_orphans = true;
+            inquest.unseen = self.members.keys().copied().collect();
+        }
+        for agent in inquest.unseen {
+            let (kind, message) = Doom::PlaceLost.describe();
+            let report = inquest
+                .stranded
+                .remove(&agent)
+                .unwrap_or_else(|| Report::bare(kind, message, lost_place, 0));
+            self.end(agent, End::Failed(Box::new(report)), effects);
+        }
+        self.close_servers_if_alone(effects);
+    }
+}
