@@ -31,8 +31,11 @@ impl Error {
 
     /// Whether the caller asked for something wrong, as opposed to the work having failed.
     pub fn is_bad_input(&self) -> bool {
-        use Code::{Internal, SessionExpired, StillRunning, Superseded};
-        !matches!(self.code(), Some(StillRunning | SessionExpired | Superseded | Internal))
+        use Code::{Internal, PlaceLost, SessionExpired, StillRunning, Superseded};
+        !matches!(
+            self.code(),
+            Some(StillRunning | SessionExpired | Superseded | PlaceLost | Internal)
+        )
     }
 }
 

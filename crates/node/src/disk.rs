@@ -67,6 +67,8 @@ pub struct Entry {
 pub enum BlobKey {
     Manifest(ProgramHash),
     Module(ModuleHash),
+    /// The newest cluster map that the node has seen.
+    Map,
 }
 
 /// What a series of writes amounts to.

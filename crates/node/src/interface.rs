@@ -1,5 +1,7 @@
 //! What passes between a node and its host.
 
+use std::sync::Arc;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::{Manifest, ProgramHash};
@@ -7,7 +9,7 @@ use waypoint_place::{Command, Moment, PlaceId, Reply, Summary, Timestamp};
 
 use crate::disk::{GroupId, Write, WriteNumber};
 use crate::job::Job;
-use crate::map::NodeId;
+use crate::map::{ClusterMap, Edit, EditError, NodeId};
 use crate::packet::{Lane, Packet};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -33,17 +35,32 @@ pub enum Output {
     },
     /// To be run on another thread. Every job must come back.
     Job(Job),
+    /// The node has a newer map.
+    Map(Arc<ClusterMap>),
     Respond {
         id: RequestId,
         response: Response,
     },
 }
 
-/// The host chooses it, and never uses it twice in one run.
+/// The host chooses it, and below 2⁶³, and never uses it twice in one run.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
 pub struct RequestId(pub u64);
+
+impl RequestId {
+    const OWN: u64 = 1 << 63;
+
+    /// For a request that the node makes of itself.
+    pub(crate) fn own(number: u64) -> RequestId {
+        RequestId(RequestId::OWN | number)
+    }
+
+    pub(crate) fn is_own(self) -> bool {
+        self.0 >= RequestId::OWN
+    }
+}
 
 /// Each says what responds to it.
 #[derive(Clone, Debug, PartialEq)]
@@ -54,6 +71,8 @@ pub enum Request {
     /// `ProgramStored` or `InvalidProgram`. Modules that the node has may be left
     /// out. It is kept for a while after its last use.
     PutProgram { manifest: Manifest, modules: Vec<Bytes> },
+    /// `Map`, once the edit is committed, or `EditRefused`.
+    EditMap(Edit),
     /// `Status`, at once.
     Status,
     /// `Status`, or `Unreachable`. While the peer is merely silent it is asked again.
@@ -69,6 +88,8 @@ pub enum Response {
     InvalidProgram(String),
     Status(Box<Status>),
     Unreachable,
+    Map(Arc<ClusterMap>),
+    EditRefused(EditError),
 }
 
 /// One node's own view.

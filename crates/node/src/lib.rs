@@ -14,6 +14,7 @@
 //! | `writer` | what waits for the disk |
 //! | `code` | which programs the node holds, and how it gets those that it lacks |
 //! | `router` | which node leads each place |
+//! | `steward` | how what the cluster map calls for gets done: retirements, a census |
 //! | `requests` | how clients' commands outlast failovers |
 //!
 //! Raft is never ticked. An idle group has no timer and sends nothing: it is woken by a message, or
@@ -34,6 +35,7 @@ mod router;
 mod schedule;
 mod settings;
 mod shared;
+mod steward;
 mod writer;
 
 pub use disk::{BlobKey, Checkpoint, Entry, GroupId, Stored, StoredGroup, Write, WriteNumber};
@@ -41,7 +43,9 @@ pub use interface::{
     Counters, LedPlace, Now, Output, Request, RequestId, Response, StartError, Status,
 };
 pub use job::{Job, JobDone};
-pub use map::{ClusterMap, NodeEntry, NodeId, PlaceEntry};
+pub use map::{
+    Census, ClusterMap, Edit, EditError, Handover, KEEPER, NodeEntry, NodeId, PlaceEntry,
+};
 pub use node::Node;
 pub use packet::{Lane, MalformedPacket, Packet};
 pub use settings::Settings;

@@ -36,6 +36,8 @@ pub struct Incarnation(pub [u8; 8]);
 pub struct Packet {
     /// Only between nodes that share a group.
     pub(crate) envelope: Option<Envelope>,
+    /// The version of the sender's cluster map.
+    pub(crate) map_version: u64,
     pub(crate) items: Vec<Item>,
 }
 
@@ -103,6 +105,9 @@ pub enum Item {
     Manifest(Manifest),
     WantModules(Vec<ModuleHash>),
     Module(Bytes),
+
+    WantMap,
+    Map(Bytes),
 
     WantStatus(Call),
     Status(Call, Box<Status>),

@@ -7,7 +7,7 @@
 //! Silence is counted in ticks, not by the clock. A node that was itself stalled has heard nothing
 //! through no fault of its neighbours, and to it the whole stall is one tick.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use waypoint_place::Moment;
 
@@ -25,6 +25,7 @@ pub struct Peers {
     me: NodeId,
     incarnation: Incarnation,
     settings: Settings,
+    map_version: u64,
     neighbours: BTreeMap<NodeId, Neighbour>,
     next_tick: Moment,
     outgoing: BTreeMap<(NodeId, Lane), Vec<(Item, usize)>>,
@@ -67,17 +68,26 @@ pub struct News {
 }
 
 impl Peers {
-    pub fn new(
-        me: NodeId,
-        incarnation: Incarnation,
-        settings: Settings,
-        neighbours: impl Iterator<Item = NodeId>,
-        now: Moment,
-    ) -> Peers {
-        let neighbours: BTreeMap<_, _> = neighbours.map(|id| (id, Neighbour::default())).collect();
-        let outgoing = neighbours.keys().map(|id| ((*id, Lane::Control), Vec::new())).collect();
+    pub fn new(me: NodeId, incarnation: Incarnation, settings: Settings, now: Moment) -> Peers {
+        let (neighbours, outgoing) = Default::default();
         let (next_tick, local) = (now + settings.ping_interval, VecDeque::new());
-        Peers { me, incarnation, settings, neighbours, next_tick, outgoing, local }
+        Peers { me, incarnation, settings, map_version: 0, neighbours, next_tick, outgoing, local }
+    }
+
+    pub fn adopt(&mut self, map_version: u64, neighbours: &BTreeSet<NodeId>) {
+        self.map_version = map_version;
+        self.neighbours.retain(|id, _| neighbours.contains(id));
+        for id in neighbours {
+            self.neighbours.entry(*id).or_default();
+            self.greet(*id);
+        }
+    }
+
+    /// Sends a packet even if there is nothing to put in it.
+    pub fn greet(&mut self, node: NodeId) {
+        if node != self.me {
+            self.outgoing.entry((node, Lane::Control)).or_default();
+        }
     }
 
     pub fn incarnation(&self) -> Incarnation {
@@ -256,6 +266,6 @@ impl Peers {
                 appends_seen: neighbour.window.seen,
             }
         });
-        Output::Send { to, lane, packet: Packet { envelope, items } }
+        Output::Send { to, lane, packet: Packet { envelope, map_version: self.map_version, items } }
     }
 }

@@ -114,6 +114,15 @@ impl Requests {
         }
     }
 
+    /// What waited for a place that has ended now waits for its successor.
+    pub fn retarget(&mut self, place: PlaceId, successor: PlaceId) {
+        for id in self.waiting_for(Target::Place(place)) {
+            self.by_target.remove(&(Target::Place(place), id));
+            self.by_target.insert((Target::Place(successor), id));
+            self.pending.entry(id).and_modify(|pending| pending.target = Target::Place(successor));
+        }
+    }
+
     pub fn handle_unreachable(&mut self, shared: &mut Shared, node: NodeId) {
         for id in self.waiting_for(Target::Node(node)) {
             self.cancel(id);

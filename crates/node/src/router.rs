@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use waypoint_place::{Moment, PlaceId};
 
-use crate::map::{ClusterMap, NodeId};
+use crate::map::{ClusterMap, KEEPER, NodeId};
 use crate::packet::Item;
 use crate::peers::Peers;
 use crate::schedule::{Timers, backoff};
@@ -20,7 +20,7 @@ const DEMAND_LASTS: Duration = Duration::from_secs(3);
 
 pub struct Router {
     search_interval: Duration,
-    /// By [`PlaceId`].
+    /// By [`slot`].
     routes: Vec<Route>,
     searches: Timers<PlaceId>,
     rerouted: BTreeSet<PlaceId>,
@@ -45,17 +45,35 @@ impl Route {
     }
 }
 
+/// The keeper comes first, so that places can be added at the end.
+fn slot(place: PlaceId) -> usize {
+    place.0.wrapping_add(1) as usize
+}
+
 impl Router {
-    pub fn new(map: &ClusterMap, search_interval: Duration) -> Router {
-        let first = |place| map.replicas(place).first().copied().unwrap_or_default();
-        let routes = map.place_ids().map(|id| Route { leader: first(id), ..Route::default() });
-        let (searches, rerouted) = Default::default();
-        Router { search_interval, routes: routes.collect(), searches, rerouted }
+    pub fn new(search_interval: Duration) -> Router {
+        let (routes, searches, rerouted) = Default::default();
+        Router { search_interval, routes, searches, rerouted }
+    }
+
+    /// Keeps each hint that still names one of its place's replicas.
+    pub fn adopt(&mut self, map: &ClusterMap) {
+        self.routes.resize_with(self.routes.len().max(map.places.len() + 1), Route::default);
+        for place in map.place_ids().chain([KEEPER]) {
+            let (route, replicas) = (&mut self.routes[slot(place)], map.replicas(place));
+            if route.term == 0 || !replicas.contains(&route.leader) {
+                (route.leader, route.term) = (replicas.first().copied().unwrap_or_default(), 0);
+            }
+        }
+    }
+
+    pub fn reroute(&mut self, place: PlaceId) {
+        self.rerouted.insert(place);
     }
 
     /// Where to send something for a place that has replicas.
     pub fn route(&mut self, now: Moment, place: PlaceId, is_retry: bool) -> Option<NodeId> {
-        let route = self.routes.get_mut(place.0 as usize)?;
+        let route = self.routes.get_mut(slot(place))?;
         route.used_at = Some(now);
         let leader = route.leader;
         if is_retry || route.has_lost {
@@ -65,7 +83,7 @@ impl Router {
     }
 
     fn search(&mut self, now: Moment, place: PlaceId) {
-        let route = &mut self.routes[place.0 as usize];
+        let route = &mut self.routes[slot(place)];
         if route.search.is_none() {
             route.search = Some(0);
             self.searches.set(place, now.max(route.next_search_at));
@@ -74,7 +92,7 @@ impl Router {
 
     /// `from` says that `leader` leads the place.
     pub fn learn(&mut self, from: NodeId, place: PlaceId, leader: NodeId, term: u64) {
-        let Some(route) = self.routes.get_mut(place.0 as usize) else { return };
+        let Some(route) = self.routes.get_mut(slot(place)) else { return };
         let is_first_hand = from == leader;
         // A deposed leader's word is better than a hint that is known not to work.
         if term < route.term && !(is_first_hand && route.has_lost) {
@@ -93,7 +111,7 @@ impl Router {
 
     /// `from` has dropped something for the place. Call it before learning what `from` suggests.
     pub fn handle_redirect(&mut self, now: Moment, from: NodeId, place: PlaceId) {
-        if let Some(route) = self.routes.get_mut(place.0 as usize)
+        if let Some(route) = self.routes.get_mut(slot(place))
             && route.leader == from
         {
             route.has_lost = true;
@@ -102,8 +120,8 @@ impl Router {
     }
 
     pub fn handle_unreachable(&mut self, now: Moment, node: NodeId) {
-        for place in (0..self.routes.len() as u32).map(PlaceId) {
-            if self.routes[place.0 as usize].is_in_demand(now) {
+        for place in (0..self.routes.len() as u32).map(|slot| PlaceId(slot.wrapping_sub(1))) {
+            if self.routes[slot(place)].is_in_demand(now) {
                 self.handle_redirect(now, node, place);
             }
         }
@@ -113,7 +131,7 @@ impl Router {
     /// asking again is only for what gets lost, and can slow down.
     pub fn advance(&mut self, now: Moment, map: &ClusterMap, peers: &mut Peers) {
         while let Some(place) = self.searches.pop_due(now) {
-            let route = &mut self.routes[place.0 as usize];
+            let route = &mut self.routes[slot(place)];
             let Some(tries) = route.search.take().filter(|_| route.is_in_demand(now)) else {
                 continue;
             };

@@ -16,6 +16,7 @@ use crate::peers::Peers;
 use crate::router::Router;
 use crate::schedule::{Line, Slots};
 use crate::settings::Settings;
+use crate::steward::Steward;
 use crate::writer::{Held, Writer};
 
 pub struct Shared {
@@ -30,6 +31,9 @@ pub struct Shared {
     pub code: Code,
     pub router: Router,
     pub outputs: VecDeque<Output>,
+    /// To the node's own requests.
+    pub own_responses: VecDeque<(RequestId, Response)>,
+    pub has_steward_work: bool,
     pub counters: Counters,
     pub totals: Totals,
 
@@ -69,6 +73,14 @@ impl Totals {
 }
 
 impl Shared {
+    pub fn adopt(&mut self, map: Arc<ClusterMap>) {
+        self.directory = Arc::new(map.directory());
+        self.has_steward_work = Steward::has_work(&map);
+        self.router.adopt(&map);
+        self.peers.adopt(map.version, &map.neighbours_of(self.me));
+        self.map = map;
+    }
+
     pub fn context(&self) -> Context<'_> {
         Context {
             now: self.now.moment,
@@ -102,7 +114,10 @@ impl Shared {
     }
 
     pub fn respond(&mut self, id: RequestId, response: Response) {
-        self.outputs.push_back(Output::Respond { id, response });
+        match id.is_own() {
+            true => self.own_responses.push_back((id, response)),
+            false => self.outputs.push_back(Output::Respond { id, response }),
+        }
     }
 }
 

@@ -29,8 +29,11 @@ pub enum Command {
     Close,
     /// `Occupancy` while it still has agents, servers, or rows that are not to be dropped. Otherwise
     /// the place stops for good, and replies `Busy` until the successor has taken over, then `Done`.
-    /// Only one place may be at this stage at a time, and always with the same successor.
-    Seal { successor: PlaceId, drops_tables: bool },
+    /// Only one place may be at this stage at a time, and each attempt has a higher number.
+    Seal { attempt: u64, successor: PlaceId, drops_tables: bool },
+    /// `Published`: the newest document, which is this one if its version is higher than any before.
+    /// It makes a place a register, and that is how the cluster map is kept.
+    Publish(Document),
     /// `Batches` once this place has finished the phase, and `Busy` until then.
     Census(CensusOrder),
     /// `Session`. One that is never used is forgotten in time.
@@ -77,6 +80,7 @@ pub enum Reply {
     Occupancy(Occupancy),
     /// After `Phase::Report`, those of which the place knows.
     Batches(Vec<Name>),
+    Published(Document),
     Session(SessionId),
     /// One for each operation: `Done`, `Missing` or `Json`.
     Answers(Vec<Answer>),
@@ -86,6 +90,12 @@ pub enum Reply {
         outcome: Option<Arc<Outcome>>,
     },
     Rejected(Rejection),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Document {
+    pub version: u64,
+    pub bytes: Bytes,
 }
 
 /// What keeps a place from retiring.

@@ -26,7 +26,8 @@ mod step;
 mod tables;
 
 pub use command::{
-    Command, NewLaunch, Occupancy, Once, Outcome, Rejection, Reply, Report, Results, Ticket,
+    Command, Document, NewLaunch, Occupancy, Once, Outcome, Rejection, Reply, Report, Results,
+    Ticket,
 };
 pub use directory::{Directory, Listing, Standing};
 pub use ids::{AgentId, LaunchKey, Moment, Name, PlaceId, Sequence, SessionId, Timestamp};

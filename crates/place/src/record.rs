@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use waypoint_machine::Answer;
 
-use crate::command::{NewLaunch, Once};
+use crate::command::{Document, NewLaunch, Once};
 use crate::ids::{LaunchKey, Name, PlaceId, ResidentId, Sequence, Timestamp};
 use crate::letter::Letter;
 use crate::message::Verdict;
@@ -82,6 +82,7 @@ pub enum Change {
     // Operators and outside clients.
     SetCapacity(u64),
     CreateTable(Name),
+    Publish(Document),
     OpenSession,
     /// The answers to a client's write, for when it is sent again.
     Remember {

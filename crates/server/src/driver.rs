@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use tokio::sync::oneshot;
-use waypoint_node::{Job, Node, Now, Output, RequestId, Response};
+use tokio::sync::{oneshot, watch};
+use waypoint_node::{ClusterMap, Job, Node, Now, Output, RequestId, Response};
 
 use crate::clock::Clock;
 use crate::inbox::{Inbox, Input};
@@ -52,10 +52,17 @@ pub struct Driver {
     pub log: LogWriter,
     pub transport: Arc<Transport>,
     pub workers: Workers,
+    pub maps: watch::Sender<Arc<ClusterMap>>,
     pub responders: HashMap<RequestId, oneshot::Sender<Response>>,
 }
 
 impl Driver {
+    fn adopt(&self, map: Arc<ClusterMap>) {
+        let addresses = map.nodes.iter().map(|node| node.peer_address.clone());
+        self.transport.set_peers(map.node_ids().zip(addresses));
+        self.maps.send_replace(map);
+    }
+
     /// Returns after [`Input::Stop`], when the log is closed.
     pub fn run(mut self) {
         let mut batch = Vec::new();
@@ -104,6 +111,7 @@ impl Driver {
             match output {
                 Output::Send { to, lane, packet } => self.transport.send(to, lane, packet),
                 Output::Store { number, writes } => self.log.store(number, writes),
+                Output::Map(map) => self.adopt(map),
                 Output::Job(job) => self.workers.run(job, Arc::clone(&self.inbox)),
                 Output::Respond { id, response } => {
                     if let Some(responder) = self.responders.remove(&id) {

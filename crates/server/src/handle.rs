@@ -4,7 +4,7 @@ use std::future;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use tokio::sync::{Semaphore, oneshot};
+use tokio::sync::{Semaphore, oneshot, watch};
 use waypoint_node::{ClusterMap, NodeId, Request, RequestId, Response};
 
 use crate::inbox::{Inbox, Input};
@@ -22,7 +22,7 @@ pub struct NodeHandle {
 
 struct Shared {
     id: NodeId,
-    map: Arc<ClusterMap>,
+    map: watch::Receiver<Arc<ClusterMap>>,
     inbox: Arc<Inbox>,
     meters: Arc<Meters>,
     transport: Arc<Transport>,
@@ -40,7 +40,7 @@ struct OpenRequest<'a> {
 impl NodeHandle {
     pub(crate) fn new(
         id: NodeId,
-        map: Arc<ClusterMap>,
+        map: watch::Receiver<Arc<ClusterMap>>,
         inbox: Arc<Inbox>,
         meters: Arc<Meters>,
         transport: Arc<Transport>,
@@ -57,7 +57,7 @@ impl NodeHandle {
     }
 
     pub fn map(&self) -> Arc<ClusterMap> {
-        Arc::clone(&self.shared.map)
+        Arc::clone(&self.shared.map.borrow())
     }
 
     pub fn usage(&self) -> Usage {

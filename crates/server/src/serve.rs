@@ -53,6 +53,7 @@ async fn run(
     let map = Arc::new(cluster.map().clone());
     let clock = Clock::start();
     let (log, node) = recover(&map, id, data, &clock)?;
+    let (maps, map) = tokio::sync::watch::channel(Arc::clone(node.map()));
 
     // The ports open only now, so that peers and clients turn elsewhere while a long log is read.
     let inbox = Arc::new(Inbox::default());
@@ -65,6 +66,7 @@ async fn run(
     let api = Api::bind(cluster, id)?;
 
     let driver = Driver {
+        maps,
         node,
         clock,
         inbox: Arc::clone(&inbox),

@@ -39,6 +39,8 @@ pub enum Code {
     StillRunning,
     /// Whether the write applied cannot be known.
     SessionExpired,
+    /// The place that held some of the batch's launches has been declared lost.
+    PlaceLost,
     /// A later write of the session has applied.
     Superseded,
     /// Nothing was done, for lack of room.
@@ -71,7 +73,7 @@ impl Code {
             | Code::NoSuchRow
             | Code::NoSuchLaunch => 404,
             Code::UnknownProgram | Code::StillRunning | Code::Superseded => 409,
-            Code::Forgotten | Code::SessionExpired => 410,
+            Code::Forgotten | Code::SessionExpired | Code::PlaceLost => 410,
             Code::TooLarge => 413,
             Code::WrongCluster => 421,
             Code::Busy => 429,
@@ -100,6 +102,9 @@ impl Code {
             Code::Forgotten => "use another name for the batch",
             Code::StillRunning => "wait for the batch to end, or cancel it",
             Code::SessionExpired => "read the rows to see whether the write applied",
+            Code::PlaceLost => {
+                "check the depots' tables, and launch what is missing in a new batch"
+            }
             Code::Superseded => "number a session's writes upwards, and send one at a time",
             Code::Busy => "try again after a pause",
             Code::Unavailable => "try again, at any node; `waypoint status` shows what is down",

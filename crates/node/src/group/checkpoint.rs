@@ -107,7 +107,6 @@ impl Group {
         let Snapshot { position, data, programs } = snapshot;
         let checkpoints = &mut self.checkpoints;
         checkpoints.is_encoding = false;
-        shared.checkpoint_slots.give_back();
         // A snapshot from the leader may have overtaken it.
         if position.index > checkpoints.index {
             (checkpoints.index, checkpoints.bytes) = (position.index, data.len());

@@ -129,6 +129,12 @@ impl Group {
         self.raw.raft.lead_transferee.is_some()
     }
 
+    pub(super) fn release_transfer(&mut self, shared: &mut Shared) {
+        if self.election.transfer_ends_at.take().is_some() {
+            shared.transfer_slots.give_back();
+        }
+    }
+
     pub(super) fn tend_transfer(&mut self, shared: &mut Shared) -> Option<Moment> {
         let now = shared.now.moment;
         if let Some(ends_at) = self.election.transfer_ends_at {
@@ -136,9 +142,8 @@ impl Group {
                 return Some(ends_at);
             }
             self.raw.raft.abort_leader_transfer();
-            self.election.transfer_ends_at = None;
+            self.release_transfer(shared);
             self.election.no_transfer_before = now + shared.settings.stable_after;
-            shared.transfer_slots.give_back();
             self.handle_place_input(shared);
         }
         let first = self.replicas[0];

@@ -12,7 +12,7 @@ use super::{Group, wire};
 use crate::disk::Entry;
 use crate::interface::LedPlace;
 use crate::job::Work;
-use crate::map::NodeId;
+use crate::map::{KEEPER, NodeId};
 use crate::packet::{Call, Item};
 use crate::shared::Shared;
 
@@ -53,7 +53,7 @@ impl Group {
     }
 
     pub fn led_place(&self) -> Option<LedPlace> {
-        let term = self.leading_term()?;
+        let term = self.leading_term().filter(|_| self.id.place() != KEEPER)?;
         Some(LedPlace { place: self.id.place(), term, summary: self.place.summary() })
     }
 
@@ -95,7 +95,8 @@ impl Group {
         if self.leading_term().is_none() {
             return self.tell_leader(shared, from, true);
         }
-        if let Some(hash) = message.program().filter(|hash| !shared.code.has(*hash)) {
+        let missing = message.programs().find(|hash| !shared.code.has(*hash));
+        if let Some(hash) = missing {
             return shared.park(hash, from, Item::Place { term, message });
         }
         self.place.handle_message(shared.context(), message);

@@ -26,7 +26,7 @@ use self::election::Election;
 use self::lead::Tenure;
 use self::log::Log;
 use self::replicate::Follower;
-use crate::disk::{GroupId, StoredGroup, WriteNumber};
+use crate::disk::{GroupId, StoredGroup, Write, WriteNumber};
 use crate::job::Decoded;
 use crate::map::NodeId;
 use crate::rejoin::{Position, Rejoin};
@@ -132,6 +132,17 @@ impl Group {
         let more = self.raw.has_ready().then_some(shared.now.moment);
         let place = self.place_deadline(shared);
         [election, transfer, followers, checkpoint, more, place].into_iter().flatten().min()
+    }
+
+    /// Gives back all that it holds of its node's, and has the disk forget it.
+    pub fn dissolve(mut self: Box<Self>, shared: &mut Shared) {
+        for node in self.replicas.clone() {
+            self.end_snapshot(shared, node);
+        }
+        self.release_transfer(shared);
+        shared.led.remove(&self.id);
+        shared.totals.replace_share(self.share, Totals::default());
+        shared.writer.write(Write::DropGroup { group: self.id });
     }
 
     fn update_share(&mut self, shared: &mut Shared) {

@@ -16,6 +16,7 @@ impl Node {
         // Commits come first, so that what they send to places on this node is in time for its turn.
         self.deliver_locally();
         self.tend_dirty_groups();
+        self.tend_map();
         self.deliver_locally();
         self.give_turns();
         self.tend_dirty_groups();
@@ -36,11 +37,13 @@ impl Node {
             || !self.dirty.is_empty()
             || !shared.runnable.is_empty()
             || shared.peers.local_len() > 0
+            || !shared.own_responses.is_empty()
             || slots.iter().any(|slots| slots.has_any_to_wake());
         let deadlines = [
             has_work.then_some(now),
             self.timers.next_deadline(),
             self.requests.next_deadline(),
+            self.steward_deadline(),
             (!self.recovering.is_empty()).then_some(self.ask_at),
             shared.peers.next_deadline(),
             shared.router.next_deadline(now),

@@ -2,6 +2,7 @@
 
 mod advance;
 mod receive;
+mod remap;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -9,8 +10,9 @@ use std::sync::Arc;
 use waypoint_place::{Moment, PlaceId, State};
 
 use self::receive::Question;
+use self::remap::Chores;
 use crate::code::Code;
-use crate::disk::{GroupId, Stored, WriteNumber};
+use crate::disk::{BlobKey, GroupId, Stored, Write, WriteNumber};
 use crate::group::Group;
 use crate::interface::{Now, Output, Request, RequestId, Response, StartError, Status};
 use crate::job::{Done, JobDone, Purpose};
@@ -28,6 +30,7 @@ pub struct Node {
     groups: BTreeMap<GroupId, Box<Group>>,
     shared: Shared,
     requests: Requests,
+    chores: Chores,
     /// Groups that have had an input since they were last tended.
     dirty: Line,
     timers: Timers<GroupId>,
@@ -50,11 +53,14 @@ impl Node {
         seed: [u8; 32],
         now: Now,
     ) -> Result<Node, StartError> {
-        let map: Arc<ClusterMap> = map.into();
+        let given: Arc<ClusterMap> = map.into();
+        let seen = stored.blobs.get(&BlobKey::Map).and_then(|bytes| ClusterMap::decode(bytes));
+        let map = seen.filter(|seen| seen.version > given.version).map_or(given, Arc::new);
         map.node(id).ok_or(StartError::UnknownNode(id))?;
-        let is_mine = |place: &PlaceId| map.replicas(*place).contains(&id);
-        let places: Vec<PlaceId> = map.place_ids().filter(is_mine).collect();
-        let mut shared = share(settings, id, map, &places, seed, now);
+        let places: Vec<PlaceId> = map.groups_at(id).collect();
+        let mut shared = share(settings, id, map.clone(), seed, now);
+        shared.adopt(map.clone());
+        shared.outputs.push_back(Output::Map(map));
         shared.code = Code::recover(stored.blobs, now.moment, &mut shared.writer);
         let (mut groups, mut dirty) = (BTreeMap::new(), Line::default());
         for group in places.into_iter().map(GroupId::from) {
@@ -64,11 +70,16 @@ impl Node {
             groups.insert(group, Box::new(recovered));
             dirty.push(group);
         }
+        stored
+            .groups
+            .into_keys()
+            .for_each(|group| _ = shared.writer.write(Write::DropGroup { group }));
         Ok(Node {
             recovering: groups.keys().copied().collect(),
             groups,
             shared,
             requests: Requests::default(),
+            chores: Chores::default(),
             dirty,
             timers: Timers::default(),
             ask_at: now.moment,
@@ -114,6 +125,10 @@ impl Node {
                 self.with_group(group, |group, shared| group.handle_stepped(shared, *stepped));
             }
             Done::Encoded { group, purpose, snapshot } => {
+                // Whether or not the group is still here.
+                if matches!(purpose, Purpose::Checkpoint) {
+                    self.shared.checkpoint_slots.give_back();
+                }
                 self.with_group(group, |group, shared| match purpose {
                     Purpose::Checkpoint => group.handle_checkpoint_encoded(shared, snapshot),
                     Purpose::Snapshot { to } => group.handle_snapshot_encoded(shared, to, snapshot),
@@ -139,6 +154,7 @@ impl Node {
             Request::PutProgram { manifest, modules } => {
                 self.shared.handle_put_program(id, manifest, modules);
             }
+            Request::EditMap(edit) => self.begin_edit(edit, Some(id)),
             Request::Status => self.shared.respond(id, Response::Status(Box::new(self.status()))),
             Request::PeerStatus(node) => {
                 self.requests.handle_peer_status(&mut self.shared, id, node)
@@ -148,7 +164,7 @@ impl Node {
 
     /// It is not sent again, but may still take effect, and a response may already be on its way.
     pub fn cancel_request(&mut self, id: RequestId) {
-        self.requests.cancel(id);
+        self.requests.cancel(self.chores.cancel(id).unwrap_or(id));
     }
 
     /// These groups' old entries keep the log from freeing space.
@@ -182,28 +198,22 @@ impl Node {
     }
 }
 
-fn share(
-    settings: Settings,
-    me: NodeId,
-    map: Arc<ClusterMap>,
-    places: &[PlaceId],
-    seed: [u8; 32],
-    now: Now,
-) -> Shared {
+fn share(settings: Settings, me: NodeId, map: Arc<ClusterMap>, seed: [u8; 32], now: Now) -> Shared {
     let mut random = Random::new(seed);
     let incarnation = Incarnation(random.bytes());
-    let replicas = places.iter().flat_map(|place| map.replicas(*place)).copied();
-    let neighbours = replicas.filter(|node| *node != me);
+
     Shared {
         me,
         directory: Arc::new(map.directory()),
         now,
         random,
-        peers: Peers::new(me, incarnation, settings.clone(), neighbours, now.moment),
+        peers: Peers::new(me, incarnation, settings.clone(), now.moment),
         writer: Writer::default(),
         code: Code::default(),
-        router: Router::new(&map, settings.search_interval),
+        router: Router::new(settings.search_interval),
         outputs: VecDeque::new(),
+        own_responses: VecDeque::new(),
+        has_steward_work: false,
         counters: Default::default(),
         totals: Default::default(),
         led: BTreeSet::new(),

@@ -24,6 +24,7 @@ impl Node {
             return;
         }
         self.shared.counters.packets_received += 1;
+        self.compare_maps(from, packet.map_version);
         let news = packet.envelope.map_or_else(News::default, |envelope| {
             self.shared.peers.handle_envelope(now.moment, from, envelope)
         });
@@ -114,6 +115,8 @@ impl Node {
             Item::Manifest(manifest) => shared.handle_manifest(from, manifest),
             Item::WantModules(hashes) => shared.handle_want_modules(from, hashes),
             Item::Module(bytes) => shared.handle_module(bytes),
+            Item::WantMap => shared.peers.send(from, Item::Map(shared.map.encode())),
+            Item::Map(bytes) => self.handle_map(&bytes),
             Item::WantStatus(call) => {
                 let status = Box::new(self.status());
                 self.shared.peers.send(from, Item::Status(call, status));

@@ -83,8 +83,8 @@ impl Leader {
     fn perform(&mut self, context: Context<'_>, at: PlaceId, command: Command) -> Obeyed {
         let state = self.draft.state();
         let change = match command {
-            Command::Seal { successor, drops_tables } => {
-                return self.seal(at, successor, drops_tables);
+            Command::Seal { attempt, successor, drops_tables } => {
+                return self.seal(at, attempt, successor, drops_tables);
             }
             Command::Census(order) => {
                 if !state.census.has_begun(&order) {
@@ -101,9 +101,15 @@ impl Leader {
             _ if state.lifecycle.is_sealed() => return Err(Rejection::Busy),
             Command::Ping => return Ok(Reply::Done),
             Command::Inspect => return own(state, at).map(|()| Reply::Occupancy(self.occupancy())),
-            Command::Close => return own(state, at).map(|()| self.close()),
+            Command::Close => return own(state, at).map(|()| self.close(0)),
             Command::SetCapacity(capacity) => {
                 own(state, at).map(|()| Change::SetCapacity(capacity))?
+            }
+            Command::Publish(document) => {
+                if document.version > state.document.version {
+                    self.draft.change(Change::Publish(document));
+                }
+                return Ok(Reply::Published(self.draft.state().document.clone()));
             }
             Command::CreateTable(name) => Change::CreateTable(name),
             Command::OpenSession => {

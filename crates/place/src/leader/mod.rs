@@ -98,9 +98,9 @@ impl Leader {
     }
 
     pub fn programs_not_proposed(&self) -> impl Iterator<Item = ProgramHash> + '_ {
-        let of_inputs = self.inputs.iter().filter_map(|input| match input {
-            Input::Offer(message) => message.program(),
-            Input::Command { command, .. } => command.program(),
+        let of_inputs = self.inputs.iter().flat_map(|input| match input {
+            Input::Offer(message) => message.programs().collect::<Vec<_>>(),
+            Input::Command { command, .. } => command.program().into_iter().collect(),
         });
         of_inputs.chain(self.draft.open_programs())
     }

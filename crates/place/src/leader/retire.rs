@@ -25,14 +25,21 @@ impl Leader {
         }
     }
 
-    pub(super) fn close(&mut self) -> Reply {
-        if self.draft.state().lifecycle == Lifecycle::Open {
-            self.draft.change(Change::Retire(Lifecycle::Closed));
+    pub(super) fn close(&mut self, declined: u64) -> Reply {
+        match self.draft.state().lifecycle {
+            Lifecycle::Closed { declined: earlier } if earlier >= declined => {}
+            _ => self.draft.change(Change::Retire(Lifecycle::Closed { declined })),
         }
         Reply::Occupancy(self.occupancy())
     }
 
-    pub(super) fn seal(&mut self, at: PlaceId, successor: PlaceId, drops_tables: bool) -> Obeyed {
+    pub(super) fn seal(
+        &mut self,
+        at: PlaceId,
+        attempt: u64,
+        successor: PlaceId,
+        drops_tables: bool,
+    ) -> Obeyed {
         let state = self.draft.state();
         match state.lifecycle {
             // This is the successor, so it is all over.
@@ -42,10 +49,11 @@ impl Leader {
             }
             Lifecycle::Bequeathed if state.outbox.len() == 0 => Ok(Reply::Done),
             Lifecycle::Bequeathed | Lifecycle::Sealed { .. } => Err(Rejection::Busy),
-            Lifecycle::Open | Lifecycle::Closed => {
+            Lifecycle::Closed { declined } if attempt <= declined => Ok(self.close(attempt)),
+            Lifecycle::Open | Lifecycle::Closed { .. } => {
                 let Occupancy { agents, servers, rows, .. } = self.occupancy();
                 if agents + servers > 0 || (rows > 0 && !drops_tables) {
-                    return Ok(self.close());
+                    return Ok(self.close(attempt));
                 }
                 self.draft.change(Change::Retire(Lifecycle::Sealed { successor }));
                 Err(Rejection::Busy)

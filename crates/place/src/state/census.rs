@@ -37,7 +37,7 @@ pub struct CensusOrder {
     /// Higher for each new census. One that is interrupted by another loss is simply overtaken.
     pub round: u64,
     pub phase: Phase,
-    /// Every place that has ever been lost, with those that it answered for, each with the place
+    /// The places that have been lost since the last census ended, with those that it answered for, each with the place
     /// that now takes its launches.
     pub lost: Vec<(PlaceId, PlaceId)>,
     /// How many places can be homes.
@@ -126,9 +126,7 @@ impl State {
     }
 
     fn fence(&mut self, lost: PlaceId, events: &mut Vec<Event>) {
-        if !self.census.lost.insert(lost) {
-            return;
-        }
+        self.census.lost.insert(lost);
         self.dooms.hear(lost, u64::MAX, &[], Vec::new());
         for item in self.outbox.remove_towards(lost) {
             if let Item::Hop(id) = item {

@@ -28,6 +28,7 @@ use residents::Residents;
 pub use retire::{Estate, Lifecycle};
 pub use session::{Recalled, Sessions};
 
+use crate::command::Document;
 use crate::ids::{AgentId, LaunchKey, Name, PlaceId, ResidentId, Sequence, Timestamp};
 use crate::letter::Letter;
 use crate::record::Change;
@@ -54,6 +55,7 @@ pub struct State {
     pub(crate) census: Census,
     pub(crate) forgotten: imbl::OrdSet<Name>,
     pub(crate) sessions: Sessions,
+    pub(crate) document: Document,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -114,6 +116,7 @@ impl State {
             census: Census::default(),
             forgotten: imbl::OrdSet::new(),
             sessions: Sessions::default(),
+            document: Document::default(),
         };
         tables.iter().for_each(|name| state.tables.create(name.clone()));
         state
@@ -136,6 +139,10 @@ impl State {
     /// The memory held by agents and by launches that wait, which is what a flood would fill.
     pub fn load_bytes(&self) -> usize {
         self.residents.size_bytes() + self.queue.size_bytes()
+    }
+
+    pub fn document(&self) -> &Document {
+        &self.document
     }
 
     pub fn summary(&self) -> Summary {
@@ -180,6 +187,7 @@ impl State {
             Change::Census(order) => self.take_census(order, events),
             Change::SetCapacity(capacity) => self.capacity = capacity,
             Change::CreateTable(name) => self.tables.create(name),
+            Change::Publish(document) => self.document = document,
             Change::OpenSession => self.sessions.open(),
             Change::Remember { once, answers } => self.sessions.remember(once, answers),
         }

@@ -20,7 +20,10 @@ use crate::letter::Letter;
 pub enum Lifecycle {
     #[default]
     Open,
-    Closed,
+    /// It has turned down the attempts to seal it up to this one, and a late copy changes nothing.
+    Closed {
+        declined: u64,
+    },
     Sealed {
         successor: PlaceId,
     },

@@ -160,6 +160,7 @@ fn rejected(place: &str, rejection: Rejection) -> Problem {
         Rejection::Forgotten(_) => return Problem::new(Code::Forgotten, rejection.to_string()),
         Rejection::StillRunning(_) => Code::StillRunning,
         Rejection::SessionExpired => Code::SessionExpired,
+        Rejection::Lost => Code::PlaceLost,
         Rejection::Superseded => Code::Superseded,
         Rejection::Invalid(_) => Code::Invalid,
     };

@@ -100,6 +100,7 @@ impl World {
                 self.check_code_is_cached(node, &writes)?;
                 self.host(node).disk.write(number, writes);
             }
+            Output::Map(_) => {}
             Output::Job(job) => {
                 let time =
                     self.random.micros(100..=self.pace.job_us) + self.host(node).job_slowness;

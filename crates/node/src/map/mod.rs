@@ -1,12 +1,20 @@
 //! The cluster map: which nodes there are, and which of them hold each place's replicas.
 
+mod edit;
+
 use std::collections::BTreeSet;
 use std::fmt;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waypoint_place::{Directory, Listing, Name, PlaceId, Standing};
 
+pub use edit::{Edit, EditError};
+
 const REPLICAS_MAX: usize = 3;
+
+/// The place that holds the map itself. No directory lists it, so no agent can go there.
+pub const KEEPER: PlaceId = PlaceId(u32::MAX);
 
 /// A position in [`ClusterMap::nodes`]. Never reused.
 #[derive(
@@ -26,6 +34,25 @@ pub struct ClusterMap {
     /// How many agents a new place holds before it refuses.
     pub initial_capacity: u64,
     pub initial_tables: Vec<Name>,
+    /// The replicas of the [`KEEPER`].
+    pub keepers: Vec<NodeId>,
+    pub handover: Option<Handover>,
+    pub census: Option<Census>,
+}
+
+/// A retiring place that is empty, and is handing over to its successor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Handover {
+    pub attempt: u64,
+    pub place: PlaceId,
+    pub successor: PlaceId,
+}
+
+/// Places have been declared lost, and it is not yet known which agents were lost with them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Census {
+    pub round: u64,
+    pub lost: Vec<PlaceId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,6 +71,8 @@ pub struct PlaceEntry {
     pub listing: Listing,
     /// The first leads whenever it can.
     pub replicas: Vec<NodeId>,
+    /// Whether it may retire with rows in its tables.
+    pub drops_tables: bool,
 }
 
 impl ClusterMap {
@@ -52,11 +81,56 @@ impl ClusterMap {
         let place = |number: u32| PlaceEntry {
             listing: Listing { name: format!("depot-{number}"), standing: Standing::Open },
             replicas: deal_replicas(&nodes, number as usize),
+            drops_tables: false,
         };
         let places: Vec<PlaceEntry> = (0..places).map(place).collect();
         let initial_tables = vec!["inventory".into(), "manifests".into()];
         let homes = places.len() as u32;
-        ClusterMap { version: 1, nodes, places, homes, initial_capacity, initial_tables }
+        let (keepers, handover, census) = (deal_keepers(&nodes), None, None);
+        ClusterMap {
+            version: 1,
+            nodes,
+            places,
+            homes,
+            initial_capacity,
+            initial_tables,
+            keepers,
+            handover,
+            census,
+        }
+    }
+
+    pub fn encode(&self) -> Bytes {
+        postcard::to_stdvec(self).expect("writing to a vector cannot fail").into()
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<ClusterMap> {
+        postcard::from_bytes(bytes).ok().filter(ClusterMap::names_only_what_exists)
+    }
+
+    fn names_only_what_exists(&self) -> bool {
+        let directory = self.directory();
+        let handover =
+            self.handover.iter().flat_map(|handover| [handover.place, handover.successor]);
+        let mut places = self.place_ids().map(|place| directory.resolve(place)).chain(handover);
+        let mut nodes = self.places.iter().flat_map(|place| &place.replicas).chain(&self.keepers);
+        places.all(|place| self.standing(place).is_some())
+            && nodes.all(|node| self.node(*node).is_some())
+    }
+
+    pub fn standing(&self, place: PlaceId) -> Option<Standing> {
+        self.places.get(place.0 as usize).map(|place| place.listing.standing)
+    }
+
+    /// The places of which a node has a replica, the keeper among them.
+    pub fn groups_at(&self, node: NodeId) -> impl Iterator<Item = PlaceId> {
+        self.place_ids().chain([KEEPER]).filter(move |place| self.replicas(*place).contains(&node))
+    }
+
+    /// The nodes that share a group with this one.
+    pub fn neighbours_of(&self, node: NodeId) -> BTreeSet<NodeId> {
+        let replicas = self.groups_at(node).flat_map(|place| self.replicas(place));
+        replicas.copied().filter(|other| *other != node).collect()
     }
 
     pub fn directory(&self) -> Directory {
@@ -81,6 +155,9 @@ impl ClusterMap {
 
     /// Empty for a place that is not in the map.
     pub fn replicas(&self, place: PlaceId) -> &[NodeId] {
+        if place == KEEPER {
+            return &self.keepers;
+        }
         self.places.get(place.0 as usize).map_or(&[], |place| &place.replicas)
     }
 }
@@ -101,6 +178,20 @@ fn deal_replicas(nodes: &[NodeEntry], place: usize) -> Vec<NodeId> {
     }
     if wanted == REPLICAS_MAX && (place / nodes.len()) % 2 == 1 {
         chosen.swap(1, 2);
+    }
+    chosen.into_iter().map(|node| NodeId(node as u32)).collect()
+}
+
+/// Far apart in the ring, so that losing all of one place's nodes does not lose the map as well.
+fn deal_keepers(nodes: &[NodeEntry]) -> Vec<NodeId> {
+    let wanted = nodes.len().min(REPLICAS_MAX);
+    let (mut chosen, mut hosts) = (Vec::new(), BTreeSet::new());
+    for rank in 0..wanted {
+        let ring = (0..nodes.len()).map(|step| (rank * nodes.len() / wanted + step) % nodes.len());
+        let mut free = ring.filter(|node| !chosen.contains(node));
+        let node =
+            free.clone().find(|node| hosts.insert(&nodes[*node].host)).or_else(|| free.next());
+        chosen.extend(node);
     }
     chosen.into_iter().map(|node| NodeId(node as u32)).collect()
 }

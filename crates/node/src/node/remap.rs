@@ -1,0 +1,189 @@
+//! How the cluster map changes, and what a node does when it has.
+//!
+//! The map is a document in a group of its own, the *keeper*, which is a place that no agent can
+//! name. An edit reads it, changes it and publishes the next version, and starts again if another got
+//! there first. So any map that a node holds has been committed, and nodes pass them on freely: each
+//! packet says which version its sender has. Nothing else waits for the keeper.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use waypoint_place::{Command, Document, Moment, PlaceId, Reply};
+
+use super::Node;
+use crate::disk::{BlobKey, GroupId, StoredGroup, Write};
+use crate::group::Group;
+use crate::interface::{Output, RequestId, Response};
+use crate::map::{ClusterMap, Edit, KEEPER, NodeId};
+use crate::packet::Item;
+use crate::steward::{Errand, Steward};
+
+/// What the node has asked on its own account.
+#[derive(Default)]
+pub struct Chores {
+    steward: Steward,
+    pending: BTreeMap<RequestId, Chore>,
+    issued: u64,
+    next_ask_at: Moment,
+}
+
+#[derive(PartialEq)]
+enum Chore {
+    Edit { edit: Edit, client: Option<RequestId> },
+    Errand(Errand),
+}
+
+impl Chores {
+    /// Gives up a client's edit, and says which request of the node's own was serving it.
+    pub fn cancel(&mut self, id: RequestId) -> Option<RequestId> {
+        let serves = |_: &RequestId, chore: &mut Chore| matches!(chore, Chore::Edit { client, .. } if *client == Some(id));
+        self.pending.extract_if(.., serves).next().map(|(own, _)| own)
+    }
+}
+
+impl Node {
+    pub(super) fn begin_edit(&mut self, edit: Edit, client: Option<RequestId>) {
+        self.start_chore(
+            Chore::Edit { edit, client },
+            KEEPER,
+            Command::Publish(Document::default()),
+        );
+    }
+
+    fn start_chore(&mut self, chore: Chore, place: PlaceId, command: Command) {
+        self.chores.issued += 1;
+        let id = RequestId::own(self.chores.issued);
+        self.chores.pending.insert(id, chore);
+        self.requests.handle_command(&mut self.shared, id, place, command);
+    }
+
+    pub(super) fn tend_map(&mut self) {
+        if let Some((_, state)) = self.replica(KEEPER)
+            && state.document().version > self.shared.map.version
+        {
+            self.handle_map(&state.document().bytes.clone());
+        }
+        while let Some((id, response)) = self.shared.own_responses.pop_front() {
+            let reply = if let Response::Reply(reply) = response { Some(reply) } else { None };
+            match (self.chores.pending.remove(&id), reply) {
+                (Some(Chore::Edit { edit, client }), reply) => {
+                    self.continue_edit(edit, client, reply)
+                }
+                (Some(Chore::Errand(errand)), Some(reply)) => {
+                    let edit = self.chores.steward.handle_reply(&self.shared.map, errand, reply);
+                    self.begin_own_edit(edit);
+                }
+                _ => {}
+            }
+        }
+        if self.steward_deadline().is_some_and(|due| due <= self.shared.now.moment) {
+            self.run_errands();
+        }
+    }
+
+    pub(super) fn steward_deadline(&self) -> Option<Moment> {
+        let is_steward = self.shared.led.contains(&KEEPER.into());
+        (is_steward && self.shared.has_steward_work).then_some(self.chores.steward.due)
+    }
+
+    fn run_errands(&mut self) {
+        let edit = self.chores.steward.review_census(&self.shared.map);
+        self.begin_own_edit(edit);
+        self.chores.steward.due = self.shared.now.moment + self.shared.settings.search_interval;
+        let mut errands = self.chores.steward.errands(&self.shared.map);
+        let is_obsolete = |_: &RequestId, chore: &mut Chore| matches!(chore, Chore::Errand(errand) if errands.remove(errand).is_none());
+        for (id, _) in self.chores.pending.extract_if(.., is_obsolete) {
+            self.requests.cancel(id);
+        }
+        for (errand, (place, command)) in errands {
+            self.start_chore(Chore::Errand(errand), place, command);
+        }
+    }
+
+    fn begin_own_edit(&mut self, edit: Option<Edit>) {
+        let Some(edit) = edit else { return };
+        let chore = Chore::Edit { edit: edit.clone(), client: None };
+        if !self.chores.pending.values().any(|pending| *pending == chore) {
+            self.begin_edit(edit, None);
+        }
+    }
+
+    fn continue_edit(&mut self, edit: Edit, client: Option<RequestId>, reply: Option<Reply>) {
+        let response = match reply {
+            Some(Reply::Published(current)) => {
+                self.handle_map(&current.bytes);
+                match self.shared.map.edited(&edit) {
+                    Ok(Some(next)) => {
+                        let document = Document { version: next.version, bytes: next.encode() };
+                        return self.start_chore(
+                            Chore::Edit { edit, client },
+                            KEEPER,
+                            Command::Publish(document),
+                        );
+                    }
+                    Ok(None) => Response::Map(self.shared.map.clone()),
+                    Err(error) => Response::EditRefused(error),
+                }
+            }
+            _ => Response::Reply(Reply::Rejected(waypoint_place::Rejection::Busy)),
+        };
+        if let Some(client) = client {
+            self.shared.respond(client, response);
+        }
+    }
+
+    /// A packet has said which version its sender has.
+    pub(super) fn compare_maps(&mut self, from: NodeId, version: u64) {
+        let now = self.shared.now.moment;
+        if version > self.shared.map.version && self.chores.next_ask_at <= now {
+            self.chores.next_ask_at = now + self.shared.settings.search_interval;
+            self.shared.peers.send(from, Item::WantMap);
+        }
+    }
+
+    pub(super) fn handle_map(&mut self, bytes: &Bytes) {
+        let Some(map) =
+            ClusterMap::decode(bytes).filter(|map| map.version > self.shared.map.version)
+        else {
+            return;
+        };
+        let shared = &mut self.shared;
+        shared.writer.write(Write::PutBlob { key: BlobKey::Map, data: bytes.clone() });
+        let earlier = shared.directory.clone();
+        shared.adopt(Arc::new(map));
+        shared.outputs.push_back(Output::Map(shared.map.clone()));
+        if shared.led.contains(&KEEPER.into()) {
+            // Any packet will do to tell them, and one that is lost is made up for by the next.
+            shared.map.node_ids().for_each(|node| shared.peers.greet(node));
+        }
+        let ended = earlier.living().map(|place| (place, shared.directory.resolve(place)));
+        for (place, successor) in
+            ended.filter(|(place, successor)| place != successor).collect::<Vec<_>>()
+        {
+            self.requests.retarget(place, successor);
+            shared.router.reroute(successor);
+        }
+        self.regroup();
+    }
+
+    /// Drops the replicas that are no longer this node's, and makes those that have become so.
+    fn regroup(&mut self) {
+        let shared = &mut self.shared;
+        let mine: Vec<GroupId> = shared.map.groups_at(shared.me).map(GroupId::from).collect();
+        for (id, group) in self.groups.extract_if(.., |id, _| !mine.contains(id)) {
+            group.dissolve(shared);
+            self.recovering.remove(&id);
+        }
+        for id in mine {
+            self.groups.entry(id).or_insert_with(|| {
+                self.recovering.insert(id);
+                self.dirty.push(id);
+                Box::new(
+                    Group::recover(shared, id, StoredGroup::default())
+                        .expect("an empty replica is sound"),
+                )
+            });
+        }
+    }
+}
