@@ -41,7 +41,7 @@ impl Agenda {
     pub fn new(client: &Client, pause: Duration) -> Agenda {
         Agenda {
             client: client.clone(),
-            routes: client.directory.homes().map(Route::to).collect(),
+            routes: client.directory().homes().map(Route::to).collect(),
             due: BTreeSet::new(),
             pause,
             paused_until: Instant::now(),

@@ -53,6 +53,6 @@ impl Client {
     fn route_home(&self, batch: &str, id: &str) -> Result<Route> {
         check_name("a batch's name", batch)?;
         check_name("a launch's id", id)?;
-        Ok(Route::to(self.directory.home_of(&LaunchKey { batch: batch.into(), id: id.into() })))
+        Ok(Route::to(self.directory().home_of(&LaunchKey { batch: batch.into(), id: id.into() })))
     }
 }

@@ -31,10 +31,10 @@ impl Error {
 
     /// Whether the caller asked for something wrong, as opposed to the work having failed.
     pub fn is_bad_input(&self) -> bool {
-        use Code::{Internal, PlaceLost, SessionExpired, StillRunning, Superseded};
+        use Code::{HoldsRows, Internal, PlaceLost, SessionExpired, StillRunning, Superseded};
         !matches!(
             self.code(),
-            Some(StillRunning | SessionExpired | Superseded | PlaceLost | Internal)
+            Some(StillRunning | SessionExpired | Superseded | PlaceLost | HoldsRows | Internal)
         )
     }
 }

@@ -105,7 +105,7 @@ impl Client {
         let launcher = Launcher {
             courier: Courier { client, program, batch, limits, news },
             agenda: Agenda::new(self, GATHER_PAUSE),
-            homes: self.directory.homes().map(new_home).collect(),
+            homes: self.directory().homes().map(new_home).collect(),
             requests: JoinSet::new(),
             read: 0,
             window: Size::default(),
@@ -142,20 +142,20 @@ impl Launcher {
                     parties.into_iter().for_each(|(node, party)| self.dispatch(node, party));
                 }
                 launch = input.next(), if has_room && ending.is_none() => match launch {
-                    Some(launch) => ending = self.admit(launch).err().map(Err),
+                    Some(launch) => ending = self.admit(launch).await.err().map(Err),
                     None => ending = Some(Ok(())),
                 },
             }
         }
     }
 
-    fn admit(&mut self, launch: Launch) -> Result<()> {
+    async fn admit(&mut self, launch: Launch) -> Result<()> {
         self.read += 1;
         let (client, number) = (&self.courier.client, self.read);
-        let checked = launch.check().and_then(|()| client.check_place(&launch.place));
+        let checked = launch.check().and(client.check_place(&launch.place).await);
         checked.map_err(|problem| Error::BadLine { number, problem })?;
         let key = LaunchKey { batch: self.courier.batch.clone(), id: launch.id.as_str().into() };
-        let pending = Pending { number, home: client.directory.home_of(&key), launch };
+        let pending = Pending { number, home: client.directory().home_of(&key), launch };
         let home = &mut self.homes[pending.home.0 as usize];
         if home.out == 0 && home.queue.is_empty() {
             self.agenda.add(pending.home);

@@ -7,17 +7,19 @@
 //!
 //! `nodes` carries one request to one node, and knows which nodes are alive. `route` decides where
 //! and when to try next, and `agenda` does so for hundreds of homes at once, with several to a
-//! request. The other modules are the calls themselves.
+//! request. `chart` follows the cluster map. The other modules are the calls themselves.
 
 mod agenda;
 pub mod api;
 mod batch;
+mod chart;
 mod error;
 mod launch;
 mod nodes;
 mod program;
 mod request;
 mod results;
+mod retire;
 mod route;
 mod status;
 mod table;
@@ -33,13 +35,12 @@ pub use program::Program;
 use route::Reporter;
 use table::Sessions;
 use waypoint_config::Cluster;
-use waypoint_place::{Directory, PlaceId};
+use waypoint_place::Standing;
 
 /// Cheap to clone. It needs a tokio runtime.
 #[derive(Clone)]
 pub struct Client {
     nodes: Arc<Nodes>,
-    directory: Arc<Directory>,
     sessions: Arc<Mutex<Sessions>>,
     reporter: Option<Arc<Reporter>>,
 }
@@ -50,7 +51,6 @@ impl Client {
         let cluster = Cluster::open(cluster_dir.as_ref())?;
         Ok(Client {
             nodes: Arc::new(Nodes::new(&cluster)?),
-            directory: Arc::new(cluster.map().directory()),
             sessions: Arc::default(),
             reporter: None,
         })
@@ -61,16 +61,15 @@ impl Client {
         Client { reporter: Some(Arc::new(Reporter::new(Box::new(hook)))), ..self }
     }
 
-    /// The names of the places that have replicas.
-    pub fn places(&self) -> Vec<String> {
-        self.directory.living().map(|place| self.directory.name(place).to_owned()).collect()
+    /// The names of the places that take arrivals.
+    pub async fn open_places(&self) -> Vec<String> {
+        self.refresh_map().await;
+        let directory = self.directory();
+        let open = directory.living().filter(|place| directory.standing(*place) == Standing::Open);
+        open.map(|place| directory.name(place).to_owned()).collect()
     }
 
-    pub fn check_place(&self, place: &str) -> std::result::Result<(), Problem> {
-        self.find_place(place).map(drop)
-    }
-
-    fn find_place(&self, place: &str) -> std::result::Result<PlaceId, Problem> {
-        self.directory.find(place).ok_or_else(|| Problem::no_such_place(place))
+    pub async fn check_place(&self, place: &str) -> std::result::Result<(), Problem> {
+        self.find_place(place).await.map(drop)
     }
 }

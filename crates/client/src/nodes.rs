@@ -5,14 +5,16 @@
 //! node is then avoided until a later probe succeeds, which keeps a frozen node from costing every
 //! request a timeout.
 
+use std::collections::HashMap;
 use std::error::Error as StdError;
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, PoisonError, RwLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use http_body_util::Full;
-use hyper::Method;
+use hyper::body::Incoming;
 use hyper::header::AUTHORIZATION;
+use hyper::{HeaderMap, Method};
 use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::client::legacy::{self, Client as Http};
@@ -21,8 +23,9 @@ use tokio::time::{Instant, sleep, timeout};
 use waypoint_config::Cluster;
 use waypoint_node::{ClusterMap, NodeId};
 
-use crate::api::{CLUSTER_HEADER, Code, Problem, Refusal, TIMEOUT_HEADER};
-use crate::error::{Error, Result};
+use crate::api::{CLUSTER_HEADER, Code, MAP_HEADER, Problem, Refusal, TIMEOUT_HEADER};
+use crate::chart::Chart;
+use crate::error::Result;
 use crate::request::{Request, Response, Setback};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -37,14 +40,14 @@ const GRACE: Duration = Duration::from_secs(5);
 const BYTES_PER_SECOND_MIN: f64 = 256_000.0;
 
 pub struct Nodes {
-    pub map: ClusterMap,
+    chart: RwLock<Arc<Chart>>,
+    /// Held while a newer map is fetched, so that one request does it for all.
+    catching_up: tokio::sync::Mutex<()>,
     /// It connects directly, whatever proxies the environment names.
     http: Http<HttpsConnector<HttpConnector>, Full<Bytes>>,
     cluster: String,
     authorization: String,
-    /// By node.
-    origins: Vec<String>,
-    health: Vec<Mutex<Health>>,
+    health: Mutex<HashMap<NodeId, Health>>,
 }
 
 #[derive(Default)]
@@ -60,34 +63,56 @@ struct Health {
 
 impl Nodes {
     pub fn new(cluster: &Cluster) -> Result<Nodes> {
-        let map = cluster.map().clone();
-        let origin = |node: NodeId| {
-            let scheme = if cluster.http_uses_tls(node) { "https" } else { "http" };
-            let origin = format!("{scheme}://{}", cluster.node(node)?.http_address);
-            match origin.parse::<hyper::Uri>() {
-                Ok(_) => Ok(origin),
-                Err(_) => Err(Error::Directory(format!("{node} cannot be at {origin}"))),
-            }
-        };
         Ok(Nodes {
             http: connection_pool(cluster.http_client_tls()?),
             cluster: cluster.id().to_string(),
             authorization: format!("Bearer {}", cluster.token()?.expose()),
-            origins: map.node_ids().map(origin).collect::<Result<_>>()?,
-            health: map.node_ids().map(|_| Mutex::default()).collect(),
-            map,
+            health: Mutex::default(),
+            chart: RwLock::new(Arc::new(Chart::new(cluster.map().clone())?)),
+            catching_up: Default::default(),
         })
+    }
+
+    /// Nodes and places keep their ids, so one from an older chart is good in a newer one.
+    pub fn chart(&self) -> Arc<Chart> {
+        self.chart.read().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    /// Says whether the node gave its map.
+    pub async fn fetch_map(&self, node: NodeId) -> bool {
+        let request = Request::new(Method::GET, &["map"]);
+        let fetching = async {
+            let response = self.transmit(node, &request, PROBE_TIMEOUT).await.ok()?;
+            let map: ClusterMap = Response::new(response.into_body()).whole().await.ok()?;
+            Chart::new(map).ok()
+        };
+        let Ok(Some(fetched)) = timeout(PROBE_TIMEOUT, fetching).await else { return false };
+        let mut chart = self.chart.write().unwrap_or_else(PoisonError::into_inner);
+        if fetched.map.version > chart.map.version && fetched.map.nodes.len() >= chart.origins.len()
+        {
+            *chart = Arc::new(fetched);
+        }
+        true
+    }
+
+    async fn catch_up(&self, node: NodeId, headers: &HeaderMap) {
+        let version = headers.get(MAP_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
+        if version > Some(self.chart().map.version)
+            && let Ok(_turn) = self.catching_up.try_lock()
+        {
+            self.fetch_map(node).await;
+        }
     }
 
     /// Every node, from a random one on.
     pub fn shuffled(&self) -> impl Iterator<Item = NodeId> + use<> {
-        let count = self.map.nodes.len() as u32;
+        let count = self.chart().map.nodes.len() as u32;
         let first = fastrand::u32(..count);
         (0..count).map(move |step| NodeId((first + step) % count))
     }
 
     pub fn seems_alive(self: &Arc<Self>, node: NodeId) -> bool {
-        let is_suspect = self.health(node).is_suspect;
+        let is_suspect = self.with_health(node, |health| health.is_suspect);
         if is_suspect {
             self.probe_if_due(node);
         }
@@ -95,7 +120,7 @@ impl Nodes {
     }
 
     pub fn suspect(&self, node: NodeId) {
-        self.health(node).is_suspect = true;
+        self.with_health(node, |health| health.is_suspect = true);
     }
 
     /// `patience` is how long the node may wait for a place.
@@ -105,7 +130,7 @@ impl Nodes {
         request: &Request,
         patience: Duration,
     ) -> std::result::Result<Response, Setback> {
-        if let Some(problem) = self.health(node).refusal.take() {
+        if let Some(problem) = self.with_health(node, |health| health.refusal.take()) {
             return Err(Setback::Refused(problem));
         }
         let travel = Duration::from_secs_f64(request.body.len() as f64 / BYTES_PER_SECOND_MIN);
@@ -127,7 +152,29 @@ impl Nodes {
         request: &Request,
         patience: Duration,
     ) -> std::result::Result<Response, Setback> {
-        let origin = &self.origins[node.0 as usize];
+        let response = self.transmit(node, request, patience).await?;
+        self.catch_up(node, response.headers()).await;
+        let status = response.status();
+        let response = Response::new(response.into_body());
+        if status.is_success() {
+            self.with_health(node, |health| health.is_suspect = false);
+            return Ok(response);
+        }
+        let origin = &self.chart().origins[node.0 as usize];
+        Err(match response.whole().await {
+            Ok(Refusal { error }) if error.code == Code::WrongCluster => another_cluster(origin),
+            Ok(Refusal { error }) => Setback::Refused(error),
+            Err(_) => Setback::Silent(format!("something at {origin} says {status}")),
+        })
+    }
+
+    async fn transmit(
+        &self,
+        node: NodeId,
+        request: &Request,
+        patience: Duration,
+    ) -> std::result::Result<hyper::Response<Incoming>, Setback> {
+        let origin = &self.chart().origins[node.0 as usize];
         let request = hyper::Request::builder()
             .method(&request.method)
             .uri(format!("{origin}{}", request.path))
@@ -136,25 +183,14 @@ impl Nodes {
             .header(TIMEOUT_HEADER, format!("{:.3}", patience.as_secs_f64()))
             .body(Full::new(request.body.clone()))
             .map_err(|error| Setback::Refused(Problem::new(Code::Invalid, error.to_string())))?;
-        let response = self.http.request(request).await.map_err(|error| explain(origin, &error))?;
-        let status = response.status();
-        let response = Response::new(response.into_body());
-        if status.is_success() {
-            self.health(node).is_suspect = false;
-            return Ok(response);
-        }
-        Err(match response.whole().await {
-            Ok(Refusal { error }) if error.code == Code::WrongCluster => another_cluster(origin),
-            Ok(Refusal { error }) => Setback::Refused(error),
-            Err(_) => Setback::Silent(format!("something at {origin} says {status}")),
-        })
+        self.http.request(request).await.map_err(|error| explain(origin, &error))
     }
 
     async fn until_a_probe_fails(self: &Arc<Self>, node: NodeId) {
-        let failed_before = self.health(node).failed_probes;
+        let failed_before = self.with_health(node, |health| health.failed_probes);
         loop {
             sleep(PROBE_INTERVAL).await;
-            if self.health(node).failed_probes > failed_before {
+            if self.with_health(node, |health| health.failed_probes) > failed_before {
                 return;
             }
             self.probe_if_due(node);
@@ -162,29 +198,31 @@ impl Nodes {
     }
 
     fn probe_if_due(self: &Arc<Self>, node: NodeId) {
-        let mut health = self.health(node);
-        let is_due = health.probed_at.is_none_or(|at| at.elapsed() >= PROBE_INTERVAL);
-        if is_due && !health.is_being_probed {
-            (health.is_being_probed, health.probed_at) = (true, Some(Instant::now()));
-            tokio::spawn(self.clone().probe(node));
-        }
+        self.with_health(node, |health| {
+            let is_due = health.probed_at.is_none_or(|at| at.elapsed() >= PROBE_INTERVAL);
+            if is_due && !health.is_being_probed {
+                (health.is_being_probed, health.probed_at) = (true, Some(Instant::now()));
+                tokio::spawn(self.clone().probe(node));
+            }
+        });
     }
 
     async fn probe(self: Arc<Self>, node: NodeId) {
         let request = Request::new(Method::GET, &["health"]);
         let answer = timeout(PROBE_TIMEOUT, self.exchange(node, &request, PROBE_TIMEOUT)).await;
         let has_failed = matches!(answer, Err(_) | Ok(Err(Setback::Silent(_))));
-        let mut health = self.health(node);
-        (health.is_being_probed, health.is_suspect) = (false, has_failed);
-        health.failed_probes += u64::from(has_failed);
-        health.refusal = match answer {
-            Ok(Err(Setback::Refused(problem))) => Some(problem),
-            _ => None,
-        };
+        self.with_health(node, |health| {
+            (health.is_being_probed, health.is_suspect) = (false, has_failed);
+            health.failed_probes += u64::from(has_failed);
+            health.refusal = match answer {
+                Ok(Err(Setback::Refused(problem))) => Some(problem),
+                _ => None,
+            };
+        });
     }
 
-    fn health(&self, node: NodeId) -> MutexGuard<'_, Health> {
-        self.health[node.0 as usize].lock().unwrap_or_else(PoisonError::into_inner)
+    fn with_health<T>(&self, node: NodeId, look: impl FnOnce(&mut Health) -> T) -> T {
+        look(self.health.lock().unwrap_or_else(PoisonError::into_inner).entry(node).or_default())
     }
 }
 

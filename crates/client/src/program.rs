@@ -1,7 +1,8 @@
 //! A program, and which nodes have been given it. A node keeps an upload only for a while, and not
 //! across a restart, so the client keeps the bytes.
 
-use std::sync::Arc;
+use std::collections::HashMap;
+use std::sync::{Arc, PoisonError};
 use std::time::Duration;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -22,8 +23,8 @@ pub struct Program(Arc<Inner>);
 struct Inner {
     uploaded: Uploaded,
     upload: Request,
-    /// By node. It is locked during an upload, so that requests that come meanwhile share it.
-    is_at: Vec<Mutex<bool>>,
+    /// Each is locked during an upload, so that requests that come meanwhile share it.
+    is_at: std::sync::Mutex<HashMap<NodeId, Arc<Mutex<bool>>>>,
 }
 
 impl Client {
@@ -32,8 +33,7 @@ impl Client {
         let modules = modules.iter().map(|each| BASE64_STANDARD.encode(each.bytes())).collect();
         let upload = Request::new(Method::POST, &["programs"]).with(&Upload { modules });
         let uploaded = self.call(&mut Route::anywhere(), &upload).await?;
-        let is_at = self.nodes.map.node_ids().map(|_| Mutex::new(false)).collect();
-        Ok(Program(Arc::new(Inner { uploaded, upload, is_at })))
+        Ok(Program(Arc::new(Inner { uploaded, upload, is_at: Default::default() })))
     }
 }
 
@@ -53,7 +53,7 @@ impl Program {
         node: NodeId,
         patience: Duration,
     ) -> std::result::Result<(), Setback> {
-        let is_at = &self.0.is_at[node.0 as usize];
+        let is_at = self.is_at(node);
         let was_under_way = is_at.try_lock().is_err();
         let mut is_at = is_at.lock().await;
         if *is_at {
@@ -70,6 +70,10 @@ impl Program {
     }
 
     pub(crate) async fn note_unknown_at(&self, node: NodeId) {
-        *self.0.is_at[node.0 as usize].lock().await = false;
+        *self.is_at(node).lock().await = false;
+    }
+
+    fn is_at(&self, node: NodeId) -> Arc<Mutex<bool>> {
+        self.0.is_at.lock().unwrap_or_else(PoisonError::into_inner).entry(node).or_default().clone()
     }
 }

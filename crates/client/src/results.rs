@@ -75,7 +75,7 @@ impl Client {
 
 impl Reader {
     fn new(client: &Client, batch: &str, outlet: Outlet<Outcome>) -> Reader {
-        let cursors = client.directory.homes().map(|_| 0).collect();
+        let cursors = client.directory().homes().map(|_| 0).collect();
         Reader { client: client.clone(), batch: batch.to_owned(), cursors, outlet }
     }
 
@@ -83,7 +83,7 @@ impl Reader {
     async fn read(&mut self, until: Until) -> Result<()> {
         check_name("a batch's name", &self.batch)?;
         let mut agenda = Agenda::new(&self.client, GATHER_PAUSE);
-        self.client.directory.homes().for_each(|home| agenda.add(home));
+        self.client.directory().homes().for_each(|home| agenda.add(home));
         let (news, mut inbox) = mpsc::channel(PAGES_WAITING_MAX);
         let mut visits = JoinSet::new();
         let mut unfinished = self.cursors.len();
@@ -117,7 +117,7 @@ impl Reader {
         visits: &mut JoinSet<()>,
     ) {
         let cursor = |home: &PlaceId| Cursor {
-            home: self.client.directory.name(*home).to_owned(),
+            home: self.client.directory().name(*home).to_owned(),
             from: self.cursors[home.0 as usize],
         };
         for homes in party.homes.chunks(ITEMS_MAX) {
@@ -168,7 +168,8 @@ impl Visit {
     }
 
     fn interpret(&mut self, mut page: Page) -> std::result::Result<News, Setback> {
-        let home = self.client.directory.find(&page.home).filter(|home| self.homes.contains(home));
+        let home =
+            self.client.directory().find(&page.home).filter(|home| self.homes.contains(home));
         let home = home.ok_or_else(|| Setback::nonsense("a page that was not asked for"))?;
         if page.finished || page.error.is_some() {
             self.homes.remove(&home);

@@ -69,8 +69,9 @@ impl Route {
     /// any other node, which may reach what this client cannot.
     pub fn pick(&self, client: &Client) -> NodeId {
         let nodes = &client.nodes;
-        let living = self.place.map(|place| client.directory.resolve(place));
-        let replicas = living.map_or(&[][..], |place| nodes.map.replicas(place));
+        let chart = nodes.chart();
+        let living = self.place.map(|place| chart.directory.resolve(place));
+        let replicas = living.map_or(&[][..], |place| chart.map.replicas(place));
         let own = replicas.iter().copied().skip(self.passed_over() % (replicas.len() + 1));
         let alive = own.chain(nodes.shuffled()).find(|node| nodes.seems_alive(*node));
         alive.or_else(|| nodes.shuffled().next()).expect("a cluster has a node")
@@ -113,12 +114,10 @@ impl Route {
 
     fn report(&mut self, client: &Client, reason: &str) {
         let held_up_for = self.held_up_since.get_or_insert_with(Instant::now).elapsed();
-        if let Some(reporter) = &client.reporter
-            && (self.timeouts > 0 || held_up_for >= REPORT_AFTER)
-            && reporter.take_turn()
-        {
-            let whom = self.place.map_or("the cluster", |place| client.directory.name(place));
-            (reporter.hook)(&format!("waiting for {whom} ({reason})"));
+        if self.timeouts > 0 || held_up_for >= REPORT_AFTER {
+            let directory = client.directory();
+            let whom = self.place.map_or("the cluster", |place| directory.name(place));
+            client.report_waiting(&format!("{whom} ({reason})"));
         }
     }
 }
@@ -145,6 +144,12 @@ pub fn time_to_store(request: &Request) -> Duration {
 }
 
 impl Client {
+    pub(crate) fn report_waiting(&self, what: &str) {
+        if let Some(reporter) = self.reporter.as_ref().filter(|reporter| reporter.take_turn()) {
+            (reporter.hook)(&format!("waiting for {what}"));
+        }
+    }
+
     /// Tries until it has an answer, or an error that no retry would mend.
     pub(crate) async fn call<T: DeserializeOwned>(
         &self,

@@ -29,7 +29,7 @@ impl Client {
         let nodes = self.nodes.shuffled().zip(1u32..);
         let mut tries: FuturesUnordered<_> =
             nodes.map(|(node, rank)| self.status_at(node, rank, &turn)).collect();
-        let mut best = Status::gather(&self.nodes.map, &[]);
+        let mut best = Status::gather(&self.nodes.chart().map, &[]);
         let searching = async {
             while let Some(status) = tries.try_next().await? {
                 if let Some(status) = status.filter(|status| count_up(status) > count_up(&best)) {
@@ -48,7 +48,8 @@ impl Client {
 
     /// By node, with `None` for one that does not answer.
     pub async fn usage(&self) -> Result<Vec<Option<Usage>>> {
-        let asking = stream::iter(self.nodes.map.node_ids()).map(|node| self.ask(node, "usage"));
+        let asking =
+            stream::iter(self.nodes.chart().map.node_ids()).map(|node| self.ask(node, "usage"));
         asking.buffered(USAGE_REQUESTS_MAX).try_collect().await
     }
 
@@ -58,7 +59,7 @@ impl Client {
     }
 
     pub async fn set_capacity(&self, place: &str, capacity: u64) -> Result<()> {
-        let route = Route::to(self.find_place(place)?);
+        let route = Route::to(self.find_place(place).await?);
         let request = Request::new(Method::PUT, &["places", place, "capacity"]);
         self.tell(route, request.with(&Capacity { capacity })).await
     }

@@ -2,6 +2,7 @@
 //! nodes it is sent to.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::future::ready;
 use std::pin::pin;
 use std::sync::{MutexGuard, PoisonError};
 use std::time::Duration;
@@ -29,6 +30,9 @@ const LOAD_WRITES_MAX: usize = 128;
 const WRITE_ROWS_MAX: usize = 4096;
 const WRITE_BYTES_MAX: usize = 1 << 20;
 const DUMP_SCANS_MAX: usize = 8;
+
+/// One place's rows.
+type Scanned = Box<dyn Iterator<Item = Result<Row>> + Send>;
 
 /// The sessions that have no write under way, by place, with each one's next write.
 #[derive(Default)]
@@ -58,7 +62,7 @@ impl Client {
         operations: Vec<Operation>,
     ) -> Result<Vec<Answer>> {
         check_name("a table's name", table)?;
-        let id = self.find_place(place)?;
+        let id = self.find_place(place).await?;
         let has_scan = operations.iter().any(|each| matches!(each, Operation::Scan { .. }));
         let mut route = if has_scan { Route::to(id).for_a_large_answer() } else { Route::to(id) };
         let once = match operations.iter().any(Operation::is_write) {
@@ -121,7 +125,7 @@ impl Client {
                         continue;
                     };
                     number += 1;
-                    match row.check().and_then(|()| self.find_place(&row.place)) {
+                    match row.check().and(self.find_place(&row.place).await) {
                         Ok(place) => backlog.push(place, row),
                         Err(problem) => ending = Some(Err(Error::BadLine { number, problem })),
                     }
@@ -132,20 +136,33 @@ impl Client {
 
     /// Place by place, in key order. Each place's rows come from one scan, and so are consistent.
     pub fn dump(&self, table: &str, place: Option<&str>) -> BoxStream<'static, Result<Row>> {
-        let places = place.map_or_else(|| self.places(), |place| vec![place.to_owned()]);
         let (client, table) = (self.clone(), table.to_owned());
-        let scans =
-            stream::iter(places).map(move |place| client.clone().scan(place, table.clone()));
-        scans.buffered(DUMP_SCANS_MAX).map_ok(stream::iter).try_flatten().boxed()
+        let scans = match place {
+            Some(place) => stream::once(client.scan(place.to_owned(), table)).boxed(),
+            None => stream::once(client.scan_everywhere(table)).flatten().boxed(),
+        };
+        scans.map_ok(stream::iter).try_flatten().boxed()
     }
 
-    async fn scan(self, place: String, table: String) -> Result<impl Iterator<Item = Result<Row>>> {
+    /// A place that retires meanwhile has no rows.
+    async fn scan_everywhere(self, table: String) -> impl Stream<Item = Result<Scanned>> {
+        self.refresh_map().await;
+        let directory = self.directory();
+        let names = directory.living().map(|place| directory.name(place).to_owned());
+        let places = stream::iter(names.collect::<Vec<_>>());
+        let scans = places.map(move |place| self.clone().scan(place, table.clone()));
+        scans.buffered(DUMP_SCANS_MAX).filter(|scanned| {
+            ready(scanned.as_ref().err().and_then(Error::code) != Some(Code::PlaceRetired))
+        })
+    }
+
+    async fn scan(self, place: String, table: String) -> Result<Scanned> {
         let everything = Operation::Scan { prefix: String::new(), after: None, limit: None };
         let pairs = self.perform(&place, &table, everything).await?.ok_or_else(no_answer)?;
         let pairs: Vec<(String, Box<RawValue>)> = pairs.decode().map_err(|_| no_answer())?;
         let row =
             move |(key, raw)| Ok(Row { place: place.clone(), key, value: Json::unchecked(raw) });
-        Ok(pairs.into_iter().map(row))
+        Ok(Box::new(pairs.into_iter().map(row)))
     }
 
     /// Returns the place, and the size of the rows.
@@ -157,7 +174,7 @@ impl Client {
     ) -> Result<(PlaceId, usize)> {
         let bytes = rows.iter().map(row_bytes).sum();
         let puts = rows.into_iter().map(|Row { key, value, .. }| Operation::Put { key, value });
-        self.transact(self.directory.name(id), table, puts.collect()).await.map(|_| (id, bytes))
+        self.transact(self.directory().name(id), table, puts.collect()).await.map(|_| (id, bytes))
     }
 
     async fn perform(&self, place: &str, table: &str, what: Operation) -> Result<Option<Json>> {
@@ -169,7 +186,8 @@ impl Client {
         if let Some((once, _)) = idle.filter(|(_, since)| since.elapsed() < SESSION_IDLE_MAX) {
             return Ok(once);
         }
-        let path = ["places", self.directory.name(place), "sessions"];
+        let directory = self.directory();
+        let path = ["places", directory.name(place), "sessions"];
         let Session { session } = self.call(route, &Request::new(Method::POST, &path)).await?;
         Ok(Once { session, number: 1 })
     }

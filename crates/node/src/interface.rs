@@ -96,6 +96,7 @@ pub enum Response {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
     pub node: NodeId,
+    pub map_version: u64,
     pub replicas: u64,
     /// How many of its replicas may not vote yet.
     pub recovering: u64,

@@ -99,7 +99,7 @@ pub struct Document {
 }
 
 /// What keeps a place from retiring.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Occupancy {
     pub agents: u64,
     pub servers: u64,
@@ -126,6 +126,9 @@ pub enum Rejection {
     /// The batch may have had launches at this home before it was lost.
     #[error("the place that held some of the batch's launches has been declared lost")]
     Lost,
+    /// Its successor answers for its launches, and for nothing else.
+    #[error("the place is gone, and its tables with it")]
+    Retired,
     #[error("there is no such launch")]
     NoSuchLaunch,
     #[error("the batch `{0}` has been forgotten, and its name cannot be used again")]

@@ -103,7 +103,7 @@ impl Night {
         let client = Client::connect(cluster.dir()).await?.on_waiting(move |note| notes.say(note));
         let members = &cluster.map().nodes;
         Ok(waypoint_night::Night {
-            workload: Arc::new(self.workload(client.places())?),
+            workload: Arc::new(self.workload(client.open_places().await)?),
             pace: self.pace(members.len()),
             crashes: CrashPlan { every: self.crash_every, all_at: self.crash_all_at },
             machines: members.iter().map(|node| &node.host).collect::<HashSet<_>>().len(),

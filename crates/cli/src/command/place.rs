@@ -13,12 +13,24 @@ pub enum Place {
         #[arg(long, value_name = "AGENTS")]
         capacity: u64,
     },
+    /// Refuse arrivals, wait for its agents and servers to leave, and free its replicas
+    ///
+    /// Another place takes over its launches and mailboxes. The cluster carries this out, so it goes
+    /// on if the command is interrupted, and the command can be given again.
+    Retire {
+        /// The place's name
+        place: String,
+        /// Retire it even if its tables hold rows, which are lost
+        #[arg(long)]
+        drop_tables: bool,
+    },
 }
 
 impl Place {
     pub fn run(self, named: &ClusterOption) -> Result<(), Error> {
         named.with_client(async |client| match self {
             Place::Set { place, capacity } => Ok(client.set_capacity(&place, capacity).await?),
+            Place::Retire { place, drop_tables } => Ok(client.retire(&place, drop_tables).await?),
         })
     }
 }

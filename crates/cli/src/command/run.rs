@@ -104,7 +104,7 @@ impl Job {
 
     async fn launch_and_follow(&self, client: &Client) -> Result<Outcome, Error> {
         let program = client.put_program(&self.modules).await?;
-        let place = client.places().into_iter().next().unwrap_or_default();
+        let place = client.open_places().await.into_iter().next().unwrap_or_default();
         let launch = Launch { id: LAUNCH_ID.to_owned(), place, args: self.arguments.clone() };
         let durable = client.launch(&program, &self.batch, self.limits, stream::iter([launch]));
         durable.try_collect::<Vec<_>>().await?;

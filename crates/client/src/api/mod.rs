@@ -5,6 +5,7 @@ mod json;
 mod launch;
 mod outcome;
 mod problem;
+mod retire;
 mod status;
 mod table;
 
@@ -14,6 +15,7 @@ pub use outcome::{
     Cursor, Ending, Fault, Frame, Outcome, Page, Progress, Read, Report, State, Until,
 };
 pub use problem::{Code, Problem, Refusal};
+pub use retire::{Retire, Retirement};
 pub use status::{Capacity, NodeStatus, PlaceStatus, Status, Totals, Usage};
 pub use table::{Answer, Answers, Once, Operation, Row, Session, Transaction};
 
@@ -21,6 +23,8 @@ pub use table::{Answer, Answers, Once, Operation, Row, Session, Transaction};
 pub const CLUSTER_HEADER: &str = "waypoint-cluster";
 /// How many seconds a node may wait for a place before it answers `unavailable`. Optional.
 pub const TIMEOUT_HEADER: &str = "waypoint-timeout";
+/// In a response: the version of the cluster map that its node has.
+pub const MAP_HEADER: &str = "waypoint-map";
 
 /// Of a batch, a launch or a table. Each hop carries the first two.
 pub const NAME_BYTES_MAX: usize = 256;

@@ -41,6 +41,10 @@ pub enum Code {
     SessionExpired,
     /// The place that held some of the batch's launches has been declared lost.
     PlaceLost,
+    /// The place has retired, or has been declared lost, and has no tables.
+    PlaceRetired,
+    /// The place cannot retire without dropping them.
+    HoldsRows,
     /// A later write of the session has applied.
     Superseded,
     /// Nothing was done, for lack of room.
@@ -72,8 +76,8 @@ impl Code {
             | Code::NoSuchTable
             | Code::NoSuchRow
             | Code::NoSuchLaunch => 404,
-            Code::UnknownProgram | Code::StillRunning | Code::Superseded => 409,
-            Code::Forgotten | Code::SessionExpired | Code::PlaceLost => 410,
+            Code::UnknownProgram | Code::StillRunning | Code::Superseded | Code::HoldsRows => 409,
+            Code::Forgotten | Code::SessionExpired | Code::PlaceLost | Code::PlaceRetired => 410,
             Code::TooLarge => 413,
             Code::WrongCluster => 421,
             Code::Busy => 429,
@@ -105,6 +109,8 @@ impl Code {
             Code::PlaceLost => {
                 "check the depots' tables, and launch what is missing in a new batch"
             }
+            Code::PlaceRetired => "`waypoint status` lists the places that remain",
+            Code::HoldsRows => "move and delete the rows, or give `--drop-tables`",
             Code::Superseded => "number a session's writes upwards, and send one at a time",
             Code::Busy => "try again after a pause",
             Code::Unavailable => "try again, at any node; `waypoint status` shows what is down",

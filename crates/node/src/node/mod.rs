@@ -182,6 +182,7 @@ impl Node {
         let shared = &self.shared;
         Status {
             node: shared.me,
+            map_version: shared.map.version,
             replicas: self.groups.len() as u64,
             recovering: self.recovering.len() as u64,
             led: shared.led.iter().filter_map(|id| self.groups[id].led_place()).collect(),

@@ -237,9 +237,7 @@ fn answered(answers: Vec<Answer>) -> Obeyed {
 
 /// A successor answers for a retired place's launches, but not for its tables.
 fn own(state: &State, at: PlaceId) -> Result<(), Rejection> {
-    (at == state.id)
-        .then_some(())
-        .ok_or_else(|| Rejection::Invalid("the place has been retired".to_owned()))
+    (at == state.id).then_some(()).ok_or(Rejection::Retired)
 }
 
 fn home<'a>(state: &'a State, at: PlaceId, batch: &Name) -> Result<&'a Home, Rejection> {

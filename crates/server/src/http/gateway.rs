@@ -1,6 +1,6 @@
 //! Asking places on a client's behalf, for as long as the client is willing to wait.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use axum::extract::FromRequestParts;
@@ -10,7 +10,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use waypoint_client::api::{Code, Problem, TIMEOUT_HEADER, check_name};
 use waypoint_config::{ClusterId, Token};
-use waypoint_node::{NodeId, Request, Response};
+use waypoint_node::{ClusterMap, Edit, NodeId, Request, Response};
 use waypoint_place::{Command, Directory, LaunchKey, Name, PlaceId, Rejection, Reply};
 
 use super::guard::Refused;
@@ -30,7 +30,8 @@ pub struct Gateway {
     pub me: NodeId,
     pub token: Token,
     pub node: NodeHandle,
-    pub directory: Directory,
+    /// With the version of the map that it was made from.
+    directory: Mutex<(u64, Arc<Directory>)>,
     pub body_room: Arc<Semaphore>,
     /// One program is compiled at a time, since each may use a whole budget.
     pub compiler: Arc<Semaphore>,
@@ -38,11 +39,12 @@ pub struct Gateway {
 
 impl Gateway {
     pub fn new(cluster: ClusterId, token: Token, node: NodeHandle) -> Gateway {
+        let map = node.map();
         Gateway {
             cluster: cluster.to_string(),
             me: node.id(),
             token,
-            directory: node.map().directory(),
+            directory: Mutex::new((map.version, Arc::new(map.directory()))),
             node,
             body_room: Arc::new(Semaphore::new(BODIES_BYTES_MAX)),
             compiler: Arc::new(Semaphore::new(1)),
@@ -74,8 +76,27 @@ impl FromRequestParts<Arc<Gateway>> for Call {
 }
 
 impl Call {
-    pub fn directory(&self) -> &Directory {
-        &self.gateway.directory
+    /// As of the node's newest map.
+    pub fn directory(&self) -> Arc<Directory> {
+        let map = self.gateway.node.map();
+        let mut cached = self.gateway.directory.lock().unwrap_or_else(PoisonError::into_inner);
+        if cached.0 < map.version {
+            *cached = (map.version, Arc::new(map.directory()));
+        }
+        cached.1.clone()
+    }
+
+    /// Gives a map that has the edit, and that was current at some time during the call.
+    pub async fn edit_map(&self, edit: Edit) -> Result<Arc<ClusterMap>, Problem> {
+        match timeout(self.timeout, self.gateway.node.request(Request::EditMap(edit))).await {
+            Ok(Response::Map(map)) => Ok(map),
+            Ok(Response::EditRefused(error)) => Err(Problem::new(Code::Invalid, error.to_string())),
+            _ => {
+                let me = self.gateway.me;
+                let message = format!("{me} has no answer from the nodes that keep the map");
+                Err(Problem::new(Code::Unavailable, message))
+            }
+        }
     }
 
     pub fn place(&self, name: &str) -> Result<PlaceId, Problem> {
@@ -123,12 +144,18 @@ impl Call {
 
     /// Succeeds once every place that has replicas has obeyed.
     pub async fn tell_everywhere(&self, command: Command) -> Result<(), Problem> {
-        let replies = self.ask_each(self.directory().living().collect(), command).await?;
+        self.tell_each(self.directory().living().collect(), command).await
+    }
+
+    /// For one that retires meanwhile, its successor obeys, and does so after it has inherited.
+    pub async fn tell_each(&self, places: Vec<PlaceId>, command: Command) -> Result<(), Problem> {
+        let replies = self.ask_each(places, command).await?;
         replies.into_iter().try_for_each(|reply| reply.map(drop))
     }
 
     async fn send(&self, place: PlaceId, command: Command) -> Result<Reply, Problem> {
-        let name = self.directory().name(place);
+        let directory = self.directory();
+        let name = directory.name(place);
         match self.gateway.node.request(Request::Command { place, command }).await {
             Response::Reply(Reply::Rejected(rejection)) => Err(rejected(name, rejection)),
             Response::Reply(reply) => Ok(reply),
@@ -143,7 +170,8 @@ impl Call {
     }
 
     fn unavailable(&self, places: &[PlaceId]) -> Problem {
-        let shown = places.iter().take(NAMES_SHOWN_MAX).map(|place| self.directory().name(*place));
+        let directory = self.directory();
+        let shown = places.iter().take(NAMES_SHOWN_MAX).map(|place| directory.name(*place));
         let mut names = shown.collect::<Vec<_>>().join(", ");
         if places.len() > NAMES_SHOWN_MAX {
             names += &format!(" and {} more", places.len() - NAMES_SHOWN_MAX);
@@ -161,6 +189,7 @@ fn rejected(place: &str, rejection: Rejection) -> Problem {
         Rejection::StillRunning(_) => Code::StillRunning,
         Rejection::SessionExpired => Code::SessionExpired,
         Rejection::Lost => Code::PlaceLost,
+        Rejection::Retired => Code::PlaceRetired,
         Rejection::Superseded => Code::Superseded,
         Rejection::Invalid(_) => Code::Invalid,
     };

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use axum::body::to_bytes;
 use axum::extract::{Request, State};
 use axum::http::header::{AUTHORIZATION, CONTENT_TYPE, WWW_AUTHENTICATE};
-use axum::http::{HeaderMap, HeaderValue, StatusCode};
+use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, Uri};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use waypoint_client::api::{CLUSTER_HEADER, Code, Problem, Refusal};
+use waypoint_client::api::{CLUSTER_HEADER, Code, MAP_HEADER, Problem, Refusal};
 
 use super::body::{JSON, json};
 use super::gateway::Gateway;
@@ -41,7 +41,12 @@ impl IntoResponse for Refused {
 pub async fn guard(State(gateway): State<Arc<Gateway>>, request: Request, next: Next) -> Answered {
     admit(&gateway, request.headers())?;
     let (method, uri) = (request.method().clone(), request.uri().clone());
-    let response = next.run(request).await;
+    let mut response = in_our_shape(next.run(request).await, method, uri).await.into_response();
+    response.headers_mut().insert(MAP_HEADER, gateway.node.map().version.into());
+    Ok(response)
+}
+
+async fn in_our_shape(response: Response, method: Method, uri: Uri) -> Answered {
     let is_ours = response.headers().get(CONTENT_TYPE).is_some_and(|kind| kind == JSON);
     if is_ours || response.status().is_success() {
         return Ok(response);

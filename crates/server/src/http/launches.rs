@@ -52,7 +52,7 @@ pub async fn follow(
         // A leader that has been cut off would say "no news" for ever.
         call.ask(home, Command::Ping).await?;
     }
-    let outcome = outcome.map(|outcome| outcomes::publish(call.directory(), &outcome));
+    let outcome = outcome.map(|outcome| outcomes::publish(&call.directory(), &outcome));
     Ok(json(&Progress { output, outcome: outcome.transpose()? }))
 }
 

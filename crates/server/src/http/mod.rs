@@ -17,6 +17,7 @@ mod listen;
 mod outcomes;
 mod programs;
 mod results;
+mod retire;
 mod status;
 mod tables;
 
@@ -32,6 +33,7 @@ fn router(gateway: Arc<Gateway>) -> Router {
     Router::new()
         .route("/v1/health", get(status::health))
         .route("/v1/status", get(status::status))
+        .route("/v1/map", get(status::map))
         .route("/v1/ready", get(status::ready))
         .route("/v1/usage", get(status::usage))
         .route("/v1/programs", post(programs::upload))
@@ -45,6 +47,7 @@ fn router(gateway: Arc<Gateway>) -> Router {
         .route("/v1/batches/{batch}/pages", post(results::pages))
         .route("/v1/tables/{table}", put(tables::create))
         .route("/v1/places/{place}/capacity", put(status::set_capacity))
+        .route("/v1/places/{place}/retire", post(retire::retire))
         .route("/v1/places/{place}/sessions", post(tables::open_session))
         .route("/v1/places/{place}/tables/{table}", get(tables::scan).post(tables::transact))
         .route("/v1/places/{place}/tables/{table}/{*key}", row)

@@ -164,7 +164,11 @@ impl Reader {
                 self.next = Next::Count;
             }
         }
-        results.outcomes.iter().map(|each| outcomes::publish(self.call.directory(), each)).collect()
+        results
+            .outcomes
+            .iter()
+            .map(|each| outcomes::publish(&self.call.directory(), each))
+            .collect()
     }
 
     async fn ask(&self, call: &Call, command: Command) -> Result<Results, Problem> {

@@ -7,8 +7,8 @@ use axum::response::Response as HttpResponse;
 use futures_util::future::join_all;
 use tokio::time::timeout;
 use waypoint_client::api::{Capacity, Code, Problem, Status, Usage};
-use waypoint_node::{NodeId, Request, Response};
-use waypoint_place::Command;
+use waypoint_node::{ClusterMap, NodeId, Request, Response};
+use waypoint_place::{Command, Standing};
 
 use super::body::{Payload, done, json};
 use super::gateway::{Call, Gateway};
@@ -22,14 +22,21 @@ pub async fn health() -> HttpResponse {
     done()
 }
 
+/// This node's copy, which needs no quorum.
+pub async fn map(call: Call) -> HttpResponse {
+    json(&*call.gateway.node.map())
+}
+
 pub async fn ready(call: Call) -> Answered {
-    call.tell_everywhere(Command::Ping).await?;
+    let directory = call.directory();
+    let open = directory.living().filter(|place| directory.standing(*place) == Standing::Open);
+    call.tell_each(open.collect(), Command::Ping).await?;
     Ok(done())
 }
 
 pub async fn status(Call { gateway, .. }: Call) -> Answered {
     let map = gateway.node.map();
-    let views = join_all(map.node_ids().map(|node| view_of(&gateway, node))).await;
+    let views = views(&gateway, &map).await;
     if views.iter().all(Option::is_none) {
         return Err(Problem::new(Code::Unavailable, "no node gave its status in time").into());
     }
@@ -52,6 +59,11 @@ pub async fn set_capacity(call: Call, Path(place): Path<String>, mut body: Paylo
     let Capacity { capacity } = body.parse().await?;
     call.ask(call.place(&place)?, Command::SetCapacity(capacity)).await?;
     Ok(done())
+}
+
+/// By node, with `None` for one that does not answer.
+pub async fn views(gateway: &Gateway, map: &ClusterMap) -> Vec<Option<waypoint_node::Status>> {
+    join_all(map.node_ids().map(|node| view_of(gateway, node))).await
 }
 
 async fn view_of(gateway: &Gateway, node: NodeId) -> Option<waypoint_node::Status> {

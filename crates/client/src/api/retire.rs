@@ -1,0 +1,29 @@
+//! Retiring a place.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Retire {
+    pub drop_tables: bool,
+}
+
+/// How far a retirement has got.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "stage", rename_all = "snake_case")]
+pub enum Retirement {
+    /// The place refuses arrivals, and these have yet to leave or end.
+    Occupied {
+        agents: u64,
+        servers: u64,
+        /// Those of the first few, as `batch/id`.
+        launches: Vec<String>,
+    },
+    HandingOver {
+        successor: String,
+    },
+    /// The successor has taken over, but a node that is up has not heard.
+    Releasing,
+    /// Every node that is up has dropped its replica. The others will when they return.
+    Retired,
+}

@@ -1,0 +1,60 @@
+//! Asking for a place to retire, and saying how far that has got.
+//!
+//! The request only edits the map, and the steward does the rest. So it can be repeated at any node,
+//! and that is also how a client waits.
+
+use axum::extract::Path;
+use waypoint_client::api::{Code, Problem, Retire, Retirement};
+use waypoint_node::{ClusterMap, Edit};
+use waypoint_place::{Command, Occupancy, PlaceId, Reply, Standing};
+
+use super::body::{Payload, json};
+use super::gateway::{Call, unexpected};
+use super::guard::Answered;
+use super::status::views;
+
+pub async fn retire(call: Call, Path(name): Path<String>, mut body: Payload) -> Answered {
+    let Retire { drop_tables } = body.parse().await?;
+    let place = call.place(&name)?;
+    let map = call.edit_map(Edit::Nothing).await?;
+    if map.standing(place) == Some(Standing::Open) {
+        let rows = inspect(&call, place).await?.rows;
+        if rows > 0 && !drop_tables {
+            let message = format!("the tables of {name} hold rows ({rows}), so it stays open");
+            return Err(Problem::new(Code::HoldsRows, message).into());
+        }
+    }
+    let map = call.edit_map(Edit::Retire { place, drops_tables: drop_tables }).await?;
+    Ok(json(&progress(&call, &map, place).await?))
+}
+
+async fn progress(call: &Call, map: &ClusterMap, place: PlaceId) -> Result<Retirement, Problem> {
+    if map.replicas(place).is_empty() {
+        let views = views(&call.gateway, map).await;
+        let have_heard = views.iter().flatten().all(|view| view.map_version >= map.version);
+        return Ok(if have_heard { Retirement::Retired } else { Retirement::Releasing });
+    }
+    let directory = call.directory();
+    if let Some(handover) = map.handover.filter(|handover| handover.place == place) {
+        let successor = directory.name(handover.successor).to_owned();
+        return Ok(Retirement::HandingOver { successor });
+    }
+    let Occupancy { agents, servers, rows, launches } = inspect(call, place).await?;
+    if agents + servers == 0 && rows > 0 && !map.places[place.0 as usize].drops_tables {
+        let name = directory.name(place);
+        let message = format!("{name} refuses arrivals, but its tables have gained rows ({rows})");
+        return Err(Problem::new(Code::HoldsRows, message));
+    }
+    let launches = launches.iter().map(|key| format!("{}/{}", key.batch, key.id)).collect();
+    Ok(Retirement::Occupied { agents, servers, launches })
+}
+
+async fn inspect(call: &Call, place: PlaceId) -> Result<Occupancy, Problem> {
+    match call.ask(place, Command::Inspect).await {
+        Ok(Reply::Occupancy(occupancy)) => Ok(occupancy),
+        Ok(_) => Err(unexpected()),
+        // The map has moved on since it was read, and the next request will see that.
+        Err(problem) if problem.code == Code::PlaceRetired => Ok(Occupancy::default()),
+        Err(problem) => Err(problem),
+    }
+}
