@@ -24,6 +24,8 @@ pub struct Scenario {
     pub place_names: Vec<String>,
     /// The last place may have its capacity set to 0 for good, before anything is launched.
     pub closed: Option<PlaceId>,
+    /// The last places may retire instead. No marks are left at them.
+    pub retiring: Vec<PlaceId>,
     pub settings: Settings,
     pub pace: Pace,
     pub storm: Duration,
@@ -54,6 +56,7 @@ impl Scenario {
         let closed = map.place_ids().skip(2).last().filter(|_| random.percent(30));
         Scenario {
             closed,
+            retiring: Vec::new(),
             place_names: map.places.iter().map(|place| place.listing.name.clone()).collect(),
             map: Arc::new(map),
             settings: draw_settings(random),
@@ -72,6 +75,17 @@ impl Scenario {
             clerks: random.number(0..=3),
             haste: 1,
         }
+    }
+
+    /// Adds places that are homes like any other, and that retire during the storm.
+    pub fn add_retirements(&mut self, random: &mut Random) {
+        let lasting = self.map.places.len().min(3);
+        let count = lasting as u32 + random.pick(&[1, 2, 2, 3, 4]);
+        let map = ClusterMap::new(self.map.nodes.clone(), count, self.map.initial_capacity);
+        self.place_names = map.places.iter().map(|place| place.listing.name.clone()).collect();
+        (self.closed, self.retiring) = (None, map.place_ids().skip(lasting).collect());
+        self.map = Arc::new(ClusterMap { initial_tables: self.map.initial_tables.clone(), ..map });
+        self.workloads.extend(vec![workloads::NOMADS; self.workloads.len()]);
     }
 
     /// Hundreds of short faults under constant writes, with timeouts that are barely longer than a

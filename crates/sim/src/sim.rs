@@ -19,6 +19,9 @@ use crate::world::World;
 /// Blocks of this many seeds are by turns ordinary and frenzied.
 const SEEDS_PER_MOOD: u64 = 1000;
 
+/// Places retire in the seeds of this block.
+const RETIRING_SEEDS: std::ops::Range<u64> = 2_000_000..3_000_000;
+
 pub struct Sim {
     pub scenario: Scenario,
     world: RefCell<World>,
@@ -39,6 +42,9 @@ impl Sim {
         let mut scenario = Scenario::draw(&mut random);
         if (seed / SEEDS_PER_MOOD) % 2 == 1 {
             scenario.whip_into_frenzy();
+        }
+        if RETIRING_SEEDS.contains(&seed) {
+            scenario.add_retirements(&mut random);
         }
         let world = World::new(&scenario, random.fork(), detail);
         Sim { scenario, world: RefCell::new(world), random: RefCell::new(random) }
@@ -85,12 +91,13 @@ impl Sim {
         self.scenario.map.node_ids().collect()
     }
 
+    /// Those that last to the end of the run.
     pub fn places(&self) -> Vec<PlaceId> {
-        self.scenario.map.place_ids().collect()
+        self.scenario.map.place_ids().filter(|place| !self.scenario.retiring.contains(place)).collect()
     }
 
     pub fn open_places(&self) -> Vec<PlaceId> {
-        self.scenario.map.place_ids().filter(|place| Some(*place) != self.scenario.closed).collect()
+        self.places().into_iter().filter(|place| Some(*place) != self.scenario.closed).collect()
     }
 
     pub async fn sleep(&self, duration: Duration) {

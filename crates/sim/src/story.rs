@@ -3,7 +3,7 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use futures_util::future::{Either, join_all, select, try_join_all, try_join3};
+use futures_util::future::{Either, join_all, select, try_join_all, try_join4};
 use waypoint_place::Command;
 
 use crate::check::Checked;
@@ -36,8 +36,9 @@ pub async fn tell(sim: &Sim) -> Checked {
     match select(storm, work.as_mut()).await {
         Either::Left((storm, _)) => {
             storm?;
+            let open = [sim.open_places(), scenario.retiring.clone()].concat();
             let reopen =
-                join_all(sim.open_places().into_iter().map(|at| clients::keep_open(sim, at)));
+                join_all(open.into_iter().map(|at| clients::keep_open(sim, at)));
             if let Either::Left((worked, _)) =
                 select(pin!(within(sim, FINISH_WITHIN, "the work", work)), pin!(reopen)).await
             {
@@ -59,7 +60,8 @@ async fn work(sim: &Sim, ledger: &Ledger) -> Checked {
     let orders = clients::draw_orders(sim);
     let owners = try_join_all(orders.iter().map(|order| clients::own(sim, ledger, order)));
     let clerks = try_join_all((0..sim.scenario.clerks).map(|_| clients::clerk(sim, ledger)));
-    try_join3(owners, clerks, clients::run_batches(sim, ledger, &orders)).await.map(drop)
+    let batches = clients::run_batches(sim, ledger, &orders);
+    try_join4(owners, clerks, batches, clients::retire_places(sim)).await.map(drop)
 }
 
 async fn within(

@@ -70,6 +70,10 @@ impl Running {
         contents(&self.stdout)
     }
 
+    pub fn stderr(&self) -> String {
+        contents(&self.stderr)
+    }
+
     pub fn signal(&self, name: &str) {
         signal(name, self.child.id());
     }

@@ -13,4 +13,5 @@ mod night;
 mod overload;
 mod release;
 mod restarts;
+mod retire;
 mod tables;

@@ -41,6 +41,8 @@ pub async fn audit(sim: &Sim, ledger: &Ledger) -> Checked {
     let is_clean = |statuses: &[Status]| statuses.iter().all(|status| status.programs == 0);
     wait_until(sim, |statuses| is_at_rest(sim, statuses) && is_clean(statuses) && is_level(sim))
         .await;
+    sim.tell(format_args!("the audit waits for retired places to leave every disk"));
+    wait_until(sim, |_| sim.scenario.retiring.iter().all(|place| is_dropped(sim, *place))).await;
     Ok(())
 }
 
@@ -74,6 +76,15 @@ fn is_at_rest(sim: &Sim, statuses: &[Status]) -> bool {
         }
     }
     led_places == sim.places().len() && statuses.iter().all(|status| status.recovering == 0)
+}
+
+fn is_dropped(sim: &Sim, place: PlaceId) -> bool {
+    sim.nodes().into_iter().all(|node| {
+        let mut world = sim.world();
+        let host = world.host(node);
+        let is_in_memory = host.node().is_some_and(|node| node.replica(place).is_some());
+        !is_in_memory && !host.disk.durable.groups.contains_key(&place.into())
+    })
 }
 
 /// Every replica has all of its place's log on its disk.

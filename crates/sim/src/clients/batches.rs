@@ -62,5 +62,5 @@ async fn cancel_batch(sim: &Sim, ledger: &Ledger) -> Checked {
         require!(reply == Reply::Done, "a batch's cancel was answered with {reply:?}");
         Ok(())
     };
-    try_join_all(sim.places().into_iter().map(tell)).await.map(drop)
+    try_join_all(sim.scenario.map.place_ids().map(tell)).await.map(drop)
 }

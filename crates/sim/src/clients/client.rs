@@ -1,7 +1,9 @@
 //! A client that never gives up. It is often impatient, so that its requests are repeated at other
 //! nodes while the first copies are still under way.
 
-use waypoint_node::{NodeId, Request, Response};
+use std::sync::Arc;
+
+use waypoint_node::{ClusterMap, Edit, NodeId, Request, Response};
 use waypoint_place::{Command, PlaceId, Rejection, Reply};
 
 use crate::programs::Release;
@@ -45,6 +47,19 @@ impl<'a> Client<'a> {
                     self.node = self.random.pick(&self.sim.nodes());
                 }
                 (Some(response), _) => panic!("{command:?} was answered with {response:?}"),
+            }
+        }
+    }
+
+    pub async fn edit_map(&mut self, edit: Edit) -> Result<Arc<ClusterMap>, String> {
+        loop {
+            match self.ask(Request::EditMap(edit.clone())).await {
+                Some(Response::Map(map)) => return Ok(map),
+                None | Some(Response::Reply(Reply::Rejected(Rejection::Busy))) => {
+                    self.sim.sleep(self.random.millis(1..=100)).await;
+                    self.node = self.random.pick(&self.sim.nodes());
+                }
+                Some(response) => return Err(format!("{edit:?} was answered with {response:?}")),
             }
         }
     }

@@ -6,6 +6,7 @@ mod batches;
 mod clerk;
 mod client;
 mod owner;
+mod retirer;
 
 use std::cell::{Cell, RefCell, RefMut};
 use std::collections::BTreeMap;
@@ -19,6 +20,7 @@ pub use self::batches::run_batches;
 pub use self::clerk::clerk;
 pub use self::client::Client;
 pub use self::owner::{draw_orders, own};
+pub use self::retirer::retire_places;
 use crate::check::tickets::Tickets;
 use crate::check::{Checked, require};
 use crate::scenario::ROOMY;

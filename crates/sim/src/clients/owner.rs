@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures_util::future::try_join3;
 use serde_json::Value;
-use waypoint_place::{Command, LaunchKey, NewLaunch, Outcome, PlaceId, Reply, Terms};
+use waypoint_place::{Command, LaunchKey, NewLaunch, Outcome, PlaceId, Reply, Report, Terms};
 
 use super::batches::{CANCELLED_BATCH, KEPT_BATCH};
 use super::{Client, Ledger};
@@ -54,8 +54,10 @@ fn draw_order(
     version: u64,
 ) -> Order {
     let (workload, start) = (random.pick(&sim.scenario.workloads), random.pick(&sim.open_places()));
-    let (places, closed) = sim.scenario.place_names.split_at(sim.open_places().len());
-    let plan = workload(&mut Draw { random, places, closed: closed.first(), start });
+    let (lasting, retiring) = sim.scenario.place_names.split_at(sim.places().len());
+    let (places, closed) = lasting.split_at(sim.open_places().len());
+    let mut draw = Draw { random, places, closed: closed.first(), retiring, start };
+    let (plan, start) = (workload(&mut draw), draw.start);
     Order { home: sim.scenario.map.directory().home_of(&key), key, start, plan, due, version }
 }
 
@@ -158,6 +160,12 @@ fn judge(sim: &Sim, order: &Order, outcome: &Outcome, may_be_cancelled: bool) ->
         Err(kind) if kind == "Cancelled" => "launch: was cancelled",
         Err(_) => "launch: failed",
     });
+    let is_unborn = |report: &Report| report.failure.message.ends_with("refused it: retired");
+    if sim.scenario.retiring.contains(&order.start) && outcome.result.as_ref().is_err_and(|report| is_unborn(report)) {
+        sim.reach("launch: its first place had retired");
+        require!(outcome.output.is_empty(), "it was refused, and printed {}", outcome.output);
+        return Ok(());
+    }
     let Order { plan, version, .. } = order;
     let places = &sim.scenario.place_names;
     Launched { plan, version: *version, places, may_be_cancelled }.check(outcome)

@@ -41,9 +41,9 @@ async fn replace_disk(mut strike: Strike<'_>, contents: Stored) -> Checked {
 
 /// Of a place's three disks, only one at a time may be bad.
 fn is_within_the_fault_model(strike: &Strike<'_>) -> bool {
-    let places = strike.sim.scenario.map.places.iter();
-    places.filter(|place| place.replicas.contains(&strike.victim)).all(|place| {
-        let others = place.replicas.iter().filter(|node| **node != strike.victim);
+    let map = &strike.sim.scenario.map;
+    map.groups_at(strike.victim).all(|place| {
+        let others = map.replicas(place).iter().filter(|node| **node != strike.victim);
         others.filter(|node| !strike.sim.world().host(**node).disk.is_bad).count() >= 2
     })
 }

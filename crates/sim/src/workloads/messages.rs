@@ -1,6 +1,7 @@
 //! Agents that talk while they move. They check the order of what they hear themselves.
 
 use serde_json::json;
+use waypoint_place::PlaceId;
 
 use super::{Draw, Ending, Plan};
 use crate::programs::source;
@@ -31,5 +32,17 @@ pub fn servers(draw: &mut Draw<'_>) -> Plan {
         plan.marks(&format!("caller{number}"), "called", route);
     }
     plan.marks("server", "served", server_route.iter().cycle().take(calls));
+    plan
+}
+
+pub fn nomads(draw: &mut Draw<'_>) -> Plan {
+    let (town, anywhere) = (draw.place(), [draw.places, draw.retiring].concat());
+    draw.start = PlaceId(draw.random.below(anywhere.len()) as u32);
+    let mut routes = draw.routes(3, 8);
+    routes.iter_mut().flatten().for_each(|place| *place = draw.random.pick(&anywhere));
+    let arguments = json!([routes, draw.random.pick(&[0.0, 0.3, 2.0]), town]);
+    let ending = Ending::Returns(routes.iter().map(Vec::len).collect());
+    let mut plan = Plan::new(source!("nomads"), arguments, ending);
+    (0..routes.len()).for_each(|number| plan.marks(&format!("nomad{number}"), "settled", [&town]));
     plan
 }

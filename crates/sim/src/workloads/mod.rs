@@ -31,6 +31,9 @@ pub const ALL: &[Workload] = &[
     failures::endless,
 ];
 
+/// For runs in which places retire.
+pub const NOMADS: Workload = messages::nomads;
+
 /// One launch, and what it means.
 pub struct Plan {
     pub source: Source,
@@ -65,6 +68,9 @@ pub struct Draw<'a> {
     pub places: &'a [String],
     /// One more place, which is always full.
     pub closed: Option<&'a String>,
+    /// Further places, which may have retired at any time.
+    pub retiring: &'a [String],
+    /// A workload that can start at one of those may change it.
     pub start: PlaceId,
 }
 

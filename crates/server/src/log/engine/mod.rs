@@ -231,7 +231,8 @@ impl Log {
                 self.asked.remove(&group);
             }
             Write::PutBlob { key, .. } => self.set_size(self.blobs[&key], size_bytes),
-            Write::DropGroup { .. } | Write::DropBlob { .. } => {}
+            Write::DropGroup { group } => drop(self.asked.remove(&group)),
+            Write::DropBlob { .. } => {}
         }
     }
 
