@@ -93,7 +93,11 @@ impl Sim {
 
     /// Those that last to the end of the run.
     pub fn places(&self) -> Vec<PlaceId> {
-        self.scenario.map.place_ids().filter(|place| !self.scenario.retiring.contains(place)).collect()
+        self.scenario
+            .map
+            .place_ids()
+            .filter(|place| !self.scenario.retiring.contains(place))
+            .collect()
     }
 
     pub fn open_places(&self) -> Vec<PlaceId> {

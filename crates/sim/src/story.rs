@@ -37,8 +37,7 @@ pub async fn tell(sim: &Sim) -> Checked {
         Either::Left((storm, _)) => {
             storm?;
             let open = [sim.open_places(), scenario.retiring.clone()].concat();
-            let reopen =
-                join_all(open.into_iter().map(|at| clients::keep_open(sim, at)));
+            let reopen = join_all(open.into_iter().map(|at| clients::keep_open(sim, at)));
             if let Either::Left((worked, _)) =
                 select(pin!(within(sim, FINISH_WITHIN, "the work", work)), pin!(reopen)).await
             {

@@ -51,7 +51,12 @@ def main(_):
 const PAIRS: usize = 60;
 
 fn place_names(cluster: &Cluster) -> Vec<Value> {
-    cluster.status()["places"].as_array().unwrap().iter().map(|place| place["name"].clone()).collect()
+    cluster.status()["places"]
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(|place| place["name"].clone())
+        .collect()
 }
 
 fn wait_for_more_rounds(cluster: &Cluster) {
@@ -158,13 +163,13 @@ fn its_replicas_memory_and_disk_are_freed() {
     let row = |key| format!(r#"{{"place": "depot-1", "key": "{key}", "value": "{}"}}"#, noise());
     let rows: String = (0..ROWS_BYTES >> 16).map(|key| row(key) + "\n").collect();
     cluster.run(&["table", "load", "inventory"], &rows).succeeds();
-    let growth = |node: usize| [0, 1].map(|kind| used(node)[kind].saturating_sub(empty[node][kind]));
+    let growth =
+        |node: usize| [0, 1].map(|kind| used(node)[kind].saturating_sub(empty[node][kind]));
     let growths = || (0..3).flat_map(growth);
     wait_until("every replica has the rows", || growths().all(|bytes| bytes > ROWS_BYTES / 2));
     eprintln!("disk and memory gained, by node: {:?}", [0, 1, 2].map(growth));
 
     cluster.run(&["place", "retire", "depot-1", "--drop-tables"], "").succeeds();
-    let mut n = 0;
-    wait_until("they are freed", || { n+=1; if n % 100 == 0 { eprintln!("{:?}", [0, 1, 2].map(growth)); } growths().all(|bytes| bytes < ROWS_BYTES / 2)});
+    wait_until("they are freed", || growths().all(|bytes| bytes < ROWS_BYTES / 2));
     eprintln!("and afterwards: {:?}", [0, 1, 2].map(growth));
 }

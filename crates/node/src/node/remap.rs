@@ -139,6 +139,9 @@ impl Node {
         if version > self.shared.map.version && self.chores.next_ask_at <= now {
             self.chores.next_ask_at = now + self.shared.settings.search_interval;
             self.shared.peers.send(from, Item::WantMap);
+        } else if version < self.shared.map.version {
+            // It may be a neighbour only by its old map, and then nothing else is ever sent to it.
+            self.shared.peers.greet(from);
         }
     }
 

@@ -18,7 +18,7 @@ pub async fn retire(call: Call, Path(name): Path<String>, mut body: Payload) -> 
     let place = call.place(&name)?;
     let map = call.edit_map(Edit::Nothing).await?;
     if map.standing(place) == Some(Standing::Open) {
-        let rows = inspect(&call, place).await?.rows;
+        let rows = occupancy(&call, place, Command::Inspect).await?.rows;
         if rows > 0 && !drop_tables {
             let message = format!("the tables of {name} hold rows ({rows}), so it stays open");
             return Err(Problem::new(Code::HoldsRows, message).into());
@@ -39,7 +39,9 @@ async fn progress(call: &Call, map: &ClusterMap, place: PlaceId) -> Result<Retir
         let successor = directory.name(handover.successor).to_owned();
         return Ok(Retirement::HandingOver { successor });
     }
-    let Occupancy { agents, servers, rows, launches } = inspect(call, place).await?;
+    // The steward closes it too, but may be busy with another place's handover.
+    let Occupancy { agents, servers, rows, launches } =
+        occupancy(call, place, Command::Close).await?;
     if agents + servers == 0 && rows > 0 && !map.places[place.0 as usize].drops_tables {
         let name = directory.name(place);
         let message = format!("{name} refuses arrivals, but its tables have gained rows ({rows})");
@@ -49,8 +51,8 @@ async fn progress(call: &Call, map: &ClusterMap, place: PlaceId) -> Result<Retir
     Ok(Retirement::Occupied { agents, servers, launches })
 }
 
-async fn inspect(call: &Call, place: PlaceId) -> Result<Occupancy, Problem> {
-    match call.ask(place, Command::Inspect).await {
+async fn occupancy(call: &Call, place: PlaceId, command: Command) -> Result<Occupancy, Problem> {
+    match call.ask(place, command).await {
         Ok(Reply::Occupancy(occupancy)) => Ok(occupancy),
         Ok(_) => Err(unexpected()),
         // The map has moved on since it was read, and the next request will see that.

@@ -161,7 +161,9 @@ fn judge(sim: &Sim, order: &Order, outcome: &Outcome, may_be_cancelled: bool) ->
         Err(_) => "launch: failed",
     });
     let is_unborn = |report: &Report| report.failure.message.ends_with("refused it: retired");
-    if sim.scenario.retiring.contains(&order.start) && outcome.result.as_ref().is_err_and(|report| is_unborn(report)) {
+    if sim.scenario.retiring.contains(&order.start)
+        && outcome.result.as_ref().is_err_and(|report| is_unborn(report))
+    {
         sim.reach("launch: its first place had retired");
         require!(outcome.output.is_empty(), "it was refused, and printed {}", outcome.output);
         return Ok(());
