@@ -78,11 +78,16 @@ impl Throwaway {
 
     /// Starts a node on whatever data it has, unless it is running.
     pub fn start_node(&mut self, node: usize) -> Result<(), Error> {
+        self.start_node_in(node, &self.directory.clone())
+    }
+
+    /// The same, from a copy of the cluster's directory, which may give other addresses.
+    pub fn start_node_in(&mut self, node: usize, directory: &Path) -> Result<(), Error> {
         let slot = self.nodes.get_mut(node).ok_or(Error::NoSuchNode(node))?;
         if slot.is_none() {
             let token: Stdio = self.sweeper.token().map_err(cannot("copy a pipe"))?;
             let (name, group) = (format!("n{node}"), self.sweeper.group());
-            *slot = Some(Serve::spawn(&self.binary, &self.directory, &name, group, token)?);
+            *slot = Some(Serve::spawn(&self.binary, directory, &name, group, token)?);
         }
         Ok(())
     }

@@ -1,0 +1,27 @@
+//! A short run of the fault harness. Its history must pass, and must fail once it is doctored.
+
+mod doctored;
+
+use std::time::Duration;
+
+use waypoint_harness::check::check;
+use waypoint_harness::faults::Kind;
+use waypoint_harness::{Options, Target, history, run};
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_history_under_faults_keeps_every_promise_and_a_doctored_one_does_not() {
+    let target = Target::Own {
+        binary: env!("CARGO_BIN_EXE_waypoint").into(),
+        nodes: 3,
+        places: 5,
+        faults: vec![Kind::Pause, Kind::Mute, Kind::KillAll, Kind::Wipe, Kind::RollBack],
+    };
+    let options = Options { target, seed: 1, duration: Duration::ZERO, owners: 20, clerks: 8 };
+    let path = std::path::Path::new(env!("CARGO_TARGET_TMPDIR")).join("faults.jsonl");
+    run(&options, &path).await.unwrap();
+
+    let history = history::read(&path).unwrap();
+    let report = check(&history).unwrap();
+    assert!(report.violations.is_empty(), "{report}\nThe history is in {}", path.display());
+    doctored::each_is_caught(&history);
+}

@@ -1,0 +1,200 @@
+//! Holds a history against the promises of `docs/guarantees.md`.
+//!
+//! This module pairs calls with their answers. `launches` then judges each launch by its plan, and
+//! draws from its output the writes that it made. `cells` looks for one order of those and the
+//! clerks' operations, and `doubt` times the hops that a fault held up.
+
+mod cells;
+mod doubt;
+mod launches;
+mod relay;
+mod tour;
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use anyhow::{Result, bail};
+use serde::Serialize;
+use waypoint_client::api::PlaceStatus;
+
+use self::cells::Access;
+use self::launches::{Attempt, Launch};
+use crate::history::{Entry, Event, Reply, Request};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Promise {
+    /// Every call gets its answer, and no node dies by itself.
+    Progress,
+    /// An acknowledged launch has one outcome, the same for every reader at every time.
+    OneOutcome,
+    FirstLaunchWins,
+    /// The outcome is one that the source allows.
+    Meaning,
+    /// An agent is where its verdict says, and only a full place refuses it.
+    Verdicts,
+    Output,
+    /// Each write applies once, and is never lost.
+    EffectsOnce,
+    Linearizable,
+    Messages,
+    Calls,
+    NothingLeft,
+    DoubtResolves,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Violation {
+    pub promise: Promise,
+    pub detail: String,
+}
+
+#[derive(Debug, Default, Serialize)]
+pub struct Report {
+    /// How much of each thing was checked: a run in which nothing happened proves nothing.
+    pub counts: BTreeMap<&'static str, u64>,
+    /// For each healing that found hops under way, how long the last of them took from then.
+    pub doubt_ms: Vec<u64>,
+    pub longest_hop_ms: u64,
+    pub violations: Vec<Violation>,
+}
+
+/// What the history says, sorted by what it is about.
+#[derive(Default)]
+struct Evidence<'a> {
+    launches: BTreeMap<&'a str, Launch<'a>>,
+    accesses: Vec<Access>,
+    /// When each `go` was called, and when it returned.
+    hops: Vec<Span>,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Span {
+    from_us: u64,
+    to_us: u64,
+}
+
+pub fn check(history: &[Entry]) -> Result<Report> {
+    let Some(Entry { event: Event::Began { places, .. }, .. }) = history.first() else {
+        bail!("this is not a history: it has no beginning");
+    };
+    let mut report = Report::default();
+    let Evidence { launches, mut accesses, mut hops } = gather(history, &mut report);
+    for (id, launch) in &launches {
+        launch.check(id, places, &mut accesses, &mut hops, &mut report);
+    }
+    cells::check(&accesses, &mut report);
+    doubt::check(history, &hops, &mut report);
+    check_ending(history, &mut report);
+    Ok(report)
+}
+
+fn gather<'a>(history: &'a [Entry], report: &mut Report) -> Evidence<'a> {
+    let (mut evidence, mut open) = (Evidence::default(), BTreeMap::new());
+    for Entry { at_us, event } in history {
+        match event {
+            Event::Asked { call, request } => drop(open.insert(call, (*at_us, request))),
+            Event::Answered { call, reply } => match open.remove(call) {
+                Some((from_us, request)) => {
+                    evidence.add_call(Span { from_us, to_us: *at_us }, request, reply, report);
+                }
+                None => report.breach(Promise::Progress, format!("call {call} was never made")),
+            },
+            Event::Listed { listing, outcome } => {
+                evidence.launch(&outcome.id).listed.push((*listing, outcome));
+            }
+            Event::Fault(_) => report.count("faults", 1),
+            Event::Trouble(trouble) => report.breach(Promise::Progress, trouble.clone()),
+            Event::Began { .. } | Event::Healed | Event::Ended(_) => {}
+        }
+    }
+    for (call, (_, request)) in open {
+        report.breach(Promise::Progress, format!("call {call} was never answered: {request:?}"));
+    }
+    evidence
+}
+
+impl<'a> Evidence<'a> {
+    fn add_call(
+        &mut self,
+        span: Span,
+        request: &'a Request,
+        reply: &'a Reply,
+        report: &mut Report,
+    ) {
+        match (request, reply) {
+            (Request::Launch(plan), Reply::Done) => {
+                self.launch(&plan.id).attempts.push(Attempt { span, plan });
+            }
+            (Request::Follow { id }, Reply::Followed { output, outcome }) => {
+                self.launch(id).followed = Some((span.to_us, output, outcome));
+            }
+            (Request::Cancel { id }, Reply::Done) => self.launch(id).is_cancelled = true,
+            (Request::Read { cell }, Reply::Found(found)) => {
+                report.count("client_reads", 1);
+                self.accesses.push(Access::new(cell.clone(), found.clone(), None, span));
+            }
+            (Request::Write { cell, tag }, Reply::Found(found)) => {
+                report.count("client_writes", 1);
+                let tag = Some(tag.clone());
+                self.accesses.push(Access::new(cell.clone(), found.clone(), tag, span));
+            }
+            (Request::SetCapacity { .. }, Reply::Done) => {}
+            _ => report.breach(Promise::Progress, format!("{reply:?} in answer to {request:?}")),
+        }
+    }
+
+    fn launch(&mut self, id: &'a str) -> &mut Launch<'a> {
+        self.launches.entry(id).or_default()
+    }
+}
+
+fn check_ending(history: &[Entry], report: &mut Report) {
+    let status = history.iter().rev().find_map(|entry| match &entry.event {
+        Event::Ended(status) => Some(status),
+        _ => None,
+    });
+    let Some(status) = status else {
+        return report.breach(Promise::Progress, "the run did not reach its end".to_owned());
+    };
+    for place in status.places.iter().filter(|place| !is_empty(place)) {
+        report.breach(Promise::NothingLeft, format!("{place:?}"));
+    }
+}
+
+pub(crate) fn is_empty(place: &PlaceStatus) -> bool {
+    let PlaceStatus { agents, in_doubt, mailboxes, servers, launches_running, .. } = *place;
+    [agents, in_doubt, mailboxes, servers, launches_running] == [Some(0); 5]
+}
+
+impl Report {
+    fn breach(&mut self, promise: Promise, detail: String) {
+        self.violations.push(Violation { promise, detail });
+    }
+
+    fn count(&mut self, what: &'static str, more: usize) {
+        *self.counts.entry(what).or_default() += more as u64;
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        /// One fault in the system tends to show many times.
+        const SHOWN_PER_PROMISE_MAX: usize = 3;
+        let mut by_promise: BTreeMap<Promise, Vec<&str>> = BTreeMap::new();
+        for Violation { promise, detail } in &self.violations {
+            by_promise.entry(*promise).or_default().push(detail);
+        }
+        for (promise, details) in by_promise {
+            writeln!(out, "{promise:?} is broken {} times:", details.len())?;
+            for detail in details.iter().take(SHOWN_PER_PROMISE_MAX) {
+                writeln!(out, "  {detail}")?;
+            }
+        }
+        let counts: Vec<_> = self.counts.iter().map(|(what, n)| format!("{n} {what}")).collect();
+        writeln!(out, "checked: {}", counts.join(", "))?;
+        writeln!(out, "from each healing to its last hop in doubt, ms: {:?}", self.doubt_ms)?;
+        writeln!(out, "longest hop, faults included: {} ms", self.longest_hop_ms)?;
+        write!(out, "violations: {}", self.violations.len())
+    }
+}

@@ -1,0 +1,164 @@
+//! The faults, in episodes: up to three that overlap, then healing, then a calm.
+//!
+//! An episode spoils at most one disk, and the calm lasts until no replica is recovering, so the run
+//! stays inside the fault model. It also lasts until every call from before the healing has been
+//! answered, so that the next episode cannot hide something that is stuck.
+
+mod link;
+mod rig;
+
+use anyhow::{Result, ensure};
+use fastrand::Rng;
+use tokio::time::Instant;
+
+use self::link::Condition;
+pub(crate) use self::rig::Rig;
+use crate::history::Event;
+use crate::run::{PATIENCE, Stage, pause_ms};
+
+const OVERLAP_MAX: usize = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
+pub enum Kind {
+    Kill,
+    KillAll,
+    /// A kill, and a start at once.
+    Restart,
+    Pause,
+    PauseAll,
+    /// One node from all the others.
+    Isolate,
+    /// One node hears and is not heard.
+    Mute,
+    /// One node is heard and does not hear.
+    Deafen,
+    /// Each link, one way, by the toss of a coin.
+    Shred,
+    CutAll,
+    Wipe,
+    RollBack,
+    Damage,
+}
+
+impl Kind {
+    fn spoils_a_disk(self) -> bool {
+        matches!(self, Kind::Wipe | Kind::RollBack | Kind::Damage)
+    }
+}
+
+pub(crate) struct Nemesis {
+    pub rig: Rig,
+    kinds: Vec<Kind>,
+    /// Faults are dealt like cards, so that each has its turn even in a short run.
+    deck: Vec<Kind>,
+    rng: Rng,
+}
+
+impl Nemesis {
+    pub fn new(rig: Rig, kinds: &[Kind], rng: Rng) -> Nemesis {
+        Nemesis { rig, kinds: kinds.to_vec(), deck: Vec::new(), rng }
+    }
+
+    /// Goes on past `until` if some kind of fault has not had its turn.
+    pub async fn rage(&mut self, stage: &Stage, until: Instant) -> Result<()> {
+        let mut struck = 0;
+        while Instant::now() < until || struck < self.kinds.len() {
+            pause_ms(self.rng.u64(300..1200)).await;
+            for kind in self.deal() {
+                self.strike(stage, kind).await?;
+                struck += 1;
+                pause_ms(self.rng.u64(..600)).await;
+            }
+            // Mostly about as long as an election, and sometimes past every timeout.
+            let longest_ms = if self.rng.u32(..5) == 0 { 12_000 } else { 3000 };
+            pause_ms(self.rng.u64(..longest_ms)).await;
+            self.heal(stage).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn restart_all(&mut self, stage: &Stage) -> Result<()> {
+        self.strike(stage, Kind::KillAll).await?;
+        self.heal(stage).await
+    }
+
+    fn deal(&mut self) -> Vec<Kind> {
+        if self.deck.is_empty() {
+            self.deck.clone_from(&self.kinds);
+            self.rng.shuffle(&mut self.deck);
+        }
+        let mut hand: Vec<Kind> = Vec::new();
+        for _ in 0..self.rng.usize(1..=OVERLAP_MAX) {
+            let has_bad_disk = hand.iter().any(|kind| kind.spoils_a_disk());
+            hand.extend(self.deck.pop_if(|kind| !(has_bad_disk && kind.spoils_a_disk())));
+        }
+        hand
+    }
+
+    async fn strike(&mut self, stage: &Stage, kind: Kind) -> Result<()> {
+        let nodes = self.rig.cluster.node_count();
+        let node = self.rng.usize(..nodes);
+        let how = if self.rng.bool() { Condition::Silent } else { Condition::Broken };
+        let coins: Vec<bool> = (0..nodes * nodes).map(|_| self.rng.bool()).collect();
+        stage.recorder.note(Event::Fault(match kind {
+            Kind::KillAll | Kind::PauseAll => format!("{kind:?}"),
+            Kind::Shred | Kind::CutAll => format!("{kind:?} {how:?}"),
+            Kind::Isolate | Kind::Mute | Kind::Deafen => format!("{kind:?} n{node} {how:?}"),
+            _ => format!("{kind:?} n{node}"),
+        }));
+        let rig = &mut self.rig;
+        match kind {
+            Kind::Kill => rig.cluster.kill(node)?,
+            Kind::KillAll => rig.cluster.kill_all()?,
+            Kind::Pause => rig.cluster.pause(node)?,
+            Kind::PauseAll => (0..nodes).try_for_each(|node| rig.cluster.pause(node))?,
+            Kind::Isolate => rig.cut(how, |from, to| from == node || to == node),
+            Kind::Mute => rig.cut(how, |from, _| from == node),
+            Kind::Deafen => rig.cut(how, |_, to| to == node),
+            Kind::Shred => rig.cut(how, |from, to| coins[from * nodes + to]),
+            Kind::CutAll => rig.cut(how, |_, _| true),
+            Kind::Restart | Kind::Wipe | Kind::RollBack | Kind::Damage => {
+                self.restart(node, kind).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn restart(&mut self, node: usize, kind: Kind) -> Result<()> {
+        let takes_backup = self.rng.bool() || !self.rig.has_backup(node);
+        if kind == Kind::RollBack && takes_backup {
+            self.rig.cluster.kill(node)?;
+            self.rig.back_up(node)?;
+            self.rig.start_node(node)?;
+            pause_ms(2000).await;
+        }
+        self.rig.cluster.kill(node)?;
+        match kind {
+            Kind::Wipe => self.rig.wipe(node)?,
+            Kind::RollBack => self.rig.roll_back(node)?,
+            Kind::Damage => self.rig.damage(node, &mut self.rng)?,
+            _ => {}
+        }
+        self.rig.start_node(node)
+    }
+
+    async fn heal(&mut self, stage: &Stage) -> Result<()> {
+        self.rig.heal()?;
+        let healed_us = stage.recorder.note(Event::Healed);
+        let deadline = Instant::now() + PATIENCE;
+        loop {
+            self.rig.cluster.check()?;
+            let status = stage.client.status().await?;
+            let has_recovered = status.nodes.iter().all(|node| node.recovering == Some(0));
+            if has_recovered && stage.recorder.has_answered_all_before(healed_us) {
+                return Ok(());
+            }
+            ensure!(
+                Instant::now() < deadline,
+                "still stuck {PATIENCE:?} after healing: {}",
+                serde_json::to_string(&status)?
+            );
+            pause_ms(100).await;
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! The clients that launch agents, one after another, and follow each to its end.
+//!
+//! They are awkward on purpose. Some launch a rival under the same id at the same time, or later,
+//! or after the end; some cancel.
+
+use std::sync::Arc;
+
+use anyhow::{Context, bail};
+use fastrand::Rng;
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
+use waypoint_client::api::{Json, Launch, Limits, Outcome};
+
+use crate::history::{Event, Listing, Reply, Request};
+use crate::plan::{Finish, Job, Plan, Tour};
+use crate::run::{Stage, pause_ms};
+
+pub async fn work(stage: Arc<Stage>, number: usize, mut rng: Rng) {
+    for serial in (0u64..).take_while(|_| stage.is_open()) {
+        let plan = stage.places.draw_plan(format!("{number}-{serial}"), &mut rng);
+        let rival = |variant| launch(&stage, Plan { variant, ..plan.clone() });
+        let [at_once, meanwhile, afterwards] = [(); 3].map(|()| rng.u32(..8) == 0);
+        let cancel_after_ms = draw_cancel(&plan, &mut rng);
+
+        tokio::join!(rival(0), only_if(at_once, rival(1)));
+        let cancelling = cancel(&stage, &plan.id, cancel_after_ms.unwrap_or(0));
+        tokio::join!(
+            follow(&stage, &plan.id),
+            only_if(meanwhile, rival(2)),
+            only_if(cancel_after_ms.is_some(), cancelling),
+        );
+        only_if(afterwards, rival(3)).await;
+        pause_ms(rng.u64(..300)).await;
+    }
+}
+
+pub async fn list(
+    stage: Arc<Stage>,
+    listing: Listing,
+    mut outcomes: impl Stream<Item = waypoint_client::Result<Outcome>> + Unpin,
+) {
+    while let Some(outcome) = outcomes.next().await {
+        stage.recorder.note(match outcome {
+            Ok(outcome) => Event::Listed { listing, outcome: Box::new(outcome) },
+            Err(error) => Event::Trouble(format!("cannot list the results: {error}")),
+        });
+    }
+}
+
+fn draw_cancel(plan: &Plan, rng: &mut Rng) -> Option<u64> {
+    let lingers = matches!(plan.job, Job::Tour(Tour { finish: Finish::Linger, .. }));
+    (lingers || rng.u32(..12) == 0).then(|| rng.u64(..150))
+}
+
+async fn only_if(condition: bool, work: impl Future<Output = ()>) {
+    if condition {
+        work.await;
+    }
+}
+
+async fn launch(stage: &Stage, plan: Plan) {
+    let sending = async {
+        let args = Json::of(&(&stage.name, &plan))?;
+        let lines = stream::iter([Launch { id: plan.id.clone(), place: plan.start.clone(), args }]);
+        let mut acks = stage.client.launch(&stage.program, &stage.name, Limits::default(), lines);
+        acks.try_next().await?.context("the launch was never acknowledged")?;
+        Ok(Reply::Done)
+    };
+    stage.recorder.call(Request::Launch(plan.clone()), sending).await;
+}
+
+async fn follow(stage: &Stage, id: &str) {
+    let sending = async {
+        let (mut news, mut output) = (stage.client.follow(&stage.name, id), String::new());
+        while let Some(progress) = news.try_next().await? {
+            output += &progress.output;
+            if let Some(outcome) = progress.outcome {
+                return Ok(Reply::Followed { output, outcome: Box::new(outcome) });
+            }
+        }
+        bail!("the news ended without an outcome")
+    };
+    stage.recorder.call(Request::Follow { id: id.to_owned() }, sending).await;
+}
+
+async fn cancel(stage: &Stage, id: &str, after_ms: u64) {
+    pause_ms(after_ms).await;
+    let sending = async {
+        stage.client.cancel(&stage.name, Some(id)).await?;
+        Ok(Reply::Done)
+    };
+    stage.recorder.call(Request::Cancel { id: id.to_owned() }, sending).await;
+}

@@ -1,0 +1,179 @@
+//! One run from start to finish: set the stage, load it under faults, let it drain, and read
+//! everything back.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, bail};
+use fastrand::Rng;
+use tokio::sync::oneshot;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+use waypoint_client::api::Status;
+use waypoint_client::{Client, Program};
+use waypoint_compiler::Sources;
+use waypoint_machine::Budget;
+
+use crate::check::is_empty;
+use crate::faults::{Kind, Nemesis, Rig};
+use crate::history::{Event, Listing, Recorder};
+use crate::plan::Places;
+use crate::{clerk, owner};
+
+/// How long a cluster without faults may take to do anything, before it counts as stuck.
+pub(crate) const PATIENCE: Duration = Duration::from_secs(90);
+
+pub struct Options {
+    pub target: Target,
+    pub seed: u64,
+    pub duration: Duration,
+    /// Each has one launch under way.
+    pub owners: usize,
+    pub clerks: usize,
+}
+
+pub enum Target {
+    /// A throwaway cluster, and the faults to draw from.
+    Own { binary: PathBuf, nodes: usize, places: usize, faults: Vec<Kind> },
+    /// The directory of a cluster that has no other users. Its faults are someone else's business.
+    Named(PathBuf),
+}
+
+/// What all the clients share.
+pub(crate) struct Stage {
+    pub client: Client,
+    pub recorder: Recorder,
+    pub program: Program,
+    pub places: Places,
+    /// Of both the batch and the table, which are new on each run.
+    pub name: String,
+    is_closing: AtomicBool,
+}
+
+/// Writes a history to `path`. What the cluster does wrong goes in there, and is no error here.
+pub async fn run(options: &Options, path: &Path) -> Result<()> {
+    let mut rng = Rng::with_seed(options.seed);
+    let (directory, mut nemesis) = match &options.target {
+        Target::Named(directory) => (directory.clone(), None),
+        Target::Own { binary, nodes, places, faults } => {
+            let rig = Rig::start(binary, *nodes, *places).await?;
+            (rig.directory().to_owned(), Some(Nemesis::new(rig, faults, rng.fork())))
+        }
+    };
+    let setting = timeout(PATIENCE, Stage::set(&directory, options.seed, path));
+    let stage = Arc::new(setting.await.context("the cluster does not serve")??);
+
+    if let Err(trouble) = perform(&stage, options, nemesis.as_mut(), rng).await {
+        stage.recorder.note(Event::Trouble(format!("{trouble:#}")));
+    }
+    if let Some(nemesis) = &nemesis {
+        nemesis.rig.save_logs(&path.with_extension("log"))?;
+    }
+    stage.recorder.flush()
+}
+
+async fn perform(
+    stage: &Arc<Stage>,
+    options: &Options,
+    mut nemesis: Option<&mut Nemesis>,
+    mut rng: Rng,
+) -> Result<()> {
+    let before = stage.client.status().await?;
+    let closing = clerk::set_capacity(stage, &stage.places.closed, 0);
+    timeout(PATIENCE, closing).await.context("a capacity could not be set")?;
+
+    let (mut clients, mut lister) = (start_clients(stage, options, &mut rng), JoinSet::new());
+    let (launched, launching) = oneshot::channel::<()>();
+    let outcomes = stage.client.results_while(&stage.name, async { drop(launching.await) });
+    lister.spawn(owner::list(stage.clone(), Listing::DuringFaults, outcomes));
+
+    let until = Instant::now() + options.duration;
+    match &mut nemesis {
+        Some(nemesis) => nemesis.rage(stage, until).await?,
+        None => sleep_until(until).await,
+    }
+    stage.is_closing.store(true, Ordering::Relaxed);
+    drain(&mut clients).await?;
+    drop(launched);
+    drain(&mut lister).await?;
+
+    // Whatever was confirmed must now come from the disks.
+    if let Some(nemesis) = &mut nemesis {
+        nemesis.restart_all(stage).await?;
+    }
+    timeout(PATIENCE, read_back(stage, &before)).await.context("the last reads did not end")?
+}
+
+fn start_clients(stage: &Arc<Stage>, options: &Options, rng: &mut Rng) -> JoinSet<()> {
+    let mut clients = JoinSet::new();
+    for number in 0..options.owners {
+        clients.spawn(owner::work(stage.clone(), number, rng.fork()));
+    }
+    for number in 0..options.clerks {
+        clients.spawn(clerk::work(stage.clone(), number, rng.fork()));
+    }
+    clients.spawn(clerk::open_and_close(stage.clone(), rng.fork()));
+    clients
+}
+
+async fn drain(clients: &mut JoinSet<()>) -> Result<()> {
+    while let Some(ended) = timeout(PATIENCE, clients.join_next()).await.context("stuck clients")? {
+        ended?;
+    }
+    Ok(())
+}
+
+async fn read_back(stage: &Arc<Stage>, before: &Status) -> Result<()> {
+    owner::list(stage.clone(), Listing::Afterwards, stage.client.results(&stage.name, true)).await;
+    for cell in stage.places.cells() {
+        clerk::read(stage, &cell).await;
+    }
+    for place in [&stage.places.fickle, &stage.places.closed] {
+        let old = before.places.iter().find(|old| old.name == *place).and_then(|old| old.capacity);
+        clerk::set_capacity(stage, place, old.unwrap_or(clerk::AMPLE_CAPACITY)).await;
+    }
+    // A launch's mailboxes and servers are freed only after its outcome is known.
+    let deadline = Instant::now() + PATIENCE / 3;
+    loop {
+        let status = stage.client.status().await?;
+        if status.places.iter().all(is_empty) || Instant::now() > deadline {
+            stage.recorder.note(Event::Ended(status));
+            return Ok(());
+        }
+        pause_ms(100).await;
+    }
+}
+
+impl Stage {
+    async fn set(directory: &Path, seed: u64, path: &Path) -> Result<Stage> {
+        let client = Client::connect(directory).await?;
+        let mut open = client.open_places().await;
+        let (Some(closed), Some(fickle), 2..) = (open.pop(), open.pop(), open.len()) else {
+            bail!("the harness needs a cluster of at least 4 places");
+        };
+        let places = Places { open, fickle, closed };
+        let name = format!("harness-{}", SystemTime::UNIX_EPOCH.elapsed()?.as_millis());
+
+        let sources = Sources::single("agent.py", include_str!("../agent.py"));
+        let built = waypoint_compiler::build(&sources, Budget::default());
+        let modules = built.map_err(|error| anyhow::anyhow!("{error}"))?.modules;
+        client.wait_for_service().await?;
+        client.create_table(&name).await?;
+        let program = client.put_program(&modules).await?;
+
+        let recorder = Recorder::create(path)?;
+        recorder.note(Event::Began { seed, batch: name.clone(), places: places.clone() });
+        Ok(Stage { client, recorder, program, places, name, is_closing: AtomicBool::new(false) })
+    }
+
+    /// Whether clients should begin more work.
+    pub fn is_open(&self) -> bool {
+        !self.is_closing.load(Ordering::Relaxed)
+    }
+}
+
+pub(crate) async fn pause_ms(milliseconds: u64) {
+    sleep(Duration::from_millis(milliseconds)).await;
+}
