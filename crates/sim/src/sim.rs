@@ -40,6 +40,8 @@ impl Sim {
     pub fn new(seed: u64, detail: Detail) -> Sim {
         let mut random = Random::new(seed);
         let mut scenario = Scenario::draw(&mut random);
+        let later = crate::workloads::LATER.iter().filter(|(seeds, _)| seeds.contains(&seed));
+        scenario.workloads.extend(later.map(|(_, workload)| workload));
         if (seed / SEEDS_PER_MOOD) % 2 == 1 {
             scenario.whip_into_frenzy();
         }

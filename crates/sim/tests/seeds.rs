@@ -7,6 +7,7 @@ use waypoint_sim::{Detail, run, survey};
 const ORDINARY_SEEDS: Range<u64> = 0..50;
 const FRENZIED_SEEDS: Range<u64> = 1000..1015;
 const RETIRING_SEEDS: Range<u64> = 2_000_000..2_000_020;
+const LATER_SEEDS: Range<u64> = 2000..2010;
 const THREADS: usize = 2;
 
 fn require_no_violation(seeds: impl Iterator<Item = u64> + Send) {
@@ -19,6 +20,7 @@ fn require_no_violation(seeds: impl Iterator<Item = u64> + Send) {
 #[test]
 fn the_first_seeds_keep_every_promise() {
     require_no_violation(ORDINARY_SEEDS.chain(FRENZIED_SEEDS).chain(RETIRING_SEEDS));
+    require_no_violation(LATER_SEEDS);
 }
 
 #[test]

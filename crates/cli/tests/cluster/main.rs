@@ -6,12 +6,16 @@
 mod agents;
 mod bad_input;
 mod batches;
+mod costs;
 mod doubt;
+mod examples;
 mod harness;
 mod lifetime;
 mod night;
 mod overload;
+mod references;
 mod release;
 mod restarts;
 mod retire;
+mod storm;
 mod tables;

@@ -45,6 +45,10 @@ pub struct Totals {
     pub code_fetches: Option<u64>,
     pub code_bytes: Option<u64>,
     pub steps: Option<u64>,
+    /// What places have sent each other apart from agents: messages, calls, replies and results.
+    pub letters: Option<u64>,
+    /// Entries proposed to the places' logs.
+    pub records: Option<u64>,
     pub elections: Option<u64>,
     pub snapshots: Option<u64>,
 }
@@ -124,6 +128,8 @@ impl Totals {
             code_fetches: sum(|counters| counters.code_fetches),
             code_bytes: sum(|counters| counters.code_bytes),
             steps: sum(|counters| counters.steps),
+            letters: sum(|counters| counters.letters),
+            records: sum(|counters| counters.records),
             elections: sum(|counters| counters.elections),
             snapshots: sum(|counters| counters.snapshots_installed),
         }

@@ -132,3 +132,20 @@ fn a_step_that_one_costly_operation_makes_long_is_not_failed() {
     let source = "def main():\n    return len(sorted(('ab' * 3_000_000).split('b', 1000)))\n";
     assert_eq!(result(&World::run(Limits::default(), source)), json!(1001));
 }
+
+#[test]
+fn an_offer_holds_nothing_of_the_caller() {
+    let mut world = World::new();
+    let source = "
+from waypoint import randbytes
+def main():
+    kept = randbytes(1 << 20)
+    agent(travel, 'b').join()
+    return len(kept)
+";
+    world.launch(Limits::default(), source);
+    let offer = world.intercept(A, B);
+    assert!((1..1024).contains(&offer.cargo_bytes()), "{} bytes", offer.cargo_bytes());
+    world.deliver(&offer);
+    assert_eq!(result(&world.finish()), json!(1 << 20));
+}

@@ -46,3 +46,16 @@ pub fn nomads(draw: &mut Draw<'_>) -> Plan {
     (0..routes.len()).for_each(|number| plan.marks(&format!("nomad{number}"), "settled", [&town]));
     plan
 }
+
+pub fn relay(draw: &mut Draw<'_>) -> Plan {
+    let (routes, own_route) = (draw.routes(4, 3), draw.route(3));
+    let numbers = Vec::from_iter(1..=routes.iter().map(Vec::len).sum());
+    let ending = Ending::Returns(json!([numbers, numbers]));
+    let mut plan = Plan::new(source!("relay"), json!([routes, own_route]), ending);
+    plan.marks("main", "untangled", [&draw.start()]);
+    for (number, route) in routes.iter().enumerate() {
+        plan.marks(&format!("runner{number}"), "ran", route);
+    }
+    plan.marks("listener", "received", own_route.iter().cycle().take(numbers.len()));
+    plan
+}

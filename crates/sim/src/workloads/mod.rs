@@ -1,13 +1,14 @@
 //! What is launched. A workload draws arguments for one of the programs in `agents/`, and works out
 //! from the language's rules alone what the run must leave behind.
 //!
-//! To add one, write its agent and a function that returns a [`Plan`], and list it in [`ALL`].
+//! To add one, write its agent and a function that returns a [`Plan`], and list it in [`LATER`].
 
 mod failures;
 mod messages;
 mod travel;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use serde_json::Value;
 use waypoint_place::{Limits, PlaceId};
@@ -33,6 +34,10 @@ pub const ALL: &[Workload] = &[
 
 /// For runs in which places retire.
 pub const NOMADS: Workload = messages::nomads;
+
+/// Each with the seeds that run it. A longer [`ALL`] would change what every seed draws, those
+/// that once failed included.
+pub const LATER: &[(Range<u64>, Workload)] = &[(2000..1_000_000, messages::relay)];
 
 /// One launch, and what it means.
 pub struct Plan {

@@ -1,0 +1,124 @@
+//! What references and boundaries cost, read from the counters of a cluster in which nothing fails.
+
+use std::time::Instant;
+
+use serde_json::{Value, json};
+use waypoint_client::Client;
+use waypoint_place::{Directory, LaunchKey, PlaceId};
+
+use crate::harness::Cluster;
+use crate::storm::{launches_of, wait_until_nothing_is_left};
+
+const COSTS: &str = include_str!("programs/costs.py");
+const PLACES: u32 = 4;
+/// Agents start at `depot-0`, and talk to others at `depot-1`. So this home is far from both.
+const HOME: PlaceId = PlaceId(3);
+const MIB: u64 = 1 << 20;
+
+#[derive(Debug)]
+struct Cost {
+    letters: u64,
+    records: u64,
+    wire_bytes: u64,
+}
+
+struct Meter {
+    cluster: Cluster,
+    batches: u64,
+}
+
+impl Meter {
+    fn start() -> Meter {
+        Meter { cluster: Cluster::start(3, PLACES as usize), batches: 0 }
+    }
+
+    fn read(&self) -> Cost {
+        let totals = &self.cluster.status()["totals"];
+        let usage = tokio::runtime::Runtime::new().unwrap().block_on(async {
+            Client::connect(&self.cluster.directory()).await.unwrap().usage().await.unwrap()
+        });
+        Cost {
+            letters: totals["letters"].as_u64().unwrap(),
+            records: totals["records"].as_u64().unwrap(),
+            wire_bytes: usage.iter().map(|node| node.unwrap().wire_bytes).sum(),
+        }
+    }
+
+    /// A new batch, whose first launch has its home at [`HOME`].
+    fn next_batch(&mut self) -> String {
+        loop {
+            self.batches += 1;
+            let batch = format!("b{}", self.batches);
+            let launch = LaunchKey { batch: batch.as_str().into(), id: "a0".into() };
+            if Directory::new(Vec::new(), PLACES).home_of(&launch) == HOME {
+                return batch;
+            }
+        }
+    }
+
+    fn measure(&mut self, launches: usize, arguments: Value) -> (Cost, Value) {
+        let (batch, before) = (self.next_batch(), self.read());
+        self.cluster.launch(COSTS, &batch, &launches_of(launches, &arguments));
+        let result = self.cluster.results(&batch).remove(0);
+        wait_until_nothing_is_left(&self.cluster);
+        let after = self.read();
+        let cost = Cost {
+            letters: after.letters - before.letters,
+            records: after.records - before.records,
+            wire_bytes: after.wire_bytes - before.wire_bytes,
+        };
+        println!("{launches} x {arguments}: {cost:?}");
+        (cost, result)
+    }
+
+    fn cost(&mut self, arguments: Value) -> Cost {
+        self.measure(1, arguments).0
+    }
+}
+
+#[test]
+fn a_message_takes_two_letters_however_far_its_receiver_has_come() {
+    let mut meter = Meter::start();
+    for hops in [1, 50] {
+        let silent = meter.cost(json!(["exchange", hops, 0, 1]));
+        let talking = meter.cost(json!(["exchange", hops, 20, 1]));
+        assert_eq!(talking.letters - silent.letters, 2 * 2 * 20, "after {hops} hops");
+    }
+}
+
+#[test]
+fn an_agent_without_references_sends_only_its_result() {
+    let mut meter = Meter::start();
+    for hops in [1, 50] {
+        assert_eq!(meter.cost(json!(["tour", hops])).letters, 1);
+    }
+}
+
+/// The caller must be durable where it stays, so its own place's two followers get one copy each.
+#[test]
+fn what_a_caller_holds_goes_to_no_other_place() {
+    let mut meter = Meter::start();
+    // The first launch also ships the code.
+    meter.cost(json!(["holder", 0, false]));
+    assert!(meter.cost(json!(["holder", MIB, false])).wire_bytes < 2 * MIB + MIB / 8);
+    assert!(meter.cost(json!(["holder", MIB, true])).wire_bytes > 10 * MIB);
+}
+
+#[test]
+#[ignore = "only prints figures"]
+fn full_size_latency_and_the_ceiling_of_one_launch() {
+    let mut meter = Meter::start();
+    let runs =
+        [json!(["exchange", 1, 500, 1]), json!(["exchange", 50, 500, 1]), json!(["calls", 500, 1])];
+    for arguments in runs {
+        let mut seconds: Vec<f64> = serde_json::from_value(meter.measure(1, arguments).1).unwrap();
+        seconds.sort_by(f64::total_cmp);
+        println!("there and back: median {:.5} s, p99 {:.5} s", seconds[250], seconds[495]);
+    }
+    meter.cost(json!(["chatter", 500, 1]));
+    for (launches, pairs) in [(1, 250), (1, 1000), (1, 4000), (40, 100)] {
+        let (start, rounds) = (Instant::now(), 100_000 / (launches * pairs));
+        meter.measure(launches, json!(["crowd", pairs, rounds]));
+        println!("{:.0} messages a second", 200_000.0 / start.elapsed().as_secs_f64());
+    }
+}
