@@ -24,6 +24,7 @@ enum Wait {
     Start,
     Answered(Answer),
     Message { is_timed: bool },
+    Call,
     End(Bytes),
 }
 
@@ -89,6 +90,7 @@ impl World {
             Wait::Message { is_timed } => {
                 *is_timed || self.mailboxes.get(me).is_some_and(|queue| !queue.is_empty())
             }
+            Wait::Call => self.mailboxes.get(me).is_some_and(|queue| !queue.is_empty()),
             Wait::End(other) => self.outcomes.contains_key(other),
         };
         let Some(next) = self.agents.iter().position(can_run) else { return false };
@@ -100,17 +102,19 @@ impl World {
             Wait::Answered(answer) => machine.resume(answer),
             Wait::End(other) => machine.resume(self.outcomes[&other].clone()),
             Wait::Message { .. } => machine.resume(self.take_message(me)),
+            Wait::Call => {
+                self.callers.insert(me.clone(), self.mailboxes[&me][0].0.clone());
+                machine.resume(self.take_message(me));
+            }
         }
         while self.serve(&waiting.place, &mut machine) {}
         true
     }
 
     fn take_message(&mut self, me: Bytes) -> Answer {
-        let Some((sender, parcel)) = self.mailboxes.entry(me.clone()).or_default().pop_front()
-        else {
+        let Some((_, parcel)) = self.mailboxes.entry(me).or_default().pop_front() else {
             return Answer::Missing;
         };
-        self.callers.insert(me, sender);
         Answer::Parcel(parcel)
     }
 
@@ -148,7 +152,7 @@ impl World {
             Request::Receive { timeout_seconds } => {
                 Wait::Message { is_timed: timeout_seconds.is_some() }
             }
-            Request::TakeCall => Wait::Message { is_timed: false },
+            Request::TakeCall => Wait::Call,
             Request::Join { agent } => Wait::End(agent),
             Request::Call { server, call } => {
                 self.post(me, server, call);
