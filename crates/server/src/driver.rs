@@ -12,6 +12,7 @@ use waypoint_node::{ClusterMap, Job, Node, Now, Output, RequestId, Response};
 use crate::clock::Clock;
 use crate::inbox::{Inbox, Input};
 use crate::log::LogWriter;
+use crate::memory;
 use crate::pool::Pool;
 use crate::transport::{Event, Transport};
 
@@ -70,6 +71,7 @@ impl Driver {
             self.node.advance(self.clock.now());
             self.dispatch_outputs();
 
+            memory::release_now_and_then();
             let deadline = self.node.next_deadline().and_then(|moment| self.clock.instant(moment));
             self.inbox.take(&mut batch, INPUTS_PER_ADVANCE_MAX, deadline);
             if batch.iter().any(|input| matches!(input, Input::Stop)) {

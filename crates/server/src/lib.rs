@@ -21,6 +21,7 @@ mod handle;
 mod http;
 mod inbox;
 mod log;
+mod memory;
 mod pool;
 mod process;
 mod serve;

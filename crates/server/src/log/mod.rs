@@ -25,6 +25,7 @@ use std::time::{Duration, Instant};
 use waypoint_node::{Write, WriteNumber};
 
 use crate::inbox::{Inbox, Input};
+use crate::memory;
 use crate::process;
 use crate::usage::Meters;
 pub use engine::{Log, LogError};
@@ -96,6 +97,7 @@ struct Writer {
 impl Writer {
     fn run(mut self) {
         loop {
+            memory::release_now_and_then();
             let next = if self.log.is_mostly_garbage() {
                 self.queue.recv_timeout(IDLE_AFTER)
             } else {
