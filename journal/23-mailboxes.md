@@ -65,7 +65,7 @@ Pairs that each have one message under way, 200,000 messages in all, timed from 
 | 1 × 4,000 | 10,600 | 17,494 | 1,688 MB |
 | 40 × 100 | 31,100 | 9,409 | 383 MB |
 
-One launch gets about 25,000 messages a second, however large the cluster. Under load ten or more messages share a record. Three
+One launch got at most 25,000 messages a second, and more nodes cannot help its home. Under load ten or more messages share a record. Three
 nodes are too few to show how many launches scale: they were little faster. The fall at 4,000 pairs is probably not the home's.
 The extra bytes fit `main` being stored whole, with its 4,000 handles, at each of its 4,000 joins, which is quadratic. Our first
 attempt at this table made the same mistake worse, by having every pair carry a list of its timings.
@@ -85,3 +85,4 @@ kills. Memory is the three nodes' resident sets together, 15 s after the wave, w
 | with each long-lived thread collecting every 2 s (`server/src/memory.rs`) | 139 | 136 | 145 | 139 | 136 |
 
 The first two miss the aim of ending within 10% of the second wave. The disk held 6.3 MB after every wave.
+What the collecting costs a busy node was not measured on its own.
