@@ -9,7 +9,7 @@ use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 use waypoint_node::NodeId;
 
-use crate::api::{Capacity, Status, Usage};
+use crate::api::{Capacity, Session, Status, Usage};
 use crate::request::{Request, Setback};
 use crate::route::Route;
 use crate::{Client, Result};
@@ -59,9 +59,11 @@ impl Client {
     }
 
     pub async fn set_capacity(&self, place: &str, capacity: u64) -> Result<()> {
-        let route = Route::to(self.find_place(place).await?);
+        let mut route = Route::to(self.find_place(place).await?);
+        let open = Request::new(Method::POST, &["places", place, "sessions"]);
+        let Session { session } = self.call(&mut route, &open).await?;
         let request = Request::new(Method::PUT, &["places", place, "capacity"]);
-        self.tell(route, request.with(&Capacity { capacity })).await
+        self.tell(route, request.with(&Capacity { capacity, session: Some(session) })).await
     }
 
     /// Many nodes may be probed at once, but only one at a time asks all the others.

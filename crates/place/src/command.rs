@@ -19,8 +19,9 @@ pub struct Ticket(pub u64);
 pub enum Command {
     /// `Done`, once the place has shown that it can commit.
     Ping,
-    /// `Done`.
-    SetCapacity(u64),
+    /// `Done`. Each change is made in a session opened for it alone, and does nothing once a change
+    /// in a later session has applied. So no stray copy can undo what was asked for after it.
+    SetCapacity { capacity: u64, session: SessionId },
     /// `Done`.
     CreateTable(Name),
     /// `Occupancy`.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use waypoint_machine::Answer;
 
 use crate::command::{Document, NewLaunch, Once};
-use crate::ids::{LaunchKey, Name, PlaceId, ResidentId, Sequence, Timestamp};
+use crate::ids::{LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId, Timestamp};
 use crate::letter::Letter;
 use crate::message::Verdict;
 use crate::resident::Resident;
@@ -80,7 +80,10 @@ pub enum Change {
     Census(CensusOrder),
 
     // Operators and outside clients.
-    SetCapacity(u64),
+    SetCapacity {
+        capacity: u64,
+        session: SessionId,
+    },
     CreateTable(Name),
     Publish(Document),
     OpenSession,

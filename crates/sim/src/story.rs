@@ -4,7 +4,6 @@ use std::pin::pin;
 use std::time::Duration;
 
 use futures_util::future::{Either, join_all, select, try_join_all, try_join4};
-use waypoint_place::Command;
 
 use crate::check::Checked;
 use crate::clients::{self, Client, Ledger};
@@ -37,7 +36,7 @@ pub async fn tell(sim: &Sim) -> Checked {
         Either::Left((storm, _)) => {
             storm?;
             let open = [sim.open_places(), scenario.retiring.clone()].concat();
-            let reopen = join_all(open.into_iter().map(|at| clients::keep_open(sim, at)));
+            let reopen = join_all(open.into_iter().map(|at| clients::reopen(sim, at)));
             if let Either::Left((worked, _)) =
                 select(pin!(within(sim, FINISH_WITHIN, "the work", work)), pin!(reopen)).await
             {
@@ -54,7 +53,7 @@ pub async fn tell(sim: &Sim) -> Checked {
 
 async fn work(sim: &Sim, ledger: &Ledger) -> Checked {
     if let Some(closed) = sim.scenario.closed {
-        Client::new(sim).command(closed, Command::SetCapacity(0)).await;
+        Client::new(sim).set_capacity(closed, 0).await;
     }
     let orders = clients::draw_orders(sim);
     let owners = try_join_all(orders.iter().map(|order| clients::own(sim, ledger, order)));

@@ -70,6 +70,9 @@ pub struct Usage {
 #[serde(deny_unknown_fields)]
 pub struct Capacity {
     pub capacity: u64,
+    /// One opened for this change alone. With it, the request can be repeated at any node.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub session: Option<u64>,
 }
 
 impl Status {

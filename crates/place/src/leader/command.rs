@@ -102,8 +102,15 @@ impl Leader {
             Command::Ping => return Ok(Reply::Done),
             Command::Inspect => return own(state, at).map(|()| Reply::Occupancy(self.occupancy())),
             Command::Close => return own(state, at).map(|()| self.close(0)),
-            Command::SetCapacity(capacity) => {
-                own(state, at).map(|()| Change::SetCapacity(capacity))?
+            Command::SetCapacity { capacity, session } => {
+                own(state, at)?;
+                if session.0 == 0 || session > state.sessions.newest() {
+                    return Err(Rejection::Invalid("there is no such session".to_owned()));
+                }
+                if session <= state.capacity_session {
+                    return Ok(Reply::Done);
+                }
+                Change::SetCapacity { capacity, session }
             }
             Command::Publish(document) => {
                 if document.version > state.document.version {

@@ -29,7 +29,7 @@ pub use retire::{Estate, Lifecycle};
 pub use session::{Recalled, Sessions};
 
 use crate::command::Document;
-use crate::ids::{AgentId, LaunchKey, Name, PlaceId, ResidentId, Sequence, Timestamp};
+use crate::ids::{AgentId, LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId, Timestamp};
 use crate::letter::Letter;
 use crate::record::Change;
 use crate::tables::Tables;
@@ -43,6 +43,8 @@ pub struct State {
     pub(crate) id: PlaceId,
     pub(crate) lifecycle: Lifecycle,
     pub(crate) capacity: u64,
+    /// The session in which it was last changed.
+    pub(crate) capacity_session: SessionId,
     pub(crate) clock: Timestamp,
     pub(crate) tables: Tables,
     pub(crate) residents: Residents,
@@ -105,6 +107,7 @@ impl State {
             id,
             lifecycle: Lifecycle::Open,
             capacity,
+            capacity_session: SessionId(0),
             clock: Timestamp::default(),
             tables: Tables::default(),
             residents: Residents::default(),
@@ -185,7 +188,9 @@ impl State {
             Change::Retire(lifecycle) => self.lifecycle = lifecycle,
             Change::Bequeath => self.bequeath(events),
             Change::Census(order) => self.take_census(order, events),
-            Change::SetCapacity(capacity) => self.capacity = capacity,
+            Change::SetCapacity { capacity, session } => {
+                (self.capacity, self.capacity_session) = (capacity, session)
+            }
             Change::CreateTable(name) => self.tables.create(name),
             Change::Publish(document) => self.document = document,
             Change::OpenSession => self.sessions.open(),

@@ -12,7 +12,7 @@ fn little_fuel() -> Limits {
 #[test]
 fn a_refused_boundary_has_moved_nothing_and_still_holds_up_its_caller() {
     let mut world = World::new();
-    world.ask(B, Command::SetCapacity(0));
+    world.set_capacity(B, 0);
     let source = "
 def inner(box):
     box.append(go('b').reason)

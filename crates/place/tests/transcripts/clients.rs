@@ -72,3 +72,19 @@ def main():
 ";
     assert_eq!(result(&World::run(Limits::default(), source)), json!(["bdf", "abf", "adf"]));
 }
+
+#[test]
+fn a_late_change_of_capacity_does_not_undo_a_newer_one() {
+    let mut world = World::new();
+    let repeated = Command::SetCapacity { capacity: 1, session: open_session(&mut world) };
+    let delayed = Command::SetCapacity { capacity: 2, session: open_session(&mut world) };
+    world.ask(A, repeated.clone());
+    assert_eq!(world.summary(A).capacity, 1);
+    world.set_capacity(A, 3);
+    world.fail_over(A);
+    assert_eq!([world.ask(A, repeated), world.ask(A, delayed)], [Reply::Done, Reply::Done]);
+
+    let unopened = Command::SetCapacity { capacity: 4, session: SessionId(99) };
+    assert!(matches!(world.ask(A, unopened), Reply::Rejected(Rejection::Invalid(_))));
+    assert_eq!(world.summary(A).capacity, 3);
+}

@@ -40,12 +40,12 @@ def main():
     return [each.join() for each in [spawn(visit), spawn(visit)]]
 ",
     );
-    world.ask(B, Command::SetCapacity(0));
+    world.set_capacity(B, 0);
     let (first, second) = (world.intercept(A, B), world.intercept(A, B));
     world.deliver(&first);
     assert_eq!(verdict(&world.intercept(B, A)), FULL);
 
-    world.ask(B, Command::SetCapacity(10));
+    world.set_capacity(B, 10);
     world.deliver(&second);
     assert_eq!(verdict(&world.intercept(B, A)), Verdict::Accepted);
     world.fail_over(B);
@@ -123,7 +123,7 @@ fn a_deposed_leaders_acceptance_never_happened() {
     let offer = world.intercept(A, B);
     world.hand(B, &offer);
     world.fail_over(B);
-    world.ask(B, Command::SetCapacity(0));
+    world.set_capacity(B, 0);
     assert_eq!(result(&world.finish()), json!([false, "a"]));
     assert_eq!(world.row(B, "visits"), None);
 }
@@ -131,11 +131,11 @@ fn a_deposed_leaders_acceptance_never_happened() {
 #[test]
 fn a_source_that_loses_a_refusal_with_its_leader_hears_the_same_again() {
     let mut world = launched(ONE_TRY);
-    world.ask(B, Command::SetCapacity(0));
+    world.set_capacity(B, 0);
     let refusal = world.intercept(B, A);
     world.hand(A, &refusal);
     world.fail_over(A);
-    world.ask(B, Command::SetCapacity(10));
+    world.set_capacity(B, 10);
     assert_eq!(result(&world.finish()), json!([false, "a"]));
     assert_eq!([world.row(A, "visits"), world.row(B, "visits")], [Some(json!(1)), None]);
 }
@@ -156,7 +156,7 @@ fn silence_and_a_cancel_leave_a_hop_in_doubt() {
 fn a_full_place_refuses_a_large_offer_unseen() {
     let mut world =
         launched("def main():\n    load = 'x' * (4 << 20)\n    return go('b').reason\n");
-    world.ask(B, Command::SetCapacity(0));
+    world.set_capacity(B, 0);
     let probe = world.intercept(A, B);
     assert!(matches!(probe.body, Body::Probe { .. }));
     world.deliver(&probe);

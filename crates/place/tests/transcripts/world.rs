@@ -193,6 +193,11 @@ impl World {
         self.reply(ticket).expect("the place has replied")
     }
 
+    pub fn set_capacity(&mut self, at: PlaceId, capacity: u64) {
+        let Reply::Session(session) = self.ask(at, Command::OpenSession) else { panic!() };
+        assert_eq!(self.ask(at, Command::SetCapacity { capacity, session }), Reply::Done);
+    }
+
     pub fn row(&mut self, at: PlaceId, key: &str) -> Option<Value> {
         let operations = vec![TableOperation::Get { key: key.to_owned() }];
         match self.ask(at, Command::Table { name: "stock".into(), operations, once: None }) {

@@ -8,11 +8,12 @@ use futures_util::future::join_all;
 use tokio::time::timeout;
 use waypoint_client::api::{Capacity, Code, Problem, Status, Usage};
 use waypoint_node::{ClusterMap, NodeId, Request, Response};
-use waypoint_place::{Command, Standing};
+use waypoint_place::{Command, SessionId, Standing};
 
 use super::body::{Payload, done, json};
 use super::gateway::{Call, Gateway};
 use super::guard::Answered;
+use super::tables::new_session;
 
 /// Short enough that a client can ask a second node and still answer within 5 s.
 const PEER_TIMEOUT: Duration = Duration::from_millis(1500);
@@ -56,8 +57,13 @@ pub async fn usage(call: Call) -> HttpResponse {
 }
 
 pub async fn set_capacity(call: Call, Path(place): Path<String>, mut body: Payload) -> Answered {
-    let Capacity { capacity } = body.parse().await?;
-    call.ask(call.place(&place)?, Command::SetCapacity(capacity)).await?;
+    let Capacity { capacity, session } = body.parse().await?;
+    let place = call.place(&place)?;
+    let session = match session {
+        Some(session) => SessionId(session),
+        None => new_session(&call, place).await?,
+    };
+    call.ask(place, Command::SetCapacity { capacity, session }).await?;
     Ok(done())
 }
 

@@ -113,7 +113,7 @@ fn check_scans(operations: &[Operation]) -> Result<(), Problem> {
     }
 }
 
-async fn new_session(call: &Call, place: PlaceId) -> Result<SessionId, Problem> {
+pub async fn new_session(call: &Call, place: PlaceId) -> Result<SessionId, Problem> {
     match call.ask(place, Command::OpenSession).await? {
         Reply::Session(session) => Ok(session),
         _ => Err(unexpected()),

@@ -26,6 +26,12 @@ impl<'a> Client<'a> {
         self.command_with_code(place, command, None).await
     }
 
+    pub async fn set_capacity(&mut self, place: PlaceId, capacity: u64) {
+        if let Reply::Session(session) = self.command(place, Command::OpenSession).await {
+            self.command(place, Command::SetCapacity { capacity, session }).await;
+        }
+    }
+
     /// The code goes to whichever node asks for it.
     pub async fn command_with_code(
         &mut self,

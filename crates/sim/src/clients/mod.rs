@@ -11,9 +11,8 @@ mod retirer;
 use std::cell::{Cell, RefCell, RefMut};
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
-use waypoint_place::{Command, Name, Outcome, PlaceId};
+use waypoint_place::{Name, Outcome, PlaceId};
 
 pub use self::audit::audit;
 pub use self::batches::run_batches;
@@ -25,8 +24,6 @@ use crate::check::tickets::Tickets;
 use crate::check::{Checked, require};
 use crate::scenario::ROOMY;
 use crate::sim::Sim;
-
-const REOPEN_EVERY: Duration = Duration::from_secs(3);
 
 /// All that the clients have been told, between them.
 pub struct Ledger {
@@ -57,12 +54,9 @@ impl Ledger {
     }
 }
 
-/// Gives a place room, again and again: a change of capacity that its sender gave up on during the
-/// storm may still be on its way.
-pub async fn keep_open(sim: &Sim, place: PlaceId) {
-    let mut client = Client::new(sim);
-    loop {
-        client.command(place, Command::SetCapacity(ROOMY)).await;
-        sim.sleep(REOPEN_EVERY).await;
-    }
+/// Gives a place room, once: no change that was given up on during the storm may undo it. Then it
+/// waits for ever, so that it can be raced against the work.
+pub async fn reopen(sim: &Sim, place: PlaceId) {
+    Client::new(sim).set_capacity(place, ROOMY).await;
+    std::future::pending().await
 }

@@ -3,7 +3,6 @@
 use std::pin::pin;
 
 use futures_util::future::select;
-use waypoint_place::Command;
 
 use super::Strike;
 use crate::check::Checked;
@@ -16,7 +15,7 @@ pub async fn shrink_capacity(mut strike: Strike<'_>) -> Checked {
     for capacity in [strike.random.pick(&[0, 0, 1, 2]), strike.random.pick(&[3, ROOMY])] {
         strike.sim.tell(format_args!("place {} is to have capacity {capacity}", place.0));
         let set = async {
-            client.command(place, Command::SetCapacity(capacity)).await;
+            client.set_capacity(place, capacity).await;
             std::future::pending::<()>().await;
         };
         // The storm must end even if the place never answers.
