@@ -82,7 +82,7 @@ pub enum Event {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
     pub capacity: u64,
-    /// Those in doubt included, and servers not.
+    /// It includes all that are in doubt, and so a server too, but only while it is.
     pub agents: u64,
     pub in_doubt: u64,
     pub servers: u64,
@@ -152,7 +152,7 @@ impl State {
         let launches = || self.homes.values().flat_map(Home::running);
         Summary {
             capacity: self.capacity,
-            agents: self.residents.agents(),
+            agents: self.residents.agents() + self.residents.servers_in_doubt(),
             in_doubt: self.residents.in_doubt(),
             servers: self.residents.servers(),
             mailboxes: launches().map(launch::Launch::mailboxes).sum(),

@@ -22,6 +22,7 @@ struct Totals {
     agents: u64,
     servers: u64,
     in_doubt: u64,
+    servers_in_doubt: u64,
     bytes: u64,
 }
 
@@ -31,7 +32,10 @@ impl Totals {
             resident.boundaries.iter().filter(|boundary| boundary.is_server).count() as u64;
         self.servers = change(self.servers, servers);
         self.agents = change(self.agents, resident.boundaries.len() as u64 - servers);
-        self.in_doubt = change(self.in_doubt, u64::from(matches!(resident.wait, Wait::Hop { .. })));
+        let is_in_doubt = matches!(resident.wait, Wait::Hop { .. });
+        let is_server = resident.boundaries.last().is_some_and(|innermost| innermost.is_server);
+        self.in_doubt = change(self.in_doubt, u64::from(is_in_doubt));
+        self.servers_in_doubt = change(self.servers_in_doubt, u64::from(is_in_doubt && is_server));
         self.bytes = change(self.bytes, resident.size_bytes() as u64);
     }
 }
@@ -60,6 +64,10 @@ impl Residents {
 
     pub fn in_doubt(&self) -> u64 {
         self.totals.in_doubt
+    }
+
+    pub fn servers_in_doubt(&self) -> u64 {
+        self.totals.servers_in_doubt
     }
 
     pub fn size_bytes(&self) -> usize {

@@ -173,3 +173,20 @@ fn a_successor_does_not_take_its_predecessors_verdict_for_its_own() {
     world.hand(A, &Message { from: B, to: PlaceId(7), sequence: lost.sequence, body });
     assert_eq!(result(&world.finish()), json!([true, "b"]));
 }
+
+#[test]
+fn a_server_in_doubt_counts_among_the_agents() {
+    let mut world = launched(
+        "
+class Rover:
+    def leave(self):
+        travel('b')
+def main():
+    ref(Rover()).leave()
+",
+    );
+    world.intercept(A, B);
+    let summary = world.summary(A);
+    assert_eq!((summary.agents, summary.in_doubt, summary.servers), (2, 1, 1));
+    world.finish();
+}
