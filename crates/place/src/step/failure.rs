@@ -3,12 +3,14 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use waypoint_machine::{Answer, Failure, Machine};
+use waypoint_machine::{Answer, Failure, FrameReport, Machine};
 
 use super::{Dropped, Effects, Step};
 use crate::command::Report;
 use crate::letter::{Doom, End, Letter, Post};
 use crate::resident::{Form, Wait, Wakeup};
+
+const ARGUMENTS_SHOWN_BYTES_MAX: usize = 1000;
 
 pub(super) fn dropped(kind: &str, message: &str) -> Dropped {
     Dropped::Failed(Box::new(Report::bare(kind, message, Default::default(), 0).failure))
@@ -51,10 +53,27 @@ impl Step {
     pub(super) fn dropped(&self, failure: Failure) -> Effects {
         self.fail(true, |machine, _| {
             Some(Failure {
-                frames: machine.map(Machine::frame_reports).unwrap_or_default(),
+                frames: machine
+                    .map_or_else(|| self.launch_frames(&failure), Machine::frame_reports),
                 ..failure.clone()
             })
         })
+    }
+
+    /// Before a launch's first step, all its state is its arguments.
+    fn launch_frames(&self, failure: &Failure) -> Vec<FrameReport> {
+        let Form::Arguments(json) = &self.resident.form else { return Vec::new() };
+        let (shown, rest) = json.split_at(json.len().min(ARGUMENTS_SHOWN_BYTES_MAX));
+        let mut text = shown.utf8_chunks().next().map_or("", |chunk| chunk.valid()).to_owned();
+        text.push_str(if rest.is_empty() { "" } else { "..." });
+        let outermost = failure.frames.first().filter(|frame| frame.function == "main");
+        vec![FrameReport {
+            file: failure.frames.first().map(|frame| frame.file.clone()).unwrap_or_default(),
+            line: outermost.map_or(1, |frame| frame.line),
+            function: "main".to_owned(),
+            source: outermost.map(|frame| frame.source.clone()).unwrap_or_default(),
+            variables: vec![("arguments".to_owned(), text)],
+        }]
     }
 
     /// Fails the innermost boundary, and unless its callers are spared, each of those in turn.

@@ -57,3 +57,14 @@ def main():
     assert_eq!(result(&World::run(Limits::default(), source)), json!(59_999 * 30_000));
     assert!(start.elapsed() < Duration::from_secs(20), "it took {:?}", start.elapsed());
 }
+
+#[test]
+fn a_first_step_that_exhausts_its_budget_reports_the_arguments() {
+    let mut world = World::new();
+    let source = "def main(order, count):\n    while True:\n        count += 1\n";
+    world.launch_with(Limits { fuel: 10_000, ..Limits::default() }, source, r#"["nails", 3]"#);
+    let outcome = world.finish();
+    let frames = &outcome.result.as_ref().unwrap_err().failure.frames;
+    assert_eq!((&*frames[0].file, &*frames[0].function), ("test.py", "main"));
+    assert_eq!(frames[0].variables, [("arguments".to_owned(), r#"["nails", 3]"#.to_owned())]);
+}

@@ -80,6 +80,10 @@ impl World {
     }
 
     pub fn launch(&mut self, limits: Limits, source: &str) {
+        self.launch_with(limits, source, "[]");
+    }
+
+    pub fn launch_with(&mut self, limits: Limits, source: &str, arguments: &'static str) {
         let files = [("test.py".to_owned(), format!("{PREAMBLE}{source}"))];
         let built =
             waypoint_compiler::build(&Sources::in_memory("test.py", files), Budget::default());
@@ -88,7 +92,7 @@ impl World {
         let hash = program.manifest().hash();
         self.around.programs.insert(hash, program.into());
         let terms = Arc::new(Terms { launch: the_launch(), program: hash, limits, tables: None });
-        let launch = NewLaunch { terms, start: A, arguments: "[]".into() };
+        let launch = NewLaunch { terms, start: A, arguments: arguments.into() };
         assert_eq!(self.ask(HOME, Command::Launch(launch)), Reply::Done);
     }
 
