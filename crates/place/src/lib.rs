@@ -13,6 +13,7 @@
 //! `poll_*`.
 
 mod command;
+mod delta;
 mod directory;
 mod ids;
 mod leader;

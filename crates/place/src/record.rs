@@ -1,16 +1,19 @@
 //! What replicas agree on. A record is a list of changes, applied in order and all at once.
 //!
 //! A plain hop is three changes in one record at each place: the verdict on the arrival, the visit's
-//! writes, and the agent as it stands when it asks to leave. So its image is stored once.
+//! writes, and the agent as it stands when it asks to leave. So its image is stored once. An agent
+//! that waits at a place more than once is stored whole the first time, and then as a [`Revision`].
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::Answer;
 
 use crate::command::{Document, NewLaunch, Once};
+use crate::delta::Delta;
 use crate::ids::{LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId, Timestamp};
 use crate::letter::Letter;
 use crate::message::Verdict;
-use crate::resident::Resident;
+use crate::resident::{Form, Resident, Wait};
 use crate::state::{CensusOrder, Lifecycle};
 use crate::tables::Write;
 
@@ -25,6 +28,11 @@ pub enum Change {
     Put {
         id: ResidentId,
         resident: Resident,
+    },
+    /// A `Put` that replaces a resident, told by what has changed.
+    Revise {
+        id: ResidentId,
+        revision: Box<Revision>,
     },
     Remove {
         id: ResidentId,
@@ -100,10 +108,52 @@ impl Change {
         let contents = match self {
             Change::Write(write) => write.key.len() + write.value.as_deref().map_or(0, str::len),
             Change::Put { resident, .. } => resident.size_bytes(),
+            Change::Revise { revision, .. } => revision.size_bytes(),
             Change::Mail { letter, .. } | Change::Read { letter, .. } => letter.size_bytes(),
             Change::Launch { launch, .. } => size_of::<NewLaunch>() + launch.arguments.len(),
             _ => 0,
         };
         32 + contents
+    }
+}
+
+/// A smaller image is not worth comparing.
+const REVISED_BYTES_MIN: usize = 2 << 10;
+
+/// A resident whose images are given by how they differ from the one that it had before its step.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Revision {
+    /// Without its images.
+    resident: Resident,
+    image: Delta,
+    traveller: Option<Delta>,
+}
+
+impl Revision {
+    pub fn between(earlier: &Resident, resident: &Resident) -> Option<Revision> {
+        let old = Some(earlier.form.bytes()).filter(|old| old.len() >= REVISED_BYTES_MIN)?;
+        let mut resident = resident.clone();
+        let Form::Image(image) = &mut resident.form else { return None };
+        let image = Delta::between(old, &std::mem::take(image));
+        let traveller = match &mut resident.wait {
+            Wait::Hop { traveller, .. } => traveller.take(),
+            _ => None,
+        };
+        let traveller = traveller.map(|image: Bytes| Delta::between(old, &image));
+        Some(Revision { resident, image, traveller })
+    }
+
+    pub fn apply(self, earlier: &Resident) -> Resident {
+        let (old, mut resident) = (earlier.form.bytes(), self.resident);
+        resident.form = Form::Image(self.image.apply(old));
+        if let Wait::Hop { traveller, .. } = &mut resident.wait {
+            *traveller = self.traveller.map(|delta| delta.apply(old));
+        }
+        resident
+    }
+
+    fn size_bytes(&self) -> usize {
+        let traveller = self.traveller.as_ref().map_or(0, Delta::size_bytes);
+        self.resident.size_bytes() + self.image.size_bytes() + traveller
     }
 }

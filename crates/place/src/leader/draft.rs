@@ -3,7 +3,7 @@
 //! This is where "nothing leaves before its record is committed" is kept. What is [`Held`] goes in
 //! with a record, and the only way to get it out is [`Draft::commit`].
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -13,7 +13,7 @@ use crate::command::{Reply, Ticket};
 use crate::ids::Moment;
 use crate::message::Message;
 use crate::place::{Counters, Proposal};
-use crate::record::Change;
+use crate::record::{Change, Revision};
 use crate::state::{self, Event, State};
 
 /// With this many records under way, changes gather in the next one. That is the place's own group
@@ -34,10 +34,22 @@ pub enum Held {
 #[derive(Default)]
 struct Record {
     changes: Vec<Change>,
+    /// What is stored instead of some of them, by position. The leader applies the originals, and
+    /// so need not put together an image that it has.
+    revisions: BTreeMap<usize, Change>,
+    /// Of the changes in full, which is the work of applying them.
     bytes: usize,
     programs: BTreeSet<ProgramHash>,
     held: Vec<Held>,
     counters: Counters,
+}
+
+impl Record {
+    fn encode(&self) -> Bytes {
+        let stored = |(at, change)| self.revisions.get(&at).unwrap_or(change);
+        let changes: Vec<&Change> = self.changes.iter().enumerate().map(stored).collect();
+        state::encode(&changes, changes.iter().map(|change| change.size_bytes()).sum()).into()
+    }
 }
 
 pub struct Draft {
@@ -99,6 +111,13 @@ impl Draft {
             Change::Read { letter, .. } => self.open.programs.extend(letter.programs()),
             _ => {}
         }
+        if let Change::Put { id, resident } = &change
+            && let Some(earlier) = self.state.residents.get(*id)
+            && let Some(revision) = Revision::between(earlier, resident)
+        {
+            let revise = Change::Revise { id: *id, revision: Box::new(revision) };
+            self.open.revisions.insert(self.open.changes.len(), revise);
+        }
         self.open.bytes += change.size_bytes();
         self.state.apply(change.clone(), &mut self.events);
         self.open.changes.push(change);
@@ -119,7 +138,7 @@ impl Draft {
         self.next_deadline(now).filter(|due| *due <= now)?;
         self.due = None;
         let mut open = std::mem::take(&mut self.open);
-        let record = Bytes::from(state::encode(&open.changes, open.bytes));
+        let record = open.encode();
         let programs = std::mem::take(&mut open.programs);
         self.proposed.push_back((open, record.len()));
         Some(Proposal { record, programs })

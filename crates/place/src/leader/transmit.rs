@@ -18,6 +18,8 @@ use crate::state::{Item, State};
 
 /// A larger cargo is announced first, so that a full place can refuse it unseen.
 const UNANNOUNCED_BYTES_MAX: usize = 256 << 10;
+/// The same, towards a place that has just refused an agent.
+const UNANNOUNCED_TO_FULL_BYTES_MAX: usize = 1 << 10;
 const FIRST_RETRY_AFTER: Duration = Duration::from_millis(500);
 const RETRY_AFTER_MAX: Duration = Duration::from_secs(2);
 /// An agent that has been retried this often no longer counts as work under way.
@@ -31,6 +33,8 @@ pub struct Transmitter {
     unsettled: BTreeMap<Key, Attempts>,
     timers: BTreeSet<(Moment, Key)>,
     fresh_agents: usize,
+    /// The places whose last verdict on an agent was that they are full.
+    full: BTreeSet<PlaceId>,
 }
 
 #[derive(Clone, Copy)]
@@ -93,7 +97,10 @@ impl Transmitter {
     ) -> Option<Output> {
         let key = (to, sequence);
         let cargo = cargo(committed, key)?;
-        let is_large = cargo.size_bytes() > UNANNOUNCED_BYTES_MAX;
+        let is_unwelcome = cargo.claim() != Claim::Letter && self.full.contains(&to);
+        let unannounced_max =
+            if is_unwelcome { UNANNOUNCED_TO_FULL_BYTES_MAX } else { UNANNOUNCED_BYTES_MAX };
+        let is_large = cargo.size_bytes() > unannounced_max;
         let (due, is_hop) = (now + FIRST_RETRY_AFTER, cargo.claim() == Claim::Hop);
         self.track(
             key,
@@ -205,7 +212,13 @@ impl Leader {
             return;
         }
         let was_full = verdict == Verdict::Refused(RefusalReason::Full);
-        match self.draft.state().outbox.get(to, sequence) {
+        let item = self.draft.state().outbox.get(to, sequence);
+        if was_full {
+            self.transmitter.full.insert(to);
+        } else if !matches!(item, Some(Item::Letter(_))) {
+            self.transmitter.full.remove(&to);
+        }
+        match item {
             Some(Item::Hop(_)) => self.admission.hear_of_neighbour(now, was_full, is_crowded),
             Some(Item::Launch(_)) => self.dispatcher.hear_verdict(now, to, was_full),
             _ => {}

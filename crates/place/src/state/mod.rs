@@ -168,6 +168,10 @@ impl State {
             Change::Clock(clock) => self.advance_clock(clock, events),
             Change::Write(write) => self.tables.write(write),
             Change::Put { id, resident } => self.put(id, resident, events),
+            Change::Revise { id, revision } => {
+                let earlier = self.residents.get(id).expect("only a resident is revised");
+                self.put(id, revision.apply(earlier), events);
+            }
             Change::Remove { id } => drop(self.take(id)),
             Change::Mail { to, letter } => self.outbox.push(to, Item::Letter(letter), events),
             Change::Decide { at, from, sequence, floor, verdict } => {

@@ -190,3 +190,33 @@ def main():
     assert_eq!((summary.agents, summary.in_doubt, summary.servers), (2, 1, 1));
     world.finish();
 }
+
+#[test]
+fn backing_off_neither_stores_nor_offers_the_agent_again() {
+    let mut world = launched(
+        "
+def main():
+    load = [str(number) * 200 for number in range(300)]
+    tries = []
+    while not go('b'):
+        tries.append(now())
+        sleep(1)
+    return sum(map(len, load))
+",
+    );
+    world.set_capacity(B, 0);
+    let first = world.intercept(A, B);
+    world.deliver(&first);
+    let before = world.stored_bytes;
+    for _ in 0..20 {
+        let retry = world.intercept(A, B);
+        assert!(matches!(retry.body, Body::Probe { .. }));
+        world.deliver(&retry);
+    }
+    let stored = world.stored_bytes - before;
+    println!("20 retries of {} bytes stored {stored}", first.cargo_bytes());
+    assert!(stored < first.cargo_bytes());
+    world.fail_over(A);
+    world.set_capacity(B, 1);
+    assert_eq!(result(&world.finish()), json!(158_000));
+}

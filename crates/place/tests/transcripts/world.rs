@@ -25,6 +25,10 @@ const PREAMBLE: &str = "from waypoint import agent, spawn, me, go, travel, here,
 
 pub struct World {
     places: Vec<Place>,
+    /// Each applies its leader's records, and must come to the same state.
+    followers: Vec<Place>,
+    /// Of all the records that have been committed.
+    pub stored_bytes: usize,
     around: Surroundings,
     /// Sent and not yet delivered, oldest first.
     pub wire: VecDeque<Message>,
@@ -63,6 +67,8 @@ impl World {
         let place = |id| Place::new(State::new(id, CAPACITY, &["stock".into()]));
         let mut world = World {
             places: [HOME, A, B].map(place).into(),
+            followers: [HOME, A, B].map(place).into(),
+            stored_bytes: 0,
             around: Surroundings { now: Moment(0), directory, programs: HashMap::default() },
             wire: VecDeque::new(),
             replies: HashMap::default(),
@@ -100,6 +106,7 @@ impl World {
     pub fn fail_over(&mut self, at: PlaceId) {
         self.counter += 1;
         let place = &mut self.places[at.0 as usize];
+        assert!(place.state() == self.followers[at.0 as usize].state(), "the replicas differ");
         *place = Place::new(State::decode(&place.state().encode()).unwrap());
         place.lead(self.around.context(), [self.counter as u8; 32]);
     }
@@ -124,6 +131,8 @@ impl World {
             let (place, context) = (&mut self.places[at.0 as usize], self.around.context());
             if let Some(proposal) = place.poll_proposal(context.now) {
                 place.handle_committed(context, &proposal.record).unwrap();
+                self.followers[at.0 as usize].handle_committed(context, &proposal.record).unwrap();
+                self.stored_bytes += proposal.record.len();
             }
             self.think(at);
         }

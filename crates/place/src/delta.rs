@@ -1,0 +1,147 @@
+//! An image told as its differences from an earlier one.
+//!
+//! Most steps change little of a large agent, but what they change moves all that follows it. So
+//! some evenly spaced keys of the old image are indexed, the new one is searched for them, and each
+//! find is extended both ways. It runs on the node's own thread, so unlike a general differ it
+//! bounds its search: what it has not matched by then is stored as it is.
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use serde::{Deserialize, Serialize};
+
+const KEY_BYTES: usize = 32;
+const KEYS_MAX: usize = 4096;
+const STRIDE_BYTES_MIN: usize = 128;
+/// About a millisecond.
+const LOOKUPS_MAX: usize = 1 << 17;
+/// Equal stretches are compared this much at a time.
+const CHUNK_BYTES: usize = 256;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Delta(Vec<Piece>);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+enum Piece {
+    Old { start: usize, length: usize },
+    New(Bytes),
+}
+
+impl Delta {
+    pub fn between(old: &[u8], new: &Bytes) -> Delta {
+        let mut search = Search::new(old);
+        let (mut pieces, mut done, mut old_done) = (Vec::new(), 0, 0);
+        while let Some((found, at)) = search.find(&new[done..], old_done) {
+            let before = common_suffix(&old[..found], &new[done..done + at]);
+            let length = before + common_prefix(&old[found..], &new[done + at..]);
+            let (start, new_start) = (found - before, done + at - before);
+            pieces.push(Piece::New(new.slice(done..new_start)));
+            pieces.push(Piece::Old { start, length });
+            (done, old_done) = (new_start + length, start + length);
+        }
+        pieces.push(Piece::New(new.slice(done..)));
+        Delta(pieces)
+    }
+
+    /// `old` must be what it was made from.
+    pub fn apply(&self, old: &[u8]) -> Bytes {
+        let parts = self.0.iter().map(|piece| match piece {
+            Piece::Old { start, length } => &old[*start..start + length],
+            Piece::New(bytes) => &bytes[..],
+        });
+        parts.collect::<Vec<&[u8]>>().concat().into()
+    }
+
+    /// Roughly what it takes to store.
+    pub fn size_bytes(&self) -> usize {
+        let size = |piece: &Piece| match piece {
+            Piece::Old { .. } => 16,
+            Piece::New(bytes) => bytes.len(),
+        };
+        self.0.iter().map(size).sum()
+    }
+}
+
+struct Search<'a> {
+    old: &'a [u8],
+    keys: HashMap<&'a [u8], usize>,
+    stride: usize,
+    lookups_left: usize,
+}
+
+impl<'a> Search<'a> {
+    fn new(old: &'a [u8]) -> Search<'a> {
+        let stride = (old.len() / KEYS_MAX).max(STRIDE_BYTES_MIN);
+        let keys = old.windows(KEY_BYTES).enumerate().step_by(stride);
+        // Backwards, so that the first of equal keys stands, and a run is matched from its start.
+        let keys = keys.rev().map(|(at, key)| (key, at)).collect();
+        Search { old, keys, stride, lookups_left: LOOKUPS_MAX }
+    }
+
+    /// Where some key is in the old image and in `rest`. After a change in place, `rest` goes on
+    /// just as the old image does from `aligned`, so that is tried first.
+    fn find(&mut self, rest: &[u8], aligned: usize) -> Option<(usize, usize)> {
+        let mut start = 0;
+        loop {
+            // A stride of an unchanged stretch must hold an indexed key.
+            for at in start..start + self.stride {
+                self.lookups_left = self.lookups_left.checked_sub(1)?;
+                let key = rest.get(at..at + KEY_BYTES)?;
+                if self.old.get(aligned + at..aligned + at + KEY_BYTES) == Some(key) {
+                    return Some((aligned + at, at));
+                }
+                if let Some(found) = self.keys.get(key) {
+                    return Some((*found, at));
+                }
+            }
+            // The longer nothing has matched, the more is skipped. A find extends backwards too.
+            start += self.stride + start / 2;
+        }
+    }
+}
+
+fn common_prefix(left: &[u8], right: &[u8]) -> usize {
+    let chunks = left.chunks_exact(CHUNK_BYTES).zip(right.chunks_exact(CHUNK_BYTES));
+    let whole = chunks.take_while(|(left, right)| left == right).count() * CHUNK_BYTES;
+    let bytes = left[whole..].iter().zip(&right[whole..]);
+    whole + bytes.take_while(|(left, right)| left == right).count()
+}
+
+fn common_suffix(left: &[u8], right: &[u8]) -> usize {
+    let bytes = left.iter().rev().zip(right.iter().rev());
+    bytes.take_while(|(left, right)| left == right).count()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn noise(seed: u8, length: usize) -> Vec<u8> {
+        let mut bytes = vec![0; length];
+        blake3::Hasher::new_keyed(&[seed; 32]).finalize_xof().fill(&mut bytes);
+        bytes
+    }
+
+    fn stored_bytes(old: &[u8], new: Vec<u8>) -> usize {
+        let new = Bytes::from(new);
+        let delta = Delta::between(old, &new);
+        assert!(delta.apply(old) == new);
+        delta.size_bytes()
+    }
+
+    #[test]
+    fn it_costs_what_has_changed_wherever_the_rest_has_moved() {
+        let old = noise(0, 1 << 20);
+        let new = [&noise(1, 9), &old[700_000..], &noise(2, 50_000), &old[3..600_000]].concat();
+        assert!(stored_bytes(&old, new) < 50_100);
+    }
+
+    #[test]
+    fn any_image_can_follow_any_other() {
+        let images = [vec![], vec![7; 31], vec![7; 5000], noise(0, 32), noise(0, 300_000)];
+        for old in &images {
+            for new in &images {
+                assert!(stored_bytes(old, new.clone()) <= new.len());
+            }
+        }
+    }
+}
