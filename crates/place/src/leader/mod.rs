@@ -231,7 +231,7 @@ impl Leader {
     }
 
     pub fn next_deadline(&self, now: Moment) -> Option<Moment> {
-        let has_work = !self.inputs.is_empty() || self.scheduler.can_start();
+        let has_work = !self.inputs.is_empty() || self.scheduler.can_start(self.draft.state());
         let alarm = self.draft.state().next_alarm().map(|due| self.clock.moment_of(due));
         let work = if has_work { Some(now) } else { alarm };
         let watcher = self.watchers.iter().map(|watcher| watcher.due).min();

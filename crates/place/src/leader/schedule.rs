@@ -4,11 +4,15 @@
 //! needs more is run again on another thread, against a copy of the tables, while the place goes
 //! on. It commits if its table calls would still get the same answers. If not, it is run once more
 //! with the place held still, so that it cannot lose for ever.
+//!
+//! While too many letters wait for a home, a step that would add to them is dropped and its agent
+//! held back, and so is any long step of that home's launches. The agent stays a resident, so the
+//! place's capacity bounds those that are held.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use super::Leader;
-use crate::ids::ResidentId;
+use crate::ids::{PlaceId, ResidentId};
 use crate::letter::{Address, Letter, Posts};
 use crate::place::{Context, Output};
 use crate::record::Change;
@@ -32,8 +36,16 @@ pub struct Scheduler {
     long: VecDeque<ResidentId>,
     /// Those whose long step lost a race for a table.
     contended: VecDeque<ResidentId>,
+    /// Those that wait for the letters towards their home to drain. No queue is empty.
+    held: BTreeMap<PlaceId, VecDeque<ResidentId>>,
     running: usize,
     exclusive: Option<ResidentId>,
+}
+
+/// Why a step was not taken on the spot.
+enum Deferred {
+    TooLong,
+    BackedUp { home: PlaceId },
 }
 
 impl Scheduler {
@@ -49,6 +61,7 @@ impl Scheduler {
             runnable: runnable.map(|(id, _)| id).collect(),
             long: VecDeque::new(),
             contended: VecDeque::new(),
+            held: BTreeMap::new(),
             running: 0,
             exclusive: None,
         }
@@ -66,8 +79,37 @@ impl Scheduler {
         self.exclusive.is_some()
     }
 
-    pub fn can_start(&self) -> bool {
-        !self.runnable.is_empty() || !self.contended.is_empty() || self.can_start_long()
+    pub fn can_start(&self, state: &State) -> bool {
+        !self.runnable.is_empty()
+            || !self.contended.is_empty()
+            || self.can_start_long()
+            || self.drained_home(state).is_some()
+    }
+
+    fn drained_home(&self, state: &State) -> Option<PlaceId> {
+        self.held.keys().copied().find(|home| !state.outbox.is_backed_up(*home))
+    }
+
+    fn hold(&mut self, home: PlaceId, id: ResidentId) {
+        self.held.entry(home).or_default().push_back(id);
+    }
+
+    /// One at a time, since its step may use up all the room that there is.
+    fn release(&mut self, state: &State) -> Option<ResidentId> {
+        let home = self.drained_home(state)?;
+        let queue = self.held.get_mut(&home)?;
+        let id = queue.pop_front();
+        if queue.is_empty() {
+            self.held.remove(&home);
+        }
+        id
+    }
+
+    fn defer(&mut self, id: ResidentId, reason: Deferred) {
+        match reason {
+            Deferred::TooLong => self.long.push_back(id),
+            Deferred::BackedUp { home } => self.hold(home, id),
+        }
     }
 
     fn can_start_long(&self) -> bool {
@@ -87,14 +129,12 @@ impl Leader {
     /// If the arrival's step is short, the agent is stored only as it stands after it.
     pub(super) fn receive_agent(&mut self, context: Context<'_>, resident: Resident) {
         let id = self.draft.state().residents.next_id();
-        if self.try_step(context, id, resident.clone()) {
-            return;
-        }
+        let Err(reason) = self.try_step(context, id, resident.clone()) else { return };
         self.take_events();
         self.draft.change(Change::Put { id, resident });
         // The one event is that it can run, and it has had its trial.
         self.draft.drain_events().for_each(drop);
-        self.scheduler.long.push_back(id);
+        self.scheduler.defer(id, reason);
     }
 
     /// Says whether there was anything to run.
@@ -105,10 +145,17 @@ impl Leader {
         } else if self.scheduler.can_start_long()
             && let Some(id) = self.scheduler.long.pop_front()
         {
-            self.start_long(context, id);
-        } else if let Some(id) = self.scheduler.runnable.pop_front() {
-            if !self.try_step(context, id, self.runnable(id)) {
-                self.scheduler.long.push_back(id);
+            match self.backed_up_home(context, &self.runnable(id)) {
+                Some(home) => self.scheduler.hold(home, id),
+                None => self.start_long(context, id),
+            }
+        } else if let Some(id) = self
+            .scheduler
+            .release(self.draft.state())
+            .or_else(|| self.scheduler.runnable.pop_front())
+        {
+            if let Err(reason) = self.try_step(context, id, self.runnable(id)) {
+                self.scheduler.defer(id, reason);
             }
         } else {
             return false;
@@ -143,17 +190,31 @@ impl Leader {
         }
     }
 
-    /// Says whether the step was short enough.
-    fn try_step(&mut self, context: Context<'_>, id: ResidentId, resident: Resident) -> bool {
+    fn backed_up_home(&self, context: Context<'_>, resident: &Resident) -> Option<PlaceId> {
+        let home = context.directory.home_of(&resident.terms.launch);
+        self.draft.state().outbox.is_backed_up(home).then_some(home)
+    }
+
+    fn try_step(
+        &mut self,
+        context: Context<'_>,
+        id: ResidentId,
+        resident: Resident,
+    ) -> Result<(), Deferred> {
         if resident.size_bytes() > TRIAL_BYTES_MAX {
-            return false;
+            return Err(Deferred::TooLong);
         }
         // The step's copy of the tables is gone by the time they change, so they change in place.
         let Some((effects, _)) = self.prepare(context, id, resident).attempt(TRIAL_FUEL) else {
-            return false;
+            return Err(Deferred::TooLong);
         };
+        if !effects.posts.is_empty()
+            && let Some(home) = self.backed_up_home(context, &effects.resident)
+        {
+            return Err(Deferred::BackedUp { home });
+        }
         self.record_step(context.directory, id, effects);
-        true
+        Ok(())
     }
 
     fn start_long(&mut self, context: Context<'_>, id: ResidentId) {

@@ -13,11 +13,15 @@ use crate::letter::{Address, Letter};
 use crate::message::Verdict;
 use crate::resident::Wakeup;
 
+/// Of the letters towards one place. The step that passes it is still taken whole.
+const BACKLOG_BYTES_MAX: usize = 2 << 20;
+
 /// What this place has committed to send, and has no verdict on.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Outbox {
     next: BTreeMap<PlaceId, Sequence>,
     items: BTreeMap<(PlaceId, Sequence), Item>,
+    letter_bytes: BTreeMap<PlaceId, usize>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -27,10 +31,17 @@ pub enum Item {
     Letter(Letter),
 }
 
+impl Item {
+    fn letter_bytes(&self) -> usize {
+        if let Item::Letter(letter) = self { letter.size_bytes() } else { 0 }
+    }
+}
+
 impl Outbox {
     pub fn push(&mut self, to: PlaceId, item: Item, events: &mut Vec<Event>) {
         let next = self.next.entry(to).or_default();
         let sequence = std::mem::replace(next, Sequence(next.0 + 1));
+        *self.letter_bytes.entry(to).or_default() += item.letter_bytes();
         self.items.insert((to, sequence), item);
         events.push(Event::Outbound { to, sequence });
     }
@@ -42,10 +53,18 @@ impl Outbox {
     }
 
     pub fn remove(&mut self, to: PlaceId, sequence: Sequence) -> Option<Item> {
-        self.items.remove(&(to, sequence))
+        let item = self.items.remove(&(to, sequence))?;
+        *self.letter_bytes.entry(to).or_default() -= item.letter_bytes();
+        Some(item)
+    }
+
+    /// Whether agents must wait before they post more to this place.
+    pub fn is_backed_up(&self, to: PlaceId) -> bool {
+        self.letter_bytes.get(&to).is_some_and(|bytes| *bytes >= BACKLOG_BYTES_MAX)
     }
 
     pub fn remove_towards(&mut self, to: PlaceId) -> Vec<Item> {
+        self.letter_bytes.remove(&to);
         let removed =
             self.items.extract_if((to, Sequence(0))..=(to, Sequence(u64::MAX)), |_, _| true);
         removed.map(|(_, item)| item).collect()

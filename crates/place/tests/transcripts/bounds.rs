@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use serde_json::json;
 use waypoint_place::Limits;
 
-use crate::world::{World, failures, result};
+use crate::world::{A, HOME, World, failures, result};
 
 fn little_memory() -> Limits {
     Limits { memory_bytes: 4 << 20, ..Limits::default() }
@@ -67,4 +67,34 @@ fn a_first_step_that_exhausts_its_budget_reports_the_arguments() {
     let frames = &outcome.result.as_ref().unwrap_err().failure.frames;
     assert_eq!((&*frames[0].file, &*frames[0].function), ("test.py", "main"));
     assert_eq!(frames[0].variables, [("arguments".to_owned(), r#"["nails", 3]"#.to_owned())]);
+}
+
+#[test]
+fn an_agent_that_keeps_posting_to_an_unreachable_home_is_held_back() {
+    let source = "
+def quiet():
+    for _ in range(100):
+        sleep(0.1)
+        stock.add('quiet', 1)
+def listen():
+    return sum(len(receive()) for _ in range(100))
+def main():
+    spawn(quiet)
+    listener = spawn(listen)
+    for _ in range(100):
+        sleep(0.1)
+        send(listener, 'x' * 100_000)
+    return listener.join()
+";
+    let mut world = World::new();
+    world.launch(Limits::default(), source);
+    world.unreachable = Some(HOME);
+    world.pass(15.0);
+    world.fail_over(A);
+    world.pass(5.0);
+    assert!(world.summary(A).unsettled < 30, "{:?}", world.summary(A));
+    assert!(world.row(A, "quiet").unwrap().as_u64() >= Some(99), "only its end is a post");
+
+    world.unreachable = None;
+    assert_eq!(result(&world.finish()), json!(10_000_000));
 }

@@ -27,6 +27,8 @@ pub struct World {
     places: Vec<Place>,
     /// Each applies its leader's records, and must come to the same state.
     followers: Vec<Place>,
+    /// What is sent to it is lost.
+    pub unreachable: Option<PlaceId>,
     /// Of all the records that have been committed.
     pub stored_bytes: usize,
     around: Surroundings,
@@ -68,6 +70,7 @@ impl World {
         let mut world = World {
             places: [HOME, A, B].map(place).into(),
             followers: [HOME, A, B].map(place).into(),
+            unreachable: None,
             stored_bytes: 0,
             around: Surroundings { now: Moment(0), directory, programs: HashMap::default() },
             wire: VecDeque::new(),
@@ -117,6 +120,7 @@ impl World {
         place.advance(context);
         while let Some(output) = place.poll_output() {
             match output {
+                Output::Send { message, .. } if Some(message.to) == self.unreachable => {}
                 Output::Send { message, .. } => self.wire.push_back(message),
                 Output::Reply { ticket, reply } => drop(self.replies.insert(ticket, reply)),
                 Output::Run(step) => place.handle_stepped(context, step.run()),
