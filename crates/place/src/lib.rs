@@ -18,6 +18,7 @@ mod directory;
 mod ids;
 mod leader;
 mod letter;
+mod long;
 mod message;
 mod place;
 mod record;
@@ -32,8 +33,8 @@ pub use command::{
 };
 pub use directory::{Directory, Listing, Standing};
 pub use ids::{AgentId, LaunchKey, Moment, Name, PlaceId, Sequence, SessionId, Timestamp};
+pub use long::{Step, Stepped};
 pub use message::{Body, Cargo, Claim, Message, Verdict};
 pub use place::{Context, Counters, Output, Place, Proposal};
 pub use resident::{Limits, Terms};
 pub use state::{CensusOrder, Malformed, Phase, State, Summary};
-pub use step::{Step, Stepped};

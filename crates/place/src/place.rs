@@ -11,10 +11,10 @@ use crate::command::{Command, Reply, Ticket};
 use crate::directory::Directory;
 use crate::ids::{Moment, PlaceId, Timestamp};
 use crate::leader::Leader;
+use crate::long::{Step, Stepped};
 use crate::message::Message;
 use crate::record::Change;
 use crate::state::{self, Malformed, State, Summary};
-use crate::step::{Step, Stepped};
 
 /// What a leader needs to know of the world around it.
 #[derive(Clone, Copy)]

@@ -15,6 +15,10 @@ type Rows = OrdMap<Name, Name>;
 
 /// The most that one scan may return.
 const SCAN_BYTES_MAX: usize = 512 << 20;
+/// A larger scan is too long for the place's own thread.
+pub const QUICK_SCAN_BYTES_MAX: usize = 128 << 10;
+/// A client's transaction may not go on once its answers have passed this.
+const ANSWERS_BYTES_MAX: usize = 64 << 20;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Tables {
@@ -76,10 +80,49 @@ impl<'a> Transaction<'a> {
     }
 
     pub fn perform(&mut self, name: &str, operation: &TableOperation) -> Answer {
+        self.perform_within(name, operation, SCAN_BYTES_MAX).unwrap_or_else(too_large)
+    }
+
+    /// A client's operations, or `None` if their scans would return more than this between them.
+    /// A few bytes can ask for one large row many times over, so nothing may follow large answers.
+    pub fn perform_all(
+        &mut self,
+        name: &str,
+        operations: &[TableOperation],
+        scan_bytes_max: usize,
+    ) -> Option<Vec<Answer>> {
+        let (mut answers, mut bytes, mut scan_bytes) = (Vec::with_capacity(operations.len()), 0, 0);
+        for operation in operations {
+            if bytes > ANSWERS_BYTES_MAX {
+                return Some(vec![too_many_answers()]);
+            }
+            let answer =
+                self.perform_within(name, operation, scan_bytes_max.saturating_sub(scan_bytes))?;
+            bytes += answer_bytes(&answer);
+            if matches!(operation, TableOperation::Scan { .. }) {
+                scan_bytes += answer_bytes(&answer);
+            }
+            answers.push(answer);
+        }
+        Some(answers)
+    }
+
+    /// The same, for when there is time for scans of any size.
+    pub fn read_all(&mut self, name: &str, operations: &[TableOperation]) -> Vec<Answer> {
+        self.perform_all(name, operations, SCAN_BYTES_MAX).unwrap_or_else(|| vec![too_large()])
+    }
+
+    /// Gives `None` for a scan as soon as it is clear that it would return more than this.
+    pub fn perform_within(
+        &mut self,
+        name: &str,
+        operation: &TableOperation,
+        scan_bytes_max: usize,
+    ) -> Option<Answer> {
         let Some((name, rows)) = self.tables.tables.get_key_value(name) else {
-            return no_such_table(name);
+            return Some(no_such_table(name));
         };
-        match operation {
+        Some(match operation {
             TableOperation::Check => Answer::Done,
             TableOperation::Get { key } => self
                 .get(name, rows, key)
@@ -105,9 +148,12 @@ impl<'a> Transaction<'a> {
                     .range::<_, str>((start, Bound::Unbounded))
                     .map(|(key, value)| (&**key, &**value))
                     .take_while(|(key, _)| key.starts_with(prefix));
-                rows_as_json(found.take(limit.map_or(usize::MAX, |limit| limit as usize)))
+                rows_as_json(
+                    found.take(limit.map_or(usize::MAX, |limit| limit as usize)),
+                    scan_bytes_max,
+                )?
             }
-        }
+        })
     }
 
     pub fn into_writes(self) -> Vec<Write> {
@@ -153,19 +199,32 @@ fn set_row(rows: &mut Rows, key: Name, value: Option<Name>) {
     };
 }
 
-fn rows_as_json<'a>(rows: impl Iterator<Item = (&'a str, &'a str)>) -> Answer {
+fn rows_as_json<'a>(
+    rows: impl Iterator<Item = (&'a str, &'a str)>,
+    bytes_max: usize,
+) -> Option<Answer> {
     let mut json = String::from("[");
     for (key, value) in rows {
-        if json.len() + key.len() + value.len() > SCAN_BYTES_MAX {
-            return Answer::Error(
-                Problem::ValueError,
-                "the scan is too large: give it a limit".to_owned(),
-            );
+        if json.len() + key.len() + value.len() > bytes_max {
+            return None;
         }
         let separator = if json.len() > 1 { ",[" } else { "[" };
         json.extend([separator, &serde_json::Value::from(key).to_string(), ",", value, "]"]);
     }
-    Answer::Json(json + "]")
+    Some(Answer::Json(json + "]"))
+}
+
+pub fn too_large() -> Answer {
+    Answer::Error(Problem::ValueError, "the scan is too large: give it a limit".to_owned())
+}
+
+pub fn too_many_answers() -> Answer {
+    let message = "the answers are too large: read less at once, and apart from writing";
+    Answer::Error(Problem::ValueError, message.to_owned())
+}
+
+pub fn answer_bytes(answer: &Answer) -> usize {
+    if let Answer::Json(json) = answer { json.len() } else { 0 }
 }
 
 pub fn no_such_table(name: &str) -> Answer {

@@ -81,7 +81,9 @@ impl Leader {
         }
         // A verdict that is still on its way to being committed will be told when it is.
         let key = (message.to, message.from, message.sequence);
-        if !self.is_undecided(&message) || self.queued_offers.contains(&key) {
+        let is_scanned = message.to == committed.id
+            && self.scanned_offers.contains(&(message.from, message.sequence));
+        if !self.is_undecided(&message) || self.queued_offers.contains(&key) || is_scanned {
             return;
         }
         match message.body {
@@ -106,7 +108,7 @@ impl Leader {
     }
 
     /// Whether it is this place's to decide, and has not been.
-    fn is_undecided(&self, offer: &Message) -> bool {
+    pub(super) fn is_undecided(&self, offer: &Message) -> bool {
         let state = self.draft.state();
         state.listens_to(offer.from) && known(state, offer) == Some(Known::New)
     }
@@ -126,7 +128,13 @@ impl Leader {
         }
     }
 
-    fn pronounce(&mut self, offer: &Message, floor: Sequence, claim: Claim, verdict: Verdict) {
+    pub(super) fn pronounce(
+        &mut self,
+        offer: &Message,
+        floor: Sequence,
+        claim: Claim,
+        verdict: Verdict,
+    ) {
         let Message { from, to: at, sequence, .. } = *offer;
         self.draft.change(Change::Decide { at, from, sequence, floor, verdict });
         let is_crowded = is_crowded(self.draft.state());
@@ -147,7 +155,7 @@ impl Leader {
         let claim = cargo.claim();
         self.queued_launches -= usize::from(claim == Claim::Launch);
         let has_code = message.programs().all(|program| context.programs.contains_key(&program));
-        if !self.is_undecided(&message) || !has_code {
+        if !self.is_undecided(&message) || !has_code || self.put_off_long_scan(&message) {
             return;
         }
         let verdict = self.judge(context, message.to, claim);

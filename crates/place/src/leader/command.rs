@@ -11,7 +11,7 @@ use crate::ids::{LaunchKey, Moment, Name, PlaceId};
 use crate::place::{Context, Output};
 use crate::record::Change;
 use crate::state::{Home, Recalled, State};
-use crate::tables::{Transaction, is_write};
+use crate::tables::{Transaction, answer_bytes, is_write, too_many_answers};
 
 /// A home with more launches than this waiting for room takes no more.
 const WAITING_LAUNCHES_MAX: usize = 16_384;
@@ -19,8 +19,6 @@ const WAITING_BYTES_MAX: usize = 32 << 20;
 /// A client that waits for news is told that there is none after this long.
 const WATCH_TIME: Duration = Duration::from_secs(1);
 const WATCHERS_MAX: usize = 4096;
-/// A client's transaction may not go on once its answers have passed this.
-const ANSWERS_BYTES_MAX: usize = 64 << 20;
 /// Every replica keeps the last answers of each session.
 const REMEMBERED_BYTES_MAX: usize = 1 << 20;
 
@@ -56,7 +54,16 @@ impl Leader {
             }
             return;
         }
-        match self.perform(context, at, command).unwrap_or_else(Reply::Rejected) {
+        let obeyed = match command {
+            Command::Table { name, operations, once: None }
+                if self.can_read(at, &name, &operations) =>
+            {
+                let Some(obeyed) = self.read(ticket, name, operations) else { return };
+                obeyed
+            }
+            command => self.perform(context, at, command),
+        };
+        match obeyed.unwrap_or_else(Reply::Rejected) {
             // It says nothing about the state, and a flood of them must not cost a record each.
             reply @ Reply::Rejected(Rejection::Busy) => {
                 self.outputs.push_back(Output::Reply { ticket, reply })
@@ -189,7 +196,7 @@ impl Leader {
             Some(Recalled::Expired) => return Err(Rejection::SessionExpired),
         }
         let mut transaction = Transaction::new(&state.tables);
-        let mut answers = perform_all(&mut transaction, &name, operations, once.is_some());
+        let mut answers = perform_once(&mut transaction, &name, operations);
         let mut writes = transaction.into_writes();
         // A failure is remembered too, or a stray copy of the write could succeed later.
         let error = answers.iter().find(|answer| matches!(answer, Answer::Error(..))).cloned();
@@ -209,30 +216,19 @@ impl Leader {
     }
 }
 
-/// A few bytes can ask for one large row many times over, so the answers have a bound of their own.
-fn perform_all(
+/// For a transaction whose answers are remembered.
+fn perform_once(
     transaction: &mut Transaction<'_>,
     name: &str,
     operations: &[TableOperation],
-    is_remembered: bool,
 ) -> Vec<Answer> {
-    let (mut answers, mut bytes) = (Vec::with_capacity(operations.len()), 0);
-    for operation in operations {
-        let was_too_much = bytes > ANSWERS_BYTES_MAX;
-        let answer = transaction.perform(name, operation);
-        if let Answer::Json(json) = &answer {
-            bytes += json.len();
-        }
-        if was_too_much || (is_remembered && bytes > REMEMBERED_BYTES_MAX) {
-            let message = "the answers are too large: read less at once, and apart from writing";
-            return vec![Answer::Error(waypoint_machine::Problem::ValueError, message.to_owned())];
-        }
-        answers.push(answer);
-    }
-    answers
+    transaction
+        .perform_all(name, operations, REMEMBERED_BYTES_MAX)
+        .filter(|answers| answers.iter().map(answer_bytes).sum::<usize>() <= REMEMBERED_BYTES_MAX)
+        .unwrap_or_else(|| vec![too_many_answers()])
 }
 
-fn answered(answers: Vec<Answer>) -> Obeyed {
+pub(super) fn answered(answers: Vec<Answer>) -> Obeyed {
     match answers.first() {
         Some(Answer::Error(waypoint_machine::Problem::NoSuchResource, name)) => {
             Err(Rejection::NoSuchTable(name.as_str().into()))

@@ -10,6 +10,7 @@ mod command;
 mod dispatch;
 mod draft;
 mod retire;
+mod scan;
 mod schedule;
 mod transmit;
 
@@ -47,6 +48,9 @@ pub struct Leader {
     queued_offers: BTreeSet<(PlaceId, PlaceId, Sequence)>,
     /// How many of those are launches.
     queued_launches: usize,
+    /// The scans that other threads are running, and the offers that wait for some of them.
+    long_scans: usize,
+    scanned_offers: BTreeSet<(PlaceId, Sequence)>,
     admission: Admission,
     scheduler: Scheduler,
     dispatcher: Dispatcher,
@@ -78,6 +82,8 @@ impl Leader {
             input_bytes: 0,
             queued_offers: BTreeSet::new(),
             queued_launches: 0,
+            long_scans: 0,
+            scanned_offers: BTreeSet::new(),
             admission: Admission::default(),
             scheduler: Scheduler::new(committed, seed),
             dispatcher: Dispatcher::new(committed),

@@ -14,11 +14,12 @@ use std::collections::{BTreeMap, VecDeque};
 use super::Leader;
 use crate::ids::{PlaceId, ResidentId};
 use crate::letter::{Address, Letter, Posts};
+use crate::long::{Done, Step, Stepped, Work};
 use crate::place::{Context, Output};
 use crate::record::Change;
 use crate::resident::{Resident, Wait};
 use crate::state::State;
-use crate::step::{Effects, Step, Stepped, TableCall};
+use crate::step::{AgentStep, AgentStepped, Effects, TableCall};
 
 /// About a third of a millisecond.
 const TRIAL_FUEL: u64 = 100_000;
@@ -173,11 +174,10 @@ impl Leader {
         resident.expect("only its own step changes a machine whose wait is over").clone()
     }
 
-    fn prepare(&mut self, context: Context<'_>, id: ResidentId, resident: Resident) -> Step {
+    fn prepare(&mut self, context: Context<'_>, id: ResidentId, resident: Resident) -> AgentStep {
         let state = self.draft.state();
         let program = context.programs.get(&resident.terms.program);
-        Step {
-            tenure: self.scheduler.tenure,
+        AgentStep {
             place: state.id,
             id,
             program: program.expect("a replica has the code that its state names").clone(),
@@ -220,13 +220,23 @@ impl Leader {
     fn start_long(&mut self, context: Context<'_>, id: ResidentId) {
         self.scheduler.running += 1;
         let step = self.prepare(context, id, self.runnable(id));
-        self.outputs.push_back(Output::Run(Box::new(step)));
+        self.run_elsewhere(Work::Agent(Box::new(step)));
+    }
+
+    pub(super) fn run_elsewhere(&mut self, work: Work) {
+        self.outputs.push_back(Output::Run(Box::new(Step { tenure: self.scheduler.tenure, work })));
     }
 
     pub fn handle_stepped(&mut self, context: Context<'_>, stepped: Stepped) {
-        if stepped.tenure != self.scheduler.tenure {
-            return;
+        match stepped.done {
+            _ if stepped.tenure != self.scheduler.tenure => {}
+            Done::Agent(stepped) => self.finish_long(context, *stepped),
+            Done::Read { ticket, answers } => self.finish_read(ticket, answers),
+            Done::RemoteScan { call, answer } => self.finish_remote_scan(*call, answer),
         }
+    }
+
+    fn finish_long(&mut self, context: Context<'_>, stepped: AgentStepped) {
         self.scheduler.running -= 1;
         self.scheduler.exclusive.take_if(|id| *id == stepped.id);
         let would_disturb = self.scheduler.is_exclusive() && !stepped.effects.writes.is_empty();

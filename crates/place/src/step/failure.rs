@@ -5,7 +5,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use waypoint_machine::{Answer, Failure, FrameReport, Machine};
 
-use super::{Dropped, Effects, Step};
+use super::{AgentStep, Dropped, Effects};
 use crate::command::Report;
 use crate::letter::{Doom, End, Letter, Post};
 use crate::resident::{Form, Wait, Wakeup};
@@ -16,7 +16,7 @@ pub(super) fn dropped(kind: &str, message: &str) -> Dropped {
     Dropped::Failed(Box::new(Report::bare(kind, message, Default::default(), 0).failure))
 }
 
-impl Step {
+impl AgentStep {
     pub(super) fn doomed(&self, doom: Doom) -> Effects {
         let (kind, message) = doom.describe();
         let spares_others = doom == Doom::MailboxFull;

@@ -15,11 +15,10 @@ use crate::directory::Directory;
 use crate::ids::{AgentId, PlaceId, ResidentId, Timestamp};
 use crate::letter::{Doom, Letter, Post};
 use crate::resident::{Resident, Wait, Wakeup};
-use crate::tables::{Tables, Transaction, Write};
+use crate::tables::{Tables, Transaction, Write, answer_bytes};
 
-/// A step that is too long for the place's own thread. Call [`Step::run`] on another.
-pub struct Step {
-    pub(crate) tenure: u64,
+/// All that an agent's step depends on.
+pub struct AgentStep {
     pub(crate) place: PlaceId,
     pub(crate) id: ResidentId,
     pub(crate) resident: Resident,
@@ -31,9 +30,8 @@ pub struct Step {
     pub(crate) doom: Option<Doom>,
 }
 
-/// What a [`Step`] did. Give it to [`Place::handle_stepped`](crate::Place::handle_stepped).
-pub struct Stepped {
-    pub(crate) tenure: u64,
+/// What an [`AgentStep`] did.
+pub struct AgentStepped {
     pub(crate) id: ResidentId,
     pub(crate) effects: Effects,
     pub(crate) reads: Reads,
@@ -75,7 +73,9 @@ impl Reads {
     pub fn still_hold(&self, tables: &Tables) -> bool {
         let mut transaction = Transaction::new(tables);
         let repeats = |(name, operation, answer): &(String, TableOperation, Answer)| {
-            transaction.perform(name, operation) == *answer
+            // A scan that has grown differs, and need not be finished to show it.
+            let bytes_max = answer_bytes(answer);
+            transaction.perform_within(name, operation, bytes_max).as_ref() == Some(answer)
         };
         tables.version() == self.version
             || self.calls.as_ref().is_some_and(|calls| calls.iter().all(repeats))
@@ -89,11 +89,11 @@ enum Dropped {
     Failed(Box<waypoint_machine::Failure>),
 }
 
-impl Step {
+impl AgentStep {
     /// Runs it with all the fuel of its budget.
-    pub fn run(self) -> Stepped {
+    pub fn run(self) -> AgentStepped {
         let (effects, reads) = self.attempt(u64::MAX).expect("only a trial is left unfinished");
-        Stepped { tenure: self.tenure, id: self.id, effects, reads }
+        AgentStepped { id: self.id, effects, reads }
     }
 
     /// Runs it with at most so much fuel, or gives `None` if that is too little.

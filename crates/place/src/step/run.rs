@@ -7,13 +7,15 @@ use waypoint_machine::{
 };
 
 use super::failure::dropped;
-use super::{Dropped, Effects, Reads, Step, TableCall};
+use super::{AgentStep, Dropped, Effects, Reads, TableCall};
 use crate::command::Report;
 use crate::directory::Standing;
 use crate::ids::{AgentId, Timestamp};
 use crate::letter::{Awaited, End, Post};
 use crate::resident::{Boundary, Form, Resident, Wait, Wakeup};
-use crate::tables::{Transaction, no_such_table, operation_bytes};
+use crate::tables::{
+    QUICK_SCAN_BYTES_MAX, Transaction, answer_bytes, no_such_table, operation_bytes,
+};
 
 /// A larger image is refused as `too_large`.
 const HOP_BYTES_MAX: usize = 16 << 20;
@@ -29,9 +31,11 @@ const FUEL_PER_MICROSECOND: u64 = 1000;
 const BUDGET_EXCEEDED: &str = "BudgetExceeded";
 
 struct Run<'a> {
-    step: &'a Step,
+    step: &'a AgentStep,
     machine: Machine,
     fuel: u64,
+    /// Whether it is on the place's own thread.
+    is_trial: bool,
     effects: Effects,
     transaction: Transaction<'a>,
     reads: Reads,
@@ -49,13 +53,13 @@ enum Next {
     Finish,
 }
 
-impl Step {
+impl AgentStep {
     pub(super) fn budget(&self, fuel: u64) -> Budget {
         Budget { fuel, memory_bytes: self.resident.terms.limits.memory_bytes }
     }
 }
 
-pub(super) fn run(step: &Step, allowance: u64) -> Result<(Effects, Reads), Dropped> {
+pub(super) fn run(step: &AgentStep, allowance: u64) -> Result<(Effects, Reads), Dropped> {
     let fuel = allowance.min(step.resident.terms.limits.fuel);
     let mut effects = step.no_effects();
     let machine = start(step, &mut effects.resident, step.budget(fuel))?;
@@ -63,6 +67,7 @@ pub(super) fn run(step: &Step, allowance: u64) -> Result<(Effects, Reads), Dropp
         step,
         machine,
         fuel,
+        is_trial: allowance < u64::MAX,
         first_depth: effects.resident.boundaries.len(),
         effects,
         transaction: Transaction::new(&step.tables),
@@ -80,7 +85,7 @@ pub(super) fn run(step: &Step, allowance: u64) -> Result<(Effects, Reads), Dropp
     }
 }
 
-fn start(step: &Step, resident: &mut Resident, budget: Budget) -> Result<Machine, Dropped> {
+fn start(step: &AgentStep, resident: &mut Resident, budget: Budget) -> Result<Machine, Dropped> {
     let (program, handle) = (step.program.clone(), resident.outermost().to_handle());
     // Starting copies no more than it was given, so it is not held against a trial's fuel.
     let unhurried = Budget { fuel: u64::MAX, ..budget };
@@ -213,7 +218,7 @@ impl Run<'_> {
             Request::Places => Answer::Json(self.step.directory.open_names_json().to_owned()),
             Request::Now => Answer::Number(self.now().0 as f64 / 1e6),
             Request::Random { bytes } => Answer::Bytes(self.random(bytes)),
-            Request::Table { name, operation } => self.table(name, operation),
+            Request::Table { name, operation } => self.table(name, operation)?,
             Request::NewHandle => {
                 let child = self.new_child(false)?;
                 self.effects.resident.boundaries.push(Boundary::new(child, false));
@@ -278,13 +283,18 @@ impl Run<'_> {
         allowed.is_none_or(|allowed| allowed.iter().any(|name| **name == *table))
     }
 
-    fn table(&mut self, name: String, operation: TableOperation) -> Answer {
+    fn table(&mut self, name: String, operation: TableOperation) -> Result<Answer, Dropped> {
         if !self.may_use(&name) {
-            return no_such_table(&name);
+            return Ok(no_such_table(&name));
         }
-        let answer = self.transaction.perform(&name, &operation);
-        let bytes = operation_bytes(&operation)
-            + if let Answer::Json(json) = &answer { json.len() } else { 0 };
+        let answer = match self.is_trial {
+            true => self
+                .transaction
+                .perform_within(&name, &operation, QUICK_SCAN_BYTES_MAX)
+                .ok_or(Dropped::Unfinished)?,
+            false => self.transaction.perform(&name, &operation),
+        };
+        let bytes = operation_bytes(&operation) + answer_bytes(&answer);
         self.charge((bytes / BYTES_PER_FUEL) as u64);
         self.read_bytes += bytes;
         match &mut self.reads.calls {
@@ -293,7 +303,7 @@ impl Run<'_> {
             }
             calls => *calls = None,
         }
-        answer
+        Ok(answer)
     }
 
     fn remote_table(&mut self, place: &str, table: String, operation: TableOperation) -> Next {

@@ -7,4 +7,5 @@ mod bounds;
 mod clients;
 mod handoff;
 mod messages;
+mod scans;
 mod world;

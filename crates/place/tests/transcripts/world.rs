@@ -9,7 +9,7 @@ use waypoint_compiler::Sources;
 use waypoint_machine::{Answer, Budget, Program, ProgramHash, TableOperation};
 use waypoint_place::{
     Command, Context, Directory, LaunchKey, Limits, Listing, Message, Moment, NewLaunch, Outcome,
-    Output, Place, PlaceId, Reply, Standing, State, Summary, Terms, Ticket, Timestamp,
+    Output, Place, PlaceId, Reply, Standing, State, Step, Summary, Terms, Ticket, Timestamp,
 };
 
 /// The home of every launch.
@@ -27,6 +27,9 @@ pub struct World {
     places: Vec<Place>,
     /// Each applies its leader's records, and must come to the same state.
     followers: Vec<Place>,
+    /// Whether long steps wait for `unpark`.
+    pub parks_steps: bool,
+    pub parked: Vec<Step>,
     /// What is sent to it is lost.
     pub unreachable: Option<PlaceId>,
     /// Of all the records that have been committed.
@@ -70,6 +73,8 @@ impl World {
         let mut world = World {
             places: [HOME, A, B].map(place).into(),
             followers: [HOME, A, B].map(place).into(),
+            parks_steps: false,
+            parked: Vec::new(),
             unreachable: None,
             stored_bytes: 0,
             around: Surroundings { now: Moment(0), directory, programs: HashMap::default() },
@@ -123,6 +128,7 @@ impl World {
                 Output::Send { message, .. } if Some(message.to) == self.unreachable => {}
                 Output::Send { message, .. } => self.wire.push_back(message),
                 Output::Reply { ticket, reply } => drop(self.replies.insert(ticket, reply)),
+                Output::Run(step) if self.parks_steps => self.parked.push(*step),
                 Output::Run(step) => place.handle_stepped(context, step.run()),
             }
         }
@@ -140,6 +146,15 @@ impl World {
             }
             self.think(at);
         }
+    }
+
+    /// Runs the long steps that wait, which must all be this place's.
+    pub fn unpark(&mut self, at: PlaceId) {
+        self.parks_steps = false;
+        for step in std::mem::take(&mut self.parked) {
+            self.places[at.0 as usize].handle_stepped(self.around.context(), step.run());
+        }
+        self.work(at);
     }
 
     fn deadline(&self, at: PlaceId) -> Option<Moment> {

@@ -1,0 +1,105 @@
+//! Reading tables for outside clients and for agents at other places.
+//!
+//! A read is tried on the spot. If it would scan too much, it is run on another thread against a copy
+//! of the tables, and takes effect as of that copy. Its answer leaves with a later record, which
+//! shows that all that it saw was committed, and that this was still the leader.
+
+use waypoint_machine::{Answer, TableOperation};
+
+use super::Leader;
+use super::command::{Obeyed, answered};
+use super::draft::Held;
+use crate::command::{Rejection, Reply, Ticket};
+use crate::ids::{Name, PlaceId};
+use crate::letter::Letter;
+use crate::long::{RemoteScan, Work};
+use crate::message::{Body, Cargo, Claim, Message, Verdict};
+use crate::record::Change;
+use crate::resident::Wakeup;
+use crate::tables::{QUICK_SCAN_BYTES_MAX, Transaction, is_write};
+
+/// Any more are turned away, and their senders try again.
+const LONG_SCANS_AT_ONCE_MAX: usize = 4;
+
+impl Leader {
+    /// Whether it is a read that nothing forbids.
+    pub(super) fn can_read(&self, at: PlaceId, name: &str, operations: &[TableOperation]) -> bool {
+        let state = self.draft.state();
+        at == state.id
+            && !state.lifecycle.is_sealed()
+            && state.tables.exists(name)
+            && !operations.iter().any(is_write)
+    }
+
+    /// Gives `None` if the reply is to come later.
+    pub(super) fn read(
+        &mut self,
+        ticket: Ticket,
+        name: Name,
+        operations: Vec<TableOperation>,
+    ) -> Option<Obeyed> {
+        let tables = &self.draft.state().tables;
+        if let Some(answers) =
+            Transaction::new(tables).perform_all(&name, &operations, QUICK_SCAN_BYTES_MAX)
+        {
+            return Some(answered(answers));
+        }
+        let work = Work::Read { ticket, tables: tables.clone(), name, operations };
+        (!self.start_scan(work)).then_some(Err(Rejection::Busy))
+    }
+
+    pub(super) fn finish_read(&mut self, ticket: Ticket, answers: Vec<Answer>) {
+        self.long_scans -= 1;
+        self.draft.hold(Held::Reply(ticket, answered(answers).unwrap_or_else(Reply::Rejected)));
+    }
+
+    /// Says whether the offer is of a long scan, and so is not to be decided yet. Every replica
+    /// performs a short one for itself, but only the answer to a long one is replicated.
+    pub(super) fn put_off_long_scan(&mut self, offer: &Message) -> bool {
+        let Body::Offer { cargo: Cargo::Letter(letter), .. } = &offer.body else { return false };
+        let Letter::TableCall { reply_to, table, operation } = letter else { return false };
+        let tables = &self.draft.state().tables;
+        let is_long = matches!(operation, TableOperation::Scan { .. })
+            && offer.to == self.draft.state().id
+            && Transaction::new(tables)
+                .perform_within(table, operation, QUICK_SCAN_BYTES_MAX)
+                .is_none();
+        if is_long {
+            let (table, operation) = (table.clone(), operation.clone());
+            let call = Box::new(RemoteScan {
+                offer: offer.clone(),
+                reply_to: *reply_to,
+                table,
+                operation,
+            });
+            if self.start_scan(Work::RemoteScan { call, tables: tables.clone() }) {
+                self.scanned_offers.insert((offer.from, offer.sequence));
+            }
+        }
+        is_long
+    }
+
+    pub(super) fn finish_remote_scan(&mut self, call: RemoteScan, answer: Answer) {
+        let RemoteScan { offer, reply_to, .. } = call;
+        self.long_scans -= 1;
+        self.scanned_offers.remove(&(offer.from, offer.sequence));
+        if let Body::Offer { floor, .. } = offer.body
+            && self.is_undecided(&offer)
+        {
+            self.pronounce(&offer, floor, Claim::Letter, Verdict::Accepted);
+            let letter =
+                Letter::Wakeup { resident: reply_to.resident, wakeup: Wakeup::Answer(answer) };
+            self.draft.change(Change::Mail { to: reply_to.place, letter });
+        }
+    }
+
+    /// Says whether there was room.
+    fn start_scan(&mut self, work: Work) -> bool {
+        let has_room = self.long_scans < LONG_SCANS_AT_ONCE_MAX;
+        if has_room {
+            self.long_scans += 1;
+            self.run_elsewhere(work);
+        }
+        has_room
+    }
+}
