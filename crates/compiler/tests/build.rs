@@ -90,3 +90,18 @@ fn what_would_differ_from_cpython_is_unsupported() {
         assert!(error.contains("Unsupported") && error.contains(construct), "{error}");
     }
 }
+
+#[test]
+fn an_edit_changes_an_importer_only_if_it_changes_the_importers_values() {
+    let main = "import rules\nfrom rules import Base, RATES, price\nclass Order(Base): pass\n\
+        FEE = price(1)\nPRICES = [price, RATES]";
+    let hash = |rules: &str| {
+        let modules = built(&[("main.py", main), ("rules.py", rules)]).unwrap().modules;
+        modules.last().unwrap().hash()
+    };
+    let old = "class Base: pass\nRATES = [1, 2]\ndef price(count): return count * 2";
+    let new = "def extra(): return (1, 2)\nRATES = {'a': [3]}\ndef price(count): return count + 1\n\
+        class Base:\n def total(self): return 0";
+    assert_eq!(hash(old), hash(new));
+    assert_ne!(hash(old), hash(&old.replace("* 2", "* 3")));
+}

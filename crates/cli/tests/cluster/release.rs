@@ -44,10 +44,10 @@ fn a_release_costs_each_node_one_fetch_of_each_changed_module() {
     let cost = release(&cluster, &edited, "edited");
     assert!(cost <= NODES, "{cost} fetches of one module");
 
-    // A module names those that it imports by hash, so this changes the main module too.
+    // The main module's values do not depend on what it imports, so it stays as it was.
     cluster.write("rules.py", "def version(): return 'new'");
     let cost = release(&cluster, PROGRAM, "new");
-    assert!(cost <= 2 * NODES, "{cost} fetches of two modules");
+    assert!(cost <= NODES, "{cost} fetches of one imported module");
 
     cluster.open_gate("depot-0", "released");
     assert_eq!(cluster.results("old"), ["old"; 10]);

@@ -3,11 +3,13 @@
 //! The objects are numbered in the order in which a trace from the globals meets them. So the bytes
 //! do not depend on where they were allocated, nor on whether the machine was restored on the way.
 
+use foldhash::HashMap;
+
 use super::{Contents, ExternalObject, MAGIC, Member, Module, ModuleError, Owner, malformed};
 use crate::heap::Id;
 use crate::image::{Encoder, Externals, Names};
 use crate::machine::Machine;
-use crate::program::{Program, RoutineId};
+use crate::program::{ModuleId, Program, RoutineId};
 
 impl Machine {
     /// The module that this machine has built. Call it once the top level has run to its end.
@@ -23,10 +25,10 @@ impl Machine {
         let objects = objects.collect::<Result<_, _>>()?;
         let routines = externals.routines.list().iter().map(|id| owners.routine(*id)).collect();
         let modules = externals.modules.list().iter().map(|id| owners.owner(*id)).collect();
-        let hash = |module: &u32| program.manifest().modules[*module as usize];
+        let name = |module: &u32| program.modules[*module as usize].name.as_str();
         let contents = Contents {
             name: &module.name,
-            dependencies: owners.dependencies.list().iter().map(hash).collect(),
+            dependencies: owners.dependencies.list().iter().map(name).collect(),
             unit: &unbuilt.unit,
             objects,
             routines,
@@ -51,6 +53,8 @@ impl Machine {
 struct Owners<'a> {
     program: &'a Program,
     dependencies: Names,
+    /// By module and frozen object: the alphabetically first of the module's globals that hold it.
+    holders: HashMap<(u32, usize), &'a str>,
 }
 
 impl<'a> Owners<'a> {
@@ -59,7 +63,17 @@ impl<'a> Owners<'a> {
         for module in required {
             dependencies.position(*module);
         }
-        Owners { program, dependencies }
+        let mut holders = HashMap::default();
+        for (module, linked) in (0..).zip(&program.modules) {
+            for name in linked.globals.keys().map(String::as_str) {
+                let value = program.global(ModuleId(module), name);
+                if let Some(id) = value.and_then(|value| value.as_object()) {
+                    let first = holders.entry((module, id.index())).or_insert(name);
+                    *first = name.min(first);
+                }
+            }
+        }
+        Owners { program, dependencies, holders }
     }
 
     fn owner(&mut self, module: u32) -> Owner {
@@ -81,8 +95,11 @@ impl<'a> Owners<'a> {
         }
         for (module, owned) in (0..).zip(&self.program.provenance.owned_objects) {
             if let Ok(position) = owned.binary_search(&index) {
-                let member = Member { owner: self.owner(module), position: position as u32 };
-                return Ok(ExternalObject::Owned(member));
+                let owner = self.owner(module);
+                return Ok(match self.holders.get(&(module, index as usize)) {
+                    Some(name) => ExternalObject::Global { owner, name },
+                    None => ExternalObject::Owned(Member { owner, position: position as u32 }),
+                });
             }
         }
         Err(malformed("a frozen object belongs to no module"))

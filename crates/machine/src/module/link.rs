@@ -10,9 +10,9 @@ use crate::bytecode::Unit;
 use crate::heap::Id;
 use crate::image::{Arena, Context, Externals, Locals, Names};
 use crate::machine::{Budget, Machine};
-use crate::program::Program;
+use crate::program::{ModuleId, Program};
 
-/// A bound on the time that is spent finding modules by name and by hash.
+/// A bound on the time that is spent finding modules by name.
 const MODULES_MAX: usize = 4096;
 
 /// No byte of a module's arena decodes to more than this, so a module cannot claim a huge size.
@@ -77,11 +77,11 @@ impl Program {
     }
 
     fn find_dependencies(&self, contents: &Contents) -> Result<Vec<u32>, ModuleError> {
-        let find = |hash: &ModuleHash| {
-            let found = self.manifest().modules.iter().position(|each| each == hash);
+        let find = |name: &&str| {
+            let found = self.modules.iter().position(|module| module.name == *name);
             found.map(|index| index as u32).ok_or_else(|| ModuleError::MissingDependency {
                 name: contents.name.to_owned(),
-                missing: *hash,
+                missing: (*name).to_owned(),
             })
         };
         contents.dependencies.iter().map(find).collect()
@@ -127,6 +127,9 @@ impl Program {
         };
         let objects = names(&contents.objects, |object| match *object {
             ExternalObject::Interned(text) => Some(self.intern(text).as_object()?.index() as u32),
+            ExternalObject::Global { owner, name } => {
+                Some(self.global(ModuleId(module(owner)?), name)?.as_object()?.index() as u32)
+            }
             ExternalObject::Owned(Member { owner, position }) => {
                 let owned = &self.provenance.owned_objects[module(owner)? as usize];
                 owned.get(position as usize).copied()

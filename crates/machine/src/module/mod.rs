@@ -1,9 +1,12 @@
 //! Modules: code and frozen values as immutable bytes, named by their hash.
 //!
-//! A module holds its unit, the values that its top level left, and the hashes of the modules that
-//! it depends on. It names anything in those by module and position, never by a number of the whole
-//! program. So the same source on the same dependencies gives the same bytes, whatever else was
-//! built with it, and a release that changes one module ships only that one and its dependents.
+//! A module holds its unit, the values that its top level left, and the names of the modules that it
+//! depends on. It names an object in those by the global that holds it, or else by its position, and
+//! never by a number of the whole program. So an edit to a module changes the bytes of an importer
+//! only if it changes what the importer's top level leaves, and a release ships little else.
+//!
+//! Which version of a dependency is meant is for the manifest to say. A build runs every top level
+//! against the very modules that it lists, so equal bytes are never a stale copy.
 //!
 //! `freeze` makes a module of a top level that has run, and `link` makes a program of modules.
 
@@ -21,7 +24,7 @@ use crate::error::Interrupt;
 use crate::image::ImageError;
 
 /// Its last byte is the version, which changes with the bytecode and with the encoding of objects.
-const MAGIC: &[u8; 4] = b"WPM\x01";
+const MAGIC: &[u8; 4] = b"WPM\x02";
 
 /// The BLAKE3 hash of a module's bytes.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -43,8 +46,8 @@ pub enum ModuleError {
     #[error("these bytes are not a module that this build can read")]
     NotAModule,
     /// It was built against a module that does not come before it.
-    #[error("the module `{name}` needs the module {missing}, which does not come before it")]
-    MissingDependency { name: String, missing: ModuleHash },
+    #[error("the module `{name}` needs the module `{missing}`, which does not come before it")]
+    MissingDependency { name: String, missing: String },
     /// Imports are by name, so a program cannot have two modules of one name.
     #[error("two modules are named `{0}`")]
     Duplicate(String),
@@ -69,7 +72,7 @@ pub struct Module {
 struct Contents<'a> {
     name: &'a str,
     /// The prelude, the modules that it imports, and any others that its values refer to.
-    dependencies: Vec<ModuleHash>,
+    dependencies: Vec<&'a str>,
     unit: &'a [u8],
     /// What the arena's numbers for frozen objects, routines and modules stand for.
     objects: Vec<ExternalObject<'a>>,
@@ -95,6 +98,11 @@ struct Member {
 #[derive(Serialize, Deserialize)]
 enum ExternalObject<'a> {
     Owned(Member),
+    /// The value of one of its owner's globals, whose name outlasts edits as no position does.
+    Global {
+        owner: Owner,
+        name: &'a str,
+    },
     /// Equal string constants share an object, which may have come from an unrelated module.
     Interned(&'a str),
 }

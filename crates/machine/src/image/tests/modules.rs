@@ -64,12 +64,13 @@ fn a_module_does_not_depend_on_its_neighbours() {
 }
 
 #[test]
-fn a_module_links_only_after_the_very_modules_that_it_was_built_on() {
+fn a_module_links_only_after_the_modules_that_it_depends_on() {
     let prelude = prelude();
     let main = build(&[&prelude, &build(&[&prelude], "lib", &[])], "main", &["lib"]);
-    let other = top_level(&[&prelude], unit("lib", &[])).freeze().unwrap();
-    let result = Program::link(&[prelude, other, main]);
+    let result = Program::link(&[prelude.clone(), main.clone()]);
     assert!(matches!(result, Err(ModuleError::MissingDependency { .. })));
+    let emptied = top_level(&[&prelude], unit("lib", &[])).freeze().unwrap();
+    assert!(matches!(Program::link(&[prelude, emptied, main]), Err(ModuleError::Malformed(_))));
 }
 
 #[test]
