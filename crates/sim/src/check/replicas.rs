@@ -41,11 +41,12 @@ impl Replicas {
     }
 }
 
-/// What has been applied is on a majority of disks, or was before one of them went bad.
+/// What has been applied is on a majority of disks, or was before one of them went bad, or
+/// dropped the place because it had retired.
 fn check_is_durable(map: &ClusterMap, hosts: &[Host], place: PlaceId, index: u64) -> Checked {
     let disks = map.replicas(place).iter().map(|node| &hosts[node.0 as usize].disk);
     let holders =
-        disks.filter(|disk| disk.is_bad || disk.last_index(place.into()) >= index).count();
+        disks.filter(|disk| disk.is_bad || disk.last_index_kept(place.into()) >= index).count();
     let is_majority = 2 * holders > map.replicas(place).len();
     require!(is_majority, "entry {index} of {place:?} was applied while on {holders} disks");
     Ok(())

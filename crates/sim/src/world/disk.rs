@@ -1,6 +1,6 @@
 //! A disk that keeps batches of writes whole and in order, and owes nothing until it has synced.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use waypoint_node::{BlobKey, GroupId, Stored, StoredGroup, Write, WriteNumber};
@@ -18,6 +18,8 @@ pub struct Disk {
     pub is_bad: bool,
     unsynced: VecDeque<(WriteNumber, Vec<Write>)>,
     is_syncing: bool,
+    /// Where each log ended when its node dropped it.
+    dropped_at: BTreeMap<GroupId, u64>,
 }
 
 impl Disk {
@@ -28,6 +30,12 @@ impl Disk {
     /// The index at which a group's durable log ends.
     pub fn last_index(&self, group: GroupId) -> u64 {
         self.durable.groups.get(&group).map_or(0, last_index)
+    }
+
+    /// The same, or where it ended if its node has since dropped it on purpose.
+    pub fn last_index_kept(&self, group: GroupId) -> u64 {
+        let held = self.durable.groups.get(&group).map(last_index);
+        held.or(self.dropped_at.get(&group).copied()).unwrap_or(0)
     }
 
     pub(super) fn write(&mut self, number: WriteNumber, writes: Vec<Write>) {
@@ -67,6 +75,9 @@ impl Disk {
                 }
                 Write::PutBlob { key: key @ BlobKey::Module(_), .. } => {
                     require!(!self.durable.blobs.contains_key(key), "{key:?} is stored twice");
+                }
+                Write::DropGroup { group } => {
+                    self.dropped_at.insert(*group, self.last_index_kept(*group));
                 }
                 Write::DropBlob { .. } => log.count("disk: code freed", 1),
                 _ => {}
