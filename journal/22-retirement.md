@@ -71,6 +71,9 @@ memory. Once it had retired, and the log had been idle for its 8 s, the nodes we
 
 ## Left open
 
+- A planted bug, an estate without its channel floors and verdicts, was **not caught** in 1,000 seeds.
+  It needs a verdict to stay lost for a whole handover, which no fault aims at. So that part of the
+  estate rests on reasoning, not on a test.
 - A node that holds no replica and sends nothing keeps an old map until its first request.
 - The list of forgotten batches is not in the estate. That matters only if a `forget` reached the
   retiring place, never reached its successor, and is not repeated.
