@@ -44,8 +44,9 @@ impl Link {
         Ok(Link { from, to, address, condition, _listening: listening })
     }
 
-    pub fn set(&self, condition: Condition) {
-        self.condition.send_replace(condition);
+    /// Returns the condition that it had.
+    pub fn set(&self, condition: Condition) -> Condition {
+        self.condition.send_replace(condition)
     }
 }
 

@@ -17,6 +17,7 @@ use crate::history::Event;
 use crate::run::{PATIENCE, Stage, pause_ms};
 
 const OVERLAP_MAX: usize = 3;
+const STUTTERS: usize = 50;
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum Kind {
@@ -35,6 +36,8 @@ pub enum Kind {
     /// Each link, one way, by the toss of a coin.
     Shred,
     CutAll,
+    /// Links fall silent in turn, too briefly for an election, so that letters overtake each other.
+    Stutter,
     Wipe,
     RollBack,
     Damage,
@@ -101,7 +104,7 @@ impl Nemesis {
         let how = if self.rng.bool() { Condition::Silent } else { Condition::Broken };
         let coins: Vec<bool> = (0..nodes * nodes).map(|_| self.rng.bool()).collect();
         stage.recorder.note(Event::Fault(match kind {
-            Kind::KillAll | Kind::PauseAll => format!("{kind:?}"),
+            Kind::KillAll | Kind::PauseAll | Kind::Stutter => format!("{kind:?}"),
             Kind::Shred | Kind::CutAll => format!("{kind:?} {how:?}"),
             Kind::Isolate | Kind::Mute | Kind::Deafen => format!("{kind:?} n{node} {how:?}"),
             _ => format!("{kind:?} n{node}"),
@@ -117,11 +120,20 @@ impl Nemesis {
             Kind::Deafen => rig.cut(how, |_, to| to == node),
             Kind::Shred => rig.cut(how, |from, to| coins[from * nodes + to]),
             Kind::CutAll => rig.cut(how, |_, _| true),
+            Kind::Stutter => self.stutter().await,
             Kind::Restart | Kind::Wipe | Kind::RollBack | Kind::Damage => {
                 self.restart(node, kind).await?;
             }
         }
         Ok(())
+    }
+
+    async fn stutter(&mut self) {
+        let nodes = self.rig.cluster.node_count();
+        for _ in 0..STUTTERS {
+            let link = (self.rng.usize(..nodes), self.rng.usize(..nodes));
+            self.rig.stall(link, self.rng.u64(20..120)).await;
+        }
     }
 
     async fn restart(&mut self, node: usize, kind: Kind) -> Result<()> {

@@ -14,6 +14,7 @@ use serde_json::Value;
 use waypoint_local::{Shape, Throwaway};
 
 use super::link::{Condition, Link};
+use crate::run::pause_ms;
 
 pub struct Rig {
     pub cluster: Throwaway,
@@ -40,8 +41,18 @@ impl Rig {
     }
 
     pub fn cut(&self, condition: Condition, is_cut: impl Fn(usize, usize) -> bool) {
-        let links = self.links.iter().filter(|link| is_cut(link.from, link.to));
-        links.for_each(|link| link.set(condition));
+        for link in self.links.iter().filter(|link| is_cut(link.from, link.to)) {
+            link.set(condition);
+        }
+    }
+
+    /// Silences one link for a moment, and leaves it as it was.
+    pub async fn stall(&self, ends: (usize, usize), milliseconds: u64) {
+        if let Some(link) = self.links.iter().find(|link| (link.from, link.to) == ends) {
+            let before = link.set(Condition::Silent);
+            pause_ms(milliseconds).await;
+            link.set(before);
+        }
     }
 
     pub fn heal(&mut self) -> Result<()> {
