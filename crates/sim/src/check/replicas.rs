@@ -1,10 +1,10 @@
 //! What must hold among a place's replicas after every turn. A breach of these may take a rare
 //! second fault to reach a client, so they are checked where they begin.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use waypoint_node::{ClusterMap, NodeId};
-use waypoint_place::{PlaceId, State};
+use waypoint_place::{PlaceId, Standing, State};
 
 use super::{Checked, require};
 use crate::world::Host;
@@ -15,6 +15,8 @@ pub struct Replicas {
     states: BTreeMap<(PlaceId, u64), (NodeId, State)>,
     /// The life of each replica's node, and its index, when it was last checked.
     checked: BTreeMap<(PlaceId, NodeId), (u64, u64)>,
+    /// By the map of some node, and so by a committed one.
+    retired: BTreeSet<PlaceId>,
 }
 
 impl Replicas {
@@ -22,6 +24,9 @@ impl Replicas {
         let host = &hosts[id.0 as usize];
         let (Some(node), Some(life)) = (host.node(), host.life()) else { return Ok(()) };
         for place in map.place_ids() {
+            if matches!(node.map().standing(place), Some(Standing::Retired { .. })) {
+                self.retired.insert(place);
+            }
             let Some((index, state)) = node.replica(place) else { continue };
             let before = self.checked.insert((place, id), (life, index));
             if before == Some((life, index)) {
@@ -33,7 +38,7 @@ impl Replicas {
                 continue;
             }
             if self.states.range((place, index)..=(place, u64::MAX)).next().is_none() {
-                check_is_durable(map, hosts, place, index)?;
+                check_is_durable(map, hosts, place, index, self.retired.contains(&place))?;
             }
             self.states.insert((place, index), (id, state.clone()));
         }
@@ -43,10 +48,20 @@ impl Replicas {
 
 /// What has been applied is on a majority of disks, or was before one of them went bad, or
 /// dropped the place because it had retired.
-fn check_is_durable(map: &ClusterMap, hosts: &[Host], place: PlaceId, index: u64) -> Checked {
+fn check_is_durable(
+    map: &ClusterMap,
+    hosts: &[Host],
+    place: PlaceId,
+    index: u64,
+    has_retired: bool,
+) -> Checked {
     let disks = map.replicas(place).iter().map(|node| &hosts[node.0 as usize].disk);
-    let holders =
-        disks.filter(|disk| disk.is_bad || disk.last_index_kept(place.into()) >= index).count();
+    let holders = disks
+        .filter(|disk| {
+            let was_dropped = has_retired && disk.last_index_kept(place.into()) >= index;
+            disk.is_bad || disk.last_index(place.into()) >= index || was_dropped
+        })
+        .count();
     let is_majority = 2 * holders > map.replicas(place).len();
     require!(is_majority, "entry {index} of {place:?} was applied while on {holders} disks");
     Ok(())
