@@ -66,9 +66,17 @@ fn a_module_does_not_depend_on_its_neighbours() {
 #[test]
 fn a_module_links_only_after_the_modules_that_it_depends_on() {
     let prelude = prelude();
-    let main = build(&[&prelude, &build(&[&prelude], "lib", &[])], "main", &["lib"]);
+    let library = build(&[&prelude], "lib", &[]);
+    let main = build(&[&prelude, &library], "main", &["lib"]);
     let result = Program::link(&[prelude.clone(), main.clone()]);
     assert!(matches!(result, Err(ModuleError::MissingDependency { .. })));
+    let too_late = Program::link(&[prelude.clone(), main.clone(), library.clone()]);
+    assert!(matches!(too_late, Err(ModuleError::MissingDependency { .. })));
+
+    // A dependency that links is still another program, so it cannot pass for the one asked for.
+    let edited = build(&[&prelude], "lib", &["prelude"]);
+    let hash = |lib| Program::link(&[prelude.clone(), lib, main.clone()]).unwrap().hash();
+    assert_ne!(hash(library), hash(edited));
     let emptied = top_level(&[&prelude], unit("lib", &[])).freeze().unwrap();
     assert!(matches!(Program::link(&[prelude, emptied, main]), Err(ModuleError::Malformed(_))));
 }
