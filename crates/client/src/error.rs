@@ -31,10 +31,20 @@ impl Error {
 
     /// Whether the caller asked for something wrong, as opposed to the work having failed.
     pub fn is_bad_input(&self) -> bool {
-        use Code::{HoldsRows, Internal, PlaceLost, SessionExpired, StillRunning, Superseded};
+        use Code::{
+            HoldsResults, HoldsRows, Internal, PlaceLost, SessionExpired, StillRunning, Superseded,
+        };
         !matches!(
             self.code(),
-            Some(StillRunning | SessionExpired | Superseded | PlaceLost | HoldsRows | Internal)
+            Some(
+                StillRunning
+                    | SessionExpired
+                    | Superseded
+                    | PlaceLost
+                    | HoldsRows
+                    | HoldsResults
+                    | Internal
+            )
         )
     }
 }

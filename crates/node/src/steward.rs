@@ -87,9 +87,8 @@ impl Steward {
     pub fn handle_reply(&mut self, map: &ClusterMap, errand: Errand, reply: Reply) -> Option<Edit> {
         match (errand, reply) {
             (Errand::Close(place), Reply::Occupancy(occupancy)) => {
-                let keeps_rows = occupancy.rows > 0 && !map.places[place.0 as usize].drops_tables;
-                (occupancy.agents + occupancy.servers == 0 && !keeps_rows)
-                    .then_some(Edit::BeginHandover(place))
+                let drops_tables = map.places[place.0 as usize].drops_tables;
+                occupancy.allows_sealing(drops_tables).then_some(Edit::BeginHandover(place))
             }
             (Errand::Seal { attempt }, Reply::Done) => Some(Edit::FinishHandover { attempt }),
             (Errand::Seal { attempt }, Reply::Occupancy(_)) => {

@@ -28,7 +28,7 @@ pub enum Command {
     Inspect,
     /// `Occupancy`. From now on the place refuses arrivals. The first part of retiring.
     Close,
-    /// `Occupancy` while it still has agents, servers, or rows that are not to be dropped. Otherwise
+    /// `Occupancy` for as long as that does not allow sealing. Otherwise
     /// the place stops for good, and replies `Busy` until the successor has taken over, then `Done`.
     /// Only one place may be at this stage at a time, and each attempt has a higher number.
     Seal { attempt: u64, successor: PlaceId, drops_tables: bool },
@@ -105,8 +105,26 @@ pub struct Occupancy {
     pub agents: u64,
     pub servers: u64,
     pub rows: u64,
+    /// Of the results and mailboxes that a successor would be sent.
+    pub estate_bytes: u64,
     /// The launches of the first few.
     pub launches: Vec<LaunchKey>,
+}
+
+impl Occupancy {
+    /// An estate is one letter, and a seal cannot be undone. So this is far enough under what the
+    /// network and the log can carry to allow for what the successor holds already.
+    pub const ESTATE_BYTES_MAX: u64 = 256 << 20;
+
+    pub fn is_estate_too_large(&self) -> bool {
+        self.estate_bytes > Occupancy::ESTATE_BYTES_MAX
+    }
+
+    pub fn allows_sealing(&self, drops_tables: bool) -> bool {
+        self.agents + self.servers == 0
+            && (self.rows == 0 || drops_tables)
+            && !self.is_estate_too_large()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -45,6 +45,8 @@ pub enum Code {
     PlaceRetired,
     /// The place cannot retire without dropping them.
     HoldsRows,
+    /// The place has more of them than it can hand to a successor.
+    HoldsResults,
     /// A later write of the session has applied.
     Superseded,
     /// Nothing was done, for lack of room.
@@ -76,7 +78,11 @@ impl Code {
             | Code::NoSuchTable
             | Code::NoSuchRow
             | Code::NoSuchLaunch => 404,
-            Code::UnknownProgram | Code::StillRunning | Code::Superseded | Code::HoldsRows => 409,
+            Code::UnknownProgram
+            | Code::StillRunning
+            | Code::Superseded
+            | Code::HoldsRows
+            | Code::HoldsResults => 409,
             Code::Forgotten | Code::SessionExpired | Code::PlaceLost | Code::PlaceRetired => 410,
             Code::TooLarge => 413,
             Code::WrongCluster => 421,
@@ -111,6 +117,9 @@ impl Code {
             }
             Code::PlaceRetired => "`waypoint status` lists the places that remain",
             Code::HoldsRows => "move and delete the rows, or give `--drop-tables`",
+            Code::HoldsResults => {
+                "read the largest batches' results, and `waypoint forget` them first"
+            }
             Code::Superseded => "number a session's writes upwards, and send one at a time",
             Code::Busy => "try again after a pause",
             Code::Unavailable => "try again, at any node; `waypoint status` shows what is down",

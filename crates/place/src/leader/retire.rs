@@ -21,6 +21,7 @@ impl Leader {
             agents: state.residents.agents(),
             servers: state.residents.servers(),
             rows: state.tables.rows(),
+            estate_bytes: state.estate_bytes(),
             launches: launches.into_iter().collect(),
         }
     }
@@ -51,8 +52,7 @@ impl Leader {
             Lifecycle::Bequeathed | Lifecycle::Sealed { .. } => Err(Rejection::Busy),
             Lifecycle::Closed { declined } if attempt <= declined => Ok(self.close(attempt)),
             Lifecycle::Open | Lifecycle::Closed { .. } => {
-                let Occupancy { agents, servers, rows, .. } = self.occupancy();
-                if agents + servers > 0 || (rows > 0 && !drops_tables) {
+                if !self.occupancy().allows_sealing(drops_tables) {
                     return Ok(self.close(attempt));
                 }
                 self.draft.change(Change::Retire(Lifecycle::Sealed { successor }));

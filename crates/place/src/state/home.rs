@@ -43,6 +43,8 @@ struct Batch {
     /// In the order in which they ended.
     outcomes: imbl::Vector<Arc<Outcome>>,
     positions: imbl::OrdMap<Name, u64>,
+    /// Kept up as they are filed, because there may be millions.
+    outcomes_bytes: u64,
 }
 
 impl Home {
@@ -81,6 +83,15 @@ impl Home {
         self.batches.values().flat_map(|batch| batch.running.values())
     }
 
+    /// About what it comes to when it is encoded. It takes time for each running launch.
+    pub fn size_bytes(&self) -> u64 {
+        let of_batch = |batch: &Batch| {
+            let running = postcard::experimental::serialized_size(&batch.running);
+            batch.outcomes_bytes + running.expect("a launch can be encoded") as u64
+        };
+        self.batches.values().map(of_batch).sum()
+    }
+
     pub fn running_in(&self, batch: &str) -> u64 {
         self.batches.get(batch).map_or(0, |batch| batch.running.len() as u64)
     }
@@ -117,6 +128,7 @@ impl Home {
 fn outcome_bytes(outcome: &Outcome) -> usize {
     let result = outcome.result.as_ref().map_or_else(|report| report.size_bytes(), String::len);
     size_of::<Outcome>()
+        + outcome.id.len()
         + result
         + outcome.output.len()
         + outcome.failures.iter().map(Report::size_bytes).sum::<usize>()
@@ -319,7 +331,9 @@ impl State {
         let has_ended = launch.has_ended();
         if has_ended && let Some(launch) = batch.running.remove(&key.id) {
             batch.positions.insert(key.id.clone(), batch.outcomes.len() as u64);
-            batch.outcomes.push_back(Arc::new(launch.into_outcome(key.id.clone())));
+            let outcome = launch.into_outcome(key.id.clone());
+            batch.outcomes_bytes += (key.id.len() + outcome_bytes(&outcome)) as u64;
+            batch.outcomes.push_back(Arc::new(outcome));
         }
         if has_ended || effects.has_printed {
             events.push(Event::News);

@@ -24,6 +24,9 @@ const AGENTS_SPARE: u64 = 100_000;
 /// may come to so many of an agent's memory budgets, and the spare bytes on top.
 const KEPT_BUDGETS_MAX: u64 = 4;
 const KEPT_BYTES_SPARE: u64 = 64 << 20;
+/// An outcome travels in one piece, so reports beyond this are cut down to their gist.
+const WHOLE_FAILURES_BYTES_MAX: u64 = 128 << 20;
+const GIST_BYTES_MAX: usize = 80;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Launch {
@@ -39,6 +42,7 @@ pub struct Launch {
     output: String,
     result: Option<Result<String, Box<Report>>>,
     failures: Vec<Report>,
+    failures_bytes: u64,
     /// What its ended agents have left behind.
     kept_bytes: u64,
 }
@@ -92,6 +96,7 @@ impl Launch {
             output: String::new(),
             result: None,
             failures: Vec::new(),
+            failures_bytes: 0,
             kept_bytes: 0,
         }
     }
@@ -241,11 +246,21 @@ impl Launch {
                 self.result = Some(Err(report));
                 self.doom(Doom::MainFailed, effects);
             }
-            End::Failed(report) => self.failures.push(*report),
+            End::Failed(report) => self.file_failure(*report),
             End::Json(value) if agent == AgentId::FIRST => self.result = Some(Ok(value)),
             _ if agent == AgentId::FIRST => self.result = Some(Ok("null".to_owned())),
             _ => {}
         }
+    }
+
+    fn file_failure(&mut self, mut report: Report) {
+        self.failures_bytes += report.size_bytes() as u64;
+        if self.failures_bytes > WHOLE_FAILURES_BYTES_MAX {
+            let message = &report.failure.message;
+            let gist = &message[..message.floor_char_boundary(GIST_BYTES_MAX)];
+            report = Report::bare(&report.failure.kind, gist, report.place, report.hops);
+        }
+        self.failures.push(report);
     }
 
     /// Stops every agent. Those that wait here are told at once, and the rest must be found.

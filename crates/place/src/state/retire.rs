@@ -63,6 +63,11 @@ impl State {
         !self.census.is_lost(source) && (!self.lifecycle.is_sealed() || source == self.id)
     }
 
+    /// About what its estate would come to.
+    pub(crate) fn estate_bytes(&self) -> u64 {
+        self.homes.values().map(Home::size_bytes).sum::<u64>() + self.queue.size_bytes() as u64
+    }
+
     pub(crate) fn is_ready_to_bequeath(&self) -> bool {
         matches!(self.lifecycle, Lifecycle::Sealed { .. }) && self.outbox.len() == 0
     }

@@ -7,5 +7,6 @@ mod bounds;
 mod clients;
 mod handoff;
 mod messages;
+mod retirement;
 mod scans;
 mod world;

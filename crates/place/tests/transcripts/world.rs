@@ -168,8 +168,9 @@ impl World {
     }
 
     pub fn deliver(&mut self, message: &Message) {
-        self.hand(message.to, message);
-        self.work(message.to);
+        let at = self.around.directory.resolve(message.to);
+        self.hand(at, message);
+        self.work(at);
     }
 
     /// Lets all else run until there is a message from one place to the other, and takes it.
@@ -228,6 +229,18 @@ impl World {
     pub fn set_capacity(&mut self, at: PlaceId, capacity: u64) {
         let Reply::Session(session) = self.ask(at, Command::OpenSession) else { panic!() };
         assert_eq!(self.ask(at, Command::SetCapacity { capacity, session }), Reply::Done);
+    }
+
+    /// Does the steward's part, for a place that is empty, and then tells every place the news.
+    pub fn retire(&mut self, place: PlaceId, successor: PlaceId) {
+        let seal = Command::Seal { attempt: 1, successor, drops_tables: true };
+        self.ask(place, seal.clone());
+        self.pass(5.0);
+        assert_eq!(self.ask(place, seal), Reply::Done);
+        let listing = |at| self.around.directory.listing(at).unwrap().clone();
+        let mut listings = [HOME, A, B].map(listing);
+        listings[place.0 as usize].standing = Standing::Retired { successor };
+        self.around.directory = Arc::new(Directory::new(listings.into(), 1));
     }
 
     pub fn row(&mut self, at: PlaceId, key: &str) -> Option<Value> {

@@ -18,7 +18,9 @@ pub async fn retire(call: Call, Path(name): Path<String>, mut body: Payload) -> 
     let place = call.place(&name)?;
     let map = call.edit_map(Edit::Nothing).await?;
     if map.standing(place) == Some(Standing::Open) {
-        let rows = occupancy(&call, place, Command::Inspect).await?.rows;
+        let occupancy = occupancy(&call, place, Command::Inspect).await?;
+        check_estate(&name, &occupancy, "it stays open")?;
+        let rows = occupancy.rows;
         if rows > 0 && !drop_tables {
             let message = format!("the tables of {name} hold rows ({rows}), so it stays open");
             return Err(Problem::new(Code::HoldsRows, message).into());
@@ -40,8 +42,9 @@ async fn progress(call: &Call, map: &ClusterMap, place: PlaceId) -> Result<Retir
         return Ok(Retirement::HandingOver { successor });
     }
     // The steward closes it too, but may be busy with another place's handover.
-    let Occupancy { agents, servers, rows, launches } =
-        occupancy(call, place, Command::Close).await?;
+    let occupancy = occupancy(call, place, Command::Close).await?;
+    check_estate(directory.name(place), &occupancy, "it refuses arrivals, but cannot end yet")?;
+    let Occupancy { agents, servers, rows, launches, .. } = occupancy;
     if agents + servers == 0 && rows > 0 && !map.places[place.0 as usize].drops_tables {
         let name = directory.name(place);
         let message = format!("{name} refuses arrivals, but its tables have gained rows ({rows})");
@@ -49,6 +52,18 @@ async fn progress(call: &Call, map: &ClusterMap, place: PlaceId) -> Result<Retir
     }
     let launches = launches.iter().map(|key| format!("{}/{}", key.batch, key.id)).collect();
     Ok(Retirement::Occupied { agents, servers, launches })
+}
+
+fn check_estate(name: &str, occupancy: &Occupancy, consequence: &str) -> Result<(), Problem> {
+    if !occupancy.is_estate_too_large() {
+        return Ok(());
+    }
+    let [held, most] =
+        [occupancy.estate_bytes, Occupancy::ESTATE_BYTES_MAX].map(|bytes| bytes.div_ceil(1 << 20));
+    let message = format!(
+        "{name} holds {held} MiB of results and messages and can hand over {most}, so {consequence}"
+    );
+    Err(Problem::new(Code::HoldsResults, message))
 }
 
 async fn occupancy(call: &Call, place: PlaceId, command: Command) -> Result<Occupancy, Problem> {

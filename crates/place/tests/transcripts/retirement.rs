@@ -1,0 +1,76 @@
+//! A successor answers in a retired place's name, so it must know all that the place had decided.
+
+use serde_json::json;
+use waypoint_place::{Command, Limits, Occupancy, Reply};
+
+use crate::world::{A, B, HOME, World, failures, result};
+
+/// A source that was told "retired" instead would run its own copy too.
+#[test]
+fn an_acceptance_that_was_lost_for_a_whole_handover_is_repeated_by_the_successor() {
+    let mut world = World::new();
+    let source = "
+def main():
+    went = bool(go('b'))
+    stock.add('visits', 1)
+    return went
+";
+    world.launch(Limits::default(), source);
+    let offer = world.intercept(A, B);
+    world.unreachable = Some(A);
+    world.deliver(&offer);
+    world.retire(B, HOME);
+    world.fail_over(HOME);
+    assert_eq!(world.summary(A).in_doubt, 1);
+
+    world.unreachable = None;
+    assert_eq!(result(&world.finish()), json!(true));
+    assert_eq!(world.row(A, "visits"), None);
+}
+
+#[test]
+fn the_successor_ignores_an_offer_below_the_floor() {
+    let mut world = World::new();
+    let source = "
+def main():
+    for _ in range(2):
+        travel('b')
+        travel('a')
+        sleep(1)
+";
+    world.launch(Limits::default(), source);
+    let stray = world.intercept(A, B);
+    world.finish();
+    world.retire(B, HOME);
+    world.deliver(&stray);
+    assert_eq!(world.wire, []);
+}
+
+#[test]
+fn a_place_is_not_sealed_while_its_estate_is_too_large_to_send() {
+    let mut world = World::new();
+    let source = "
+def fail():
+    raise ValueError('x' * 16_000)
+def main():
+    for number in range(4500):
+        agent(fail)
+        if number % 100 == 0:
+            sleep(0)
+    return 'x' * (130 << 20)
+";
+    world.launch(Limits { fuel: 1 << 40, memory_bytes: 1 << 30, ..Limits::default() }, source);
+    let outcome = world.finish();
+    assert_eq!(failures(&outcome), ["ValueError"; 4500]);
+    let [first, .., last] = &outcome.failures[..] else { panic!() };
+    assert_eq!([first, last].map(|report| report.failure.message.len()), [16_000, 80]);
+
+    let seal = Command::Seal { attempt: 1, successor: A, drops_tables: true };
+    let Reply::Occupancy(occupancy) = world.ask(HOME, seal) else { panic!("it was sealed") };
+    assert!(occupancy.estate_bytes > Occupancy::ESTATE_BYTES_MAX);
+    assert_eq!(world.ask(HOME, Command::Forget("batch".into())), Reply::Done);
+    let seal = Command::Seal { attempt: 2, successor: A, drops_tables: true };
+    world.ask(HOME, seal.clone());
+    world.pass(5.0);
+    assert_eq!(world.ask(HOME, seal), Reply::Done);
+}
