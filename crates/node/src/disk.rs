@@ -71,6 +71,19 @@ pub enum BlobKey {
     Map,
 }
 
+/// How much more a node's disk can take.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Room {
+    #[default]
+    Plenty,
+    /// Writes succeed, but what is left is kept for refusals and departures. The node hands its places
+    /// to replicas that have room, and those that it must lead take no launch and no arrival.
+    Short,
+    /// Writes wait. The node could only hold up its places and pile up what it cannot store, so it
+    /// neither hears nor speaks to its peers, who carry on as if it were down.
+    Full,
+}
+
 /// What a series of writes amounts to.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Stored {

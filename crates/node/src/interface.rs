@@ -84,10 +84,15 @@ pub enum Response {
     Reply(Reply),
     UnknownPlace,
     UnknownProgram(ProgramHash),
-    ProgramStored { program: ProgramHash, has_main: bool },
+    ProgramStored {
+        program: ProgramHash,
+        has_main: bool,
+    },
     InvalidProgram(String),
     Status(Box<Status>),
     Unreachable,
+    /// To a command, a program or an edit. Nothing was done, and another node should be asked.
+    DiskFull,
     Map(Arc<ClusterMap>),
     EditRefused(EditError),
 }

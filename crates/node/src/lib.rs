@@ -38,7 +38,9 @@ mod shared;
 mod steward;
 mod writer;
 
-pub use disk::{BlobKey, Checkpoint, Entry, GroupId, Stored, StoredGroup, Write, WriteNumber};
+pub use disk::{
+    BlobKey, Checkpoint, Entry, GroupId, Room, Stored, StoredGroup, Write, WriteNumber,
+};
 pub use interface::{
     Counters, LedPlace, Now, Output, Request, RequestId, Response, StartError, Status,
 };

@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use waypoint_place::Moment;
 
+use crate::disk::Room;
 use crate::interface::Output;
 use crate::map::NodeId;
 use crate::packet::{Envelope, Incarnation, Item, Lane, Packet};
@@ -26,6 +27,7 @@ pub struct Peers {
     incarnation: Incarnation,
     settings: Settings,
     map_version: u64,
+    room: Room,
     neighbours: BTreeMap<NodeId, Neighbour>,
     next_tick: Moment,
     outgoing: BTreeMap<(NodeId, Lane), Vec<(Item, usize)>>,
@@ -42,6 +44,7 @@ struct Neighbour {
     alive_ticks: u32,
     alive_since: Moment,
     control_sent_at: Moment,
+    is_short_of_disk: bool,
     window: Window,
 }
 
@@ -63,6 +66,7 @@ pub struct News {
     /// It is not the incarnation that we knew, or we knew none.
     pub has_restarted: bool,
     pub has_revived: bool,
+    pub has_room_changed: bool,
     /// The packet is for this very incarnation of ours.
     pub is_for_me: bool,
 }
@@ -71,7 +75,17 @@ impl Peers {
     pub fn new(me: NodeId, incarnation: Incarnation, settings: Settings, now: Moment) -> Peers {
         let (neighbours, outgoing) = Default::default();
         let (next_tick, local) = (now + settings.ping_interval, VecDeque::new());
-        Peers { me, incarnation, settings, map_version: 0, neighbours, next_tick, outgoing, local }
+        Peers {
+            me,
+            incarnation,
+            settings,
+            map_version: 0,
+            room: Room::Plenty,
+            neighbours,
+            next_tick,
+            outgoing,
+            local,
+        }
     }
 
     pub fn adopt(&mut self, map_version: u64, neighbours: &BTreeSet<NodeId>) {
@@ -111,6 +125,17 @@ impl Peers {
         (neighbour.alive_ticks > 0).then_some(neighbour.alive_since)
     }
 
+    pub fn set_room(&mut self, room: Room) {
+        self.room = room;
+    }
+
+    pub fn is_short_of_disk(&self, node: NodeId) -> bool {
+        match self.neighbours.get(&node) {
+            Some(neighbour) => neighbour.is_short_of_disk,
+            None => node == self.me && self.room != Room::Plenty,
+        }
+    }
+
     fn ticks_of_grace(&self) -> u32 {
         let interval_us = self.settings.ping_interval.as_micros().max(1);
         // The first tick may come at once.
@@ -130,6 +155,8 @@ impl Peers {
             *neighbour = Neighbour { incarnation, window, ..Neighbour::default() };
         }
         neighbour.hearing_ticks = grace;
+        let has_room_changed = neighbour.is_short_of_disk != envelope.is_short_of_disk;
+        neighbour.is_short_of_disk = envelope.is_short_of_disk;
         let is_for_me = envelope.receiver == Some(self.incarnation);
         let has_revived = is_for_me && envelope.is_hearing && neighbour.alive_ticks == 0;
         if has_revived {
@@ -152,7 +179,7 @@ impl Peers {
         if is_new_to_us {
             self.outgoing.entry((from, Lane::Control)).or_default();
         }
-        News { has_restarted, has_revived, is_for_me }
+        News { has_restarted, has_revived, has_room_changed, is_for_me }
     }
 
     /// Says whether it was alive.
@@ -225,6 +252,9 @@ impl Peers {
     /// Turns all that may go into packets, and says how many.
     pub fn flush(&mut self, now: Moment, outputs: &mut VecDeque<Output>) -> u64 {
         self.open_windows();
+        if self.room == Room::Full {
+            self.outgoing.clear();
+        }
         let before = outputs.len();
         for ((to, lane), queue) in std::mem::take(&mut self.outgoing) {
             let (mut items, mut packet_bytes) = (Vec::with_capacity(queue.len()), 0);
@@ -262,6 +292,7 @@ impl Peers {
                 sender: self.incarnation,
                 receiver: neighbour.incarnation,
                 is_hearing: neighbour.hearing_ticks > 0,
+                is_short_of_disk: self.room != Room::Plenty,
                 appends_sent: if lane == Lane::Normal { neighbour.window.sent } else { 0 },
                 appends_seen: neighbour.window.seen,
             }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use waypoint_place::{Context, Directory, Moment};
 
 use crate::code::Code;
-use crate::disk::{GroupId, WriteNumber};
+use crate::disk::{GroupId, Room, WriteNumber};
 use crate::interface::{Counters, Now, Output, RequestId, Response};
 use crate::job::{Job, Work};
 use crate::map::{ClusterMap, NodeId};
@@ -28,6 +28,7 @@ pub struct Shared {
     pub random: Random,
     pub peers: Peers,
     pub writer: Writer,
+    pub room: Room,
     pub code: Code,
     pub router: Router,
     pub outputs: VecDeque<Output>,
@@ -89,6 +90,7 @@ impl Shared {
             programs: self.code.programs(),
             is_congested: self.is_congested(),
             is_short_of_room: self.is_short_of_room(),
+            is_short_of_disk: self.room != Room::Plenty,
         }
     }
 
@@ -99,7 +101,7 @@ impl Shared {
     }
 
     fn is_short_of_room(&self) -> bool {
-        self.totals.load_bytes > self.settings.load_bytes_max
+        self.totals.load_bytes > self.settings.load_bytes_max || self.room != Room::Plenty
     }
 
     pub fn send_once_synced(&mut self, number: WriteNumber, to: NodeId, item: Item) {

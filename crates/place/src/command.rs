@@ -140,6 +140,11 @@ pub enum Rejection {
     /// Nothing was done. Try again shortly.
     #[error("the place is busy")]
     Busy,
+    /// The same as `Busy`, for a reason that needs an operator.
+    #[error(
+        "the disk of its node is nearly full, and it takes no launches until some space is freed"
+    )]
+    ShortOfDisk,
     #[error("there is no table `{0}`")]
     NoSuchTable(Name),
     /// The batch may have had launches at this home before it was lost.

@@ -28,6 +28,8 @@ pub struct Context<'a> {
     pub is_congested: bool,
     /// Whether the node is short of memory or disk. No launch is recorded here then.
     pub is_short_of_room: bool,
+    /// Whether it is disk that it lacks. Arrivals are refused as full then, too.
+    pub is_short_of_disk: bool,
 }
 
 pub enum Output {

@@ -21,6 +21,8 @@ const SEEDS_PER_MOOD: u64 = 1000;
 
 /// Places retire in the seeds of this block.
 const RETIRING_SEEDS: std::ops::Range<u64> = 2_000_000..3_000_000;
+/// From here on, every third seed also has disks that fill up.
+const FULL_DISK_SEEDS_FROM: u64 = 9_000_000;
 
 pub struct Sim {
     pub scenario: Scenario,
@@ -47,6 +49,9 @@ impl Sim {
         }
         if RETIRING_SEEDS.contains(&seed) {
             scenario.add_retirements(&mut random);
+        }
+        if seed >= FULL_DISK_SEEDS_FROM && seed.is_multiple_of(3) {
+            scenario.faults.extend(crate::faults::FULL_DISKS.repeat(2));
         }
         let world = World::new(&scenario, random.fork(), detail);
         Sim { scenario, world: RefCell::new(world), random: RefCell::new(random) }

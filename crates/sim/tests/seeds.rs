@@ -8,6 +8,7 @@ const ORDINARY_SEEDS: Range<u64> = 0..50;
 const FRENZIED_SEEDS: Range<u64> = 1000..1015;
 const RETIRING_SEEDS: Range<u64> = 2_000_000..2_000_020;
 const LATER_SEEDS: Range<u64> = 2000..2010;
+const FULL_DISK_SEEDS: Range<u64> = 9_000_000..9_000_030;
 const THREADS: usize = 2;
 
 fn require_no_violation(seeds: impl Iterator<Item = u64> + Send) {
@@ -21,6 +22,11 @@ fn require_no_violation(seeds: impl Iterator<Item = u64> + Send) {
 fn the_first_seeds_keep_every_promise() {
     require_no_violation(ORDINARY_SEEDS.chain(FRENZIED_SEEDS).chain(RETIRING_SEEDS));
     require_no_violation(LATER_SEEDS);
+}
+
+#[test]
+fn full_disks_break_no_promise() {
+    require_no_violation(FULL_DISK_SEEDS.step_by(3));
 }
 
 #[test]

@@ -146,7 +146,7 @@ impl Group {
             self.election.no_transfer_before = now + shared.settings.stable_after;
             self.handle_place_input(shared);
         }
-        let first = self.replicas[0];
+        let first = self.preferred_leader(shared);
         if first == shared.me || self.tenure.is_none() || !self.is_raft_leader() {
             return None;
         }
@@ -160,6 +160,14 @@ impl Group {
             self.election.transfer_ends_at = Some(now + shared.settings.transfer_timeout);
         }
         self.election.transfer_ends_at
+    }
+
+    /// The first replica. But one that is short of disk refuses arrivals, so it is passed over.
+    fn preferred_leader(&self, shared: &Shared) -> NodeId {
+        let peers = &shared.peers;
+        let choices = if peers.is_short_of_disk(shared.me) { self.replicas.len() } else { 1 };
+        let is_fit = |node: &NodeId| peers.is_alive(*node) && !peers.is_short_of_disk(*node);
+        self.replicas.iter().copied().take(choices).find(is_fit).unwrap_or(shared.me)
     }
 
     fn is_nearly_caught_up(&self, node: NodeId) -> bool {

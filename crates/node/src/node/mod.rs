@@ -12,7 +12,7 @@ use waypoint_place::{Moment, PlaceId, State};
 use self::receive::Question;
 use self::remap::Chores;
 use crate::code::Code;
-use crate::disk::{BlobKey, GroupId, Stored, Write, WriteNumber};
+use crate::disk::{BlobKey, GroupId, Room, Stored, Write, WriteNumber};
 use crate::group::Group;
 use crate::interface::{Now, Output, Request, RequestId, Response, StartError, Status};
 use crate::job::{Done, JobDone, Purpose};
@@ -118,6 +118,14 @@ impl Node {
         }
     }
 
+    /// A node starts with plenty, and must be told of every change.
+    pub fn handle_room(&mut self, now: Now, room: Room) {
+        self.note_input(now);
+        self.shared.room = room;
+        self.shared.peers.set_room(room);
+        self.shared.led.iter().for_each(|group| self.dirty.push(*group));
+    }
+
     pub fn handle_job_done(&mut self, now: Now, done: JobDone) {
         self.note_input(now);
         match done.0 {
@@ -148,6 +156,11 @@ impl Node {
     pub fn handle_request(&mut self, now: Now, id: RequestId, request: Request) {
         self.note_input(now);
         match request {
+            Request::Command { .. } | Request::PutProgram { .. } | Request::EditMap(_)
+                if self.shared.room == Room::Full =>
+            {
+                self.shared.respond(id, Response::DiskFull);
+            }
             Request::Command { place, command } => {
                 self.requests.handle_command(&mut self.shared, id, place, command);
             }
@@ -210,6 +223,7 @@ fn share(settings: Settings, me: NodeId, map: Arc<ClusterMap>, seed: [u8; 32], n
         random,
         peers: Peers::new(me, incarnation, settings.clone(), now.moment),
         writer: Writer::default(),
+        room: Room::Plenty,
         code: Code::default(),
         router: Router::new(settings.search_interval),
         outputs: VecDeque::new(),

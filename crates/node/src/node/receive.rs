@@ -3,7 +3,7 @@
 use waypoint_place::PlaceId;
 
 use super::Node;
-use crate::disk::GroupId;
+use crate::disk::{GroupId, Room};
 use crate::group::Group;
 use crate::interface::{Now, Response};
 use crate::map::NodeId;
@@ -23,6 +23,9 @@ impl Node {
         if from == self.shared.me || self.shared.map.node(from).is_none() {
             return;
         }
+        if self.shared.room == Room::Full {
+            return;
+        }
         self.shared.counters.packets_received += 1;
         self.compare_maps(from, packet.map_version);
         let news = packet.envelope.map_or_else(News::default, |envelope| {
@@ -36,6 +39,9 @@ impl Node {
         if news.has_revived {
             self.with_groups_of(from, |group, _| group.expect_progress(from));
             self.ask(from);
+        }
+        if news.has_room_changed {
+            self.with_groups_of(from, |_, _| {});
         }
         for item in packet.items {
             // What Raft said to an earlier incarnation rests on promises that this one may not keep.

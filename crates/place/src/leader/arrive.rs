@@ -120,6 +120,7 @@ impl Leader {
         } else if at != state.id || state.lifecycle != Lifecycle::Open {
             Verdict::Refused(RefusalReason::Retired)
         } else if state.residents.agents() >= state.capacity
+            || context.is_short_of_disk
             || (claim == Claim::Launch && !self.admission.admits_launch(state, context))
         {
             Verdict::Refused(RefusalReason::Full)

@@ -65,7 +65,7 @@ impl Leader {
         };
         match obeyed.unwrap_or_else(Reply::Rejected) {
             // It says nothing about the state, and a flood of them must not cost a record each.
-            reply @ Reply::Rejected(Rejection::Busy) => {
+            reply @ Reply::Rejected(Rejection::Busy | Rejection::ShortOfDisk) => {
                 self.outputs.push_back(Output::Reply { ticket, reply })
             }
             reply => self.draft.hold(Held::Reply(ticket, reply)),
@@ -166,6 +166,9 @@ impl Leader {
         }
         if home(state, at, &key.batch)?.progress(key).is_some() {
             return Ok(Reply::Done);
+        }
+        if context.is_short_of_disk {
+            return Err(Rejection::ShortOfDisk);
         }
         let is_full = state.queue.len() >= WAITING_LAUNCHES_MAX
             || state.queue.size_bytes() >= WAITING_BYTES_MAX;

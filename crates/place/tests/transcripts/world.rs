@@ -57,6 +57,7 @@ impl Surroundings {
             programs: &self.programs,
             is_congested: false,
             is_short_of_room: false,
+            is_short_of_disk: false,
         }
     }
 }

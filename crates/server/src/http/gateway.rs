@@ -164,6 +164,7 @@ impl Call {
                 let message = format!("{} does not have the program {program}", self.gateway.me);
                 Err(Problem::new(Code::UnknownProgram, message))
             }
+            Response::DiskFull => Err(disk_full()),
             Response::Unreachable => Err(self.unavailable(&[place])),
             _ => Err(unexpected()),
         }
@@ -180,9 +181,17 @@ impl Call {
     }
 }
 
+pub fn disk_full() -> Problem {
+    Problem::new(
+        Code::Unavailable,
+        "this node's disk is full, and some space must be freed".to_owned(),
+    )
+}
+
 fn rejected(place: &str, rejection: Rejection) -> Problem {
     let code = match rejection {
         Rejection::Busy => return Problem::new(Code::Busy, format!("{place} is busy")),
+        Rejection::ShortOfDisk => Code::Busy,
         Rejection::NoSuchTable(_) => Code::NoSuchTable,
         Rejection::NoSuchLaunch => return Problem::new(Code::NoSuchLaunch, rejection.to_string()),
         Rejection::Forgotten(_) => return Problem::new(Code::Forgotten, rejection.to_string()),

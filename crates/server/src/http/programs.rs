@@ -48,6 +48,7 @@ async fn store(call: &Call, modules: Vec<Module>) -> Answered {
             Ok(json(&Uploaded { program, has_main }))
         }
         Response::InvalidProgram(reason) => Err(invalid(reason).into()),
+        Response::DiskFull => Err(super::gateway::disk_full().into()),
         // Any other means that the node is stopping, or has too many requests.
         Response::Unreachable | Response::Reply(_) => {
             Err(Problem::new(Code::Unavailable, "the node cannot take a program now").into())

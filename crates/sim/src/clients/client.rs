@@ -41,7 +41,12 @@ impl<'a> Client<'a> {
     ) -> Reply {
         loop {
             match (self.ask(Request::Command { place, command: command.clone() }).await, code) {
-                (Some(Response::Reply(Reply::Rejected(Rejection::Busy))), _) => {
+                (
+                    Some(Response::Reply(Reply::Rejected(
+                        Rejection::Busy | Rejection::ShortOfDisk,
+                    ))),
+                    _,
+                ) => {
                     self.sim.reach("client: told that a place is busy");
                     self.sim.sleep(self.random.millis(10..=500)).await;
                 }
@@ -81,6 +86,7 @@ impl<'a> Client<'a> {
     async fn ask(&mut self, request: Request) -> Option<Response> {
         let patience = if self.random.percent(15) { 1..=300 } else { 300..=8000 };
         let patience = self.random.millis(patience) / self.sim.scenario.haste;
-        self.sim.ask(self.node, request, patience).await
+        let response = self.sim.ask(self.node, request, patience).await;
+        response.filter(|response| *response != Response::DiskFull)
     }
 }

@@ -1,6 +1,6 @@
-//! Disks that dawdle, and disks that forget.
+//! Disks that dawdle, disks that fill up, and disks that forget.
 
-use waypoint_node::Stored;
+use waypoint_node::{Room, Stored};
 
 use super::Strike;
 use crate::check::Checked;
@@ -11,6 +11,19 @@ pub async fn slow_disk(mut strike: Strike<'_>) -> Checked {
     strike.sim.world().host(strike.victim).disk.slowness += slowness;
     strike.last().await;
     strike.sim.world().host(strike.victim).disk.slowness -= slowness;
+    Ok(())
+}
+
+/// Sometimes it is a disk that all the nodes share.
+pub async fn fill_disk(mut strike: Strike<'_>) -> Checked {
+    let sim = strike.sim;
+    let victims = if strike.random.percent(25) { sim.nodes() } else { vec![strike.victim] };
+    for _ in 0..=strike.random.below(2) {
+        let room = strike.random.pick(&[Room::Short, Room::Full]);
+        victims.iter().for_each(|victim| sim.world().set_room(*victim, room));
+        strike.last().await;
+    }
+    victims.iter().for_each(|victim| sim.world().set_room(*victim, Room::Plenty));
     Ok(())
 }
 

@@ -54,6 +54,9 @@ pub const ALL: &[Fault] = faults![
     operator::demand_checkpoints,
 ];
 
+/// Apart from the rest, so that the seeds from before it was written keep their faults.
+pub const FULL_DISKS: &[Fault] = faults![disk::fill_disk];
+
 /// What a fault is given.
 pub struct Strike<'a> {
     sim: &'a Sim,

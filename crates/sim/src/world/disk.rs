@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use waypoint_node::{BlobKey, GroupId, Stored, StoredGroup, Write, WriteNumber};
+use waypoint_node::{BlobKey, GroupId, Room, Stored, StoredGroup, Write, WriteNumber};
 
 use super::log::Log;
 use crate::check::{Checked, require};
@@ -16,6 +16,7 @@ pub struct Disk {
     pub slowness: Duration,
     /// Whether it has lost what it had synced, and its node has yet to say that it has recovered.
     pub is_bad: bool,
+    pub(super) room: Room,
     unsynced: VecDeque<(WriteNumber, Vec<Write>)>,
     is_syncing: bool,
     /// Where each log ended when its node dropped it.
@@ -44,7 +45,8 @@ impl Disk {
 
     /// Gives the last batch that the sync will cover, if one is needed and none is under way.
     pub(super) fn begin_sync(&mut self) -> Option<WriteNumber> {
-        let (number, _) = self.unsynced.back().filter(|_| !self.is_syncing)?;
+        let (number, _) =
+            self.unsynced.back().filter(|_| !self.is_syncing && self.room != Room::Full)?;
         self.is_syncing = true;
         Some(*number)
     }

@@ -92,7 +92,7 @@ impl World {
         host.starts += 1;
         host.process = Some(Process {
             node,
-            inbox: Vec::new(),
+            inbox: vec![Input::Room(host.disk.room)],
             next_turn: None,
             paused_until: Duration::ZERO,
             idle_turns: 0,

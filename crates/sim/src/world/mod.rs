@@ -16,7 +16,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures_channel::oneshot;
-use waypoint_node::{ClusterMap, Job, NodeId, Request, RequestId, Response, Settings, WriteNumber};
+use waypoint_node::{
+    ClusterMap, Job, NodeId, Request, RequestId, Response, Room, Settings, WriteNumber,
+};
 
 pub use self::host::{Host, Stop};
 use self::log::Log;
@@ -80,6 +82,7 @@ enum Input {
     Request(RequestId, Request),
     Cancel(RequestId),
     CheckpointsWanted,
+    Room(Room),
 }
 
 impl Agenda {
@@ -181,6 +184,11 @@ impl World {
     pub fn break_connection(&mut self, node: NodeId, peer: NodeId) {
         let latency = self.random.micros(1..=self.pace.packet_us);
         self.schedule_at(node, latency, Local::Input(Input::Unreachable(peer)));
+    }
+
+    pub fn set_room(&mut self, node: NodeId, room: Room) {
+        self.host(node).disk.room = room;
+        self.give(node, Input::Room(room));
     }
 
     pub fn want_checkpoints(&mut self, node: NodeId) {

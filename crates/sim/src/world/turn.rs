@@ -75,6 +75,7 @@ impl World {
                 Input::Synced(number) => node.handle_synced(now, number),
                 Input::Job(job) => node.handle_job_done(now, job.run()),
                 Input::Cancel(request_id) => node.cancel_request(request_id),
+                Input::Room(room) => node.handle_room(now, room),
                 Input::CheckpointsWanted => {
                     node.handle_checkpoints_wanted(host.disk.durable.groups.keys().copied());
                 }
