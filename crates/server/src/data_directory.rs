@@ -3,6 +3,7 @@
 //! ```text
 //! identity.json   which node of which cluster this is; written once, before anything else
 //! log/            the shared log
+//! damaged-1/      a log that could not be trusted, kept until the operator deletes it
 //! ```
 //!
 //! Two processes on one log, or one node on another's log, would break every promise, so both are
@@ -16,6 +17,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::error::ServeError;
 
@@ -24,7 +26,7 @@ const IDENTITY_DRAFT_FILE: &str = "identity.json.new";
 const LOG_DIRECTORY: &str = "log";
 
 /// The version of the layout and of the log's contents.
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 
 /// A process that was killed a moment ago holds its lock until the kernel has freed its memory.
 const LOCK_PATIENCE: Duration = Duration::from_secs(2);
@@ -36,11 +38,29 @@ pub struct Identity {
     format: u32,
     cluster: String,
     node: String,
+    /// It tells a damaged file from a stranger's. The first format had none.
+    checksum: Option<String>,
 }
 
 impl Identity {
     pub fn new(cluster: String, node: String) -> Identity {
-        Identity { format: FORMAT, cluster, node }
+        let identity = Identity { format: FORMAT, cluster, node, checksum: None };
+        Identity { checksum: Some(identity.right_checksum()), ..identity }
+    }
+
+    /// `None` if it is damaged.
+    fn decode(bytes: &[u8]) -> Option<Identity> {
+        let found: Identity = serde_json::from_slice(bytes).ok()?;
+        let is_sound = match &found.checksum {
+            Some(checksum) => *checksum == found.right_checksum(),
+            None => found.format == 1,
+        };
+        is_sound.then_some(found)
+    }
+
+    fn right_checksum(&self) -> String {
+        let Identity { format, cluster, node, .. } = self;
+        format!("{:016x}", xxh3_64(format!("{format} {cluster} {node}").as_bytes()))
     }
 }
 
@@ -62,11 +82,19 @@ impl DataDirectory {
         }
 
         let directory = DataDirectory { path: path.to_owned(), locked };
-        match fs::read(path.join(IDENTITY_FILE)) {
-            Ok(found) => directory.check_identity(&found, identity)?,
-            Err(error) if error.kind() != ErrorKind::NotFound => return Err(unusable(error)),
-            Err(_) if directory.log_path().exists() => return Err(directory.unidentified()),
-            Err(_) => directory.write_identity(identity).map_err(unusable)?,
+        let found = match fs::read(path.join(IDENTITY_FILE)) {
+            Ok(bytes) => Identity::decode(&bytes),
+            Err(error) if error.kind() == ErrorKind::NotFound => None,
+            Err(error) => return Err(unusable(error)),
+        };
+        if let Some(found) = found {
+            directory.check_identity(found, identity)?;
+        } else {
+            // The log may be another node's, so it must be out of the way before we give our name.
+            if directory.log_path().exists() {
+                directory.set_log_aside("identity.json is missing or damaged")?;
+            }
+            directory.write_identity(identity).map_err(unusable)?;
         }
         create_durably(&directory.log_path()).map_err(unusable)?;
         Ok(directory)
@@ -76,8 +104,23 @@ impl DataDirectory {
         self.path.join(LOG_DIRECTORY)
     }
 
-    fn check_identity(&self, found: &[u8], expected: &Identity) -> Result<(), ServeError> {
-        let found: Identity = serde_json::from_slice(found).map_err(|_| self.unidentified())?;
+    /// Leaves an empty log in its place. Nothing is deleted: should the other replicas be damaged too,
+    /// this may be the best copy that there is.
+    pub fn set_log_aside(&self, reason: &str) -> Result<(), ServeError> {
+        let unusable = |source| ServeError::DataUnusable { path: self.path.clone(), source };
+        let mut paths = (1..=u32::MAX).map(|number| self.path.join(format!("damaged-{number}")));
+        let aside = paths.find(|path| !path.exists()).unwrap_or_default();
+        fs::rename(self.log_path(), &aside).map_err(unusable)?;
+        tracing::error!(
+            "this node's data cannot be trusted: {reason}. Its log has been moved to {}, and it will \
+             catch up from the other replicas. Check the disk, and delete that directory once the \
+             node has recovered",
+            aside.display()
+        );
+        create_durably(&self.log_path()).map_err(unusable)
+    }
+
+    fn check_identity(&self, found: Identity, expected: &Identity) -> Result<(), ServeError> {
         let path = self.path.clone();
         if found.cluster != expected.cluster {
             return Err(ServeError::DataOfAnotherCluster { path, cluster: found.cluster });
@@ -89,10 +132,6 @@ impl DataDirectory {
             return Err(ServeError::DataOfAnotherVersion { path, format: found.format });
         }
         Ok(())
-    }
-
-    fn unidentified(&self) -> ServeError {
-        ServeError::DataUnidentified { path: self.path.clone() }
     }
 
     /// Writes aside and renames, so that a power cut leaves the whole identity or none.
@@ -155,8 +194,17 @@ mod tests {
         assert!(matches!(claim(path, "d", "n0"), Err(ServeError::DataOfAnotherCluster { .. })));
         assert!(matches!(claim(path, "c", "n1"), Err(ServeError::DataOfAnotherNode { .. })));
         drop(claim(path, "c", "n0").unwrap());
+    }
 
-        fs::remove_file(path.join(IDENTITY_FILE)).unwrap();
-        assert!(matches!(claim(path, "c", "n0"), Err(ServeError::DataUnidentified { .. })));
+    #[test]
+    fn a_log_without_a_sound_identity_is_set_aside() {
+        let root = tempfile::tempdir().unwrap();
+        let (path, identity) = (root.path(), root.path().join(IDENTITY_FILE));
+        fs::write(claim(path, "c", "n0").unwrap().log_path().join("file"), "").unwrap();
+        fs::write(&identity, fs::read_to_string(&identity).unwrap().replace("n0", "n1")).unwrap();
+        assert!(!claim(path, "c", "n0").unwrap().log_path().join("file").exists());
+        fs::remove_file(identity).unwrap();
+        drop(claim(path, "c", "n0").unwrap());
+        assert!(path.join("damaged-1/file").exists() && path.join("damaged-2").exists());
     }
 }

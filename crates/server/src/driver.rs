@@ -104,6 +104,7 @@ impl Driver {
                 self.node.cancel_request(id);
             }
             Input::CheckpointsWanted(groups) => self.node.handle_checkpoints_wanted(groups),
+            Input::Room(room) => self.node.handle_room(now, room),
             Input::Stop => {}
         }
     }

@@ -47,17 +47,8 @@ pub enum ServeError {
          run the version that wrote it"
     )]
     DataOfAnotherVersion { path: PathBuf, format: u32 },
-    /// There is a log, but nothing readable says whose.
-    #[error(
-        "the data directory {path} has no readable identity.json, so it may be another node's; \
-         move it aside, and this node will catch up from the other replicas"
-    )]
-    DataUnidentified { path: PathBuf },
-    /// The log is damaged somewhere before its last record.
-    #[error(
-        "the log in {path} cannot be read: {source}; if it is damaged, move the data directory \
-         aside, and this node will catch up from the other replicas"
-    )]
+    /// The operating system refused to let the log be read.
+    #[error("the log in {path} cannot be read: {source}")]
     LogUnreadable { path: PathBuf, source: LogError },
     /// The log was read, but the node cannot start from it.
     #[error(transparent)]

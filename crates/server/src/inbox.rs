@@ -10,7 +10,7 @@ use std::time::Instant;
 
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
-use waypoint_node::{GroupId, JobDone, Request, RequestId, Response, WriteNumber};
+use waypoint_node::{GroupId, JobDone, Request, RequestId, Response, Room, WriteNumber};
 
 use crate::transport::Event;
 
@@ -21,6 +21,7 @@ pub enum Input {
     Request { id: RequestId, request: Request, responder: oneshot::Sender<Response> },
     CancelRequest(RequestId),
     CheckpointsWanted(Vec<GroupId>),
+    Room(Room),
     Stop,
 }
 

@@ -12,8 +12,7 @@ use tracing_subscriber::EnvFilter;
 /// The environment variable that says what to log, as in `WAYPOINT_LOG=debug`.
 const LOG_VARIABLE: &str = "WAYPOINT_LOG";
 
-/// After every kill, the log's engine warns of the unwritten end of its last file.
-const DEFAULT_LOG_FILTER: &str = "warn,raft_engine=error";
+const DEFAULT_LOG_FILTER: &str = "warn";
 
 /// Plenty for a connection to each node and many clients, and below what any system allows at most.
 const WANTED_OPEN_FILES: u64 = 65_536;
@@ -48,15 +47,14 @@ pub fn spawn_vital(
     thread::Builder::new().name(name.into()).stack_size(STACK_BYTES).spawn(move || {
         if catch_unwind(AssertUnwindSafe(body)).is_err() {
             tracing::error!(
-                "the {name} thread panicked, so this node stops. Unless its disk is full or failing, \
-                 this is a bug: please report it"
+                "the {name} thread panicked, so this node stops. This is a bug: please report it"
             );
             std::process::abort();
         }
     })
 }
 
-/// Stops the node for a reason outside it, such as a full disk.
+/// Stops the node for a reason outside it, such as a failing disk.
 pub fn halt(reason: impl Display) -> ! {
     tracing::error!("this node stops: {reason}");
     std::process::exit(1);

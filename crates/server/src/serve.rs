@@ -8,7 +8,7 @@ use std::thread;
 
 use tokio::runtime::{self, Runtime};
 use waypoint_config::{Cluster, is_loopback};
-use waypoint_node::{ClusterMap, Node, NodeEntry, NodeId, Settings};
+use waypoint_node::{ClusterMap, Node, NodeEntry, NodeId, Settings, StartError};
 
 use crate::clock::Clock;
 use crate::data_directory::{DataDirectory, Identity};
@@ -17,7 +17,7 @@ use crate::error::ServeError;
 use crate::handle::NodeHandle;
 use crate::http::Api;
 use crate::inbox::{Inbox, Input};
-use crate::log::{Log, LogWriter};
+use crate::log::{Directory, Log, LogError, LogWriter, Space};
 use crate::memory;
 use crate::process::{self, StopSignals};
 use crate::transport::Transport;
@@ -88,19 +88,37 @@ async fn run(
     Ok(())
 }
 
+/// A replica may forget everything, for it asks its peers before it takes part again. But it must not
+/// act on half of what it knew, so damage anywhere costs the whole log.
 fn recover(
     map: &Arc<ClusterMap>,
     id: NodeId,
     data: &DataDirectory,
     clock: &Clock,
-) -> Result<(Log, Node), ServeError> {
+) -> Result<(Log<Directory>, Node), ServeError> {
+    let reason = match start_from_log(map, id, data, clock) {
+        Err(ServeError::LogUnreadable { source: LogError::Damaged(reason), .. }) => reason,
+        Err(ServeError::Node(error @ StartError::DamagedGroup { .. })) => error.to_string(),
+        outcome => return outcome,
+    };
+    data.set_log_aside(&reason)?;
+    start_from_log(map, id, data, clock)
+}
+
+fn start_from_log(
+    map: &Arc<ClusterMap>,
+    id: NodeId,
+    data: &DataDirectory,
+    clock: &Clock,
+) -> Result<(Log<Directory>, Node), ServeError> {
+    let no_randomness = |error: getrandom::Error| io::Error::other(error.to_string());
+    let (mut seed, log_seed) = ([0; 32], getrandom::u64().map_err(no_randomness)?);
+    getrandom::fill(&mut seed).map_err(no_randomness)?;
+
     let path = data.log_path();
     let replicas = map.places.iter().filter(|place| place.replicas.contains(&id)).count();
-    let (log, stored) =
-        Log::open(&path, replicas).map_err(|source| ServeError::LogUnreadable { path, source })?;
-
-    let mut seed = [0; 32];
-    getrandom::fill(&mut seed).map_err(|error| io::Error::other(error.to_string()))?;
+    let (log, stored) = Log::open(Directory::open(&path)?, Space::for_replicas(replicas), log_seed)
+        .map_err(|source| ServeError::LogUnreadable { path, source })?;
     let node = Node::new(Settings::default(), id, Arc::clone(map), stored, seed, clock.now())?;
     Ok((log, node))
 }

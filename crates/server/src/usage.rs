@@ -16,7 +16,7 @@ pub struct Usage {
     pub cpu_micros: u64,
     /// The most memory that was ever resident. It is 0 on systems other than Linux.
     pub peak_memory_bytes: u64,
-    /// Bytes appended to the log, without those copied out of old files.
+    /// Bytes written to the log, with padding and what is copied out of old segments.
     pub disk_bytes: u64,
     /// Syncs of the log.
     pub syncs: u64,

@@ -1,0 +1,160 @@
+//! A frame: what one sync adds to the log. It counts whole or not at all.
+//!
+//! ```text
+//! header    sequence, floor, size of the changes, their checksum, and a checksum of those four
+//! changes   in `postcard`; each value that is put has its size and checksum here
+//! values    one after another, and then zeros to the end of the block
+//! ```
+//!
+//! The header's checksum is seeded with the segment's salt, which is random and new at each use of
+//! the file. So neither a frame from the file's last use, nor bytes that an agent chose to look like
+//! a frame, can pass for one.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use super::files::BLOCK_BYTES;
+use super::item::Key;
+
+const WORD_BYTES: usize = size_of::<u64>();
+const HEADER_BYTES: usize = 5 * WORD_BYTES;
+
+/// Counts frames from the log's beginning.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Sequence(pub u64);
+
+impl Sequence {
+    pub fn next(self) -> Sequence {
+        Sequence(self.0.saturating_add(1))
+    }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Change {
+    Put {
+        key: Key,
+        value: Digest,
+    },
+    /// Both ends are included.
+    Remove {
+        first: Key,
+        last: Key,
+    },
+}
+
+/// Describes a value, which is a few fields that we encode and then data that we do not touch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Digest {
+    fields_bytes: usize,
+    pub size_bytes: usize,
+    #[serde(with = "postcard::fixint::le")]
+    checksum: u64,
+}
+
+impl Digest {
+    fn of(fields: &[u8], data: &[u8]) -> Digest {
+        let checksum = xxh3_64_with_seed(data, xxh3_64(fields));
+        Digest { fields_bytes: fields.len(), size_bytes: fields.len() + data.len(), checksum }
+    }
+
+    pub fn matches(self, value: &[u8]) -> bool {
+        let parts = value.split_at_checked(self.fields_bytes);
+        parts.is_some_and(|(fields, data)| Digest::of(fields, data) == self)
+    }
+}
+
+/// A frame that is being put together. It shares the values' data with the node.
+#[derive(Default)]
+pub struct Draft {
+    pub changes: Vec<Change>,
+    pub parts: Vec<Bytes>,
+}
+
+impl Draft {
+    pub fn put(&mut self, key: Key, fields: &impl Serialize, data: &Bytes) {
+        let fields = encode(fields);
+        self.changes.push(Change::Put { key, value: Digest::of(&fields, data) });
+        self.parts.extend([fields.into(), data.clone()]);
+    }
+
+    pub fn put_again(&mut self, key: Key, value: Digest, bytes: Bytes) {
+        self.changes.push(Change::Put { key, value });
+        self.parts.push(bytes);
+    }
+
+    pub fn remove(&mut self, first: Key, last: Key) {
+        self.changes.push(Change::Remove { first, last });
+    }
+
+    /// All that comes before the values, with room for [`Header::stamp`].
+    pub fn head(&self) -> Vec<u8> {
+        [[0; HEADER_BYTES].as_slice(), &encode(&self.changes)].concat()
+    }
+}
+
+fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("plain data can always be encoded")
+}
+
+#[derive(Clone, Copy)]
+pub struct Header {
+    pub sequence: Sequence,
+    /// Nothing in the frames before this one is needed any more.
+    pub floor: Sequence,
+}
+
+impl Header {
+    pub fn stamp(self, head: &mut [u8], salt: u64) {
+        let (header, changes) = head.split_at_mut(HEADER_BYTES);
+        let words = [self.sequence.0, self.floor.0, changes.len() as u64, xxh3_64(changes)];
+        let words = words.map(u64::to_le_bytes);
+        let (fields, checksum) = header.split_at_mut(HEADER_BYTES - WORD_BYTES);
+        fields.copy_from_slice(words.as_flattened());
+        checksum.copy_from_slice(&xxh3_64_with_seed(fields, salt).to_le_bytes());
+    }
+}
+
+/// What is found at the start of a block.
+pub enum Found {
+    Nothing,
+    /// A frame was begun here, which is torn or damaged.
+    Broken(Header),
+    Whole(Frame),
+}
+
+pub struct Frame {
+    pub header: Header,
+    pub changes: Vec<Change>,
+    pub values_offset: usize,
+    /// In whole blocks.
+    pub size_bytes: usize,
+}
+
+pub fn find(bytes: &[u8], salt: u64) -> Found {
+    let Some((header, _)) = bytes.as_chunks::<WORD_BYTES>().0.split_first_chunk::<5>() else {
+        return Found::Nothing;
+    };
+    let [sequence, floor, changes_bytes, checksum, seal] = header.map(u64::from_le_bytes);
+    if seal != xxh3_64_with_seed(&bytes[..HEADER_BYTES - WORD_BYTES], salt) {
+        return Found::Nothing;
+    }
+    let header = Header { sequence: Sequence(sequence), floor: Sequence(floor) };
+    let changes = bytes[HEADER_BYTES..].get(..changes_bytes as usize);
+    let changes = changes.filter(|changes| xxh3_64(changes) == checksum);
+    let frame = changes.and_then(|changes| check_values(header, changes, bytes));
+    frame.map_or(Found::Broken(header), Found::Whole)
+}
+
+fn check_values(header: Header, changes: &[u8], bytes: &[u8]) -> Option<Frame> {
+    let values_offset = HEADER_BYTES + changes.len();
+    let changes: Vec<Change> = postcard::from_bytes(changes).ok()?;
+    let mut end = values_offset;
+    for change in &changes {
+        if let Change::Put { value, .. } = change {
+            bytes[end..].get(..value.size_bytes).filter(|bytes| value.matches(bytes))?;
+            end += value.size_bytes;
+        }
+    }
+    Some(Frame { header, changes, values_offset, size_bytes: end.next_multiple_of(BLOCK_BYTES) })
+}

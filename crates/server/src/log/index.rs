@@ -1,0 +1,97 @@
+//! Where each live item lies. It is in memory only, and is rebuilt by reading the log.
+
+use std::collections::BTreeMap;
+
+use super::frame::{Change, Digest};
+use super::item::Key;
+
+/// More than an item ever takes in a frame beside its value.
+const ITEM_OVERHEAD_BYTES: usize = 80;
+
+#[derive(Clone, Copy)]
+pub struct Location {
+    pub segment: u64,
+    pub offset: usize,
+    pub value: Digest,
+}
+
+#[derive(Default)]
+pub struct Index {
+    locations: BTreeMap<Key, Location>,
+    pub tally: Tally,
+}
+
+/// Sums over the live items.
+#[derive(Default)]
+pub struct Tally {
+    pub entry_bytes: usize,
+    /// Of checkpoints, code and hard states, which no checkpoint will free.
+    pub settled_bytes: usize,
+    entries_by_segment: BTreeMap<u64, usize>,
+}
+
+impl Index {
+    /// Takes in a frame whose values begin at `offset`.
+    pub fn apply(&mut self, changes: &[Change], segment: u64, mut offset: usize) {
+        for change in changes {
+            match *change {
+                Change::Put { key, value } => {
+                    let location = Location { segment, offset, value };
+                    self.tally.add(key, location);
+                    if let Some(old) = self.locations.insert(key, location) {
+                        self.tally.subtract(key, old);
+                    }
+                    offset += value.size_bytes;
+                }
+                Change::Remove { first, last } => {
+                    let removed = self.locations.extract_if(first..=last, |_, _| true);
+                    removed.for_each(|(key, old)| self.tally.subtract(key, old));
+                }
+            }
+        }
+    }
+
+    /// The items in the segments up to and including this one, in the order in which they lie.
+    pub fn items_through(&self, segment: u64) -> Vec<(Key, Location)> {
+        let items = self.locations.iter().filter(|(_, location)| location.segment <= segment);
+        let mut items: Vec<_> = items.map(|(key, location)| (*key, *location)).collect();
+        items.sort_unstable_by_key(|(_, location)| (location.segment, location.offset));
+        items
+    }
+}
+
+impl Tally {
+    pub fn live_bytes(&self) -> usize {
+        self.entry_bytes + self.settled_bytes
+    }
+
+    pub fn has_entries_in(&self, segment: u64) -> bool {
+        self.entries_by_segment.contains_key(&segment)
+    }
+
+    fn add(&mut self, key: Key, location: Location) {
+        *self.bytes_of(key) += location.value.size_bytes + ITEM_OVERHEAD_BYTES;
+        if key.group_of_entry().is_some() {
+            *self.entries_by_segment.entry(location.segment).or_default() += 1;
+        }
+    }
+
+    fn subtract(&mut self, key: Key, location: Location) {
+        *self.bytes_of(key) -= location.value.size_bytes + ITEM_OVERHEAD_BYTES;
+        if key.group_of_entry().is_some()
+            && let Some(count) = self.entries_by_segment.get_mut(&location.segment)
+        {
+            *count -= 1;
+            if *count == 0 {
+                self.entries_by_segment.remove(&location.segment);
+            }
+        }
+    }
+
+    fn bytes_of(&mut self, key: Key) -> &mut usize {
+        match key.group_of_entry() {
+            Some(_) => &mut self.entry_bytes,
+            None => &mut self.settled_bytes,
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! The node's writes as changes to an ordered map, and back.
+//!
+//! Each entry, checkpoint, hard state and blob is an item under a key of its own, and every write
+//! comes down to putting items and removing ranges of keys. Putting an item again changes nothing,
+//! so any one of them can be moved to the end of the log without regard to the others.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use waypoint_node::{BlobKey, Checkpoint, Entry, GroupId, Stored, Write};
+
+use super::frame::Draft;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Key {
+    Group(GroupId, Part),
+    Blob(BlobKey),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Part {
+    HardState,
+    Checkpoint,
+    Entry(u64),
+}
+
+impl Key {
+    fn entry(group: GroupId, index: u64) -> Key {
+        Key::Group(group, Part::Entry(index))
+    }
+
+    pub fn group_of_entry(self) -> Option<GroupId> {
+        match self {
+            Key::Group(group, Part::Entry(_)) => Some(group),
+            _ => None,
+        }
+    }
+}
+
+pub fn draft_of(writes: &[Write]) -> Draft {
+    let mut draft = Draft::default();
+    writes.iter().for_each(|write| add(&mut draft, write));
+    draft
+}
+
+fn add(draft: &mut Draft, write: &Write) {
+    match *write {
+        Write::Entries { group, ref entries } => {
+            let Some(first) = entries.first() else { return };
+            draft.remove(Key::entry(group, first.index), Key::entry(group, u64::MAX));
+            for Entry { index, term, data, programs } in entries {
+                draft.put(Key::entry(group, *index), &(term, programs), data);
+            }
+        }
+        Write::HardState { group, term, vote, commit } => {
+            draft.put(Key::Group(group, Part::HardState), &(term, vote, commit), &Bytes::new());
+        }
+        Write::Checkpoint { group, index, term, ref data, discards_log } => {
+            let last = if discards_log { u64::MAX } else { index };
+            draft.remove(Key::entry(group, 0), Key::entry(group, last));
+            draft.put(Key::Group(group, Part::Checkpoint), &(index, term), data);
+        }
+        Write::DropGroup { group } => {
+            draft.remove(Key::Group(group, Part::HardState), Key::entry(group, u64::MAX));
+        }
+        Write::PutBlob { key, ref data } => draft.put(Key::Blob(key), &(), data),
+        Write::DropBlob { key } => draft.remove(Key::Blob(key), Key::Blob(key)),
+    }
+}
+
+/// `None` if a value is not one that [`draft_of`] makes.
+pub fn stored_of(items: BTreeMap<Key, Bytes>) -> Option<Stored> {
+    let mut stored = Stored::default();
+    for (key, value) in items {
+        let (group, part) = match key {
+            Key::Group(group, part) => (stored.groups.entry(group).or_default(), part),
+            Key::Blob(key) => {
+                stored.blobs.insert(key, value);
+                continue;
+            }
+        };
+        match part {
+            Part::HardState => (group.term, group.vote, group.commit) = split(&value)?.0,
+            Part::Checkpoint => {
+                let ((index, term), data) = split(&value)?;
+                group.checkpoint = Some(Checkpoint { index, term, data });
+            }
+            Part::Entry(index) => {
+                let ((term, programs), data) = split(&value)?;
+                group.entries.push(Entry { index, term, data, programs });
+            }
+        }
+    }
+    Some(stored)
+}
+
+fn split<Fields: DeserializeOwned>(value: &Bytes) -> Option<(Fields, Bytes)> {
+    let (fields, data) = postcard::take_from_bytes(value).ok()?;
+    Some((fields, value.slice_ref(data)))
+}

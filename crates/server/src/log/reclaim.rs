@@ -1,0 +1,210 @@
+//! Keeping the log within its budget, and the disk from filling.
+//!
+//! Segments are freed oldest first. Once the log is over its budget, the groups that have entries in
+//! the excess are asked to checkpoint, which leaves little there that is live. That little is copied to
+//! a new frame, which also raises the floor past the segment, and the file becomes a spare.
+
+use std::collections::BTreeSet;
+
+use waypoint_node::{GroupId, Room};
+
+use super::files::Files;
+use super::frame::Draft;
+use super::{Log, LogError};
+
+const BUDGET_BYTES_PER_REPLICA: usize = 2 << 20;
+const BUDGET_BYTES_MIN: usize = 32 << 20;
+const BUDGET_BYTES_MAX: usize = 128 << 20;
+const SEGMENTS_PER_BUDGET: usize = 16;
+
+/// Each time round the log, every checkpoint is written or copied again. A budget of this many times
+/// their size keeps that a small share of all that is written, however large the places grow.
+const BUDGET_PER_SETTLED_BYTE: usize = 3;
+
+/// Less garbage than this is not worth waking an idle node for.
+const GARBAGE_BYTES_MIN: usize = 1 << 20;
+
+/// With less room than this the node takes on nothing new, and keeps the rest for refusals and
+/// departures. It holds two of the largest agents.
+const LOW_WATER_BYTES: usize = 32 << 20;
+
+/// To free a segment takes a write. This file is given up for that when others have filled the disk.
+const RESERVE_FILE: &str = "reserve";
+const RESERVE_BYTES: usize = 256 << 10;
+
+pub struct Space {
+    usual_budget_bytes: usize,
+    /// As last measured.
+    available_bytes: usize,
+    pub is_short: bool,
+    has_reserve: bool,
+    /// The last segment whose groups have been asked to checkpoint.
+    asked_through: u64,
+}
+
+impl Space {
+    pub fn for_replicas(replicas: usize) -> Space {
+        let budget_bytes = replicas * BUDGET_BYTES_PER_REPLICA;
+        Space::with_budget(budget_bytes.clamp(BUDGET_BYTES_MIN, BUDGET_BYTES_MAX))
+    }
+
+    pub fn with_budget(usual_budget_bytes: usize) -> Space {
+        Space {
+            usual_budget_bytes,
+            available_bytes: usize::MAX,
+            is_short: false,
+            has_reserve: false,
+            asked_through: 0,
+        }
+    }
+
+    pub fn segment_bytes(&self) -> usize {
+        self.usual_budget_bytes / SEGMENTS_PER_BUDGET
+    }
+}
+
+impl<F: Files> Log<F> {
+    /// What the segments in use take of the disk.
+    fn used_bytes(&self) -> usize {
+        self.segments.iter().map(|segment| segment.size_bytes).sum()
+    }
+
+    fn spare_bytes(&self) -> usize {
+        self.spares.iter().map(|segment| segment.size_bytes).sum()
+    }
+
+    /// On a small disk the log makes do with less, rather than be the cause of a shortage.
+    fn budget_bytes(&self) -> usize {
+        let own_bytes = self.used_bytes() + self.spare_bytes();
+        let within_reach = self.space.available_bytes.saturating_add(own_bytes);
+        let affordable = within_reach.saturating_sub(LOW_WATER_BYTES) / 3;
+        let least = 2 * self.space.segment_bytes();
+        let budget_bytes = affordable.clamp(least, self.space.usual_budget_bytes);
+        budget_bytes.max(self.index.tally.settled_bytes * BUDGET_PER_SETTLED_BYTE)
+    }
+
+    /// How large the log may grow while it waits for checkpoints.
+    fn limit_bytes(&self) -> usize {
+        (self.budget_bytes() * 3 / 2).max(2 * self.index.tally.live_bytes())
+    }
+
+    /// The groups that should checkpoint, and have not been asked yet.
+    pub fn ask_for_checkpoints(&mut self) -> Vec<GroupId> {
+        let (budget_bytes, mut newer_bytes) = (self.budget_bytes(), 0);
+        let first_in_excess = self.segments.iter().rev().find(|segment| {
+            newer_bytes += segment.size_bytes;
+            newer_bytes > budget_bytes
+        });
+        let Some(segment) = first_in_excess.filter(|it| it.number > self.space.asked_through)
+        else {
+            return Vec::new();
+        };
+        self.space.asked_through = segment.number;
+        let items = self.index.items_through(segment.number);
+        let groups = items.iter().filter_map(|(key, _)| key.group_of_entry());
+        groups.collect::<BTreeSet<_>>().into_iter().collect()
+    }
+
+    /// Frees the oldest segment if it is time to, and says whether it did.
+    pub fn reclaim(&mut self) -> Result<bool, LogError> {
+        let Some(oldest) = self.segments.front().filter(|_| self.segments.len() > 1) else {
+            return Ok(false);
+        };
+        let awaits_checkpoints = self.index.tally.has_entries_in(oldest.number);
+        let bound = if awaits_checkpoints { self.limit_bytes() } else { self.budget_bytes() };
+        let is_due = self.used_bytes() > bound;
+        if is_due {
+            self.free_oldest()?;
+        }
+        Ok(is_due)
+    }
+
+    /// Whether [`Log::shrink`] would free more than it copies.
+    pub fn is_mostly_garbage(&self) -> bool {
+        let own_bytes = self.used_bytes() + self.spare_bytes();
+        own_bytes > 2 * self.index.tally.live_bytes() + GARBAGE_BYTES_MIN
+    }
+
+    /// Moves all that is live to new files and removes the others, for as long as `may_go_on`.
+    pub fn shrink(&mut self, mut may_go_on: impl FnMut() -> bool) -> Result<(), LogError> {
+        self.remove_spares()?;
+        if !self.must_overwrite {
+            self.begin_segment()?;
+        }
+        let kept = self.segments.back().map_or(0, |segment| segment.number);
+        while self.segments.front().is_some_and(|oldest| oldest.number < kept) && may_go_on() {
+            self.free_oldest()?;
+            self.remove_spares()?;
+        }
+        Ok(())
+    }
+
+    /// Gives up all that it can after [`LogError::Full`].
+    pub fn make_room(&mut self) -> Result<(), LogError> {
+        self.space.is_short = true;
+        if std::mem::take(&mut self.space.has_reserve) {
+            self.files.remove(RESERVE_FILE)?;
+        }
+        self.remove_spares()?;
+        if self.is_mostly_garbage() { self.shrink(|| true) } else { Ok(()) }
+    }
+
+    /// Never [`Room::Full`], which only a write can find out.
+    pub fn measure_room(&mut self) -> Result<Room, LogError> {
+        self.space.available_bytes = self.files.available_bytes()?;
+        // The gap between the two marks keeps the node from changing its mind at every write.
+        let mark_bytes = LOW_WATER_BYTES + usize::from(self.space.is_short) * LOW_WATER_BYTES / 4;
+        let room_bytes = self.space.available_bytes.saturating_add(self.spare_bytes());
+        self.space.is_short = room_bytes < mark_bytes;
+        if !self.space.is_short && !self.space.has_reserve {
+            // On a file system that cannot set space aside, the log does without.
+            self.space.has_reserve = self.files.create(RESERVE_FILE, RESERVE_BYTES).is_ok();
+        }
+        Ok(if self.space.is_short { Room::Short } else { Room::Plenty })
+    }
+
+    pub(super) fn find_reserve(&mut self) -> Result<(), LogError> {
+        self.space.has_reserve = self.files.list()?.iter().any(|name| name == RESERVE_FILE);
+        Ok(())
+    }
+
+    /// There must be a later segment.
+    fn free_oldest(&mut self) -> Result<(), LogError> {
+        let oldest = &self.segments[0];
+        let mut draft = Draft::default();
+        for (key, location) in self.index.items_through(oldest.number) {
+            let mut bytes = vec![0; location.value.size_bytes];
+            let read = self.files.read(&oldest.name, location.offset, &mut bytes);
+            read.map_err(LogError::of_reading)?;
+            if !location.value.matches(&bytes) {
+                return Err(LogError::Damaged(format!("{key:?} in {} is altered", oldest.name)));
+            }
+            draft.put_again(key, location.value, bytes.into());
+        }
+        self.append(&draft, oldest.end.max(self.next.floor))?;
+        self.release_below_floor()
+    }
+
+    pub(super) fn release_below_floor(&mut self) -> Result<(), LogError> {
+        while let Some(old) = self.segments.pop_front_if(|old| old.end <= self.next.floor) {
+            if self.used_bytes() + self.spare_bytes() > self.limit_bytes() {
+                self.files.remove(&old.name)?;
+                continue;
+            }
+            let spare = self.name_segment(old.size_bytes);
+            match self.files.rename(&old.name, &spare.name) {
+                Ok(()) => self.spares.push_back(spare),
+                // Even a new name can need room.
+                Err(_) => self.files.remove(&old.name)?,
+            }
+        }
+        Ok(())
+    }
+
+    fn remove_spares(&mut self) -> Result<(), LogError> {
+        while let Some(spare) = self.spares.pop_back() {
+            self.files.remove(&spare.name)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,107 @@
+//! Reading the log at a start, once through, and telling a torn tail from damage.
+//!
+//! A frame is begun only after the one before it is synced. So a crash can break only the last
+//! frame, and any trace of a frame proves that all those before it were whole once. The log is sound
+//! if an unbroken run of frames reaches from the floor to the last trace but one. What lies below the
+//! floor may be in any state, since removals are not synced at once.
+//!
+//! Damage to the very last frame cannot be told from a tear. That is a disk rolled back by one sync,
+//! which the rule for rejoining covers; and a log that falls idle or is closed ends with an empty frame.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use waypoint_node::Stored;
+
+use super::LogError;
+use super::files::{BLOCK_BYTES, Files};
+use super::frame::{self, Change, Found, Frame, Sequence};
+use super::index::Index;
+use super::item::{self, Key};
+use super::segment::Segment;
+
+#[derive(Default)]
+pub struct Replay {
+    pub segments: Vec<Segment>,
+    pub index: Index,
+    pub floor: Sequence,
+    pub next: Sequence,
+    values: BTreeMap<Key, Bytes>,
+    /// Where the unbroken run that ends at `next` begins.
+    run_start: Sequence,
+    /// The highest of which there is any trace.
+    begun: Sequence,
+}
+
+pub fn recover(files: &mut impl Files) -> Result<(Replay, Stored), LogError> {
+    let mut segments: Vec<_> = files.list()?.iter().filter_map(|it| Segment::named(it)).collect();
+    segments.sort_by_key(|segment| segment.number);
+    let (mut replay, mut bytes) = (Replay::default(), Vec::new());
+    for mut segment in segments {
+        segment.size_bytes = files.size_bytes(&segment.name)?;
+        bytes.resize(segment.size_bytes, 0);
+        files.read(&segment.name, 0, &mut bytes).map_err(LogError::of_reading)?;
+        replay.read_segment(segment, &bytes);
+    }
+    replay.check()?;
+    let stored = item::stored_of(std::mem::take(&mut replay.values));
+    Ok((replay, stored.ok_or_else(|| LogError::Damaged("an item makes no sense".to_owned()))?))
+}
+
+impl Replay {
+    fn read_segment(&mut self, mut segment: Segment, bytes: &[u8]) {
+        let mut offset = 0;
+        while offset < bytes.len() {
+            match frame::find(&bytes[offset..], segment.salt) {
+                Found::Nothing => offset += BLOCK_BYTES,
+                Found::Broken(header) => {
+                    self.begun = self.begun.max(header.sequence);
+                    offset += BLOCK_BYTES;
+                }
+                Found::Whole(frame) => {
+                    self.apply(&frame, segment.number, offset + frame.values_offset, bytes);
+                    offset += frame.size_bytes;
+                    segment.used_bytes = offset;
+                }
+            }
+        }
+        segment.end = self.next;
+        self.segments.push(segment);
+    }
+
+    fn apply(&mut self, frame: &Frame, segment: u64, mut offset: usize, bytes: &[u8]) {
+        let sequence = frame.header.sequence;
+        if sequence != self.next {
+            // What removed the items so far may have been in the gap.
+            (self.index, self.values) = Default::default();
+            self.run_start = sequence;
+        }
+        (self.next, self.floor) = (sequence.next(), frame.header.floor);
+        self.begun = self.begun.max(sequence);
+        self.index.apply(&frame.changes, segment, offset);
+        for change in &frame.changes {
+            match *change {
+                Change::Put { key, value } => {
+                    // A copy, so that a small live item does not keep a whole segment in memory.
+                    let copy = Bytes::copy_from_slice(&bytes[offset..][..value.size_bytes]);
+                    self.values.insert(key, copy);
+                    offset += value.size_bytes;
+                }
+                Change::Remove { first, last } => {
+                    self.values.extract_if(first..=last, |_, _| true).for_each(drop);
+                }
+            }
+        }
+    }
+
+    fn check(&self) -> Result<(), LogError> {
+        let missing = if self.run_start > self.floor {
+            self.run_start.0 - 1
+        } else if self.begun > self.next {
+            self.next.0
+        } else {
+            return Ok(());
+        };
+        Err(LogError::Damaged(format!("frame {missing} was synced, but is missing or altered")))
+    }
+}

@@ -1,0 +1,202 @@
+//! The log's segments, and adding a frame to them.
+
+use std::collections::VecDeque;
+use std::io::{self, ErrorKind};
+
+use waypoint_node::{Stored, Write};
+
+use super::files::{BLOCK_BYTES, Files};
+use super::frame::{Draft, Header, Sequence};
+use super::index::Index;
+use super::item;
+use super::reclaim::Space;
+use super::recover::{Replay, recover};
+use super::segment::Segment;
+
+/// A small frame that makes its file longer is followed by this many zeros. The next ones then
+/// overwrite, and their syncs need not wait for the file system's own journal.
+const GROWTH_BYTES: usize = 256 << 10;
+const SMALL_FRAME_BYTES_MAX: usize = GROWTH_BYTES / 4;
+
+/// Why the log cannot be read or written.
+#[derive(Debug, thiserror::Error)]
+pub enum LogError {
+    /// What was synced is no longer there.
+    #[error("it is damaged: {0}")]
+    Damaged(String),
+    /// Nothing was stored, and the same can be tried again.
+    #[error("the disk is full")]
+    Full,
+    /// A sync failed, so nobody knows what the disk holds.
+    #[error("a sync failed: {0}")]
+    Sync(io::Error),
+    /// The operating system refused something else.
+    #[error(transparent)]
+    Io(io::Error),
+}
+
+impl From<io::Error> for LogError {
+    fn from(error: io::Error) -> LogError {
+        match error.kind() {
+            ErrorKind::StorageFull | ErrorKind::QuotaExceeded => LogError::Full,
+            _ => LogError::Io(error),
+        }
+    }
+}
+
+impl LogError {
+    /// A disk that knows that it has lost a block says so instead of returning it.
+    pub(super) fn of_reading(error: io::Error) -> LogError {
+        let is_lost = error.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error());
+        match is_lost || error.kind() == ErrorKind::UnexpectedEof {
+            true => LogError::Damaged(error.to_string()),
+            false => LogError::Io(error),
+        }
+    }
+}
+
+/// After any error but [`LogError::Full`] it must not be used again.
+pub struct Log<F> {
+    pub(super) files: F,
+    /// Oldest first. Frames are added to the last.
+    pub(super) segments: VecDeque<Segment>,
+    /// Files that wait for their next use, and have their names for it already.
+    pub(super) spares: VecDeque<Segment>,
+    pub(super) index: Index,
+    pub(super) space: Space,
+    /// Of the next frame.
+    pub(super) next: Header,
+    /// Whether a write failed for lack of room. It may have left a whole frame all the same, so the
+    /// next one must go over it, and not to another segment.
+    pub(super) must_overwrite: bool,
+    /// Whether the last frame is one whose loss would not matter.
+    is_sealed: bool,
+    are_names_synced: bool,
+    last_number: u64,
+    salts: fastrand::Rng,
+    written_bytes: usize,
+}
+
+impl<F: Files> Log<F> {
+    /// Reads all of it, and needs no room on the disk. The seed must be one that nobody can guess.
+    pub fn open(mut files: F, space: Space, seed: u64) -> Result<(Log<F>, Stored), LogError> {
+        let (Replay { mut segments, index, floor, next, .. }, stored) = recover(&mut files)?;
+        let last_number = segments.last().map_or(0, |segment| segment.number);
+        let last_used = segments.iter().rposition(|segment| segment.used_bytes > 0);
+        let spares = segments.split_off(last_used.map_or(0, |position| position + 1));
+        // A killed process leaves its last frame readable but not durable, and we are about to act on it.
+        for segment in segments.iter().chain(&spares) {
+            files.sync(&segment.name).map_err(LogError::Sync)?;
+        }
+        let mut log = Log {
+            files,
+            segments: segments.into(),
+            spares: spares.into(),
+            index,
+            space,
+            next: Header { sequence: next, floor },
+            must_overwrite: false,
+            is_sealed: true,
+            are_names_synced: false,
+            last_number,
+            salts: fastrand::Rng::with_seed(seed),
+            written_bytes: 0,
+        };
+        log.find_reserve()?;
+        log.release_below_floor()?;
+        Ok((log, stored))
+    }
+
+    /// Stores all of the writes or none.
+    pub fn write_and_sync(&mut self, writes: &[Write]) -> Result<(), LogError> {
+        self.append(&item::draft_of(writes), self.next.floor)?;
+        self.is_sealed = false;
+        Ok(())
+    }
+
+    pub fn is_sealed(&self) -> bool {
+        self.is_sealed
+    }
+
+    /// Adds an empty frame, so that damage to the one before it is not taken for a tear.
+    pub fn seal(&mut self) -> Result<(), LogError> {
+        if !self.is_sealed {
+            self.append(&Draft::default(), self.next.floor)?;
+            self.is_sealed = true;
+        }
+        self.files.rest();
+        Ok(())
+    }
+
+    /// All that has gone to the disk since the last call, copies and padding included.
+    pub fn take_written_bytes(&mut self) -> usize {
+        std::mem::take(&mut self.written_bytes)
+    }
+
+    pub(super) fn append(&mut self, draft: &Draft, floor: Sequence) -> Result<(), LogError> {
+        let mut head = draft.head();
+        let content_bytes = head.len() + draft.parts.iter().map(|part| part.len()).sum::<usize>();
+        let frame_bytes = content_bytes.next_multiple_of(BLOCK_BYTES);
+        self.prepare_segment(frame_bytes)?;
+        let segment = self.segments.back_mut().expect("one has just been prepared");
+        let (offset, end) = (segment.used_bytes, segment.used_bytes + frame_bytes);
+        let grows = end > segment.size_bytes && frame_bytes <= SMALL_FRAME_BYTES_MAX;
+        let ahead_bytes = if grows && !self.space.is_short { GROWTH_BYTES } else { 0 };
+
+        Header { floor, ..self.next }.stamp(&mut head, segment.salt);
+        let zeros = vec![0; frame_bytes - content_bytes + ahead_bytes];
+        let mut parts = vec![head.as_slice()];
+        parts.extend(draft.parts.iter().map(|part| &part[..]));
+        parts.push(&zeros);
+        self.must_overwrite = true;
+        if let Err(error) = self.files.write(&segment.name, offset, &parts) {
+            segment.size_bytes = self.files.size_bytes(&segment.name)?;
+            return Err(error.into());
+        }
+        self.files.sync(&segment.name).map_err(LogError::Sync)?;
+        self.must_overwrite = false;
+
+        self.next = Header { sequence: self.next.sequence.next(), floor };
+        (segment.used_bytes, segment.end) = (end, self.next.sequence);
+        segment.size_bytes = segment.size_bytes.max(end + ahead_bytes);
+        self.index.apply(&draft.changes, segment.number, offset + head.len());
+        self.written_bytes += frame_bytes + ahead_bytes;
+        Ok(())
+    }
+
+    /// A frame is never split. One that is larger than a segment makes its segment larger.
+    fn prepare_segment(&mut self, frame_bytes: usize) -> Result<(), LogError> {
+        let fits = |last: &Segment| {
+            let limit_bytes = last.size_bytes.max(self.space.segment_bytes());
+            last.used_bytes == 0 || last.used_bytes + frame_bytes <= limit_bytes
+        };
+        if !self.must_overwrite && !self.segments.back().is_some_and(fits) {
+            self.begin_segment()?;
+        }
+        if !self.are_names_synced {
+            self.files.sync_names().map_err(LogError::Sync)?;
+            self.are_names_synced = true;
+        }
+        Ok(())
+    }
+
+    pub(super) fn begin_segment(&mut self) -> Result<(), LogError> {
+        let mut segment = match self.spares.pop_front() {
+            Some(spare) => spare,
+            None => {
+                let segment = self.name_segment(0);
+                self.files.create(&segment.name, 0)?;
+                segment
+            }
+        };
+        segment.end = self.next.sequence;
+        self.segments.push_back(segment);
+        Ok(())
+    }
+
+    pub(super) fn name_segment(&mut self, size_bytes: usize) -> Segment {
+        self.last_number += 1;
+        self.are_names_synced = false;
+        Segment::new(self.last_number, self.salts.u64(..), size_bytes)
+    }
+}

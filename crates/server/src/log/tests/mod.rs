@@ -1,0 +1,228 @@
+//! The log must read back as [`Stored::apply`] folds, whatever happened in between; or, if its files
+//! were altered, say so.
+
+mod disk;
+mod model;
+
+use std::ops::Range;
+
+use waypoint_node::{Room, Stored, Write};
+
+use self::disk::Disk;
+use self::model::Model;
+use super::files::{BLOCK_BYTES, Files};
+use super::frame::{self, Header, Sequence};
+use super::{Directory, Log, LogError, Space, item};
+
+const BUDGET_BYTES: usize = 1 << 20;
+
+fn open<F: Files>(files: F, model: &mut Model) -> Result<(Log<F>, Stored), LogError> {
+    Log::open(files, Space::with_budget(BUDGET_BYTES), model.random.u64(..))
+}
+
+/// What the writing thread may do between two batches.
+fn upkeep(log: &mut Log<impl Files>, model: &mut Model) -> Result<(), LogError> {
+    match model.random.u8(..100) {
+        0 => log.shrink(|| model.random.u8(..8) > 0)?,
+        1 => log.seal()?,
+        2..10 => _ = log.measure_room()?,
+        _ => _ = log.ask_for_checkpoints(),
+    }
+    while log.reclaim()? && model.random.u8(..4) > 0 {}
+    Ok(())
+}
+
+fn write_batches(log: &mut Log<impl Files>, model: &mut Model, batches: usize) {
+    for _ in 0..batches {
+        upkeep(log, model).unwrap();
+        log.write_and_sync(&model.next_batch()).unwrap();
+    }
+}
+
+/// Writes until the disk stops answering. Gives every state that may then be found on it.
+fn write_until_the_crash(log: &mut Log<Disk>, disk: &Disk, model: &mut Model) -> Vec<Stored> {
+    let (mut possible, mut waiting) = (vec![model.stored.clone()], Vec::new());
+    loop {
+        if model.random.u8(..if waiting.is_empty() { 40 } else { 4 }) == 0 {
+            let capacity_bytes = disk.contents().used_bytes() + model.random.usize(..300_000);
+            disk.contents().capacity_bytes = model.random.bool().then_some(capacity_bytes);
+        }
+        waiting.extend(model.next_batch());
+        possible.push(model.stored.clone());
+        let outcome = match log.write_and_sync(&waiting) {
+            Ok(()) => {
+                (possible, waiting) = (vec![model.stored.clone()], Vec::new());
+                upkeep(log, model)
+            }
+            Err(LogError::Full) => log.make_room(),
+            Err(error) => Err(error),
+        };
+        match outcome {
+            Ok(()) | Err(LogError::Full) => {}
+            Err(LogError::Sync(_) | LogError::Io(_)) => return possible,
+            Err(error) => panic!("{error}"),
+        }
+    }
+}
+
+fn survive_crashes(seeds: Range<u64>) {
+    for seed in seeds {
+        let (disk, mut model) = (Disk::default(), Model::new(seed));
+        let mut possible = vec![Stored::default()];
+        for life in 0..12 {
+            disk.contents().changes_left = None;
+            let (mut log, stored) = open(disk.clone(), &mut model)
+                .unwrap_or_else(|error| panic!("seed {seed}, life {life}: {error}"));
+            assert!(possible.contains(&stored), "seed {seed}, life {life}");
+            model.stored = stored;
+            let changes_max = [4, 40, 400][model.random.usize(..3)];
+            disk.contents().changes_left = Some(model.random.usize(..changes_max));
+            possible = write_until_the_crash(&mut log, &disk, &mut model);
+            // Otherwise only the process died, and what it left may yet be lost.
+            if model.random.u8(..3) > 0 {
+                disk.contents().lose_power(&mut model.random);
+            }
+        }
+    }
+}
+
+/// Flips a bit, garbles or moves a block, or cuts a file short or removes it. Says whether that could
+/// have taken away the log's whole end, which no reader can notice.
+fn damage(disk: &Disk, model: &mut Model) -> bool {
+    let (disk, random) = (&mut *disk.contents(), &mut model.random);
+    let names = disk.names.iter().filter(|(_, file)| disk.files[**file].len() >= BLOCK_BYTES);
+    let (name, file) = random.choice(names.collect::<Vec<_>>()).unwrap();
+    let (name, bytes) = (name.clone(), &mut disk.files[*file]);
+    let blocks = bytes.len() / BLOCK_BYTES;
+    let blocks = blocks.min(random.usize(1..=2 * blocks));
+    let [block, other] = [(); 2].map(|()| random.usize(..blocks) * BLOCK_BYTES);
+    let kind = random.u8(..6);
+    match kind {
+        0 => bytes[block + random.usize(..64)] ^= 1 << random.u8(..8),
+        1 => bytes[block + random.usize(..BLOCK_BYTES)] ^= 1 << random.u8(..8),
+        2 => random.fill(&mut bytes[block..][..BLOCK_BYTES]),
+        3 => bytes.copy_within(other..other + BLOCK_BYTES, block),
+        4 => bytes.truncate(block + random.usize(..BLOCK_BYTES)),
+        _ => _ = disk.names.remove(&name),
+    }
+    kind >= 4
+}
+
+/// Gives how many times the damage was reported.
+fn notice_damage(seeds: Range<u64>) -> usize {
+    let is_noticed = |seed: &u64| {
+        let (disk, mut model) = (Disk::default(), Model::new(*seed));
+        let (mut log, _) = open(disk.clone(), &mut model).unwrap();
+        let mut history = vec![Stored::default()];
+        for _ in 0..model.random.usize(1..150) {
+            write_batches(&mut log, &mut model, 1);
+            history.push(model.stored.clone());
+        }
+        log.seal().unwrap();
+        let may_roll_back = damage(&disk, &mut model);
+        // Freeing a segment must not give what is damaged in it a new checksum.
+        if !may_roll_back && model.random.bool() && log.shrink(|| true).is_ok() {
+            history.clear();
+        }
+        match open(disk, &mut model) {
+            Err(LogError::Damaged(_)) => return true,
+            Err(error) => panic!("seed {seed}: {error}"),
+            Ok((_, stored)) if may_roll_back => assert!(history.contains(&stored), "seed {seed}"),
+            Ok((_, stored)) => assert!(stored == model.stored, "seed {seed}"),
+        }
+        false
+    };
+    seeds.filter(is_noticed).count()
+}
+
+#[test]
+fn nothing_synced_is_lost_to_crashes_torn_writes_or_a_full_disk() {
+    survive_crashes(0..100);
+}
+
+#[test]
+fn damage_is_reported_or_harmless() {
+    assert!(notice_damage(0..300) > 30);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn many_more_seeds() {
+    std::thread::scope(|scope| {
+        scope.spawn(|| survive_crashes(100..5_000));
+        scope.spawn(|| survive_crashes(5_000..10_000));
+        println!("{} reported as damaged", notice_damage(300..20_000));
+    });
+}
+
+/// Checksums keep chance from ever getting this far, so these frames are given right ones.
+#[test]
+fn nonsense_with_the_right_checksums_causes_no_panic() {
+    for seed in 0..20_000 {
+        let mut model = Model { data_bytes_max: 20, ..Model::new(seed) };
+        let draft = item::draft_of(&model.next_batch());
+        let (mut bytes, random) = (draft.head(), &mut model.random);
+        for _ in 0..random.usize(1..4) {
+            let position = random.usize(..bytes.len());
+            bytes[position] = [random.u8(..), random.u8(..4), 0xff][random.usize(..3)];
+        }
+        let [sequence, floor] = [(); 2].map(|()| Sequence([0, 0, 1, u64::MAX][random.usize(..4)]));
+        Header { sequence, floor }.stamp(&mut bytes, 0);
+        bytes.extend(draft.parts.concat());
+        bytes.resize(bytes.len().next_multiple_of(BLOCK_BYTES), 0);
+        assert!(!matches!(frame::find(&bytes, 0), frame::Found::Nothing));
+
+        let (mut disk, name) = (Disk::default(), super::segment::Segment::new(1, 0, 0).name);
+        disk.create(&name, 0).unwrap();
+        disk.write(&name, 0, &[&bytes]).unwrap();
+        let _ = open(disk, &mut model);
+    }
+}
+
+#[test]
+fn a_busy_log_stays_within_bounds_and_an_idle_one_shrinks() {
+    let (disk, mut model) = (Disk::default(), Model { data_bytes_max: 2_000, ..Model::new(0) });
+    let (mut log, _) = open(disk.clone(), &mut model).unwrap();
+    for _ in 0..3_000 {
+        log.write_and_sync(&model.next_batch()).unwrap();
+        while log.reclaim().unwrap() {}
+        assert!(disk.contents().used_bytes() < 3 * BUDGET_BYTES);
+    }
+    assert!(disk.contents().files.len() < 30, "files are used again");
+
+    let groups = model.stored.groups.keys().map(|&group| Write::DropGroup { group });
+    log.write_and_sync(&groups.collect::<Vec<_>>()).unwrap();
+    assert!(log.is_mostly_garbage());
+    log.shrink(|| true).unwrap();
+    assert!(!log.is_mostly_garbage() && disk.contents().used_bytes() < 300_000);
+}
+
+#[test]
+fn a_log_frees_its_own_garbage_on_a_disk_that_others_have_filled() {
+    let (disk, mut model) = (Disk::default(), Model { data_bytes_max: 2_000, ..Model::new(0) });
+    let (mut log, _) = open(disk.clone(), &mut model).unwrap();
+    assert_eq!(log.measure_room().unwrap(), Room::Plenty);
+    (0..500).for_each(|_| log.write_and_sync(&model.next_batch()).unwrap());
+    let used_bytes = disk.contents().used_bytes();
+    disk.contents().capacity_bytes = Some(used_bytes);
+    assert_eq!(log.measure_room().unwrap(), Room::Short);
+
+    let mut batches = std::iter::repeat_with(|| model.next_batch());
+    let refused = batches.find(|batch| log.write_and_sync(batch).is_err()).unwrap();
+    log.make_room().unwrap();
+    log.write_and_sync(&refused).unwrap();
+    assert!(open(disk, &mut model).unwrap().1 == model.stored);
+}
+
+#[test]
+fn real_files_read_back_across_restarts() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut model = Model::new(0);
+    for data_bytes_max in [100, 10_000, 1_000_000, 100, 100] {
+        let (mut log, stored) =
+            open(Directory::open(directory.path()).unwrap(), &mut model).unwrap();
+        assert!(stored == model.stored);
+        model.data_bytes_max = data_bytes_max;
+        write_batches(&mut log, &mut model, 20);
+    }
+}

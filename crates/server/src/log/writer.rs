@@ -1,0 +1,229 @@
+//! The thread that writes the log.
+//!
+//! A full disk is waited out: the node is told, and the same frame is tried until it fits. Any other
+//! failure stops the node. After a failed sync nobody knows what the disk holds, and a second attempt
+//! can succeed without having written anything.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, TryRecvError};
+use std::thread::JoinHandle;
+use std::time::{Duration, Instant};
+
+use waypoint_node::{Room, Write, WriteNumber};
+
+use super::{Directory, Log, LogError};
+use crate::inbox::{Inbox, Input};
+use crate::memory;
+use crate::process;
+use crate::usage::Meters;
+
+/// No more batches join a sync that carries this much, so that the first of them is not kept waiting.
+const SYNC_BYTES_MAX: usize = 16 << 20;
+
+/// More than one, so that freeing outruns writing; and few, so that no commit waits long for it.
+const SEGMENTS_FREED_PER_SYNC_MAX: usize = 4;
+
+/// How often the room on the disk is measured while there are writes, or while it is lacking.
+const MEASURE_INTERVAL: Duration = Duration::from_millis(200);
+
+/// After this long without a write, the log shrinks to what is live.
+const IDLE_AFTER: Duration = Duration::from_secs(8);
+
+struct Batch {
+    number: WriteNumber,
+    writes: Vec<Write>,
+}
+
+/// The way to the thread that writes. Its queue is bounded by the node, which takes on no new work
+/// while too much is unsynced.
+pub struct LogWriter {
+    batches: Sender<Batch>,
+    thread: JoinHandle<()>,
+}
+
+impl LogWriter {
+    pub fn start(log: Log<Directory>, inbox: Arc<Inbox>, meters: Arc<Meters>) -> io::Result<Self> {
+        let (batches, queue) = mpsc::channel();
+        let now = Instant::now();
+        let (room, measured_at, busy_at) = (Room::Plenty, now, now);
+        let writer = Writer { log, queue, inbox, meters, room, measured_at, busy_at };
+        let run = move || writer.run().unwrap_or_else(|error| fail(&error));
+        Ok(LogWriter { batches, thread: process::spawn_vital("log", run)? })
+    }
+
+    /// The inbox hears when it is durable.
+    pub fn store(&self, number: WriteNumber, writes: Vec<Write>) {
+        // The thread outlives this sender, or the process has aborted.
+        let _ = self.batches.send(Batch { number, writes });
+    }
+
+    /// Returns when all that fits on the disk has been written, and the files are closed.
+    pub fn finish(self) {
+        drop(self.batches);
+        let _ = self.thread.join();
+    }
+}
+
+struct Writer {
+    log: Log<Directory>,
+    queue: Receiver<Batch>,
+    inbox: Arc<Inbox>,
+    meters: Arc<Meters>,
+    /// As the node was last told.
+    room: Room,
+    measured_at: Instant,
+    busy_at: Instant,
+}
+
+impl Writer {
+    fn run(mut self) -> Result<(), LogError> {
+        self.measure_room()?;
+        loop {
+            memory::release_now_and_then();
+            let next = match self.queue.recv_timeout(self.patience()) {
+                Ok(batch) => Some(batch),
+                Err(RecvTimeoutError::Timeout) => self.tidy()?,
+                Err(RecvTimeoutError::Disconnected) => return unless_full(self.log.seal()),
+            };
+            if let Some(first) = next {
+                self.commit(first)?;
+                self.reclaim()?;
+            }
+            if self.measured_at.elapsed() >= MEASURE_INTERVAL {
+                self.measure_room()?;
+            }
+        }
+    }
+
+    /// A log with nothing to do does not wake at all.
+    fn patience(&self) -> Duration {
+        if self.room != Room::Plenty {
+            MEASURE_INTERVAL
+        } else if self.log.is_mostly_garbage() || !self.log.is_sealed() {
+            IDLE_AFTER
+        } else {
+            Duration::MAX
+        }
+    }
+
+    fn commit(&mut self, mut batch: Batch) -> Result<(), LogError> {
+        let mut size_bytes: usize = batch.writes.iter().map(Write::size_bytes).sum();
+        while size_bytes < SYNC_BYTES_MAX
+            && let Ok(next) = self.queue.try_recv()
+        {
+            size_bytes += next.writes.iter().map(Write::size_bytes).sum::<usize>();
+            batch.join(next);
+        }
+        match self.log.write_and_sync(&batch.writes) {
+            Err(LogError::Full) => return self.commit_when_there_is_room(batch),
+            outcome => outcome?,
+        }
+        self.report_synced(batch.number);
+        Ok(())
+    }
+
+    fn commit_when_there_is_room(&mut self, mut batch: Batch) -> Result<(), LogError> {
+        loop {
+            unless_full(self.log.make_room())?;
+            match self.log.write_and_sync(&batch.writes) {
+                Err(LogError::Full) => self.report_room(Room::Full),
+                outcome => break outcome?,
+            }
+            std::thread::sleep(MEASURE_INTERVAL);
+            loop {
+                match self.queue.try_recv() {
+                    Ok(next) => batch.join(next),
+                    Err(TryRecvError::Empty) => break,
+                    // The node is stopping, and has promised nothing that rests on these writes.
+                    Err(TryRecvError::Disconnected) => return Ok(()),
+                }
+            }
+        }
+        self.report_synced(batch.number);
+        self.measure_room()
+    }
+
+    fn report_synced(&mut self, number: WriteNumber) {
+        self.inbox.push(Input::Synced(number));
+        self.meters.count_sync(self.log.take_written_bytes());
+        self.busy_at = Instant::now();
+    }
+
+    fn reclaim(&mut self) -> Result<(), LogError> {
+        let groups = self.log.ask_for_checkpoints();
+        if !groups.is_empty() {
+            self.inbox.push(Input::CheckpointsWanted(groups));
+        }
+        for _ in 0..SEGMENTS_FREED_PER_SYNC_MAX {
+            if !unless_full(self.log.reclaim())? {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives the batch that cut it short, if one did.
+    fn tidy(&mut self) -> Result<Option<Batch>, LogError> {
+        if self.busy_at.elapsed() < IDLE_AFTER {
+            return Ok(None);
+        }
+        let mut next = None;
+        if self.log.is_mostly_garbage() {
+            unless_full(self.log.shrink(|| {
+                next = self.queue.try_recv().ok();
+                next.is_none()
+            }))?;
+        }
+        unless_full(self.log.seal())?;
+        self.busy_at = Instant::now();
+        Ok(next)
+    }
+
+    fn measure_room(&mut self) -> Result<(), LogError> {
+        self.measured_at = Instant::now();
+        let room = self.log.measure_room()?;
+        self.report_room(room);
+        Ok(())
+    }
+
+    fn report_room(&mut self, room: Room) {
+        if std::mem::replace(&mut self.room, room) == room {
+            return;
+        }
+        match room {
+            Room::Plenty => tracing::warn!("this node's disk has room again"),
+            Room::Short => tracing::warn!(
+                "this node's disk is nearly full: it hands its places to other replicas if it can, \
+                 and otherwise refuses launches and arrivals. Free some space"
+            ),
+            Room::Full => tracing::error!(
+                "this node's disk is full, so it takes no part in the cluster. Free some space, and \
+                 it will carry on by itself"
+            ),
+        }
+        self.inbox.push(Input::Room(room));
+    }
+}
+
+impl Batch {
+    fn join(&mut self, next: Batch) {
+        self.number = next.number;
+        self.writes.extend(next.writes);
+    }
+}
+
+/// Upkeep that finds no room is left for later.
+fn unless_full<T: Default>(outcome: Result<T, LogError>) -> Result<T, LogError> {
+    match outcome {
+        Err(LogError::Full) => Ok(T::default()),
+        outcome => outcome,
+    }
+}
+
+fn fail(error: &LogError) -> ! {
+    process::halt(format_args!(
+        "its log has failed: {error}. Check or replace the disk, then start it again, and it will \
+         catch up from the other replicas"
+    ))
+}
