@@ -69,11 +69,23 @@ impl Identity {
 pub struct DataDirectory {
     path: PathBuf,
     locked: File,
+    copies: Copies,
+}
+
+/// Whether other nodes hold all that this one does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Copies {
+    Elsewhere,
+    OnlyHere,
 }
 
 impl DataDirectory {
     /// Locks the directory, and makes it this node's if it is missing or holds no node's state.
-    pub fn claim(path: &Path, identity: &Identity) -> Result<DataDirectory, ServeError> {
+    pub fn claim(
+        path: &Path,
+        identity: &Identity,
+        copies: Copies,
+    ) -> Result<DataDirectory, ServeError> {
         let unusable = |source| ServeError::DataUnusable { path: path.to_owned(), source };
         create_durably(path).map_err(unusable)?;
         let locked = File::open(path).map_err(unusable)?;
@@ -81,7 +93,7 @@ impl DataDirectory {
             return Err(ServeError::DataInUse { path: path.to_owned() });
         }
 
-        let directory = DataDirectory { path: path.to_owned(), locked };
+        let directory = DataDirectory { path: path.to_owned(), locked, copies };
         let found = match fs::read(path.join(IDENTITY_FILE)) {
             Ok(bytes) => Identity::decode(&bytes),
             Err(error) if error.kind() == ErrorKind::NotFound => None,
@@ -107,6 +119,10 @@ impl DataDirectory {
     /// Leaves an empty log in its place. Nothing is deleted: should the other replicas be damaged too,
     /// this may be the best copy that there is.
     pub fn set_log_aside(&self, reason: &str) -> Result<(), ServeError> {
+        if self.copies == Copies::OnlyHere {
+            let (path, reason) = (self.path.clone(), reason.to_owned());
+            return Err(ServeError::OnlyCopyDamaged { path, reason });
+        }
         let unusable = |source| ServeError::DataUnusable { path: self.path.clone(), source };
         let mut paths = (1..=u32::MAX).map(|number| self.path.join(format!("damaged-{number}")));
         let aside = paths.find(|path| !path.exists()).unwrap_or_default();
@@ -173,7 +189,7 @@ mod tests {
     use super::*;
 
     fn claim(path: &Path, cluster: &str, node: &str) -> Result<DataDirectory, ServeError> {
-        DataDirectory::claim(path, &Identity::new(cluster.into(), node.into()))
+        DataDirectory::claim(path, &Identity::new(cluster.into(), node.into()), Copies::Elsewhere)
     }
 
     #[test]
@@ -204,6 +220,9 @@ mod tests {
         fs::write(&identity, fs::read_to_string(&identity).unwrap().replace("n0", "n1")).unwrap();
         assert!(!claim(path, "c", "n0").unwrap().log_path().join("file").exists());
         fs::remove_file(identity).unwrap();
+        let alone =
+            DataDirectory::claim(path, &Identity::new("c".into(), "n0".into()), Copies::OnlyHere);
+        assert!(matches!(alone, Err(ServeError::OnlyCopyDamaged { .. })));
         drop(claim(path, "c", "n0").unwrap());
         assert!(path.join("damaged-1/file").exists() && path.join("damaged-2").exists());
     }

@@ -47,6 +47,12 @@ pub enum ServeError {
          run the version that wrote it"
     )]
     DataOfAnotherVersion { path: PathBuf, format: u32 },
+    /// The data is damaged, and no other replica could make up for it.
+    #[error(
+        "the data in {path} cannot be trusted: {reason}. It is the only copy of some places, so it \
+         was left as it is; to start those places empty, move it aside"
+    )]
+    OnlyCopyDamaged { path: PathBuf, reason: String },
     /// The operating system refused to let the log be read.
     #[error("the log in {path} cannot be read: {source}")]
     LogUnreadable { path: PathBuf, source: LogError },
@@ -64,6 +70,12 @@ pub enum ServeError {
 impl ServeError {
     /// Whether the operator asked for something that cannot work, as opposed to the work failing.
     pub fn is_bad_input(&self) -> bool {
-        !matches!(self, Self::LogUnreadable { .. } | Self::Node(_) | Self::System(_))
+        !matches!(
+            self,
+            Self::OnlyCopyDamaged { .. }
+                | Self::LogUnreadable { .. }
+                | Self::Node(_)
+                | Self::System(_)
+        )
     }
 }

@@ -11,7 +11,7 @@ use waypoint_config::{Cluster, is_loopback};
 use waypoint_node::{ClusterMap, Node, NodeEntry, NodeId, Settings, StartError};
 
 use crate::clock::Clock;
-use crate::data_directory::{DataDirectory, Identity};
+use crate::data_directory::{Copies, DataDirectory, Identity};
 use crate::driver::{Driver, Workers};
 use crate::error::ServeError;
 use crate::handle::NodeHandle;
@@ -35,7 +35,9 @@ pub fn serve(cluster_directory: &Path, name: &str, data_path: &Path) -> Result<(
     let cluster = Cluster::open(cluster_directory)?;
     let id = cluster.find_node(name)?;
     let identity = Identity::new(cluster.id().to_string(), name.to_owned());
-    let data = DataDirectory::claim(data_path, &identity)?;
+    let is_alone = cluster.map().places.iter().any(|place| place.replicas == [id]);
+    let copies = if is_alone { Copies::OnlyHere } else { Copies::Elsewhere };
+    let data = DataDirectory::claim(data_path, &identity, copies)?;
 
     let cores = share_of_cores(cluster.map(), id);
     let runtime = network_runtime(cores)?;
