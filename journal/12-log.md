@@ -18,7 +18,7 @@ All of a node's groups must share one log and one sync, and yet trim their parts
 
 We took `raft-engine`, because the first version should be right before it is fast. It is behind a few methods (`Log` and `Purger`
 in `crates/server/src/log/engine/`), and the tests hold it to `Stored::apply`, so a log of our own can be checked and timed the
-same way. **That log has not been built.**
+same way. That log was built later, and replaced this one: see [25](25-segments.md).
 
 Through our interface, over 600 groups, against appending the same bytes to one file. One run of two seconds each, on a shared
 machine with a load average of 30, so only the order of magnitude means anything (`compare_the_log_with_a_bare_file`):
