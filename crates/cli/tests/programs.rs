@@ -113,3 +113,10 @@ fn the_throwaway_cluster_has_the_places_asked_for() {
         "",
     );
 }
+
+#[test]
+fn a_result_has_a_line_of_its_own() {
+    let source = "def main(result):\n    print('so far', end='')\n    return result";
+    waypoint(source, &["run", "job.py", "1"]).expect(0, "so far\n1\n", "");
+    waypoint(source, &["run", "job.py", "null"]).expect(0, "so far", "");
+}

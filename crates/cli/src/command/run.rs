@@ -3,6 +3,7 @@
 //! The launch has a batch to itself, under a random name. On a named cluster the batch is forgotten
 //! afterwards, and cancelled first if the run was cut short. A throwaway cluster simply goes.
 
+use std::cell::Cell;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -44,11 +45,32 @@ struct Job {
     batch: String,
     arguments: Json,
     limits: Limits,
+    printer: Printer,
+}
+
+/// Standard output, on which the result needs a line of its own.
+#[derive(Default)]
+struct Printer {
+    is_mid_line: Cell<bool>,
+}
+
+impl Printer {
+    fn print(&self, text: &str) -> Result<(), Error> {
+        if !text.is_empty() {
+            self.is_mid_line.set(!text.ends_with('\n'));
+        }
+        output::write(text)
+    }
+
+    fn print_line(&self, line: &str) -> Result<(), Error> {
+        self.print(&format!("{}{line}\n", if self.is_mid_line.get() { "\n" } else { "" }))
+    }
 }
 
 impl Run {
     pub fn run(self, named: &ClusterOption) -> Result<(), Error> {
-        let built = program::build(&self.file, self.budget.budget(), output::write)?;
+        let printer = Printer::default();
+        let built = program::build(&self.file, self.budget.budget(), |text| printer.print(text))?;
         if !built.has_main {
             let is_complete = self.arguments.is_empty();
             return if is_complete { Ok(()) } else { Err(program::lacks_main(&self.file)) };
@@ -58,13 +80,14 @@ impl Run {
             batch: random_batch_name()?,
             arguments: Json::of(&self.arguments).map_err(waypoint_client::Error::from)?,
             limits: self.budget.limits(),
+            printer,
         };
         let shape = Shape { nodes: self.nodes, places: self.places, capacity: None };
         let outcome = match named.directory() {
             Some(directory) => connection::block_on(job.run_on_named(directory))?,
             None => connection::block_on(job.run_on_throwaway(shape))?,
         };
-        conclude(&outcome)
+        conclude(&outcome, &job.printer)
     }
 }
 
@@ -111,7 +134,7 @@ impl Job {
 
         let mut news = client.follow(&self.batch, LAUNCH_ID);
         while let Some(progress) = news.try_next().await? {
-            output::write(&progress.output)?;
+            self.printer.print(&progress.output)?;
             if let Some(outcome) = progress.outcome {
                 return Ok(outcome);
             }
@@ -128,9 +151,9 @@ impl Job {
     }
 }
 
-fn conclude(outcome: &Outcome) -> Result<(), Error> {
+fn conclude(outcome: &Outcome, printer: &Printer) -> Result<(), Error> {
     if let Some(result) = outcome.result.as_ref().filter(|result| !result.is_null()) {
-        output::write(&format!("{result}\n"))?;
+        printer.print_line(&result.to_string())?;
     }
     if outcome.dead_letters > 0 {
         let letters = output::count(outcome.dead_letters as usize, "dead letter");
