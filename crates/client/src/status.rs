@@ -30,8 +30,10 @@ impl Client {
         let mut tries: FuturesUnordered<_> =
             nodes.map(|(node, rank)| self.status_at(node, rank, &turn)).collect();
         let mut best = Status::gather(&self.nodes.chart().map, &[]);
+        let mut refusal = None;
         let searching = async {
-            while let Some(status) = tries.try_next().await? {
+            while let Some(answer) = tries.next().await {
+                let status = answer.map_err(|error| refusal = Some(error)).ok().flatten();
                 if let Some(status) = status.filter(|status| count_up(status) > count_up(&best)) {
                     best = status;
                 }
@@ -40,10 +42,10 @@ impl Client {
                     break;
                 }
             }
-            Ok(())
         };
-        let searched: Result<()> = timeout(STATUS_TIMEOUT, searching).await.unwrap_or(Ok(()));
-        searched.map(|()| best)
+        let _ = timeout(STATUS_TIMEOUT, searching).await;
+        // A stranger at one node's address must not hide what the others can tell.
+        refusal.filter(|_| count_up(&best) == 0).map_or(Ok(best), Err)
     }
 
     /// By node, with `None` for one that does not answer.
