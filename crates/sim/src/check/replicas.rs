@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use waypoint_node::{ClusterMap, NodeId};
+use waypoint_node::{ClusterMap, KEEPER, NodeId};
 use waypoint_place::{PlaceId, Standing, State};
 
 use super::{Checked, require};
@@ -23,7 +23,7 @@ impl Replicas {
     pub fn check(&mut self, map: &ClusterMap, hosts: &[Host], id: NodeId) -> Checked {
         let host = &hosts[id.0 as usize];
         let (Some(node), Some(life)) = (host.node(), host.life()) else { return Ok(()) };
-        for place in map.place_ids() {
+        for place in map.place_ids().chain([KEEPER]) {
             if matches!(node.map().standing(place), Some(Standing::Retired { .. })) {
                 self.retired.insert(place);
             }
