@@ -19,8 +19,8 @@ queued launches, alarms and dooms to its successor as one letter.
 
 The price is that the place's homes do not answer from the seal until the map names the successor.
 That lasts for as long as the successor, or any place to which it still owes a letter, is down. And
-the estate is one record and one frame, so it must be under the transport's 1 GiB, as a snapshot
-must. **Nothing checks that before the seal**, and a larger estate would leave the place sealed. With about
+the estate is one record and one frame, and one that could not be sent would leave the place sealed. So a
+place with over 256 MiB of results and mailboxes is not sealed, and the command says to forget batches. With about
 150 MB of unread results on three loopback nodes, `place retire` took 2.5 s.
 
 ## A steward drives it, not the command
@@ -61,9 +61,9 @@ fault, with agents and servers born at them. Earlier seeds keep their scenarios.
 - **The gateway and the client each read the map once**, so `run` and `night` would have chosen a
   retired place, and `status --wait` waited for places that are not open.
 - **Two checks were wrong.** The simulator's fault model did not count the map's group when it chose
-  disks to wipe. And "applied only once on a majority of disks" failed in 10 of 1,173 seeds. In the two
-  that were traced, a replica applied an entry just after another had dropped the retired place. A disk now
-  counts for exactly the entries that it held when it dropped the group.
+  disks to wipe. And "applied only once on a majority of disks" failed in 10 of 1,173 seeds. In all 16
+  that a second look found in seeds 2,000,000 to 2,001,201, a replica applied an entry just after another had dropped the retired place. A disk now
+  counts for exactly the entries that it held when it dropped the group, and only once the place has retired.
 
 On real processes, a place with 96 MiB of rows cost each node about 100 MB of disk and 360 to 400 MB of
 memory. Once it had retired, and the log had been idle for its 8 s, the nodes were within 12 MB of disk and 13 to
@@ -72,8 +72,8 @@ memory. Once it had retired, and the log had been idle for its 8 s, the nodes we
 ## Left open
 
 - A planted bug, an estate without its channel floors and verdicts, was **not caught** in 1,000 seeds.
-  It needs a verdict to stay lost for a whole handover, which no fault aims at. So that part of the
-  estate rests on reasoning, not on a test.
+  It needs a verdict to stay lost for a whole handover, which no fault aims at. Two transcripts
+  (`place/tests/transcripts/retirement.rs`) now catch it, but the simulator still does not.
 - A node that holds no replica and sends nothing keeps an old map until its first request.
 - The list of forgotten batches is not in the estate. That matters only if a `forget` reached the
   retiring place, never reached its successor, and is not repeated.
