@@ -1,0 +1,46 @@
+//! Every interleaving, within small bounds, of the two protocols that the promises rest on.
+//!
+//! The simulator runs the real code through a sample of long histories. These models run an
+//! abstraction through *all* the short ones: [`handoff`] moves agents between places, and [`rejoin`]
+//! puts the node's real `Rejoin` in a small Raft whose disks forget.
+//!
+//! "It can always finish" is checked as an invariant: from each reachable state, a fixed script with
+//! no faults in it must reach the end. That needs no assumption about fairness.
+//!
+//! Each model can be given a flaw, to show that its properties can fail.
+
+pub mod handoff;
+pub mod rejoin;
+
+use std::fmt::Debug;
+use std::hash::Hash;
+
+use stateright::{Checker, HasDiscoveries, Model};
+
+pub struct Report {
+    pub states: usize,
+    pub violation: Option<Violation>,
+}
+
+#[derive(Debug)]
+pub struct Violation {
+    pub property: &'static str,
+    pub actions: Vec<String>,
+}
+
+/// Visits every state, or stops at the first violation. On one thread its history is a shortest one.
+pub fn check<M>(model: M, threads: usize) -> Report
+where
+    M: Model + Send + Sync + 'static,
+    M::State: Clone + Hash + PartialEq + Send + Sync,
+    M::Action: Clone + Debug + PartialEq,
+{
+    let builder = model.checker().threads(threads).finish_when(HasDiscoveries::AnyFailures);
+    let checker = builder.spawn_bfs().join();
+    let first = checker.discoveries().into_iter().min_by_key(|(property, _)| *property);
+    let violation = first.map(|(property, path)| Violation {
+        property,
+        actions: path.into_actions().iter().map(|action| format!("{action:?}")).collect(),
+    });
+    Report { states: checker.unique_state_count(), violation }
+}

@@ -1,0 +1,76 @@
+//! Each protocol keeps its properties within small bounds, and each flaw breaks the one expected.
+
+use waypoint_model::handoff::{self, CAN_FINISH, Handoff, ONE_LIVE_COPY};
+use waypoint_model::rejoin::{self, CAN_RECOVER, NOTHING_LOST, ONE_LEADER, Rejoining};
+use waypoint_model::{Report, check};
+
+const HANDOFF: Handoff = Handoff { places: 2, agents: 2, hops: 2, drafts: 1, flaw: None };
+
+const PROMPT: Rejoining = Rejoining {
+    terms: 2,
+    writes: 0,
+    crashes: 0,
+    bad_disks: 1,
+    rollbacks: false,
+    delayed: 0,
+    flaw: None,
+};
+const DELAYED: Rejoining = Rejoining { terms: 1, delayed: 1, ..PROMPT };
+
+#[track_caller]
+fn require_sound(report: Report) {
+    assert!(report.violation.is_none(), "{:#?}", report.violation);
+    println!("{} states", report.states);
+}
+
+fn broken(report: Report) -> Option<&'static str> {
+    report.violation.map(|violation| violation.property)
+}
+
+#[test]
+fn the_handoff_is_sound() {
+    require_sound(check(HANDOFF, 1));
+    require_sound(check(Handoff { places: 3, agents: 1, hops: 3, drafts: 2, ..HANDOFF }, 1));
+}
+
+#[test]
+fn each_flaw_in_the_handoff_is_found() {
+    use handoff::Flaw::*;
+    for (flaw, property) in [
+        (BareHighWaterMark, ONE_LIVE_COPY),
+        (TimeoutIsRefusal, ONE_LIVE_COPY),
+        (OfferBeforeCommit, ONE_LIVE_COPY),
+        (VerdictBeforeCommit, ONE_LIVE_COPY),
+        (FloorBeforeCommit, CAN_FINISH),
+        (SettleByAgent, ONE_LIVE_COPY),
+        (DecideBelowFloor, ONE_LIVE_COPY),
+    ] {
+        let report = check(Handoff { flaw: Some(flaw), ..HANDOFF }, 1);
+        assert_eq!(broken(report), Some(property), "{flaw:?}");
+    }
+}
+
+#[test]
+fn the_rejoin_rule_is_sound() {
+    require_sound(check(Rejoining { crashes: 1, ..PROMPT }, 1));
+    require_sound(check(Rejoining { rollbacks: true, ..PROMPT }, 1));
+    require_sound(check(Rejoining { rollbacks: true, ..DELAYED }, 1));
+}
+
+#[test]
+fn each_flaw_in_the_rejoin_rule_is_found() {
+    use rejoin::Flaw::*;
+    for (flaw, bounds, property) in [
+        (NoAbstention, PROMPT, ONE_LEADER),
+        (AskOnePeer, PROMPT, ONE_LEADER),
+        (VoteAgain, PROMPT, ONE_LEADER),
+        (VoteWhileBehind, PROMPT, NOTHING_LOST),
+        (AskOnlyOnce, Rejoining { crashes: 1, ..PROMPT }, CAN_RECOVER),
+        (NoNonce, Rejoining { crashes: 1, ..DELAYED }, ONE_LEADER),
+        (TwoBadDisks, Rejoining { bad_disks: 2, ..PROMPT }, NOTHING_LOST),
+        (GoodBeforeSync, Rejoining { terms: 1, crashes: 1, bad_disks: 2, ..PROMPT }, NOTHING_LOST),
+    ] {
+        let report = check(Rejoining { flaw: Some(flaw), ..bounds }, 1);
+        assert_eq!(broken(report), Some(property), "{flaw:?}");
+    }
+}
