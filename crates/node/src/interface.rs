@@ -103,7 +103,7 @@ pub struct Status {
     pub node: NodeId,
     pub map_version: u64,
     pub replicas: u64,
-    /// How many of its replicas may not vote yet.
+    /// How many of its replicas have yet to catch up and sync. Until then its disk counts as bad.
     pub recovering: u64,
     /// The places that it leads. Should two nodes claim one, the higher term is right.
     pub led: Vec<LedPlace>,

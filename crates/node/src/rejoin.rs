@@ -12,7 +12,7 @@
 //! 3. **Done**, once its own log has reached that position.
 //!
 //! The caller must see to it that an answer was given after this start, and that the peer had synced
-//! what it reports. This module knows nothing else of the node, so that it can be model-checked.
+//! what it reports. This module knows nothing else of the node, so that `crates/model` can check it.
 
 use std::collections::BTreeMap;
 

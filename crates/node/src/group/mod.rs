@@ -43,6 +43,8 @@ pub struct Group {
     /// Of the last entry in the place's committed state.
     applied: Position,
     rejoin: Rejoin,
+    /// The write with which it was done rejoining.
+    rejoined_by: Option<WriteNumber>,
     election: Election,
     /// The other replicas, as a leader sees them.
     followers: Vec<Follower>,
@@ -111,6 +113,7 @@ impl Group {
             is_in_retained: false,
             awaited_program: None,
             is_decoding: false,
+            rejoined_by: None,
             installing: None,
             share: Totals::default(),
             replicas,
@@ -124,6 +127,9 @@ impl Group {
         let transfer = self.tend_transfer(shared);
         self.tend_tenure(shared);
         self.handle_ready(shared);
+        if self.rejoin.is_done() {
+            self.rejoined_by.get_or_insert(self.last_write);
+        }
         let followers = self.tend_followers(shared);
         let checkpoint = self.tend_checkpoint(shared);
         self.tend_memory(shared);
@@ -156,6 +162,12 @@ impl Group {
 
     pub fn has_replica_at(&self, node: NodeId) -> bool {
         self.replicas.contains(&node)
+    }
+
+    /// Whether its disk can be relied on again, so that another of the group's may be replaced. Until
+    /// what it caught up on is synced, a power cut would take that away.
+    pub fn has_recovered(&self, shared: &Shared) -> bool {
+        self.rejoined_by.is_some_and(|write| shared.writer.is_synced(write))
     }
 
     pub fn rejoin(&self) -> &Rejoin {

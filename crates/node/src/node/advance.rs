@@ -108,7 +108,7 @@ impl Node {
         if let Some(due) = group.tend(&mut self.shared) {
             self.timers.wake_by(id, due);
         }
-        if group.rejoin().is_done() {
+        if group.has_recovered(&self.shared) {
             self.recovering.remove(&id);
         }
     }
