@@ -100,7 +100,13 @@ fn what_a_caller_holds_goes_to_no_other_place() {
     let mut meter = Meter::start();
     // The first launch also ships the code.
     meter.cost(json!(["holder", 0, false]));
-    assert!(meter.cost(json!(["holder", MIB, false])).wire_bytes < 2 * MIB + MIB / 8);
+    // With less, the caller has dropped its cargo, or a missing copy has left room for a stray one.
+    let allowed = 2 * MIB..2 * MIB + MIB / 8;
+    let staying = meter.cost(json!(["keeper", MIB, 0])).wire_bytes;
+    assert!(allowed.contains(&staying), "with no hop at all, {staying} bytes");
+    let calling = meter.cost(json!(["keeper", MIB, 10])).wire_bytes;
+    assert!(allowed.contains(&calling), "with ten hops, {calling} bytes");
+    assert!(meter.cost(json!(["holder", MIB, false])).wire_bytes < allowed.end);
     assert!(meter.cost(json!(["holder", MIB, true])).wire_bytes > 10 * MIB);
 }
 

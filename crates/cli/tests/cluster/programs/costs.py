@@ -1,6 +1,6 @@
 """Small programs whose cost is read from the cluster's counters. Each is named by its argument."""
 
-from waypoint import agent, me, now, randbytes, receive, ref, send, spawn, travel
+from waypoint import agent, me, now, randbytes, receive, ref, send, sleep, spawn, travel
 
 
 def wander(hops, stops):
@@ -59,6 +59,14 @@ def holder(size, is_handed_over):
     agent(courier, cargo if is_handed_over else b"")
 
 
+def keeper(size, hops):
+    """Is durable before its callee sets out, and needs its cargo afterwards."""
+    cargo = randbytes(size)
+    sleep(0.2)
+    agent(tour, hops).join()
+    return len(cargo)
+
+
 def chatter(rounds, place):
     """Like `exchange`, but keeps no times, which would be stored again with each step."""
     receiver = spawn(echo, 1, place)
@@ -78,5 +86,5 @@ def crowd(pairs, rounds):
 
 
 def main(name, *arguments):
-    programs = [exchange, chatter, calls, tour, holder, crowd]
+    programs = [exchange, chatter, calls, tour, holder, keeper, crowd]
     return {each.__name__: each for each in programs}[name](*arguments)
