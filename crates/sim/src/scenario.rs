@@ -88,6 +88,13 @@ impl Scenario {
         self.workloads.extend(vec![workloads::NOMADS; self.workloads.len()]);
     }
 
+    /// With a short storm, so that there is still work in doubt when it ends.
+    pub fn keep_default_settings(&mut self) {
+        self.settings = Settings::default();
+        self.storm /= 2;
+        self.saboteurs += 1;
+    }
+
     /// Hundreds of short faults under constant writes, with timeouts that are barely longer than a
     /// round trip. It is for the bugs that take several elections in a row.
     pub fn whip_into_frenzy(&mut self) {

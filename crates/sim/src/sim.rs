@@ -24,6 +24,9 @@ const RETIRING_SEEDS: std::ops::Range<u64> = 2_000_000..3_000_000;
 /// From here on, every third seed also has disks that fill up.
 const FULL_DISK_SEEDS_FROM: u64 = 9_000_000;
 
+/// The seeds of this block keep the default settings, for which recovery has a time limit.
+const TIMED_SEEDS: std::ops::Range<u64> = 19_000_000..20_000_000;
+
 pub struct Sim {
     pub scenario: Scenario,
     world: RefCell<World>,
@@ -44,7 +47,9 @@ impl Sim {
         let mut scenario = Scenario::draw(&mut random);
         let later = crate::workloads::LATER.iter().filter(|(seeds, _)| seeds.contains(&seed));
         scenario.workloads.extend(later.map(|(_, workload)| workload));
-        if (seed / SEEDS_PER_MOOD) % 2 == 1 {
+        if TIMED_SEEDS.contains(&seed) {
+            scenario.keep_default_settings();
+        } else if (seed / SEEDS_PER_MOOD) % 2 == 1 {
             scenario.whip_into_frenzy();
         }
         if RETIRING_SEEDS.contains(&seed) {

@@ -3,9 +3,9 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use futures_util::future::{Either, join_all, select, try_join_all, try_join4};
+use futures_util::future::{Either, join_all, select, try_join, try_join_all, try_join4};
 
-use crate::check::Checked;
+use crate::check::{Checked, doubt};
 use crate::clients::{self, Client, Ledger};
 use crate::faults;
 use crate::sim::Sim;
@@ -37,9 +37,8 @@ pub async fn tell(sim: &Sim) -> Checked {
             storm?;
             let open = [sim.open_places(), scenario.retiring.clone()].concat();
             let reopen = join_all(open.into_iter().map(|at| clients::reopen(sim, at)));
-            if let Either::Left((worked, _)) =
-                select(pin!(within(sim, FINISH_WITHIN, "the work", work)), pin!(reopen)).await
-            {
+            let finish = try_join(within(sim, FINISH_WITHIN, "the work", work), doubt::watch(sim));
+            if let Either::Left((worked, _)) = select(pin!(finish), pin!(reopen)).await {
                 worked?;
             }
         }

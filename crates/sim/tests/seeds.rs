@@ -9,6 +9,7 @@ const FRENZIED_SEEDS: Range<u64> = 1000..1015;
 const RETIRING_SEEDS: Range<u64> = 2_000_000..2_000_020;
 const LATER_SEEDS: Range<u64> = 2000..2010;
 const FULL_DISK_SEEDS: Range<u64> = 9_000_000..9_000_030;
+const TIMED_SEEDS: Range<u64> = 19_000_000..19_000_015;
 const THREADS: usize = 2;
 
 fn require_no_violation(seeds: impl Iterator<Item = u64> + Send) {
@@ -27,6 +28,11 @@ fn the_first_seeds_keep_every_promise() {
 #[test]
 fn full_disks_break_no_promise() {
     require_no_violation(FULL_DISK_SEEDS.step_by(3));
+}
+
+#[test]
+fn hops_in_doubt_resolve_soon_after_the_healing() {
+    require_no_violation(TIMED_SEEDS);
 }
 
 #[test]

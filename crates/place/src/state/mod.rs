@@ -148,6 +148,12 @@ impl State {
         &self.document
     }
 
+    /// Each by its destination and its number on that channel.
+    pub fn hops_in_doubt(&self) -> impl Iterator<Item = (PlaceId, Sequence)> {
+        let hops = self.outbox.iter().filter(|(_, _, item)| matches!(item, Item::Hop(_)));
+        hops.map(|(to, sequence, _)| (to, sequence))
+    }
+
     pub fn summary(&self) -> Summary {
         let launches = || self.homes.values().flat_map(Home::running);
         Summary {

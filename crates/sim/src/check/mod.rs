@@ -1,6 +1,7 @@
-//! The promises, checked. Nothing here looks inside a node except [`replicas`]: the rest judges
-//! what clients sent and what they got back.
+//! The promises, checked. Nothing here looks inside a node except [`replicas`] and [`doubt`]: the
+//! rest judges what clients sent and what they got back.
 
+pub mod doubt;
 pub mod launch;
 pub mod replicas;
 pub mod tickets;
