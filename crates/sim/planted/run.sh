@@ -1,6 +1,6 @@
 #!/bin/sh
 # Shows that the simulator's checks can fail. Plants each bug in turn, in a copy of the last commit,
-# and prints after how many seeds, from 0, it is caught.
+# and prints after how many seeds it is caught. They start from 0, unless the patch has a line `from SEED`.
 # Arguments go to `waypoint-sim survey`.
 set -eu
 planted=$(cd "$(dirname "$0")" && pwd)
@@ -16,10 +16,11 @@ status=0
 for bug in "$planted"/*.patch; do
     patch -s -p1 --no-backup-if-mismatch < "$bug"
     cargo build -q -p waypoint-sim --target-dir target 2> build.log || { cat build.log; exit 1; }
-    caught=$(target/debug/waypoint-sim survey 2000 --violations 1 "$@" 2> /dev/null | grep -m1 '^seed ' || true)
+    from=$(sed -n 's/^from //p' "$bug")
+    caught=$(target/debug/waypoint-sim survey 2000 --from "${from:=0}" --violations 1 "$@" 2> /dev/null | grep -m1 '^seed ' || true)
     if [ -n "$caught" ]; then
         seed=${caught#seed }
-        echo "$(basename "$bug" .patch): caught after $((${seed%%:*} + 1)) seeds, by $caught"
+        echo "$(basename "$bug" .patch): caught after $((${seed%%:*} - from + 1)) seeds, by $caught"
     else
         echo "$(basename "$bug" .patch): NOT CAUGHT"
         status=1

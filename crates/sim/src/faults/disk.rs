@@ -43,6 +43,13 @@ async fn replace_disk(mut strike: Strike<'_>, contents: Stored) -> Checked {
     if sim.world().host(victim).life().is_none() || !is_within_the_fault_model(&strike) {
         return Ok(());
     }
+    for place in sim.places() {
+        let mut world = sim.world();
+        let host = world.host(victim);
+        if let Some((applied, _)) = host.node().and_then(|node| node.replica(place)) {
+            host.disk.owed.push((place, applied.min(host.disk.last_index(place.into()))));
+        }
+    }
     sim.world().stop(victim, strike.random.pick(&[Stop::Killed, Stop::PowerLost]))?;
     sim.world().host(victim).disk.durable = contents;
     sim.world().host(victim).disk.is_bad = true;

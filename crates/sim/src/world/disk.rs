@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use waypoint_node::{BlobKey, GroupId, Room, Stored, StoredGroup, Write, WriteNumber};
+use waypoint_place::PlaceId;
 
 use super::log::Log;
 use crate::check::{Checked, require};
@@ -16,6 +17,8 @@ pub struct Disk {
     pub slowness: Duration,
     /// Whether it has lost what it had synced, and its node has yet to say that it has recovered.
     pub is_bad: bool,
+    /// How far each place's committed entries reached on it before that.
+    pub owed: Vec<(PlaceId, u64)>,
     pub(super) room: Room,
     unsynced: VecDeque<(WriteNumber, Vec<Write>)>,
     is_syncing: bool,

@@ -167,6 +167,14 @@ impl World {
         // The node is taken at its word, as an operator would take it.
         if host.disk.is_bad && process.node.status().recovering == 0 {
             host.disk.is_bad = false;
+            for (place, index) in std::mem::take(&mut host.disk.owed) {
+                let is_back = process.node.replica(place).is_none()
+                    || host.disk.last_index(place.into()) >= index;
+                require!(
+                    is_back,
+                    "{node} says that it has recovered, but lacks {index} of {place:?}"
+                );
+            }
             self.log.count("node: recovered from a bad disk", 1);
             self.log.note(Story, format_args!("{node} has recovered from its bad disk"));
         }
