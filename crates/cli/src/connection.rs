@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use waypoint_client::Client;
+use waypoint_config::Token;
 
 use crate::error::Error;
 use crate::output;
@@ -20,11 +21,29 @@ pub struct ClusterOption {
     /// The directory of the cluster to talk to, as `cluster init` wrote it
     #[arg(long, global = true, env = "WAYPOINT_CLUSTER", value_name = "DIR", display_order = 100)]
     cluster: Option<OsString>,
+    /// An owner's token, in place of the operator's. Other users can see arguments, so prefer the
+    /// variable
+    #[arg(
+        long,
+        global = true,
+        env = "WAYPOINT_TOKEN",
+        hide_env_values = true,
+        display_order = 101
+    )]
+    #[arg(allow_hyphen_values = true)]
+    token: Option<OsString>,
 }
 
 impl ClusterOption {
     pub fn directory(&self) -> Option<&Path> {
         self.cluster.as_deref().filter(|name| !name.is_empty()).map(Path::new)
+    }
+
+    /// An empty one is an error, or a script that had lost its token would act as the operator.
+    pub fn token(&self) -> Result<Option<Token>, Error> {
+        let unusable = || Error::Input("--token or WAYPOINT_TOKEN holds no token".to_owned());
+        let parse = |text: &OsString| text.to_str().and_then(Token::parse).ok_or_else(unusable);
+        self.token.as_ref().map(parse).transpose()
     }
 
     /// Runs `work` with a client of the named cluster.
@@ -35,15 +54,20 @@ impl ClusterOption {
         let unnamed = "no cluster is named: give --cluster DIR, or set WAYPOINT_CLUSTER. \
                        `waypoint cluster up DIR` starts one";
         let directory = self.directory().ok_or_else(|| Error::Input(unnamed.to_owned()))?;
-        block_on(async { work(connect(directory).await?).await })
+        block_on(async { work(connect_as(directory, self.token()?).await?).await })
     }
 }
 
-/// A client that says on standard error what it is waiting for.
+/// As the operator.
 pub async fn connect(directory: &Path) -> Result<Client, Error> {
+    connect_as(directory, None).await
+}
+
+/// A client that says on standard error what it is waiting for.
+pub async fn connect_as(directory: &Path, token: Option<Token>) -> Result<Client, Error> {
     // It may have several connections to each of hundreds of nodes.
     waypoint_server::raise_open_file_limit();
-    Ok(Client::connect(directory).await?.on_waiting(output::note))
+    Ok(Client::connect_as(directory, token).await?.on_waiting(output::note))
 }
 
 pub fn block_on<T>(work: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {

@@ -2,7 +2,6 @@
 
 use futures_util::stream::BoxStream;
 use hyper::Method;
-use waypoint_place::LaunchKey;
 
 use crate::agenda::produce;
 use crate::api::{Progress, check_name};
@@ -53,6 +52,6 @@ impl Client {
     fn route_home(&self, batch: &str, id: &str) -> Result<Route> {
         check_name("a batch's name", batch)?;
         check_name("a launch's id", id)?;
-        Ok(Route::to(self.directory().home_of(&LaunchKey { batch: batch.into(), id: id.into() })))
+        Ok(Route::to(self.home_of(batch, id)))
     }
 }

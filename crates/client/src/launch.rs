@@ -14,7 +14,7 @@ use hyper::Method;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use waypoint_node::NodeId;
-use waypoint_place::{LaunchKey, Name, PlaceId};
+use waypoint_place::{Name, PlaceId};
 
 use crate::agenda::{Agenda, Outlet, Party, produce};
 use crate::api::{Code, Launch, Launches, Limits, Verdict, check_name};
@@ -154,8 +154,8 @@ impl Launcher {
         let (client, number) = (&self.courier.client, self.read);
         let checked = launch.check().and(client.check_place(&launch.place).await);
         checked.map_err(|problem| Error::BadLine { number, problem })?;
-        let key = LaunchKey { batch: self.courier.batch.clone(), id: launch.id.as_str().into() };
-        let pending = Pending { number, home: client.directory().home_of(&key), launch };
+        let home = client.home_of(&self.courier.batch, &launch.id);
+        let pending = Pending { number, home, launch };
         let home = &mut self.homes[pending.home.0 as usize];
         if home.out == 0 && home.queue.is_empty() {
             self.agenda.add(pending.home);

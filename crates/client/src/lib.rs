@@ -23,6 +23,7 @@ mod retire;
 mod route;
 mod status;
 mod table;
+mod token;
 
 use std::path::Path;
 use std::sync::{Arc, Mutex};
@@ -34,13 +35,14 @@ use nodes::Nodes;
 pub use program::Program;
 use route::Reporter;
 use table::Sessions;
-use waypoint_config::Cluster;
-use waypoint_place::Standing;
+use waypoint_config::{Cluster, Token};
+use waypoint_place::{LaunchKey, PlaceId, Standing};
 
 /// Cheap to clone. It needs a tokio runtime.
 #[derive(Clone)]
 pub struct Client {
     nodes: Arc<Nodes>,
+    token: Arc<Token>,
     sessions: Arc<Mutex<Sessions>>,
     reporter: Option<Arc<Reporter>>,
 }
@@ -48,9 +50,16 @@ pub struct Client {
 impl Client {
     /// Reads the cluster's directory. No node has to be up.
     pub async fn connect(cluster_dir: impl AsRef<Path>) -> Result<Client> {
+        Client::connect_as(cluster_dir, None).await
+    }
+
+    /// With no token given, it reads the operator's.
+    pub async fn connect_as(cluster_dir: impl AsRef<Path>, token: Option<Token>) -> Result<Client> {
         let cluster = Cluster::open(cluster_dir.as_ref())?;
+        let token = token.map_or_else(|| cluster.token(), Ok)?;
         Ok(Client {
-            nodes: Arc::new(Nodes::new(&cluster)?),
+            nodes: Arc::new(Nodes::new(&cluster, &token)?),
+            token: Arc::new(token),
             sessions: Arc::default(),
             reporter: None,
         })
@@ -67,6 +76,11 @@ impl Client {
         let directory = self.directory();
         let open = directory.living().filter(|place| directory.standing(*place) == Standing::Open);
         open.map(|place| directory.name(place).to_owned()).collect()
+    }
+
+    fn home_of(&self, batch: &str, id: &str) -> PlaceId {
+        let batch = api::full_batch_name(self.token.owner(), batch).into();
+        self.directory().home_of(&LaunchKey { batch, id: id.into() })
     }
 
     pub async fn check_place(&self, place: &str) -> std::result::Result<(), Problem> {

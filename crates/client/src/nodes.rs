@@ -20,7 +20,7 @@ use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::client::legacy::{self, Client as Http};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use tokio::time::{Instant, sleep, timeout};
-use waypoint_config::Cluster;
+use waypoint_config::{Cluster, Token};
 use waypoint_node::{ClusterMap, NodeId};
 
 use crate::api::{CLUSTER_HEADER, Code, MAP_HEADER, Problem, Refusal, TIMEOUT_HEADER};
@@ -62,11 +62,11 @@ struct Health {
 }
 
 impl Nodes {
-    pub fn new(cluster: &Cluster) -> Result<Nodes> {
+    pub fn new(cluster: &Cluster, token: &Token) -> Result<Nodes> {
         Ok(Nodes {
             http: connection_pool(cluster.http_client_tls()?),
             cluster: cluster.id().to_string(),
-            authorization: format!("Bearer {}", cluster.token()?.expose()),
+            authorization: format!("Bearer {}", token.expose()),
             health: Mutex::default(),
             chart: RwLock::new(Arc::new(Chart::new(cluster.map().clone())?)),
             catching_up: Default::default(),

@@ -63,7 +63,7 @@ impl Client {
     pub async fn set_capacity(&self, place: &str, capacity: u64) -> Result<()> {
         let mut route = Route::to(self.find_place(place).await?);
         let open = Request::new(Method::POST, &["places", place, "sessions"]);
-        let Session { session } = self.call(&mut route, &open).await?;
+        let Session { session, .. } = self.call(&mut route, &open).await?;
         let request = Request::new(Method::PUT, &["places", place, "capacity"]);
         self.tell(route, request.with(&Capacity { capacity, session: Some(session) })).await
     }

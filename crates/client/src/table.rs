@@ -188,8 +188,9 @@ impl Client {
         }
         let directory = self.directory();
         let path = ["places", directory.name(place), "sessions"];
-        let Session { session } = self.call(route, &Request::new(Method::POST, &path)).await?;
-        Ok(Once { session, number: 1 })
+        let Session { session, seal } =
+            self.call(route, &Request::new(Method::POST, &path)).await?;
+        Ok(Once { session, seal, number: 1 })
     }
 
     fn idle_sessions(&self) -> MutexGuard<'_, Sessions> {

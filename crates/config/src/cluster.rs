@@ -107,12 +107,8 @@ impl Cluster {
     /// The operator's token.
     pub fn token(&self) -> Result<Token, Error> {
         let path = self.layout.token();
-        match str::from_utf8(&files::read(&path)?).map(str::trim) {
-            Ok(text) if !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_graphic()) => {
-                Ok(Token(text.to_owned()))
-            }
-            _ => Err(Error::damaged(&path, "it holds no token")),
-        }
+        let token = str::from_utf8(&files::read(&path)?).ok().and_then(Token::parse);
+        token.ok_or_else(|| Error::damaged(&path, "it holds no token"))
     }
 
     fn listen_address(&self, host: &str, address: &str) -> Result<SocketAddr, Error> {

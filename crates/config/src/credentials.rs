@@ -1,13 +1,11 @@
 //! Makes a cluster's secrets: its certificate authority, a certificate for each node, and a token.
 
-use std::fmt;
 use std::thread;
 
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, date_time_ymd,
 };
-use subtle::ConstantTimeEq;
 use waypoint_node::{ClusterMap, NodeId};
 
 use crate::files::{self, Layout, PUBLIC, SECRET};
@@ -15,27 +13,6 @@ use crate::{ClusterId, Error, tls};
 
 /// Each node's file is synced, and a disk serves syncs that wait together as one.
 const MAX_WRITER_THREADS: usize = 32;
-
-/// A bearer token. It never shows itself by accident.
-#[derive(Clone)]
-pub struct Token(pub(crate) String);
-
-impl Token {
-    pub fn expose(&self) -> &str {
-        &self.0
-    }
-
-    /// Takes the same time wherever the first difference lies.
-    pub fn matches(&self, offered: &str) -> bool {
-        self.0.as_bytes().ct_eq(offered.as_bytes()).into()
-    }
-}
-
-impl fmt::Debug for Token {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str("Token(hidden)")
-    }
-}
 
 pub(crate) fn random_bits() -> Result<u128, Error> {
     let mut bytes = [0; 16];

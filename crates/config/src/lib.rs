@@ -10,7 +10,8 @@
 //! ```
 //!
 //! Nothing in it names a path, so it can be copied as it is to other hosts. A secret is read only
-//! when it is asked for, so a client's copy can leave out the keys.
+//! when it is asked for, so a client's copy can leave out the keys. An owner, who has a token of
+//! its own, needs only `cluster.json` and `ca.pem`.
 
 mod address;
 mod cluster;
@@ -19,10 +20,11 @@ mod error;
 mod files;
 mod options;
 mod tls;
+mod token;
 
 pub use address::is_loopback;
 pub use cluster::{Cluster, ClusterId};
-pub use credentials::Token;
 pub use error::Error;
 pub use options::{DEFAULT_BASE_PORT, DEFAULT_CAPACITY, InitOptions};
 pub use tls::{PeerTls, certificate_names, server_name};
+pub use token::Token;

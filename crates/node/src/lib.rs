@@ -45,6 +45,7 @@ pub use interface::{
     Counters, LedPlace, Now, Output, Request, RequestId, Response, StartError, Status,
 };
 pub use job::{Job, JobDone};
+pub use map::{Access, AccessEdit, AccessError, Grant, Owner, TokenHash};
 pub use map::{
     Census, ClusterMap, Edit, EditError, Handover, KEEPER, NodeEntry, NodeId, PlaceEntry,
 };

@@ -12,6 +12,7 @@ mod run;
 mod serve;
 mod status;
 mod table;
+mod token;
 
 use crate::connection::ClusterOption;
 use crate::error::Error;
@@ -43,6 +44,9 @@ pub enum Command {
     /// Change a place
     #[command(subcommand)]
     Place(place::Place),
+    /// Create, list and revoke owners' tokens
+    #[command(subcommand)]
+    Token(token::Token),
     /// Run a batch of reconciliation agents, time it, and check every answer
     Night(night::Night),
 }
@@ -61,6 +65,7 @@ impl Command {
             Command::Serve(serve) => serve.run(),
             Command::Status(status) => status.run(named),
             Command::Place(place) => place.run(named),
+            Command::Token(token) => token.run(named),
             Command::Night(night) => night.run(named),
         }
     }

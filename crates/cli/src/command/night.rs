@@ -68,7 +68,7 @@ pub struct Night {
 
 impl Night {
     pub fn run(self, named: &ClusterOption) -> Result<(), Error> {
-        let summary = connection::block_on(self.run_night(named.directory()))?;
+        let summary = connection::block_on(self.run_night(named))?;
         if self.json {
             let json = serde_json::to_string(&summary).expect("a summary is JSON");
             output::write(&(json + "\n"))?;
@@ -83,7 +83,7 @@ impl Night {
         Err(Error::Work(format!("the night had {violations} and {failures}")))
     }
 
-    async fn run_night(&self, named: Option<&Path>) -> Result<Summary, Error> {
+    async fn run_night(&self, named: &ClusterOption) -> Result<Summary, Error> {
         let sources = Sources::single(AGENT_FILE, AGENT_SOURCE);
         let modules = waypoint_compiler::build(&sources, Budget::default())?.modules;
         let mut interrupts = Interrupts::catch()?;
@@ -96,11 +96,13 @@ impl Night {
         ending.map_err(|error| interruption.unwrap_or_else(|| error.into()))
     }
 
-    async fn set_up(&self, named: Option<&Path>) -> Result<waypoint_night::Night, Error> {
-        let (cluster, nodes) = self.find_or_start_cluster(named)?;
+    async fn set_up(&self, named: &ClusterOption) -> Result<waypoint_night::Night, Error> {
+        let (cluster, nodes) = self.find_or_start_cluster(named.directory())?;
+        let token = named.token()?.filter(|_| named.directory().is_some());
         let progress = Progress::on_standard_error();
         let notes = progress.clone();
-        let client = Client::connect(cluster.dir()).await?.on_waiting(move |note| notes.say(note));
+        let client = Client::connect_as(cluster.dir(), token).await?;
+        let client = client.on_waiting(move |note| notes.say(note));
         let members = &cluster.map().nodes;
         Ok(waypoint_night::Night {
             workload: Arc::new(self.workload(client.open_places().await)?),

@@ -10,6 +10,7 @@ use std::time::Duration;
 use futures_util::{TryStreamExt, stream};
 use waypoint_client::Client;
 use waypoint_client::api::{Json, Launch, Limits, Outcome};
+use waypoint_config::Token;
 use waypoint_local::{Shape, Throwaway};
 use waypoint_machine::Module;
 
@@ -84,7 +85,7 @@ impl Run {
         };
         let shape = Shape { nodes: self.nodes, places: self.places, capacity: None };
         let outcome = match named.directory() {
-            Some(directory) => connection::block_on(job.run_on_named(directory))?,
+            Some(directory) => connection::block_on(job.run_on_named(directory, named.token()?))?,
             None => connection::block_on(job.run_on_throwaway(shape))?,
         };
         conclude(&outcome, &job.printer)
@@ -103,9 +104,9 @@ impl Job {
         }
     }
 
-    async fn run_on_named(&self, directory: &Path) -> Result<Outcome, Error> {
+    async fn run_on_named(&self, directory: &Path, token: Option<Token>) -> Result<Outcome, Error> {
         let mut interrupts = Interrupts::catch()?;
-        let client = connection::connect(directory).await?;
+        let client = connection::connect_as(directory, token).await?;
         let outcome = tokio::select! {
             outcome = self.launch_and_follow(&client) => outcome,
             error = interrupts.next() => Err(error),

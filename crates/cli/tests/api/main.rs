@@ -1,6 +1,8 @@
 //! The HTTP API and its client, against real processes.
 
 mod client;
+mod fuzz;
+mod owners;
 mod raw;
 
 use std::path::Path;

@@ -8,20 +8,20 @@ use waypoint_config::Cluster;
 
 use crate::start;
 
-struct Caller {
-    address: String,
-    token: String,
+pub struct Caller {
+    pub address: String,
+    pub token: String,
 }
 
 impl Caller {
-    fn new(directory: &std::path::Path) -> Caller {
+    pub fn new(directory: &std::path::Path) -> Caller {
         let cluster = Cluster::open(directory).unwrap();
         let address = cluster.map().nodes[0].http_address.clone();
         Caller { address, token: cluster.token().unwrap().expose().to_owned() }
     }
 
     /// In HTTP/1.0, so that a stream comes without chunks.
-    fn call(&self, method: &str, path: &str, body: &str) -> (u16, String) {
+    pub fn call(&self, method: &str, path: &str, body: &str) -> (u16, String) {
         let mut socket = TcpStream::connect(&self.address).unwrap();
         let head =
             format!("Authorization: Bearer {}\r\nContent-Length: {}", self.token, body.len());
@@ -33,13 +33,13 @@ impl Caller {
         (head[9..12].parse().unwrap(), body.trim().to_owned())
     }
 
-    fn ok(&self, method: &str, path: &str, body: &str) -> String {
+    pub fn ok(&self, method: &str, path: &str, body: &str) -> String {
         let (status, body) = self.call(method, path, body);
         assert_eq!(status, 200, "{body}");
         body
     }
 
-    fn refused(&self, method: &str, path: &str, body: &str) -> String {
+    pub fn refused(&self, method: &str, path: &str, body: &str) -> String {
         let (status, body) = self.call(method, path, body);
         let error = &parse(&body)["error"];
         assert!(error["message"].is_string() && error["remedy"].is_string(), "{body}");
@@ -47,7 +47,7 @@ impl Caller {
     }
 }
 
-fn parse(text: &str) -> Value {
+pub fn parse(text: &str) -> Value {
     serde_json::from_str(text).unwrap()
 }
 

@@ -107,7 +107,7 @@ pub fn signal(name: &str, pid: u32) -> bool {
 
 pub fn waypoint(arguments: &[&str]) -> Command {
     let mut command = Command::new(BINARY);
-    command.args(arguments).env_remove("WAYPOINT_CLUSTER");
+    command.args(arguments).env_remove("WAYPOINT_CLUSTER").env_remove("WAYPOINT_TOKEN");
     command
 }
 

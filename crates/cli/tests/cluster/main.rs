@@ -19,3 +19,4 @@ mod restarts;
 mod retire;
 mod storm;
 mod tables;
+mod tokens;

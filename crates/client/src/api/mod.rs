@@ -8,6 +8,7 @@ mod problem;
 mod retire;
 mod status;
 mod table;
+mod token;
 
 pub use json::Json;
 pub use launch::{Launch, Launches, Limits, Upload, Uploaded, Verdict};
@@ -18,6 +19,7 @@ pub use problem::{Code, Problem, Refusal};
 pub use retire::{Retire, Retirement};
 pub use status::{Capacity, NodeStatus, PlaceStatus, Status, Totals, Usage};
 pub use table::{Answer, Answers, Once, Operation, Row, Session, Transaction};
+pub use token::{Grant, ListedToken, Spread, Tokens, full_batch_name};
 
 /// Names the cluster that a request is meant for. Optional.
 pub const CLUSTER_HEADER: &str = "waypoint-cluster";

@@ -22,8 +22,10 @@ pub enum Code {
     /// The request is malformed, or cannot be carried out as it stands.
     Invalid,
     TooLarge,
-    /// The bearer token is missing or wrong.
+    /// The bearer token is missing, wrong or revoked.
     Unauthorized,
+    /// The token is good, but not for this.
+    Forbidden,
     /// The request names a cluster that is not this node's.
     WrongCluster,
     NoSuchRoute,
@@ -73,6 +75,7 @@ impl Code {
         match self {
             Code::Invalid => 400,
             Code::Unauthorized => 401,
+            Code::Forbidden => 403,
             Code::NoSuchRoute
             | Code::NoSuchPlace
             | Code::NoSuchTable
@@ -101,7 +104,8 @@ impl Code {
         match self {
             Code::Invalid => "correct the input, and send it again",
             Code::TooLarge => "send less at a time",
-            Code::Unauthorized => "use the token in the directory that the nodes were started from",
+            Code::Unauthorized => "use the operator's token, or one from `waypoint token create`",
+            Code::Forbidden => "ask the cluster's operator",
             Code::WrongCluster => "use this cluster's directory, or stop the other cluster",
             Code::NoSuchRoute => "see docs/api.md for the methods and paths",
             Code::NoSuchPlace => "`waypoint status` lists the places",

@@ -49,6 +49,9 @@ pub enum Operation {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Session {
     pub session: u64,
+    /// Given with an owner's session, and shown with each use of it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub seal: Option<u64>,
 }
 
 /// Names a write, so that it applies once however often it is sent, and to whichever nodes.
@@ -56,6 +59,9 @@ pub struct Session {
 #[serde(deny_unknown_fields)]
 pub struct Once {
     pub session: u64,
+    /// Given with an owner's session, and shown with each use of it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub seal: Option<u64>,
     /// Upwards from 1, with one write under way at a time.
     pub number: u64,
 }

@@ -9,6 +9,7 @@ use super::{ClusterMap, Handover, PlaceEntry};
 pub enum Edit {
     /// Changes nothing, and so is how to get the current map.
     Nothing,
+    Access(super::AccessEdit),
     /// The steward does the rest, once the place is empty.
     Retire {
         place: PlaceId,
@@ -32,6 +33,8 @@ pub enum Edit {
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum EditError {
+    #[error(transparent)]
+    Access(#[from] super::AccessError),
     #[error("the cluster has no such place")]
     UnknownPlace,
     #[error("it is the last open place, and there must be one to take over its launches")]
@@ -47,6 +50,7 @@ impl ClusterMap {
         let is_current =
             |attempt| self.handover.is_some_and(|handover| handover.attempt == attempt);
         match *edit {
+            Edit::Access(ref edit) => next.access.edit(edit)?,
             Edit::Retire { place, drops_tables } => next.retire(place, drops_tables)?,
             Edit::DeclareLost(place) => next.declare_lost(place)?,
             Edit::BeginHandover(place) => next.begin_handover(place)?,

@@ -1,5 +1,6 @@
 //! The cluster map: which nodes there are, and which of them hold each place's replicas.
 
+mod access;
 mod edit;
 
 use std::collections::BTreeSet;
@@ -9,6 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waypoint_place::{Directory, Listing, Name, PlaceId, Standing};
 
+pub use access::{Access, AccessEdit, AccessError, Grant, Owner, TokenHash};
 pub use edit::{Edit, EditError};
 
 const REPLICAS_MAX: usize = 3;
@@ -34,6 +36,8 @@ pub struct ClusterMap {
     /// How many agents a new place holds before it refuses.
     pub initial_capacity: u64,
     pub initial_tables: Vec<Name>,
+    #[serde(default)]
+    pub access: Access,
     /// The replicas of the [`KEEPER`].
     pub keepers: Vec<NodeId>,
     pub handover: Option<Handover>,
@@ -94,6 +98,7 @@ impl ClusterMap {
             homes,
             initial_capacity,
             initial_tables,
+            access: Access::default(),
             keepers,
             handover,
             census,

@@ -5,19 +5,19 @@ use waypoint_client::api::{Code, Problem};
 use waypoint_place::{Command, Name, Reply};
 
 use super::body::done;
-use super::gateway::{Call, batch_name, unexpected};
+use super::gateway::{Call, unexpected};
 use super::guard::Answered;
 use super::results::count_command;
 
 pub async fn cancel(call: Call, Path(batch): Path<String>) -> Answered {
-    call.tell_everywhere(Command::CancelBatch(batch_name(&batch)?)).await?;
+    call.tell_everywhere(Command::CancelBatch(call.batch_name(&batch)?)).await?;
     Ok(done())
 }
 
 /// Each place would refuse for itself, but the others would have freed their outcomes by then. So
 /// all are asked first.
 pub async fn forget(call: Call, Path(batch): Path<String>) -> Answered {
-    let batch = batch_name(&batch)?;
+    let batch = call.batch_name(&batch)?;
     let running = count_running(&call, &batch).await?;
     if running > 0 {
         let message = format!("the batch `{batch}` is still running ({running} of its launches)");

@@ -8,11 +8,12 @@ use axum::http::request::Parts;
 use futures_util::future::join_all;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
-use waypoint_client::api::{Code, Problem, TIMEOUT_HEADER, check_name};
+use waypoint_client::api::{Code, Problem, TIMEOUT_HEADER};
 use waypoint_config::{ClusterId, Token};
 use waypoint_node::{ClusterMap, Edit, NodeId, Request, Response};
-use waypoint_place::{Command, Directory, LaunchKey, Name, PlaceId, Rejection, Reply};
+use waypoint_place::{Command, Directory, PlaceId, Rejection, Reply};
 
+use super::caller::Caller;
 use super::guard::Refused;
 use crate::NodeHandle;
 
@@ -56,6 +57,7 @@ impl Gateway {
 #[derive(Clone)]
 pub struct Call {
     pub gateway: Arc<Gateway>,
+    pub caller: Caller,
     /// For each command.
     pub timeout: Duration,
 }
@@ -64,14 +66,15 @@ impl FromRequestParts<Arc<Gateway>> for Call {
     type Rejection = Refused;
 
     async fn from_request_parts(head: &mut Parts, gateway: &Arc<Gateway>) -> Result<Call, Refused> {
+        let caller = head.extensions.get::<Caller>().cloned().ok_or_else(unexpected)?;
         let Some(given) = head.headers.get(TIMEOUT_HEADER) else {
-            return Ok(Call { gateway: gateway.clone(), timeout: DEFAULT_TIMEOUT });
+            return Ok(Call { gateway: gateway.clone(), caller, timeout: DEFAULT_TIMEOUT });
         };
         let seconds = given.to_str().ok().and_then(|text| text.parse().ok());
         let timeout = seconds
             .and_then(|seconds| Duration::try_from_secs_f64(seconds).ok())
             .ok_or_else(|| Problem::new(Code::Invalid, "`Waypoint-Timeout` must be seconds"))?;
-        Ok(Call { gateway: gateway.clone(), timeout: timeout.min(TIMEOUT_MAX) })
+        Ok(Call { gateway: gateway.clone(), caller, timeout: timeout.min(TIMEOUT_MAX) })
     }
 }
 
@@ -105,7 +108,7 @@ impl Call {
 
     /// The same call, for a command that the place may hold back while it waits for news.
     pub fn watching(&self) -> Call {
-        Call { gateway: self.gateway.clone(), timeout: self.timeout + Duration::from_secs(1) }
+        Call { timeout: self.timeout + Duration::from_secs(1), ..self.clone() }
     }
 
     /// Tries again while the place is busy.
@@ -156,7 +159,10 @@ impl Call {
     async fn send(&self, place: PlaceId, command: Command) -> Result<Reply, Problem> {
         let directory = self.directory();
         let name = directory.name(place);
-        match self.gateway.node.request(Request::Command { place, command }).await {
+        self.caller.check_not_revoked(&self.gateway.node.map())?;
+        let response = self.gateway.node.request(Request::Command { place, command }).await;
+        self.caller.check_not_revoked(&self.gateway.node.map())?;
+        match response {
             Response::Reply(Reply::Rejected(rejection)) => Err(rejected(name, rejection)),
             Response::Reply(reply) => Ok(reply),
             Response::UnknownPlace => Err(Problem::no_such_place(name)),
@@ -207,13 +213,4 @@ fn rejected(place: &str, rejection: Rejection) -> Problem {
 
 pub fn unexpected() -> Problem {
     Problem::new(Code::Internal, "a reply was of the wrong kind")
-}
-
-pub fn batch_name(name: &str) -> Result<Name, Problem> {
-    check_name("a batch's name", name).map(|()| name.into())
-}
-
-pub fn launch_key(batch: &str, id: &str) -> Result<LaunchKey, Problem> {
-    check_name("a launch's id", id)?;
-    Ok(LaunchKey { batch: batch_name(batch)?, id: id.into() })
 }

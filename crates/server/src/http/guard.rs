@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use axum::body::to_bytes;
-use axum::extract::{Request, State};
+use axum::extract::{Extension, MatchedPath, Request, State};
 use axum::http::header::{AUTHORIZATION, CONTENT_TYPE, WWW_AUTHENTICATE};
 use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, Uri};
 use axum::middleware::Next;
@@ -11,6 +11,7 @@ use axum::response::{IntoResponse, Response};
 use waypoint_client::api::{CLUSTER_HEADER, Code, MAP_HEADER, Problem, Refusal};
 
 use super::body::{JSON, json};
+use super::caller::Caller;
 use super::gateway::Gateway;
 
 const REASON_BYTES_MAX: usize = 4096;
@@ -38,12 +39,28 @@ impl IntoResponse for Refused {
 }
 
 /// No body is read before its sender has shown the token.
-pub async fn guard(State(gateway): State<Arc<Gateway>>, request: Request, next: Next) -> Answered {
-    admit(&gateway, request.headers())?;
+pub async fn guard(
+    State(gateway): State<Arc<Gateway>>,
+    mut request: Request,
+    next: Next,
+) -> Answered {
+    let caller = admit(&gateway, request.headers())?;
+    request.extensions_mut().insert(caller);
     let (method, uri) = (request.method().clone(), request.uri().clone());
     let mut response = in_our_shape(next.run(request).await, method, uri).await.into_response();
     response.headers_mut().insert(MAP_HEADER, gateway.node.map().version.into());
     Ok(response)
+}
+
+/// Once the route is known.
+pub async fn permit(
+    Extension(caller): Extension<Caller>,
+    route: MatchedPath,
+    request: Request,
+    next: Next,
+) -> Answered {
+    caller.check_route(route.as_str())?;
+    Ok(next.run(request).await)
 }
 
 async fn in_our_shape(response: Response, method: Method, uri: Uri) -> Answered {
@@ -61,16 +78,14 @@ async fn in_our_shape(response: Response, method: Method, uri: Uri) -> Answered 
 }
 
 /// The cluster comes first, because another cluster's token is wrong too, and that says less.
-fn admit(gateway: &Gateway, headers: &HeaderMap) -> Result<(), Problem> {
+fn admit(gateway: &Gateway, headers: &HeaderMap) -> Result<Caller, Problem> {
     if headers.get(CLUSTER_HEADER).is_some_and(|meant| meant != &gateway.cluster) {
-        let message = format!("this node is {} of another cluster", gateway.me);
-        return Err(Problem::new(Code::WrongCluster, message));
+        return Err(Problem::new(Code::WrongCluster, "this node belongs to another cluster"));
     }
     let credentials = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
     match credentials.and_then(|text| text.split_once(' ')) {
         Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => {
-            let wrong = || Problem::new(Code::Unauthorized, "the token is wrong");
-            gateway.token.matches(token.trim()).then_some(()).ok_or_else(wrong)
+            Caller::identify(gateway, token.trim())
         }
         _ => Err(Problem::new(Code::Unauthorized, "there is no `Authorization: Bearer` token")),
     }

@@ -11,7 +11,7 @@ use waypoint_client::api::{self, Launches, Problem, Progress, Verdict};
 use waypoint_place::{Command, LaunchKey, Limits, Name, NewLaunch, Reply, Terms};
 
 use super::body::{Payload, check_count, done, json, line, lines};
-use super::gateway::{Call, batch_name, launch_key, unexpected};
+use super::gateway::{Call, unexpected};
 use super::guard::Answered;
 use super::{outcomes, programs};
 
@@ -31,7 +31,7 @@ pub struct Position {
 
 /// Every launch is checked before any is sent, so a request that is refused has done nothing.
 pub async fn launch(call: Call, Path(batch): Path<String>, mut payload: Payload) -> Answered {
-    let distinct = prepare(&call, batch_name(&batch)?, payload.parse().await?)?;
+    let distinct = prepare(&call, call.batch_name(&batch)?, payload.parse().await?)?;
     let verdicts: FuturesUnordered<_> =
         distinct.into_iter().map(|each| send(call.clone(), each)).collect();
     Ok(lines(verdicts.inspect(move |_| {
@@ -44,7 +44,7 @@ pub async fn follow(
     Path((batch, id)): Path<(String, String)>,
     Query(Position { from }): Query<Position>,
 ) -> Answered {
-    let launch = launch_key(&batch, &id)?;
+    let launch = call.launch_key(&batch, &id)?;
     let home = call.directory().home_of(&launch);
     let reply = call.watching().ask(home, Command::Follow { launch, from }).await?;
     let Reply::Progress { output, outcome } = reply else { return Err(unexpected().into()) };
@@ -57,14 +57,15 @@ pub async fn follow(
 }
 
 pub async fn cancel(call: Call, Path((batch, id)): Path<(String, String)>) -> Answered {
-    let launch = launch_key(&batch, &id)?;
+    let launch = call.launch_key(&batch, &id)?;
     call.ask(call.directory().home_of(&launch), Command::Cancel(launch)).await?;
     Ok(done())
 }
 
 fn prepare(call: &Call, batch: Name, request: Launches) -> Result<Vec<Distinct>, Problem> {
     check_count("launches", request.launches.len())?;
-    let (program, limits) = (programs::parse_hash(&request.program)?, limits(request.limits));
+    let (program, limits) = (programs::parse_name(call, &request.program)?, limits(request.limits));
+    let tables = call.caller.owner().and_then(|owner| owner.tables.as_ref());
     let mut distinct: Vec<Distinct> = Vec::with_capacity(request.launches.len());
     let mut by_id: HashMap<Name, usize> = HashMap::with_capacity(request.launches.len());
     for (position, launch) in request.launches.into_iter().enumerate() {
@@ -74,7 +75,7 @@ fn prepare(call: &Call, batch: Name, request: Launches) -> Result<Vec<Distinct>,
         let key = LaunchKey { batch: batch.clone(), id: launch.id.into() };
         let first = *by_id.entry(key.id.clone()).or_insert(distinct.len());
         if first == distinct.len() {
-            let terms = Arc::new(Terms { launch: key, program, limits, tables: None });
+            let terms = Arc::new(Terms { launch: key, program, limits, tables: tables.cloned() });
             let launch = NewLaunch { terms, start, arguments: launch.args.into_text().into() };
             distinct.push(Distinct { launch, positions: Vec::new() });
         }

@@ -10,6 +10,7 @@
 
 mod batches;
 mod body;
+mod caller;
 mod gateway;
 mod guard;
 mod launches;
@@ -20,6 +21,7 @@ mod results;
 mod retire;
 mod status;
 mod tables;
+mod tokens;
 
 use std::sync::Arc;
 
@@ -28,7 +30,13 @@ use axum::{Router, middleware};
 use gateway::Gateway;
 pub use listen::Api;
 
+/// The guard comes before routing, so that a stranger is not even told which methods a path has.
 fn router(gateway: Arc<Gateway>) -> Router {
+    let guard = middleware::from_fn_with_state(gateway.clone(), guard::guard);
+    Router::new().fallback_service(routes(gateway)).layer(guard)
+}
+
+fn routes(gateway: Arc<Gateway>) -> Router {
     let row = get(tables::get).put(tables::put).delete(tables::delete);
     Router::new()
         .route("/v1/health", get(status::health))
@@ -36,6 +44,8 @@ fn router(gateway: Arc<Gateway>) -> Router {
         .route("/v1/map", get(status::map))
         .route("/v1/ready", get(status::ready))
         .route("/v1/usage", get(status::usage))
+        .route("/v1/tokens", get(tokens::list))
+        .route("/v1/tokens/{hash}", put(tokens::grant).delete(tokens::revoke))
         .route("/v1/programs", post(programs::upload))
         .route("/v1/sources/{file}", post(programs::compile))
         .route("/v1/batches/{batch}", delete(batches::forget))
@@ -51,6 +61,6 @@ fn router(gateway: Arc<Gateway>) -> Router {
         .route("/v1/places/{place}/sessions", post(tables::open_session))
         .route("/v1/places/{place}/tables/{table}", get(tables::scan).post(tables::transact))
         .route("/v1/places/{place}/tables/{table}/{*key}", row)
-        .layer(middleware::from_fn_with_state(gateway.clone(), guard::guard))
+        .route_layer(middleware::from_fn(guard::permit))
         .with_state(gateway)
 }

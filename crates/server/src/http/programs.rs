@@ -9,6 +9,7 @@ use waypoint_machine::{Budget, Manifest, Module, ProgramHash};
 use waypoint_node::{Request, Response};
 
 use super::body::{Payload, check_count, in_proportion, json, on_a_thread};
+use super::caller::check_seal;
 use super::gateway::{Call, unexpected};
 use super::guard::Answered;
 
@@ -33,9 +34,18 @@ pub async fn compile(call: Call, Path(file): Path<String>, payload: Payload) -> 
     store(&call, built.await?.modules).await
 }
 
-pub fn parse_hash(text: &str) -> Result<ProgramHash, Problem> {
-    let hash = blake3::Hash::from_hex(text);
-    let hash = hash.map_err(|_| invalid("`program` must be 64 hexadecimal digits"))?;
+/// For an owner the hash has a seal after it. A failure report quotes source, so to launch a program
+/// is to read it, and knowing its hash is not enough for that.
+fn name(call: &Call, program: ProgramHash) -> String {
+    let hash = blake3::Hash::from(program.0);
+    call.program_seal(&program.0).map_or_else(|| hash.to_string(), |seal| format!("{hash}-{seal}"))
+}
+
+pub fn parse_name(call: &Call, text: &str) -> Result<ProgramHash, Problem> {
+    let (hash, seal) = text.split_once('-').unwrap_or((text, ""));
+    let hash = blake3::Hash::from_hex(hash);
+    let hash = hash.map_err(|_| invalid("`program` must be what an upload gave"))?;
+    check_seal("program", call.program_seal(hash.as_bytes()), seal.parse().ok())?;
     Ok(ProgramHash(hash.into()))
 }
 
@@ -44,8 +54,7 @@ async fn store(call: &Call, modules: Vec<Module>) -> Answered {
     let modules = modules.iter().map(|module| module.bytes().clone()).collect();
     match call.gateway.node.request(Request::PutProgram { manifest, modules }).await {
         Response::ProgramStored { program, has_main } => {
-            let program = blake3::Hash::from(program.0).to_string();
-            Ok(json(&Uploaded { program, has_main }))
+            Ok(json(&Uploaded { program: name(call, program), has_main }))
         }
         Response::InvalidProgram(reason) => Err(invalid(reason).into()),
         Response::DiskFull => Err(super::gateway::disk_full().into()),

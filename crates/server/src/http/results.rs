@@ -15,7 +15,7 @@ use waypoint_client::api::{self, Cursor, Page, Problem, Read, Refusal, Until};
 use waypoint_place::{Command, Name, PlaceId, Reply, Results};
 
 use super::body::{Payload, check_count, line, lines};
-use super::gateway::{Call, batch_name, unexpected};
+use super::gateway::{Call, unexpected};
 use super::guard::Answered;
 use super::outcomes;
 
@@ -62,14 +62,16 @@ pub async fn pages(call: Call, Path(batch): Path<String>, mut payload: Payload) 
         _ => Err(Problem::new(api::Code::Invalid, format!("{home} is not a home"))),
     };
     let cursors = cursors.into_iter().map(find).collect::<Result<_, _>>()?;
-    Ok(lines(read(call, batch_name(&batch)?, cursors, until).map(|page| line(&page))))
+    let batch = call.batch_name(&batch)?;
+    Ok(lines(read(call, batch, cursors, until).map(|page| line(&page))))
 }
 
 /// Bare outcomes from every home, for `curl`. An error is the last line.
 pub async fn all(call: Call, Path(batch): Path<String>, options: Query<Options>) -> Answered {
     let until = if options.wait { Until::Ended } else { Until::Now };
     let cursors = call.directory().homes().map(|home| (home, 0)).collect();
-    let pages = read(call, batch_name(&batch)?, cursors, until);
+    let batch = call.batch_name(&batch)?;
+    let pages = read(call, batch, cursors, until);
     Ok(lines(stream::unfold(Some(pages), |pages| async {
         let mut pages = pages?;
         let page = pages.next().await?;

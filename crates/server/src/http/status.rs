@@ -23,9 +23,9 @@ pub async fn health() -> HttpResponse {
     done()
 }
 
-/// This node's copy, which needs no quorum.
+/// This node's copy, which needs no quorum. Who the owners are is for `/v1/tokens` to tell.
 pub async fn map(call: Call) -> HttpResponse {
-    json(&*call.gateway.node.map())
+    json(&ClusterMap { access: Default::default(), ..ClusterMap::clone(&call.gateway.node.map()) })
 }
 
 pub async fn ready(call: Call) -> Answered {

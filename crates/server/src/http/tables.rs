@@ -13,6 +13,7 @@ use waypoint_machine::{Answer, TableOperation};
 use waypoint_place::{Command, Once, PlaceId, Reply, SessionId};
 
 use super::body::{Payload, check_count, done, in_proportion, json};
+use super::caller::check_seal;
 use super::gateway::{Call, unexpected};
 use super::guard::Answered;
 
@@ -35,7 +36,9 @@ pub async fn create(call: Call, Path(table): Path<String>) -> Answered {
 }
 
 pub async fn open_session(call: Call, Path(place): Path<String>) -> Answered {
-    Ok(json(&Session { session: new_session(&call, call.place(&place)?).await?.0 }))
+    let place = call.place(&place)?;
+    let session = new_session(&call, place).await?;
+    Ok(json(&Session { session: session.0, seal: call.session_seal(place, session) }))
 }
 
 pub async fn transact(call: Call, Path((place, table)): TablePath, mut body: Payload) -> Answered {
@@ -85,11 +88,15 @@ async fn perform(
     Transaction { operations, once }: Transaction,
 ) -> Result<Vec<api::Answer>, Problem> {
     let place = call.place(place)?;
-    check_name("a table's name", table)?;
+    call.caller.check_table(table)?;
     check_count("operations", operations.len())?;
     check_scans(&operations)?;
     let once = match once {
-        Some(api::Once { session, number }) => Some(Once { session: SessionId(session), number }),
+        Some(api::Once { session, seal, number }) => {
+            let session = SessionId(session);
+            check_seal("session", call.session_seal(place, session), seal)?;
+            Some(Once { session, number })
+        }
         None if operations.iter().any(Operation::is_write) => {
             Some(Once { session: new_session(call, place).await?, number: 1 })
         }

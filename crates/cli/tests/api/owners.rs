@@ -1,0 +1,81 @@
+//! An owner who does not use our client, and tries to reach what is not its own.
+
+use std::io::{Read, Write};
+use std::net::TcpStream;
+
+use serde_json::{Value, json};
+use waypoint_client::Client;
+use waypoint_client::api::Grant;
+use waypoint_local::Throwaway;
+
+use crate::raw::{Caller, parse};
+use crate::start;
+
+const SOURCE: &str = "def main():\n    return 1\n";
+
+pub async fn admit(cluster: &Throwaway, operator: &Client, owner: &str, tables: &[&str]) -> Caller {
+    let tables = Some(tables.iter().map(|table| table.to_string()).collect());
+    let grant = Grant { owner: owner.to_owned(), tables };
+    let token = operator.draw_token(&grant).unwrap();
+    operator.grant_token(&token, &grant).await.unwrap();
+    Caller { token: token.expose().to_owned(), ..Caller::new(cluster.directory()) }
+}
+
+fn launch_of(program: &Value) -> String {
+    json!({"program": program, "launches": [{"id": "a", "place": "depot-0"}]}).to_string()
+}
+
+#[tokio::test]
+async fn an_owner_cannot_use_anothers_session_program_or_batch() {
+    let (cluster, operator) = start(1, 2).await;
+    let ann = admit(&cluster, &operator, "ann", &["inventory"]).await;
+    let bob = admit(&cluster, &operator, "bob", &["inventory"]).await;
+
+    let mut once = parse(&ann.ok("POST", "places/depot-0/sessions", ""));
+    once["number"] = json!(1);
+    let add = json!({"operations": [{"add": {"key": "n", "amount": 1}}], "once": once}).to_string();
+    assert_eq!(bob.refused("POST", "places/depot-0/tables/inventory", &add), "403 forbidden");
+    assert_eq!(ann.refused("POST", "places/depot-1/tables/inventory", &add), "403 forbidden");
+    ann.ok("POST", "places/depot-0/tables/inventory", &add);
+
+    let program = parse(&ann.ok("POST", "sources/a.py", SOURCE))["program"].clone();
+    for stolen in [program.clone(), json!(program.as_str().unwrap()[..64])] {
+        assert_eq!(bob.refused("POST", "batches/b/launches", &launch_of(&stolen)), "403 forbidden");
+    }
+    ann.ok("POST", "batches/b/launches", &launch_of(&program));
+    for batch in ["b", "@ann%2Fb", "..%2F@ann%2Fb"] {
+        let launch = format!("batches/{batch}/launches/a");
+        assert_eq!(bob.refused("GET", &launch, ""), "404 no_such_launch");
+        assert_eq!(bob.ok("GET", &format!("batches/{batch}/results"), ""), "");
+        bob.ok("DELETE", &format!("batches/{batch}"), "");
+    }
+    assert_eq!(parse(&ann.ok("GET", "batches/b/results?wait=true", ""))["result"], 1);
+    assert!(!bob.ok("GET", "map", "").contains("ann"));
+}
+
+#[tokio::test]
+async fn revoking_a_token_ends_its_open_streams() {
+    let (cluster, operator) = start(1, 1).await;
+    let ann = admit(&cluster, &operator, "ann", &[]).await;
+    let body = r#"{"cursors": [{"home": "depot-0", "from": 0}], "until": "closed"}"#;
+    let head = format!("Authorization: Bearer {}\r\nContent-Length: {}", ann.token, body.len());
+    let mut socket = TcpStream::connect(&ann.address).unwrap();
+    write!(socket, "POST /v1/batches/b/pages HTTP/1.0\r\n{head}\r\n\r\n{body}").unwrap();
+    let mut status = [0; 12];
+    socket.read_exact(&mut status).unwrap();
+    assert!(status.ends_with(b"200"));
+
+    operator.revoke_token(&operator.tokens().await.unwrap()[0].hash).await.unwrap();
+    assert!(std::io::read_to_string(socket).unwrap().contains("revoked"));
+    assert_eq!(ann.refused("GET", "health", ""), "401 unauthorized");
+}
+
+#[tokio::test]
+async fn a_token_that_a_node_has_not_heard_of_is_worth_another_try_only_if_it_is_genuine() {
+    let (cluster, operator) = start(1, 1).await;
+    let token = operator.draw_token(&Grant { owner: "ann".to_owned(), tables: None }).unwrap();
+    let mut api = Caller { token: token.expose().to_owned(), ..Caller::new(cluster.directory()) };
+    assert_eq!(api.refused("GET", "health", ""), "503 unavailable");
+    api.token = api.token.replace("ann", "bob");
+    assert_eq!(api.refused("GET", "health", ""), "401 unauthorized");
+}

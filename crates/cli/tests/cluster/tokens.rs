@@ -1,0 +1,116 @@
+//! Owners, from the command line.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use tempfile::TempDir;
+
+use crate::harness::{Cluster, Run, launches, run, text, wait_until};
+
+/// It has only what an owner is given.
+struct Owner<'a> {
+    cluster: &'a Cluster,
+    directory: TempDir,
+    token: String,
+}
+
+impl Owner<'_> {
+    fn admit<'a>(cluster: &'a Cluster, arguments: &[&str]) -> Owner<'a> {
+        let created = cluster.run(&[&["token", "create"], arguments].concat(), "").succeeds();
+        let directory = TempDir::new().unwrap();
+        fs::create_dir(directory.path().join("credentials")).unwrap();
+        for file in ["cluster.json", "credentials/ca.pem"] {
+            fs::copy(cluster.directory().join(file), directory.path().join(file)).unwrap();
+        }
+        Owner { cluster, directory, token: created.stdout.trim().to_owned() }
+    }
+
+    #[track_caller]
+    fn run(&self, arguments: &[&str], input: &str) -> Run {
+        let mut command = self.cluster.command(arguments);
+        command.env("WAYPOINT_CLUSTER", self.directory.path()).env("WAYPOINT_TOKEN", &self.token);
+        let run = run(&mut command, input);
+        assert!(!run.stdout.contains(&self.token) && !run.stderr.contains(&self.token));
+        run
+    }
+}
+
+#[test]
+fn owners_keep_to_their_own_batches_and_tables() {
+    let cluster = Cluster::start(3, 4);
+    let ann = Owner::admit(&cluster, &["ann"]);
+    let bob = Owner::admit(&cluster, &["bob", "--tables", "manifests"]);
+    cluster.write("job.py", "import gates\ndef main(n):\n    gates.wait_at('g')\n    return n\n");
+    for owner in [&ann, &bob] {
+        owner.run(&["launch", "job.py", "--batch", "b"], &launches(6, "depot-0")).succeeds();
+    }
+    let failed = bob.run(&["results", "b", "--wait"], "").succeeds().lines();
+    let names_the_table = |it: &serde_json::Value| it["error"].to_string().contains("inventory");
+    assert!(failed.len() == 6 && failed.iter().all(names_the_table), "{failed:?}");
+    bob.run(&["cancel", "b"], "").succeeds();
+    bob.run(&["cancel", "@ann/b"], "").succeeds();
+
+    let gate = r#"{"place": "depot-0", "key": "g", "value": true}"#;
+    bob.run(&["table", "load", "inventory"], gate).fails(2, "bob may not use");
+    bob.run(&["table", "dump", "inventory"], "").fails(2, "bob may not use");
+    bob.run(&["table", "load", "manifests"], gate).succeeds();
+    ann.run(&["table", "load", "inventory"], gate).succeeds();
+    assert_eq!(ann.run(&["results", "b", "--wait"], "").succeeds().lines().len(), 6);
+    assert_eq!(cluster.results("@ann/b"), [0, 1, 2, 3, 4, 5]);
+    assert_eq!(ann.run(&["run", "job.py", "7"], "").succeeds().stdout, "7\n");
+
+    let commands = "status,table create t,place retire depot-1,place set depot-1 --capacity 1,\
+                    token list,token create eve,token revoke bob";
+    for command in commands.split(',') {
+        ann.run(&command.split(' ').collect::<Vec<_>>(), "").fails(2, "only the operator");
+    }
+    cluster.run(&["token", "create", "bob"], "").fails(2, "the same tables");
+    cluster.run(&["status", "--token", ""], "").fails(2, "holds no token");
+}
+
+#[test]
+fn a_revocation_names_the_nodes_that_missed_it_and_outlasts_restarts() {
+    let mut cluster = Cluster::start(3, 2);
+    let token = cluster.run(&["token", "create", "ann"], "").succeeds().stdout;
+    let dump = ["table", "dump", "inventory", "--token", token.trim()];
+    cluster.run(&dump, "").succeeds();
+    cluster.kill_nodes([2]);
+    assert!(cluster.run(&["token", "revoke", "ann"], "").succeeds().stderr.ends_with(": n2\n"));
+    cluster.run(&dump, "").fails(2, "revoked");
+
+    cluster.cut_power();
+    cluster.wait_until_serving();
+    assert_eq!(cluster.run(&["token", "list"], "").succeeds().stdout, "");
+    wait_until("the token is refused", || cluster.run(&dump, "").stderr.contains("revoked"));
+}
+
+#[test]
+fn a_secret_is_in_no_file_or_message_but_its_own() {
+    let cluster = Cluster::start(1, 1);
+    let ann = Owner::admit(&cluster, &["ann"]);
+    let file = ann.directory.path().join("bob.token");
+    let created = cluster.run(&["token", "create", "bob", "--out", text(&file)], "").succeeds();
+    assert_eq!(created.stdout + &created.stderr, "");
+    assert_eq!(fs::metadata(&file).unwrap().permissions().mode() & 0o777, 0o600);
+
+    ann.run(&["--help"], "").succeeds();
+    ann.run(&["results"], "").fails(2, "required");
+    ann.run(&["results", "b", "--token", &format!("{}x", ann.token)], "").fails(2, "wrong");
+    ann.run(&["results", "b", "--token", &format!("{} é", ann.token)], "").fails(2, "no token");
+    let mistaken = cluster.run(&["token", "revoke", &ann.token], "").fails(2, "no token has");
+    let listed = cluster.run(&["token", "list"], "").succeeds();
+    assert_eq!(listed.lines().len(), 2);
+
+    let operators = fs::read_to_string(cluster.directory().join("credentials/operator.token"));
+    let mut seen = mistaken.stderr + &listed.stdout;
+    let mut paths = vec![cluster.directory()];
+    while let Some(path) = paths.pop() {
+        match fs::read_dir(&path) {
+            Ok(entries) => paths.extend(entries.map(|entry| entry.unwrap().path())),
+            Err(_) if path.ends_with("operator.token") => {}
+            Err(_) => seen += &String::from_utf8_lossy(&fs::read(path).unwrap_or_default()),
+        }
+    }
+    assert!(!seen.contains(ann.token.split('.').nth(1).unwrap()));
+    assert!(!seen.contains(operators.unwrap().trim()));
+}

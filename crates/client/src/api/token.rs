@@ -1,0 +1,63 @@
+//! Owners and their tokens. No secret is ever in a body: a token is named by its hash.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Code, Problem, check_name};
+
+const OWNER_BYTES_MAX: usize = 32;
+/// Each hop of an owner's agents carries the names.
+const TABLES_MAX: usize = 32;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Grant {
+    pub owner: String,
+    /// The only tables that it may use. Without them it may use all.
+    pub tables: Option<Vec<String>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListedToken {
+    /// In hexadecimal.
+    pub hash: String,
+    pub owner: String,
+    pub tables: Option<Vec<String>>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Tokens {
+    pub tokens: Vec<ListedToken>,
+}
+
+/// How far a committed change has spread.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Spread {
+    /// The nodes that did not show that they have it.
+    pub unconfirmed: Vec<String>,
+}
+
+impl Grant {
+    pub fn check(&self) -> Result<(), Problem> {
+        let is_plain = |byte: u8| byte.is_ascii_alphanumeric() || b"-_".contains(&byte);
+        if !(1..=OWNER_BYTES_MAX).contains(&self.owner.len()) || !self.owner.bytes().all(is_plain) {
+            let message =
+                format!("an owner's name is 1 to {OWNER_BYTES_MAX} letters, digits, `-` or `_`");
+            return Err(Problem::new(Code::Invalid, message));
+        }
+        let tables = self.tables.as_deref().unwrap_or_default();
+        if tables.len() > TABLES_MAX {
+            let message = format!("an owner can be limited to {TABLES_MAX} tables at most");
+            return Err(Problem::new(Code::Invalid, message));
+        }
+        tables.iter().try_for_each(|table| check_name("a table's name", table))
+    }
+}
+
+/// The name by which the places, and the operator, know a batch. No owner's name has a `/`, so no
+/// name that one owner can give is another's.
+pub fn full_batch_name(owner: Option<&str>, batch: &str) -> String {
+    match owner {
+        Some(owner) => format!("@{owner}/{batch}"),
+        None => batch.to_owned(),
+    }
+}

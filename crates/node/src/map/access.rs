@@ -1,0 +1,106 @@
+//! Who may use the cluster, besides its operator.
+//!
+//! The map lists the hash of every owner's token, so any node can check one without asking another.
+//! A revoked token stays listed: a late copy of the edit that granted it then finds nothing to do.
+
+use serde::{Deserialize, Serialize};
+use waypoint_place::Name;
+
+/// Of all that were ever granted. Every node gets the whole map at each change.
+const TOKENS_MAX: usize = 8192;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TokenHash(pub [u8; 32]);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Owner {
+    pub name: Name,
+    /// The only tables that it and its agents may use, in order, if it is so limited.
+    pub tables: Option<Vec<Name>>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Access {
+    pub grants: Vec<Grant>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Grant {
+    pub hash: TokenHash,
+    /// `None` once it has been revoked.
+    pub owner: Option<Owner>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum AccessEdit {
+    Grant(TokenHash, Owner),
+    Revoke(TokenHash),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum AccessError {
+    #[error("there is no such token")]
+    UnknownToken,
+    #[error("a token with this hash has been revoked, or is another owner's")]
+    Taken,
+    /// They share their batches, so the narrower could read what the wider had fetched.
+    #[error("all of an owner's tokens have the same tables, so revoke those that it has first")]
+    OtherTables,
+    #[error("the cluster has granted {TOKENS_MAX} tokens, which is the most that it can list")]
+    TooMany,
+}
+
+impl Access {
+    /// The time that it takes can tell of hashes, but nothing of the tokens behind them.
+    pub fn find(&self, hash: TokenHash) -> Option<&Grant> {
+        self.grants.iter().find(|grant| grant.hash == hash)
+    }
+
+    pub(super) fn edit(&mut self, edit: &AccessEdit) -> Result<(), AccessError> {
+        match edit {
+            AccessEdit::Grant(hash, owner) => self.grant(*hash, owner),
+            AccessEdit::Revoke(hash) => {
+                let grant = self.grants.iter_mut().find(|grant| grant.hash == *hash);
+                grant.ok_or(AccessError::UnknownToken)?.owner = None;
+                Ok(())
+            }
+        }
+    }
+
+    fn grant(&mut self, hash: TokenHash, owner: &Owner) -> Result<(), AccessError> {
+        if let Some(grant) = self.find(hash) {
+            return (grant.owner.as_ref() == Some(owner)).then_some(()).ok_or(AccessError::Taken);
+        }
+        let mut owners = self.grants.iter().filter_map(|grant| grant.owner.as_ref());
+        if owners.any(|other| other.name == owner.name && other != owner) {
+            return Err(AccessError::OtherTables);
+        }
+        if self.grants.len() >= TOKENS_MAX {
+            return Err(AccessError::TooMany);
+        }
+        self.grants.push(Grant { hash, owner: Some(owner.clone()) });
+        Ok(())
+    }
+}
+
+impl Owner {
+    pub fn may_use(&self, table: &str) -> bool {
+        self.tables.as_ref().is_none_or(|tables| tables.iter().any(|name| **name == *table))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_late_copy_of_a_grant_does_not_bring_a_revoked_token_back() {
+        let (mut access, hash) = (Access::default(), TokenHash([1; 32]));
+        let grant = AccessEdit::Grant(hash, Owner { name: "ann".into(), tables: None });
+        for edit in [&grant, &grant, &AccessEdit::Revoke(hash), &AccessEdit::Revoke(hash)] {
+            access.edit(edit).unwrap();
+        }
+        assert_eq!(access.edit(&grant), Err(AccessError::Taken));
+        assert_eq!(access.grants, [Grant { hash, owner: None }]);
+    }
+}

@@ -1,0 +1,70 @@
+//! Granting, listing and revoking owners' tokens. Each change is an edit of the map, and is answered
+//! once every node that can be reached has shown that it has the new version.
+
+use std::time::Duration;
+
+use axum::extract::Path;
+use tokio::time::{Instant, sleep};
+use waypoint_client::api::{Code, Grant, ListedToken, Problem, Spread, Tokens};
+use waypoint_node::{AccessEdit, Edit, Owner, TokenHash};
+use waypoint_place::Name;
+
+use super::body::{Payload, json};
+use super::gateway::Call;
+use super::guard::Answered;
+use super::status::views;
+
+/// Being asked for its status tells a node that its map is old, so one that answers soon has the new.
+const SPREAD_TIMEOUT: Duration = Duration::from_secs(3);
+const LOOK_INTERVAL: Duration = Duration::from_millis(20);
+
+pub async fn list(call: Call) -> Answered {
+    let map = call.edit_map(Edit::Nothing).await?;
+    let listed = map.access.grants.iter().filter_map(|grant| {
+        let Owner { name, tables } = grant.owner.as_ref()?;
+        Some(ListedToken {
+            hash: blake3::Hash::from(grant.hash.0).to_string(),
+            owner: name.to_string(),
+            tables: tables.as_ref().map(|tables| tables.iter().map(Name::to_string).collect()),
+        })
+    });
+    Ok(json(&Tokens { tokens: listed.collect() }))
+}
+
+pub async fn grant(call: Call, Path(hash): Path<String>, mut body: Payload) -> Answered {
+    let grant: Grant = body.parse().await?;
+    grant.check()?;
+    let tables = grant.tables.map(|mut tables| {
+        tables.sort();
+        tables.dedup();
+        tables.into_iter().map(Name::from).collect()
+    });
+    let owner = Owner { name: grant.owner.into(), tables };
+    Ok(json(&spread(&call, AccessEdit::Grant(parse_hash(&hash)?, owner)).await?))
+}
+
+pub async fn revoke(call: Call, Path(hash): Path<String>) -> Answered {
+    Ok(json(&spread(&call, AccessEdit::Revoke(parse_hash(&hash)?)).await?))
+}
+
+async fn spread(call: &Call, edit: AccessEdit) -> Result<Spread, Problem> {
+    let map = call.edit_map(Edit::Access(edit)).await?;
+    let deadline = Instant::now() + SPREAD_TIMEOUT;
+    loop {
+        let views = views(&call.gateway, &map).await;
+        let is_behind = |view: &waypoint_node::Status| view.map_version < map.version;
+        if !views.iter().flatten().any(is_behind) || Instant::now() >= deadline {
+            let nodes = map.nodes.iter().zip(&views);
+            let unconfirmed = nodes.filter(|(_, view)| view.as_ref().is_none_or(is_behind));
+            let unconfirmed = unconfirmed.map(|(node, _)| node.name.clone()).collect();
+            return Ok(Spread { unconfirmed });
+        }
+        sleep(LOOK_INTERVAL).await;
+    }
+}
+
+/// The text is not quoted, for it may be the token itself.
+fn parse_hash(text: &str) -> Result<TokenHash, Problem> {
+    let invalid = |_| Problem::new(Code::Invalid, "a token's hash is 64 hexadecimal digits");
+    Ok(TokenHash(blake3::Hash::from_hex(text).map_err(invalid)?.into()))
+}
