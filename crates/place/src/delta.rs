@@ -45,7 +45,10 @@ impl Delta {
     /// `old` must be what it was made from.
     pub fn apply(&self, old: &[u8]) -> Bytes {
         let parts = self.0.iter().map(|piece| match piece {
-            Piece::Old { start, length } => &old[*start..start + length],
+            Piece::Old { start, length } => {
+                let part = old.get(*start..).and_then(|rest| rest.get(..*length));
+                part.expect("a revision copies only what the earlier image has")
+            }
             Piece::New(bytes) => &bytes[..],
         });
         parts.collect::<Vec<&[u8]>>().concat().into()

@@ -19,6 +19,7 @@ mod ids;
 mod leader;
 mod letter;
 mod long;
+mod maps;
 mod message;
 mod place;
 mod record;

@@ -124,6 +124,11 @@ impl Place {
         Ok(Counters::default())
     }
 
+    /// A record that cannot be read must never reach a log, where it would stop every replica.
+    pub fn can_read(record: &[u8]) -> bool {
+        state::decode::<Vec<Change>>(record).is_ok()
+    }
+
     pub fn handle_message(&mut self, context: Context<'_>, message: Message) {
         if let Some(leader) = &mut self.leader {
             leader.handle_message(&self.committed, context, message);

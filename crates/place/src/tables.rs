@@ -22,6 +22,7 @@ const ANSWERS_BYTES_MAX: usize = 64 << 20;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Tables {
+    #[serde(deserialize_with = "crate::maps::read_nested")]
     tables: OrdMap<Name, Rows>,
     /// Counts the changes.
     version: u64,

@@ -14,6 +14,7 @@
 mod check;
 mod clients;
 mod faults;
+mod fuzz;
 mod programs;
 mod random;
 mod scenario;
@@ -26,6 +27,7 @@ mod world;
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
+pub use fuzz::{is_stop_at_a_false_record, run_with_forgeries};
 pub use survey::{Survey, survey};
 
 /// How often each rare path was reached.
@@ -53,10 +55,12 @@ pub struct Run {
 pub fn run(seed: u64, detail: Detail) -> Run {
     let sim = sim::Sim::new(seed, detail);
     let told = catch_unwind(AssertUnwindSafe(|| sim.drive(story::tell(&sim))));
-    let checked = told.unwrap_or_else(|panic| {
-        let message = panic.downcast_ref::<String>().map(String::as_str);
-        let message = message.or(panic.downcast_ref::<&str>().copied());
-        Err(format!("a panic: {}", message.unwrap_or("?")))
-    });
+    let checked = told.unwrap_or_else(|panic| Err(describe_panic(panic)));
     sim.into_world().conclude(checked)
+}
+
+fn describe_panic(panic: Box<dyn std::any::Any + Send>) -> String {
+    let message = panic.downcast_ref::<String>().map(String::as_str);
+    let message = message.or(panic.downcast_ref::<&str>().copied());
+    format!("a panic: {}", message.unwrap_or("?"))
 }

@@ -26,6 +26,16 @@ enum Command {
         #[arg(long, default_value_t = 10)]
         violations: usize,
     },
+    /// Runs many seeds with garbled packets among the real ones, and prints each panic.
+    Fuzz {
+        /// How many seeds.
+        seeds: u64,
+        /// The first seed.
+        #[arg(long, default_value_t = 0)]
+        from: u64,
+        #[arg(long, value_enum, default_value_t = Detail::Nothing)]
+        detail: Detail,
+    },
     /// Replays one seed, and prints what happens.
     Trace {
         seed: u64,
@@ -40,6 +50,7 @@ fn main() -> ExitCode {
             let cores = std::thread::available_parallelism().map_or(1, usize::from);
             survey(from..from.saturating_add(seeds), threads.unwrap_or(cores), violations)
         }
+        Command::Fuzz { seeds, from, detail } => fuzz(from..from.saturating_add(seeds), detail),
         Command::Trace { seed, detail } => {
             let violation = waypoint_sim::run(seed, detail).violation;
             println!("seed {seed}: {}", violation.as_deref().unwrap_or("every promise was kept"));
@@ -62,4 +73,23 @@ fn survey(seeds: std::ops::Range<u64>, threads: usize, violations_max: usize) ->
     let (failed, seconds) = (survey.violations.len(), began.elapsed().as_secs_f64());
     println!("{} seeds, {failed} failed, in {seconds:.1} s on {threads} threads", survey.seeds);
     failed == 0
+}
+
+fn fuzz(seeds: std::ops::Range<u64>, detail: Detail) -> bool {
+    let (mut forgeries, mut stops, mut panics) = (0, 0, 0);
+    for seed in seeds {
+        let (run, _) = waypoint_sim::run_with_forgeries(seed, detail);
+        forgeries += run.paths.get("forgery: given to a node").unwrap_or(&0);
+        if let Some(panic) = run.violation {
+            println!("seed {seed}: {panic}");
+            match waypoint_sim::is_stop_at_a_false_record(&panic) {
+                true => stops += 1,
+                false => panics += 1,
+            }
+        }
+    }
+    println!(
+        "{forgeries} readable forgeries, {stops} stops at a false record, {panics} other panics"
+    );
+    panics == 0
 }

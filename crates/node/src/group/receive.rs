@@ -2,8 +2,10 @@
 
 use raft::INVALID_ID;
 use waypoint_machine::ProgramHash;
+use waypoint_place::Place;
 
 use super::{Group, wire};
+use crate::disk::Entry;
 use crate::map::NodeId;
 use crate::packet::{Item, RaftMessage};
 use crate::rejoin::Answer;
@@ -46,7 +48,11 @@ impl Group {
         let last_index = self.raw.raft.raft_log.last_index();
         let is_stale = term < self.raw.raft.term;
         let is_possible = match message {
-            RaftMessage::Append { after, entries, .. } => wire::can_follow(*after, entries, term),
+            RaftMessage::Append { after, entries, .. } => {
+                let is_readable =
+                    |entry: &Entry| entry.data.is_empty() || Place::can_read(&entry.data);
+                wire::can_follow(*after, entries, term) && entries.iter().all(is_readable)
+            }
             RaftMessage::Snapshot(snapshot) => {
                 snapshot.position.index > 0 && wire::can_follow(snapshot.position, &[], term)
             }

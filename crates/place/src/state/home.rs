@@ -42,6 +42,7 @@ struct Batch {
     running: BTreeMap<Name, Launch>,
     /// In the order in which they ended.
     outcomes: imbl::Vector<Arc<Outcome>>,
+    #[serde(deserialize_with = "crate::maps::read")]
     positions: imbl::OrdMap<Name, u64>,
     /// Kept up as they are filed, because there may be millions.
     outcomes_bytes: u64,

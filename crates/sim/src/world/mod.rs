@@ -5,6 +5,7 @@
 
 mod clock;
 mod disk;
+mod forger;
 mod host;
 mod log;
 mod network;
@@ -20,6 +21,7 @@ use waypoint_node::{
     ClusterMap, Job, NodeId, Request, RequestId, Response, Room, Settings, WriteNumber,
 };
 
+pub use self::forger::Forger;
 pub use self::host::{Host, Stop};
 use self::log::Log;
 pub use self::network::{Network, Weather};
@@ -33,6 +35,7 @@ pub struct World {
     pub hosts: Vec<Host>,
     pub network: Network,
     pub log: Log,
+    pub forger: Option<Forger>,
     map: Arc<ClusterMap>,
     settings: Settings,
     pace: Pace,
@@ -98,6 +101,7 @@ impl World {
             hosts: scenario.map.node_ids().map(|_| Host::new(&mut random)).collect(),
             network: Network::new(scenario.pace.packet_us, random.fork()),
             log: Log::new(detail),
+            forger: None,
             map: scenario.map.clone(),
             settings: scenario.settings.clone(),
             pace: scenario.pace,
@@ -174,10 +178,20 @@ impl World {
 
     fn deliver(&mut self, from: NodeId, to: NodeId, bytes: Bytes) {
         if self.host(to).life().is_some() {
+            self.deliver_forgery(from, to, &bytes);
             self.give(to, Input::Packet(from, bytes));
         } else if self.host(to).refuses_connections {
             self.break_connection(from, to);
         }
+    }
+
+    fn deliver_forgery(&mut self, from: NodeId, to: NodeId, real: &[u8]) {
+        let Some(forgery) = self.forger.as_mut().and_then(|it| it.forge(real)) else { return };
+        if waypoint_node::Packet::decode(forgery.clone()).is_err() {
+            return self.log.count("forgery: unreadable", 1);
+        }
+        self.log.count("forgery: given to a node", 1);
+        self.give(to, Input::Packet(from, forgery));
     }
 
     /// Tells `node` that its connection to `peer` has broken.

@@ -51,7 +51,7 @@ impl World {
         if let Some(wait) = wait {
             self.plan_turn(id, wait.max(TURN_TIME_MIN));
         }
-        self.observe(id)
+        if self.forger.is_some() { Ok(()) } else { self.observe(id) }
     }
 
     /// Gives the node's outputs, and how long it may be left alone.
