@@ -124,9 +124,11 @@ impl Place {
         Ok(Counters::default())
     }
 
-    /// A record that cannot be read must never reach a log, where it would stop every replica.
-    pub fn can_read(record: &[u8]) -> bool {
-        state::decode::<Vec<Change>>(record).is_ok()
+    /// Whether a record can be read, and needs no code but what it is said to. One that fails must
+    /// never reach a log, where it would stop every replica.
+    pub fn can_read(record: &[u8], programs: &[ProgramHash]) -> bool {
+        let Ok(changes) = state::decode::<Vec<Change>>(record) else { return false };
+        changes.iter().flat_map(Change::programs).all(|hash| programs.contains(&hash))
     }
 
     pub fn handle_message(&mut self, context: Context<'_>, message: Message) {

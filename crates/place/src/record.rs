@@ -6,7 +6,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use waypoint_machine::Answer;
+use waypoint_machine::{Answer, ProgramHash};
 
 use crate::command::{Document, NewLaunch, Once};
 use crate::delta::Delta;
@@ -103,6 +103,17 @@ pub enum Change {
 }
 
 impl Change {
+    /// The code that a replica must have before it stores this.
+    pub fn programs(&self) -> impl Iterator<Item = ProgramHash> {
+        let (program, letter) = match self {
+            Change::Put { resident, .. } => (Some(resident.terms.program), None),
+            Change::Launch { launch, .. } => (Some(launch.terms.program), None),
+            Change::Read { letter, .. } => (None, Some(letter)),
+            _ => (None, None),
+        };
+        program.into_iter().chain(letter.into_iter().flat_map(Letter::programs))
+    }
+
     /// Roughly what it adds to a record.
     pub fn size_bytes(&self) -> usize {
         let contents = match self {
@@ -145,6 +156,8 @@ impl Revision {
 
     pub fn apply(self, earlier: &Resident) -> Resident {
         let (old, mut resident) = (earlier.form.bytes(), self.resident);
+        // They are for life, and name code that the replica is known to have.
+        resident.terms = earlier.terms.clone();
         resident.form = Form::Image(self.image.apply(old));
         if let Wait::Hop { traveller, .. } = &mut resident.wait {
             *traveller = self.traveller.map(|delta| delta.apply(old));

@@ -49,8 +49,9 @@ impl Group {
         let is_stale = term < self.raw.raft.term;
         let is_possible = match message {
             RaftMessage::Append { after, entries, .. } => {
-                let is_readable =
-                    |entry: &Entry| entry.data.is_empty() || Place::can_read(&entry.data);
+                let is_readable = |entry: &Entry| {
+                    entry.data.is_empty() || Place::can_read(&entry.data, &entry.programs)
+                };
                 wire::can_follow(*after, entries, term) && entries.iter().all(is_readable)
             }
             RaftMessage::Snapshot(snapshot) => {

@@ -105,12 +105,7 @@ impl Draft {
     }
 
     fn apply(&mut self, change: Change) {
-        match &change {
-            Change::Put { resident, .. } => self.open.programs.extend([resident.terms.program]),
-            Change::Launch { launch, .. } => self.open.programs.extend([launch.terms.program]),
-            Change::Read { letter, .. } => self.open.programs.extend(letter.programs()),
-            _ => {}
-        }
+        self.open.programs.extend(change.programs());
         if let Change::Put { id, resident } = &change
             && let Some(earlier) = self.state.residents.get(*id)
             && let Some(revision) = Revision::between(earlier, resident)

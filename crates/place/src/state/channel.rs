@@ -54,7 +54,8 @@ impl Outbox {
 
     pub fn remove(&mut self, to: PlaceId, sequence: Sequence) -> Option<Item> {
         let item = self.items.remove(&(to, sequence))?;
-        *self.letter_bytes.entry(to).or_default() -= item.letter_bytes();
+        let bytes = self.letter_bytes.entry(to).or_default();
+        *bytes = bytes.saturating_sub(item.letter_bytes());
         Some(item)
     }
 
