@@ -39,8 +39,14 @@ once it had caught up *in memory*. An operator could then replace the next disk,
 ## Hops in doubt after the healing
 
 Seeds from 19,000,000 keep the default settings, and fail if a hop is in doubt, or a place unled, 10 s after the last fault ends.
+Of the first 1,000, none failed, and 252 had a hop in doubt at the healing:
+
+| the last resolved within | 0.5 s | 1 s | 2 s | 3 s | 5 s |
+|---|---:|---:|---:|---:|---:|
+| seeds | 191 | 23 | 28 | 8 | 2 |
 
 ## A failed seed is a weak regression test
 
 Any change to the node shifts a seed's timing, and a new entry in `faults::ALL` would redraw its whole scenario. So new faults have gone into
 blocks of seeds of their own. What keeps a bug out is a check that catches it within a few seeds, and a patch in `planted/` to prove that.
+All twelve are caught within 16 seeds. The check of a recovered disk took voting with an old one from 153 seeds to 2.
