@@ -21,7 +21,7 @@ use hyper_util::client::legacy::{self, Client as Http};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use tokio::time::{Instant, sleep, timeout};
 use waypoint_config::{Cluster, Token};
-use waypoint_node::{ClusterMap, NodeId};
+use waypoint_node::{ClusterMap, Membership, NodeId};
 
 use crate::api::{CLUSTER_HEADER, Code, MAP_HEADER, Problem, Refusal, TIMEOUT_HEADER};
 use crate::chart::Chart;
@@ -104,11 +104,13 @@ impl Nodes {
         }
     }
 
-    /// Every node, from a random one on.
+    /// Every node that has not been removed, from a random one on.
     pub fn shuffled(&self) -> impl Iterator<Item = NodeId> + use<> {
-        let count = self.chart().map.nodes.len() as u32;
+        let chart = self.chart();
+        let count = chart.map.nodes.len() as u32;
         let first = fastrand::u32(..count);
-        (0..count).map(move |step| NodeId((first + step) % count))
+        let nodes = (0..count).map(move |step| NodeId((first + step) % count));
+        nodes.filter(move |node| chart.map.membership(*node) != Membership::Removed)
     }
 
     pub fn seems_alive(self: &Arc<Self>, node: NodeId) -> bool {

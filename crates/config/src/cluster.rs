@@ -76,9 +76,23 @@ impl Cluster {
         self.description.id
     }
 
-    /// The map as `init` made it.
+    /// The map as `init` made it, or as it was when a node was last added or removed from here.
     pub fn map(&self) -> &ClusterMap {
         &self.description.map
+    }
+
+    /// Puts a newer map in `cluster.json`, all at once.
+    pub fn record_map(&mut self, map: ClusterMap) -> Result<(), Error> {
+        if map.version <= self.map().version {
+            return Ok(());
+        }
+        self.description.map = map;
+        let path = self.layout.description();
+        let draft = path.with_extension(format!("json.{}", std::process::id()));
+        let json = serde_json::to_string_pretty(&self.description).expect("a map is plain data");
+        files::create(&draft, PUBLIC, &(json + "\n"))?;
+        fs::rename(&draft, &path).map_err(|cause| Error::io("replace", &path, cause))?;
+        files::sync_directory(self.dir())
     }
 
     pub fn find_node(&self, name: &str) -> Result<NodeId, Error> {

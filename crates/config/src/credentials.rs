@@ -40,10 +40,22 @@ pub(crate) fn write(layout: &Layout, id: ClusterId, map: &ClusterMap) -> Result<
     files::sync_directory(&layout.credentials())
 }
 
-fn write_authority(layout: &Layout, id: ClusterId) -> Result<Issuer<'static, KeyPair>, Error> {
+/// For a node that is added later.
+pub(crate) fn issue(layout: &Layout, id: ClusterId, node: NodeId, host: &str) -> Result<(), Error> {
+    let key = KeyPair::from_pem(&String::from_utf8_lossy(&files::read(&layout.authority_key())?))?;
+    write_node(layout, &Issuer::new(authority_params(id)?, key), node, host)?;
+    files::sync_directory(&layout.credentials())
+}
+
+fn authority_params(id: ClusterId) -> Result<CertificateParams, Error> {
     let mut params = timeless_params(format!("Waypoint cluster {id}"), Vec::new())?;
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     params.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+    Ok(params)
+}
+
+fn write_authority(layout: &Layout, id: ClusterId) -> Result<Issuer<'static, KeyPair>, Error> {
+    let params = authority_params(id)?;
     let key = generate_key()?;
     files::create(&layout.authority_certificate(), PUBLIC, &params.self_signed(&key)?.pem())?;
     files::create(&layout.authority_key(), SECRET, &key.serialize_pem())?;

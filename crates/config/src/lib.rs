@@ -1,7 +1,7 @@
 //! The cluster directory: all that a node or a client needs in order to find and trust the others.
 //!
 //! ```text
-//! DIR/cluster.json                   the cluster's id and its first map
+//! DIR/cluster.json                   the cluster's id, and a map to start from
 //! DIR/credentials/ca.pem             the certificate that nodes and clients trust
 //! DIR/credentials/ca.key             secret: signs the nodes' certificates
 //! DIR/credentials/n0.pem, n1.pem, …  secret: each node's certificate and key
@@ -18,6 +18,7 @@ mod cluster;
 mod credentials;
 mod error;
 mod files;
+mod members;
 mod options;
 mod tls;
 mod token;
@@ -25,6 +26,7 @@ mod token;
 pub use address::is_loopback;
 pub use cluster::{Cluster, ClusterId};
 pub use error::Error;
+pub use members::check_node;
 pub use options::{DEFAULT_BASE_PORT, DEFAULT_CAPACITY, InitOptions};
 pub use tls::{PeerTls, certificate_names, server_name};
 pub use token::Token;

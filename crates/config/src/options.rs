@@ -1,6 +1,6 @@
 //! The flags of `waypoint cluster init`, and the map that they describe.
 
-use waypoint_node::{ClusterMap, NodeEntry};
+use waypoint_node::{ClusterMap, Membership, NodeEntry};
 
 use crate::{Error, address};
 
@@ -45,6 +45,7 @@ impl InitOptions {
             host: host.clone(),
             peer_address: address::join(host, port),
             http_address: address::join(host, port + 1),
+            membership: Membership::Member,
         });
         Ok(ClusterMap::new(nodes.collect(), self.places, self.capacity))
     }

@@ -69,6 +69,8 @@ pub enum BlobKey {
     Module(ModuleHash),
     /// The newest cluster map that the node has seen.
     Map,
+    /// The nodes that it knows to have been removed.
+    Removed,
 }
 
 /// How much more a node's disk can take.
@@ -91,7 +93,7 @@ pub struct Stored {
     pub blobs: BTreeMap<BlobKey, Bytes>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoredGroup {
     pub term: u64,
     pub vote: Option<NodeId>,

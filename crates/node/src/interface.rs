@@ -37,6 +37,8 @@ pub enum Output {
     Job(Job),
     /// The node has a newer map.
     Map(Arc<ClusterMap>),
+    /// The node has been removed from the cluster, and is to stop for good.
+    Removed,
     Respond {
         id: RequestId,
         response: Response,
@@ -73,6 +75,9 @@ pub enum Request {
     PutProgram { manifest: Manifest, modules: Vec<Bytes> },
     /// `Map`, once the edit is committed, or `EditRefused`.
     EditMap(Edit),
+    /// `Map` or `EditRefused`, at once: it needs no quorum. The node's disk counts as lost from now
+    /// on, and a later map will show it. It should be repeated until then.
+    RemoveNode { node: NodeId, is_forced: bool },
     /// `Status`, at once.
     Status,
     /// `Status`, or `Unreachable`. While the peer is merely silent it is asked again.
@@ -160,6 +165,12 @@ pub enum StartError {
     /// The map does not list it.
     #[error("the cluster has no node {0}")]
     UnknownNode(NodeId),
+    /// The operator has removed it.
+    #[error(
+        "{0} has been removed from the cluster, and cannot come back: delete its data, and use \
+         `waypoint node add` to give this machine a new node"
+    )]
+    Removed(NodeId),
     /// What was stored for a group is not what a node writes.
     #[error("the stored replica of place {} cannot be used: {reason}", group.0)]
     DamagedGroup { group: GroupId, reason: String },

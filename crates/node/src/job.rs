@@ -11,7 +11,7 @@ use waypoint_place::{State, Step, Stepped};
 use crate::disk::GroupId;
 use crate::interface::RequestId;
 use crate::map::NodeId;
-use crate::packet::{Incarnation, Snapshot};
+use crate::packet::{Incarnation, Parcel, Snapshot};
 use crate::rejoin::Position;
 
 pub struct Job(pub(crate) Work);
@@ -22,13 +22,26 @@ pub enum Work {
     Step(GroupId, Box<Step>),
     Encode { group: GroupId, purpose: Purpose, position: Position, state: Box<State> },
     Decode { group: GroupId, origin: Origin, snapshot: Snapshot },
+    Pack { parcel: Box<Parcel>, state: Box<State> },
+    Unpack(Box<Parcel>),
     Link { hash: ProgramHash, modules: Vec<Module>, request: Option<RequestId> },
 }
 
 pub enum Done {
     Stepped(GroupId, Box<Stepped>),
-    Encoded { group: GroupId, purpose: Purpose, snapshot: Snapshot },
-    Decoded { group: GroupId, origin: Origin, decoded: Option<Box<Decoded>> },
+    Encoded {
+        group: GroupId,
+        purpose: Purpose,
+        snapshot: Snapshot,
+    },
+    Decoded {
+        group: GroupId,
+        origin: Origin,
+        decoded: Option<Box<Decoded>>,
+    },
+    Packed(Box<Parcel>),
+    /// With the state in its checkpoint, if it has one that can be read.
+    Unpacked(Box<Parcel>, Option<Box<State>>),
     Linked(Linked),
 }
 
@@ -76,6 +89,17 @@ impl Job {
                 });
                 Done::Decoded { group, origin, decoded }
             }
+            Work::Pack { mut parcel, state } => {
+                if let Some(checkpoint) = &mut parcel.stored.checkpoint {
+                    checkpoint.data = state.encode().into();
+                }
+                Done::Packed(parcel)
+            }
+            Work::Unpack(parcel) => {
+                let checkpoint = parcel.stored.checkpoint.as_ref();
+                let state = checkpoint.and_then(|it| State::decode(&it.data).ok());
+                Done::Unpacked(parcel, state.map(Box::new))
+            }
             Work::Link { hash, modules, request } => {
                 let program = Program::link(&modules).map(Arc::new);
                 Done::Linked(Linked { hash, modules, request, program })
@@ -96,6 +120,8 @@ impl fmt::Debug for Job {
             Work::Step(group, _) => write!(formatter, "Step({group:?})"),
             Work::Encode { group, .. } => write!(formatter, "Encode({group:?})"),
             Work::Decode { group, .. } => write!(formatter, "Decode({group:?})"),
+            Work::Pack { parcel, .. } => write!(formatter, "Pack({:?})", parcel.group),
+            Work::Unpack(parcel) => write!(formatter, "Unpack({:?})", parcel.group),
             Work::Link { hash, .. } => write!(formatter, "Link({hash:?})"),
         }
     }
@@ -107,6 +133,8 @@ impl fmt::Debug for JobDone {
             Done::Stepped(group, _) => write!(formatter, "Stepped({group:?})"),
             Done::Encoded { group, .. } => write!(formatter, "Encoded({group:?})"),
             Done::Decoded { group, .. } => write!(formatter, "Decoded({group:?})"),
+            Done::Packed(parcel) => write!(formatter, "Packed({:?})", parcel.group),
+            Done::Unpacked(parcel, _) => write!(formatter, "Unpacked({:?})", parcel.group),
             Done::Linked(linked) => write!(formatter, "Linked({:?})", linked.hash),
         }
     }

@@ -15,6 +15,7 @@
 //! | `code` | which programs the node holds, and how it gets those that it lacks |
 //! | `router` | which node leads each place |
 //! | `steward` | how what the cluster map calls for gets done: retirements, a census |
+//! | `map` | which node sits in which group's seats, and which seat changes hands next |
 //! | `requests` | how clients' commands outlast failovers |
 //!
 //! Raft is never ticked. An idle group has no timer and sends nothing: it is woken by a message, or
@@ -47,7 +48,8 @@ pub use interface::{
 pub use job::{Job, JobDone};
 pub use map::{Access, AccessEdit, AccessError, Grant, Owner, TokenHash};
 pub use map::{
-    Census, ClusterMap, Edit, EditError, Handover, KEEPER, NodeEntry, NodeId, PlaceEntry,
+    Arrival, Census, ClusterMap, Edit, EditError, Handover, KEEPER, Membership, NodeEntry, NodeId,
+    PlaceEntry, Seating,
 };
 pub use node::Node;
 pub use packet::{Lane, MalformedPacket, Packet};

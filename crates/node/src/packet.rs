@@ -5,9 +5,9 @@ use serde::{Deserialize, Serialize};
 use waypoint_machine::{Manifest, ModuleHash, ProgramHash};
 use waypoint_place::{Body, Command, Message, PlaceId, Reply};
 
-use crate::disk::{Entry, GroupId};
+use crate::disk::{Entry, GroupId, StoredGroup};
 use crate::interface::{RequestId, Status};
-use crate::map::NodeId;
+use crate::map::{NodeId, Report};
 use crate::rejoin::{Answer, Position};
 
 /// The first byte of an encoded packet.
@@ -38,6 +38,8 @@ pub struct Packet {
     pub(crate) envelope: Option<Envelope>,
     /// The version of the sender's cluster map.
     pub(crate) map_version: u64,
+    /// Nodes that have been removed, though that map does not say so yet.
+    pub(crate) removed: Vec<NodeId>,
     pub(crate) items: Vec<Item>,
 }
 
@@ -70,14 +72,14 @@ pub enum Item {
         term: u64,
         message: RaftMessage,
     },
-    /// From replicas that are rejoining.
+    /// From replicas that are rejoining, each with its epoch.
     Question {
         nonce: Incarnation,
-        groups: Vec<GroupId>,
+        groups: Vec<(GroupId, u64)>,
     },
     Answers {
         nonce: Incarnation,
-        answers: Vec<(GroupId, Answer)>,
+        answers: Vec<(GroupId, u64, Answer)>,
     },
 
     /// The sender leads `message.from` in this term.
@@ -110,6 +112,17 @@ pub enum Item {
 
     WantMap,
     Map(Bytes),
+
+    /// From a seat's new occupant to its old.
+    WantReplica {
+        group: GroupId,
+        epoch: u64,
+    },
+    Replica(Box<Parcel>),
+    WantReport,
+    Report(Report),
+    /// The only answer that a removed node gets.
+    Removed,
 
     WantStatus(Call),
     Status(Call, Box<Status>),
@@ -157,6 +170,15 @@ pub enum RaftMessage {
 pub struct Snapshot {
     pub position: Position,
     pub data: Bytes,
+    pub programs: Vec<ProgramHash>,
+}
+
+/// All that a replica had stored when it gave up its seat.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Parcel {
+    pub group: GroupId,
+    pub epoch: u64,
+    pub stored: StoredGroup,
     pub programs: Vec<ProgramHash>,
 }
 
@@ -208,7 +230,7 @@ impl Item {
         match self {
             // Whatever their size, for one that overtook another would be turned down.
             Item::Raft { message: RaftMessage::Append { .. }, .. } => Lane::Normal,
-            Item::Raft { message: RaftMessage::Snapshot(_), .. } => Lane::Bulk,
+            Item::Raft { message: RaftMessage::Snapshot(_), .. } | Item::Replica(_) => Lane::Bulk,
             Item::Place { message, .. } => match message.body {
                 Body::Offer { .. } | Body::Probe { .. } => by_size(message.cargo_bytes()),
                 Body::Want { .. } | Body::Verdict { .. } => Lane::Control,

@@ -27,6 +27,8 @@ pub struct Peers {
     incarnation: Incarnation,
     settings: Settings,
     map_version: u64,
+    /// Removals that the map does not show yet.
+    removed: Vec<NodeId>,
     room: Room,
     neighbours: BTreeMap<NodeId, Neighbour>,
     next_tick: Moment,
@@ -80,6 +82,7 @@ impl Peers {
             incarnation,
             settings,
             map_version: 0,
+            removed: Vec::new(),
             room: Room::Plenty,
             neighbours,
             next_tick,
@@ -88,8 +91,8 @@ impl Peers {
         }
     }
 
-    pub fn adopt(&mut self, map_version: u64, neighbours: &BTreeSet<NodeId>) {
-        self.map_version = map_version;
+    pub fn adopt(&mut self, map_version: u64, removed: Vec<NodeId>, neighbours: &BTreeSet<NodeId>) {
+        (self.map_version, self.removed) = (map_version, removed);
         self.neighbours.retain(|id, _| neighbours.contains(id));
         for id in neighbours {
             self.neighbours.entry(*id).or_default();
@@ -297,6 +300,7 @@ impl Peers {
                 appends_seen: neighbour.window.seen,
             }
         });
-        Output::Send { to, lane, packet: Packet { envelope, map_version: self.map_version, items } }
+        let (map_version, removed) = (self.map_version, self.removed.clone());
+        Output::Send { to, lane, packet: Packet { envelope, map_version, removed, items } }
     }
 }

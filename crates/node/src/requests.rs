@@ -54,7 +54,8 @@ impl Requests {
     }
 
     pub fn handle_peer_status(&mut self, shared: &mut Shared, id: RequestId, node: NodeId) {
-        match shared.map.node(node).is_some() && self.pending.len() < shared.settings.requests_max {
+        let is_member = shared.map.node(node).is_some() && !shared.removed.contains(&node);
+        match is_member && self.pending.len() < shared.settings.requests_max {
             true => self.start(shared, id, Target::Node(node), None),
             false => shared.respond(id, Response::Unreachable),
         }

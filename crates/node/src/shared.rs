@@ -10,7 +10,7 @@ use crate::code::Code;
 use crate::disk::{GroupId, Room, WriteNumber};
 use crate::interface::{Counters, Now, Output, RequestId, Response};
 use crate::job::{Job, Work};
-use crate::map::{ClusterMap, NodeId};
+use crate::map::{ClusterMap, KEEPER, NodeId};
 use crate::packet::Item;
 use crate::peers::Peers;
 use crate::router::Router;
@@ -23,6 +23,12 @@ pub struct Shared {
     pub me: NodeId,
     pub settings: Settings,
     pub map: Arc<ClusterMap>,
+    /// It only grows, and is ahead of the map: a removal must not wait for the keeper, which may
+    /// itself be waiting for the removed node.
+    pub removed: BTreeSet<NodeId>,
+    /// If so its replicas fall silent, and a new one is founded.
+    pub is_keeper_lost: bool,
+    pub needs_arranging: bool,
     pub directory: Arc<Directory>,
     pub now: Now,
     pub random: Random,
@@ -78,7 +84,12 @@ impl Shared {
         self.directory = Arc::new(map.directory());
         self.has_steward_work = Steward::has_work(&map);
         self.router.adopt(&map);
-        self.peers.adopt(map.version, &map.neighbours_of(self.me));
+        let shown = map.removed();
+        self.removed.extend(&shown);
+        let news: Vec<NodeId> = self.removed.difference(&shown).copied().collect();
+        self.is_keeper_lost = map.is_beyond_repair(KEEPER, &self.removed);
+        self.needs_arranging = !news.is_empty() || map.needs_arranging();
+        self.peers.adopt(map.version, news, &(&map.neighbours_of(self.me) - &self.removed));
         self.map = map;
     }
 

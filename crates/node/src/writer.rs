@@ -63,6 +63,13 @@ impl Writer {
         }
     }
 
+    /// A later replica of the group would take them for its own.
+    pub fn purge_persisted(&mut self, id: GroupId) {
+        for held in self.held.values_mut() {
+            held.retain(|held| !matches!(held, Held::Persisted { group, .. } if *group == id));
+        }
+    }
+
     pub fn flush(&mut self) -> Option<Output> {
         if self.open.is_empty() {
             return None;

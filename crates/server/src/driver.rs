@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use foldhash::HashMap;
-use tokio::sync::{oneshot, watch};
+use tokio::sync::{Notify, oneshot, watch};
 use waypoint_node::{ClusterMap, Job, Node, Now, Output, RequestId, Response};
 
 use crate::clock::Clock;
@@ -54,6 +54,8 @@ pub struct Driver {
     pub transport: Arc<Transport>,
     pub workers: Workers,
     pub maps: watch::Sender<Arc<ClusterMap>>,
+    /// Told when the node learns that it has been removed.
+    pub removed: Arc<Notify>,
     pub responders: HashMap<RequestId, oneshot::Sender<Response>>,
 }
 
@@ -115,6 +117,7 @@ impl Driver {
                 Output::Send { to, lane, packet } => self.transport.send(to, lane, packet),
                 Output::Store { number, writes } => self.log.store(number, writes),
                 Output::Map(map) => self.adopt(map),
+                Output::Removed => self.removed.notify_one(),
                 Output::Job(job) => self.workers.run(job, Arc::clone(&self.inbox)),
                 Output::Respond { id, response } => {
                     if let Some(responder) = self.responders.remove(&id) {

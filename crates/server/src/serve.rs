@@ -68,7 +68,9 @@ async fn run(
         NodeHandle::new(id, map, Arc::clone(&inbox), Arc::clone(&meters), Arc::clone(&transport));
     let api = Api::bind(cluster, id)?;
 
+    let removed = Arc::new(tokio::sync::Notify::new());
     let driver = Driver {
+        removed: Arc::clone(&removed),
         maps,
         node,
         clock,
@@ -82,12 +84,15 @@ async fn run(
     tracing::info!("{id} is serving");
 
     let api = tokio::spawn(api.serve(handle));
-    stop.wait().await;
+    let outcome = tokio::select! {
+        () = stop.wait() => Ok(()),
+        () = removed.notified() => Err(StartError::Removed(id).into()),
+    };
     api.abort();
     inbox.push(Input::Stop);
     let _ = thread.join();
     tracing::info!("{id} has stopped");
-    Ok(())
+    outcome
 }
 
 /// A replica may forget everything, for it asks its peers before it takes part again. But it must not

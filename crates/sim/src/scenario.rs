@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use waypoint_node::{ClusterMap, NodeEntry, Settings};
+use waypoint_node::{ClusterMap, Membership, NodeEntry, Settings};
 use waypoint_place::PlaceId;
 
 use crate::faults::{self, Fault};
@@ -139,6 +139,7 @@ fn draw_map(random: &mut Random) -> ClusterMap {
         host: format!("host-{number}"),
         peer_address: String::new(),
         http_address: String::new(),
+        membership: Membership::Member,
     };
     let nodes = (0..random.pick(&[1, 2, 3, 3, 3, 3, 3, 3, 4, 4, 5, 5, 7])).map(node).collect();
     let places = random.pick(&[1, 2, 2, 3, 3, 4, 5, 8]);

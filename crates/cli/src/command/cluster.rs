@@ -7,7 +7,7 @@ use std::time::Duration;
 use waypoint_client::api::NodeStatus;
 use waypoint_config::{DEFAULT_BASE_PORT, DEFAULT_CAPACITY, InitOptions};
 use waypoint_local::Detached;
-use waypoint_node::ClusterMap;
+use waypoint_node::{ClusterMap, Membership};
 
 use crate::connection;
 use crate::error::Error;
@@ -160,11 +160,12 @@ fn local_nodes(map: &ClusterMap) -> Result<Vec<String>, Error> {
         )));
     }
     let local = map.nodes.iter().filter(|node| here.contains(&node.host.as_str()));
+    let local = local.filter(|node| node.membership != Membership::Removed);
     Ok(local.map(|node| node.name.clone()).collect())
 }
 
 /// Only a machine's own addresses can be bound.
-fn is_this_machine(host: &str) -> bool {
+pub fn is_this_machine(host: &str) -> bool {
     let addresses = (host, 0).to_socket_addrs();
     addresses.is_ok_and(|mut addresses| addresses.any(|address| UdpSocket::bind(address).is_ok()))
 }

@@ -6,6 +6,7 @@ mod cluster;
 mod forget;
 mod launch;
 mod night;
+mod node;
 mod place;
 mod results;
 mod run;
@@ -41,7 +42,10 @@ pub enum Command {
     Serve(serve::Serve),
     /// Show the nodes, and what each place holds
     Status(status::Status),
-    /// Change a place
+    /// Add or remove a node
+    #[command(subcommand)]
+    Node(node::Node),
+    /// Add or change a place
     #[command(subcommand)]
     Place(place::Place),
     /// Create, list and revoke owners' tokens
@@ -64,6 +68,7 @@ impl Command {
             Command::Cluster(cluster) => cluster.run(),
             Command::Serve(serve) => serve.run(),
             Command::Status(status) => status.run(named),
+            Command::Node(node) => node.run(named),
             Command::Place(place) => place.run(named),
             Command::Token(token) => token.run(named),
             Command::Night(night) => night.run(named),

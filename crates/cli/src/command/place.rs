@@ -5,6 +5,11 @@ use crate::error::Error;
 
 #[derive(clap::Subcommand)]
 pub enum Place {
+    /// Add a place, with the tables that the others have, and wait until it serves
+    Add {
+        /// Its name, which no place has had before
+        place: String,
+    },
     /// Change a place's settings, with effect before this returns
     Set {
         /// The place's name
@@ -29,6 +34,7 @@ pub enum Place {
 impl Place {
     pub fn run(self, named: &ClusterOption) -> Result<(), Error> {
         named.with_client(async |client| match self {
+            Place::Add { place } => Ok(client.add_place(&place).await?),
             Place::Set { place, capacity } => Ok(client.set_capacity(&place, capacity).await?),
             Place::Retire { place, drop_tables } => Ok(client.retire(&place, drop_tables).await?),
         })

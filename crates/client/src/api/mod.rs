@@ -3,6 +3,7 @@
 
 mod json;
 mod launch;
+mod members;
 mod outcome;
 mod problem;
 mod retire;
@@ -12,6 +13,7 @@ mod token;
 
 pub use json::Json;
 pub use launch::{Launch, Launches, Limits, Upload, Uploaded, Verdict};
+pub use members::{Removal, Remove};
 pub use outcome::{
     Cursor, Ending, Fault, Frame, Outcome, Page, Progress, Read, Report, State, Until,
 };

@@ -1,7 +1,7 @@
 //! A cluster in numbers. `None` stands for what could not be reached.
 
 use serde::{Deserialize, Serialize};
-use waypoint_node::{ClusterMap, Counters, LedPlace, PlaceEntry};
+use waypoint_node::{ClusterMap, Counters, LedPlace, Membership, PlaceEntry};
 use waypoint_place::{Standing, Summary};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -89,6 +89,9 @@ impl Status {
                 {
                     *leader = Some((&node.name, led));
                 }
+            }
+            if node.membership == Membership::Removed {
+                continue;
             }
             let recovering = view.map(|view| view.recovering);
             nodes.push(NodeStatus { name: node.name.clone(), up: view.is_some(), recovering });

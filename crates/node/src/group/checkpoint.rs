@@ -106,9 +106,9 @@ impl Group {
     pub fn handle_checkpoint_encoded(&mut self, shared: &mut Shared, snapshot: Snapshot) {
         let Snapshot { position, data, programs } = snapshot;
         let checkpoints = &mut self.checkpoints;
-        checkpoints.is_encoding = false;
-        // A snapshot from the leader may have overtaken it.
-        if position.index > checkpoints.index {
+        let was_awaited = std::mem::take(&mut checkpoints.is_encoding);
+        // A snapshot from the leader may have overtaken it, or an earlier replica here begun it.
+        if was_awaited && (checkpoints.index + 1..=self.applied.index).contains(&position.index) {
             (checkpoints.index, checkpoints.bytes) = (position.index, data.len());
             checkpoints.programs = programs.into_iter().collect();
             let (group, index, term) = (self.id, position.index, position.term);

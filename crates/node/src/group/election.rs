@@ -69,7 +69,9 @@ impl Group {
     /// The living replicas stand in the order of the map, so that they seldom split the vote.
     fn first_stand_at(&self, shared: &mut Shared) -> Moment {
         let before_me = self.replicas.iter().take_while(|node| **node != shared.me);
-        let rank = before_me.filter(|node| shared.peers.is_alive(**node)).count() as u32;
+        let newcomer = self.seating.arrival.map(|arrival| arrival.node);
+        let may_stand = |node: &&NodeId| shared.peers.is_alive(**node) && Some(**node) != newcomer;
+        let rank = before_me.filter(may_stand).count() as u32;
         let patience = if self.raw.raft.term == 0 { FIRST_ELECTION_PATIENCE } else { 1 };
         let stagger = shared.settings.election_stagger * rank * patience;
         shared.now.moment + stagger + shared.random.jitter(stagger / 4)

@@ -25,8 +25,8 @@ impl Log {
         Log { initial, base, entries: VecDeque::new(), bytes: 0 }
     }
 
-    pub fn members(&self) -> &ConfState {
-        &self.initial.conf_state
+    pub fn entries_after(&self, index: u64) -> Vec<Entry> {
+        self.entries.iter().filter(|entry| entry.index > index).cloned().collect()
     }
 
     pub fn base(&self) -> Position {

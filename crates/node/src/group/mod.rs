@@ -11,6 +11,7 @@ mod log;
 mod ready;
 mod receive;
 mod replicate;
+mod seats;
 mod snapshot;
 mod wire;
 
@@ -26,9 +27,9 @@ use self::election::Election;
 use self::lead::Tenure;
 use self::log::Log;
 use self::replicate::Follower;
-use crate::disk::{GroupId, StoredGroup, Write, WriteNumber};
+use crate::disk::{GroupId, StoredGroup, WriteNumber};
 use crate::job::Decoded;
-use crate::map::NodeId;
+use crate::map::{NodeId, Seating};
 use crate::rejoin::{Position, Rejoin};
 use crate::shared::{Shared, Totals};
 
@@ -38,6 +39,9 @@ const APPLY_BYTES_MAX: u64 = 4 << 20;
 pub struct Group {
     id: GroupId,
     replicas: Vec<NodeId>,
+    seating: Seating,
+    /// Those of them whose answers it needs in order to rejoin.
+    witnesses: Vec<NodeId>,
     raw: RawNode<Log>,
     place: Place,
     /// Of the last entry in the place's committed state.
@@ -71,19 +75,29 @@ pub struct Group {
 }
 
 impl Group {
+    /// The state in what was stored. The error says what is wrong with it.
+    pub fn stored_state(
+        shared: &Shared,
+        id: GroupId,
+        stored: &StoredGroup,
+    ) -> Result<State, String> {
+        let (map, place) = (&shared.map, id.place());
+        match &stored.checkpoint {
+            Some(checkpoint) => State::decode(&checkpoint.data).map_err(|error| error.to_string()),
+            None => Ok(State::new(place, map.initial_capacity, &map.first_tables(place))),
+        }
+    }
+
     /// The error says what is wrong with what was stored.
-    pub fn recover(shared: &mut Shared, id: GroupId, stored: StoredGroup) -> Result<Group, String> {
+    pub fn recover(
+        shared: &Shared,
+        id: GroupId,
+        stored: &StoredGroup,
+        state: State,
+    ) -> Result<Group, String> {
         let replicas = shared.map.replicas(id.place()).to_vec();
-        let (state, base) = match &stored.checkpoint {
-            Some(checkpoint) => (
-                State::decode(&checkpoint.data).map_err(|error| error.to_string())?,
-                Position { term: checkpoint.term, index: checkpoint.index },
-            ),
-            None => {
-                let (capacity, tables) = (shared.map.initial_capacity, &shared.map.initial_tables);
-                (State::new(id.place(), capacity, tables), Position::default())
-            }
-        };
+        let base = stored.checkpoint.as_ref().map(|it| Position { term: it.term, index: it.index });
+        let base = base.unwrap_or_default();
         if !wire::can_follow(base, &stored.entries, stored.term) {
             return Err("its entries do not follow from its checkpoint and its term".to_owned());
         }
@@ -93,15 +107,18 @@ impl Group {
         if let Some(hash) = checkpoints.programs().find(|hash| !shared.code.has(*hash)) {
             return Err(format!("the program {hash} is missing"));
         }
-        let raw = start_raft(shared, &replicas, base, &stored)?;
+        let raw = start_raft(shared, &replicas, base, stored)?;
         let peers = || replicas.iter().copied().filter(|node| *node != shared.me);
+        let witnesses = seats::witnesses(shared, id);
         Ok(Group {
             id,
             written_vote: (raw.raft.term, raw.raft.vote),
             raw,
             place: Place::new(state),
             applied: base,
-            rejoin: Rejoin::new(peers()),
+            rejoin: Rejoin::new(witnesses.iter().copied()),
+            witnesses,
+            seating: shared.map.seating(id.place()),
             election: Election::default(),
             followers: peers().map(Follower::new).collect(),
             tenure: None,
@@ -140,7 +157,7 @@ impl Group {
         [election, transfer, followers, checkpoint, more, place].into_iter().flatten().min()
     }
 
-    /// Gives back all that it holds of its node's, and has the disk forget it.
+    /// Gives back all that it holds of its node's.
     pub fn dissolve(mut self: Box<Self>, shared: &mut Shared) {
         for node in self.replicas.clone() {
             self.end_snapshot(shared, node);
@@ -148,7 +165,7 @@ impl Group {
         self.release_transfer(shared);
         shared.led.remove(&self.id);
         shared.totals.replace_share(self.share, Totals::default());
-        shared.writer.write(Write::DropGroup { group: self.id });
+        shared.writer.purge_persisted(self.id);
     }
 
     fn update_share(&mut self, shared: &mut Shared) {

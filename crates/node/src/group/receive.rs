@@ -6,7 +6,7 @@ use waypoint_place::Place;
 
 use super::{Group, wire};
 use crate::disk::Entry;
-use crate::map::NodeId;
+use crate::map::{KEEPER, NodeId};
 use crate::packet::{Item, RaftMessage};
 use crate::rejoin::Answer;
 use crate::shared::Shared;
@@ -20,7 +20,7 @@ impl Group {
         term: u64,
         message: RaftMessage,
     ) {
-        let is_from_peer = from != shared.me && self.has_replica_at(from);
+        let is_from_peer = self.listens_to(shared, from);
         if !is_from_peer || !self.rejoin.may_acknowledge() || !self.is_possible(term, &message) {
             return;
         }
@@ -41,6 +41,12 @@ impl Group {
             }
             _ => self.step(from, term, message),
         }
+    }
+
+    pub(super) fn listens_to(&self, shared: &Shared, node: NodeId) -> bool {
+        let is_silenced = self.id.place() == KEEPER && shared.is_keeper_lost;
+        let is_peer = node != shared.me && self.has_replica_at(node);
+        is_peer && !is_silenced && !shared.removed.contains(&node)
     }
 
     /// Raft panics at some things that no working peer says.
@@ -89,7 +95,7 @@ impl Group {
             message
                 .mut_snapshot()
                 .mut_metadata()
-                .set_conf_state(self.raw.store().members().clone());
+                .set_conf_state(self.raw.raft.prs().conf().to_conf_state());
         }
         // It fails only for a message that it has no use for.
         let _ = self.raw.step(message);

@@ -126,6 +126,7 @@ impl Group {
         self.is_decoding = false;
         let Some(decoded) = decoded else { return };
         if origin.incarnation != shared.peers.incarnation_of(origin.node)
+            || !self.listens_to(shared, origin.node)
             || !decoded.programs.iter().all(|hash| shared.code.has(*hash))
         {
             return;

@@ -1,9 +1,11 @@
 //! The changes that can be made to the map. Making one twice is the same as making it once.
 
-use serde::{Deserialize, Serialize};
-use waypoint_place::{PlaceId, Standing};
+use std::collections::BTreeSet;
 
-use super::{ClusterMap, Handover, PlaceEntry};
+use serde::{Deserialize, Serialize};
+use waypoint_place::{Listing, Name, PlaceId, Standing};
+
+use super::{ClusterMap, Handover, Membership, NodeEntry, NodeId, PlaceEntry, Seating, Survey};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Edit {
@@ -17,8 +19,16 @@ pub enum Edit {
     },
     /// The steward then holds a census.
     DeclareLost(PlaceId),
+    /// Its name must be that of the next id. The steward then gives it its share of the seats.
+    AddNode(NodeEntry),
+    /// The steward hands its seats on, and then removes it.
+    DrainNode(NodeId),
+    AddPlace(String),
+    /// For places that are added later. Those that exist must be told.
+    AddTable(Name),
 
     // The steward's own.
+    Arrange(Survey),
     BeginHandover(PlaceId),
     AbandonHandover {
         attempt: u64,
@@ -41,6 +51,16 @@ pub enum EditError {
     LastPlace,
     #[error("the place has been retired, so there is nothing to lose")]
     AlreadyRetired,
+    #[error("the cluster has no such node")]
+    UnknownNode,
+    #[error("too few nodes would remain: {remaining}, and {needed} are needed; add one first")]
+    TooFewNodes { remaining: usize, needed: usize },
+    #[error("another node has that name or address")]
+    NodeTaken,
+    #[error("a place of that name has been retired or lost, and names are not used again")]
+    NameUsed,
+    #[error("a census of lost agents is under way; try again when it has ended")]
+    CensusUnderWay,
 }
 
 impl ClusterMap {
@@ -53,6 +73,11 @@ impl ClusterMap {
             Edit::Access(ref edit) => next.access.edit(edit)?,
             Edit::Retire { place, drops_tables } => next.retire(place, drops_tables)?,
             Edit::DeclareLost(place) => next.declare_lost(place)?,
+            Edit::AddNode(ref node) => next.add_node(node)?,
+            Edit::DrainNode(node) => next.drain_node(node)?,
+            Edit::AddPlace(ref name) => next.add_place(name)?,
+            Edit::AddTable(ref name) => next.add_table(name),
+            Edit::Arrange(ref survey) => next.arrange(survey),
             Edit::BeginHandover(place) => next.begin_handover(place)?,
             Edit::AbandonHandover { attempt } if is_current(attempt) => next.handover = None,
             Edit::FinishHandover { attempt } if is_current(attempt) => next.finish_handover(),
@@ -62,6 +87,71 @@ impl ClusterMap {
             Edit::Nothing | Edit::AbandonHandover { .. } | Edit::FinishHandover { .. } => {}
         }
         Ok((next != *self).then(|| ClusterMap { version: self.version + 1, ..next }))
+    }
+
+    /// Enough nodes must remain to fill every seat, or if it is forced, a majority of them.
+    pub fn check_removal(
+        &self,
+        node: NodeId,
+        removed: &BTreeSet<NodeId>,
+        is_forced: bool,
+    ) -> Result<(), EditError> {
+        self.node(node).ok_or(EditError::UnknownNode)?;
+        let stays = |it: &NodeId| self.membership(*it).stays() && !removed.contains(it);
+        let remaining = self.node_ids().filter(stays).filter(|it| *it != node).count();
+        let seats = self.groups().map(|place| self.replicas(place).len()).max().unwrap_or(1);
+        let needed = if is_forced { seats / 2 + 1 } else { seats };
+        match stays(&node) && remaining < needed {
+            true => Err(EditError::TooFewNodes { remaining, needed }),
+            false => Ok(()),
+        }
+    }
+
+    fn add_node(&mut self, node: &NodeEntry) -> Result<(), EditError> {
+        let is_at_its_address = |other: &&NodeEntry| {
+            other.membership != Membership::Removed && other.peer_address == node.peer_address
+        };
+        match self.nodes.iter().find(is_at_its_address) {
+            Some(other) if other.name == node.name => {}
+            None if node.name == NodeId(self.nodes.len() as u32).to_string() => {
+                self.nodes.push(NodeEntry { membership: Membership::Joining, ..node.clone() });
+            }
+            _ => return Err(EditError::NodeTaken),
+        }
+        Ok(())
+    }
+
+    fn drain_node(&mut self, node: NodeId) -> Result<(), EditError> {
+        self.check_removal(node, &BTreeSet::new(), false)?;
+        if self.membership(node).stays() {
+            self.nodes[node.0 as usize].membership = Membership::Leaving;
+        }
+        Ok(())
+    }
+
+    fn add_place(&mut self, name: &str) -> Result<(), EditError> {
+        if let Some(place) = self.places.iter().find(|place| place.listing.name == name) {
+            let is_open = place.listing.standing == Standing::Open;
+            return is_open.then_some(()).ok_or(EditError::NameUsed);
+        }
+        if self.census.is_some() {
+            return Err(EditError::CensusUnderWay);
+        }
+        let seating = Seating { epoch: self.version + 1, ..Seating::default() };
+        self.seatings.insert(self.places.len() as u32, seating);
+        self.places.push(PlaceEntry {
+            listing: Listing { name: name.to_owned(), standing: Standing::Open },
+            replicas: self.choose_replicas(),
+            drops_tables: false,
+            added_tables: self.added_tables.len(),
+        });
+        Ok(())
+    }
+
+    fn add_table(&mut self, name: &Name) {
+        if !self.initial_tables.contains(name) && !self.added_tables.contains(name) {
+            self.added_tables.push(name.clone());
+        }
     }
 
     fn entry_mut(&mut self, place: PlaceId) -> Result<&mut PlaceEntry, EditError> {
@@ -145,6 +235,7 @@ impl ClusterMap {
             let entry = &mut self.places[each.0 as usize];
             entry.listing.standing = new_standing(entry.listing.standing);
             entry.replicas.clear();
+            self.seatings.remove(&each.0);
         }
         affected
     }

@@ -1,9 +1,11 @@
 //! The cluster map: which nodes there are, and which of them hold each place's replicas.
 
 mod access;
+mod arrange;
 mod edit;
+mod seats;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use bytes::Bytes;
@@ -11,7 +13,9 @@ use serde::{Deserialize, Serialize};
 use waypoint_place::{Directory, Listing, Name, PlaceId, Standing};
 
 pub use access::{Access, AccessEdit, AccessError, Grant, Owner, TokenHash};
+pub use arrange::{Report, Survey};
 pub use edit::{Edit, EditError};
+pub use seats::{Arrival, Seating};
 
 const REPLICAS_MAX: usize = 3;
 
@@ -42,6 +46,12 @@ pub struct ClusterMap {
     pub keepers: Vec<NodeId>,
     pub handover: Option<Handover>,
     pub census: Option<Census>,
+    /// Those created since, in order, so that a new place can begin with them.
+    #[serde(default)]
+    pub added_tables: Vec<Name>,
+    /// By the number of the place, for groups that are not as they were first dealt.
+    #[serde(default)]
+    pub seatings: BTreeMap<u32, Seating>,
 }
 
 /// A retiring place that is empty, and is handing over to its successor.
@@ -68,6 +78,26 @@ pub struct NodeEntry {
     pub peer_address: String,
     /// `host:port`.
     pub http_address: String,
+    #[serde(default)]
+    pub membership: Membership,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Membership {
+    #[default]
+    Member,
+    /// It is still taking its share of the seats.
+    Joining,
+    /// It is handing its seats on, and is removed once it has none.
+    Leaving,
+    /// For good. No node listens to it.
+    Removed,
+}
+
+impl Membership {
+    pub fn stays(self) -> bool {
+        matches!(self, Membership::Member | Membership::Joining)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -77,6 +107,9 @@ pub struct PlaceEntry {
     pub replicas: Vec<NodeId>,
     /// Whether it may retire with rows in its tables.
     pub drops_tables: bool,
+    /// How many of [`ClusterMap::added_tables`] it began with.
+    #[serde(default)]
+    pub added_tables: usize,
 }
 
 impl ClusterMap {
@@ -86,6 +119,7 @@ impl ClusterMap {
             listing: Listing { name: format!("depot-{number}"), standing: Standing::Open },
             replicas: deal_replicas(&nodes, number as usize),
             drops_tables: false,
+            added_tables: 0,
         };
         let places: Vec<PlaceEntry> = (0..places).map(place).collect();
         let initial_tables = vec!["inventory".into(), "manifests".into()];
@@ -102,6 +136,8 @@ impl ClusterMap {
             keepers,
             handover,
             census,
+            added_tables: Vec::new(),
+            seatings: BTreeMap::new(),
         }
     }
 
@@ -144,6 +180,21 @@ impl ClusterMap {
 
     pub fn node(&self, id: NodeId) -> Option<&NodeEntry> {
         self.nodes.get(id.0 as usize)
+    }
+
+    /// One that is not in the map is as good as removed.
+    pub fn membership(&self, id: NodeId) -> Membership {
+        self.node(id).map_or(Membership::Removed, |node| node.membership)
+    }
+
+    pub fn removed(&self) -> BTreeSet<NodeId> {
+        self.node_ids().filter(|node| self.membership(*node) == Membership::Removed).collect()
+    }
+
+    /// Those that a replica of the place has before its first entry.
+    pub fn first_tables(&self, place: PlaceId) -> Vec<Name> {
+        let added = self.places.get(place.0 as usize).map_or(0, |place| place.added_tables);
+        self.initial_tables.iter().chain(self.added_tables.iter().take(added)).cloned().collect()
     }
 
     pub fn node_ids(&self) -> impl Iterator<Item = NodeId> + use<> {

@@ -44,7 +44,8 @@ impl Node {
             self.timers.next_deadline(),
             self.requests.next_deadline(),
             self.steward_deadline(),
-            (!self.recovering.is_empty()).then_some(self.ask_at),
+            self.survey_deadline(),
+            self.has_questions().then_some(self.ask_at),
             shared.peers.next_deadline(),
             shared.router.next_deadline(now),
             shared.next_fetch_retry(),
@@ -52,6 +53,11 @@ impl Node {
             shared.retained.front().map(|oldest| oldest.since + shared.settings.retained_age_max),
         ];
         deadlines.into_iter().flatten().min()
+    }
+
+    fn has_questions(&self) -> bool {
+        let is_alone = self.groups.is_empty() && self.shared.map.nodes.len() > 1;
+        !self.recovering.is_empty() || !self.moves.awaited.is_empty() || is_alone
     }
 
     fn fire_timers(&mut self) {
@@ -62,11 +68,13 @@ impl Node {
         while let Some(group) = self.timers.pop_due(now) {
             self.dirty.push(group);
         }
-        if !self.recovering.is_empty() && self.ask_at <= now {
+        if self.has_questions() && self.ask_at <= now {
             self.ask_at = now + self.shared.settings.ask_again_after;
             let peers = &self.shared.peers;
             let living: Vec<NodeId> = peers.neighbours().filter(|it| peers.is_alive(*it)).collect();
             living.into_iter().for_each(|peer| self.ask(peer));
+            self.ask_for_replicas();
+            self.call_on_next_node();
         }
         self.requests.advance(&mut self.shared);
         self.shared.retry_fetches();
@@ -139,7 +147,9 @@ impl Node {
     fn free_code(&mut self) {
         if self.shared.next_sweep().is_some_and(|due| due <= self.shared.now.moment) {
             let of_groups = self.groups.values().flat_map(|group| group.programs());
-            self.shared.sweep_code(&of_groups.chain(self.requests.programs()).collect());
+            self.shared.sweep_code(
+                &of_groups.chain(self.moves.programs()).chain(self.requests.programs()).collect(),
+            );
         }
     }
 }

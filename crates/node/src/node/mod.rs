@@ -1,6 +1,8 @@
 //! The node as its host sees it: starting, and the inputs other than packets.
 
 mod advance;
+mod members;
+mod moves;
 mod receive;
 mod remap;
 
@@ -9,6 +11,8 @@ use std::sync::Arc;
 
 use waypoint_place::{Moment, PlaceId, State};
 
+use self::members::Members;
+use self::moves::Moves;
 use self::receive::Question;
 use self::remap::Chores;
 use crate::code::Code;
@@ -31,6 +35,8 @@ pub struct Node {
     shared: Shared,
     requests: Requests,
     chores: Chores,
+    members: Members,
+    moves: Moves,
     /// Groups that have had an input since they were last tended.
     dirty: Line,
     timers: Timers<GroupId>,
@@ -49,43 +55,54 @@ impl Node {
         settings: Settings,
         id: NodeId,
         map: impl Into<Arc<ClusterMap>>,
-        mut stored: Stored,
+        stored: Stored,
         seed: [u8; 32],
         now: Now,
     ) -> Result<Node, StartError> {
         let given: Arc<ClusterMap> = map.into();
         let seen = stored.blobs.get(&BlobKey::Map).and_then(|bytes| ClusterMap::decode(bytes));
-        let map = seen.filter(|seen| seen.version > given.version).map_or(given, Arc::new);
+        let needs_storing = seen.is_none() && given.version > 1;
+        // The stored replicas are those of the stored map, so a newer one is taken as news.
+        let map = seen.map_or(given.clone(), Arc::new);
         map.node(id).ok_or(StartError::UnknownNode(id))?;
-        let places: Vec<PlaceId> = map.groups_at(id).collect();
         let mut shared = share(settings, id, map.clone(), seed, now);
+        let removed = stored.blobs.get(&BlobKey::Removed);
+        shared.removed = removed.and_then(|it| postcard::from_bytes(it).ok()).unwrap_or_default();
         shared.adopt(map.clone());
+        if shared.removed.contains(&id) || given.removed().contains(&id) {
+            return Err(StartError::Removed(id));
+        }
+        if needs_storing {
+            shared.writer.write(Write::PutBlob { key: BlobKey::Map, data: map.encode() });
+        }
         shared.outputs.push_back(Output::Map(map));
         shared.code = Code::recover(stored.blobs, now.moment, &mut shared.writer);
-        let (mut groups, mut dirty) = (BTreeMap::new(), Line::default());
-        for group in places.into_iter().map(GroupId::from) {
-            let stored = stored.groups.remove(&group).unwrap_or_default();
-            let recovered = Group::recover(&mut shared, group, stored)
-                .map_err(|reason| StartError::DamagedGroup { group, reason })?;
-            groups.insert(group, Box::new(recovered));
-            dirty.push(group);
+        let mut node = Node::without_replicas(shared);
+        for (group, stored) in stored.groups {
+            node.recover_group(group, stored)?;
         }
-        stored
-            .groups
-            .into_keys()
-            .for_each(|group| _ = shared.writer.write(Write::DropGroup { group }));
-        Ok(Node {
-            recovering: groups.keys().copied().collect(),
-            groups,
-            shared,
+        node.regroup();
+        if given.version > node.shared.map.version {
+            node.handle_map(&given.encode());
+        }
+        Ok(node)
+    }
+
+    fn without_replicas(shared: Shared) -> Node {
+        Node {
+            groups: BTreeMap::new(),
             requests: Requests::default(),
             chores: Chores::default(),
-            dirty,
+            members: Members::default(),
+            moves: Moves::default(),
+            dirty: Line::default(),
             timers: Timers::default(),
-            ask_at: now.moment,
+            recovering: BTreeSet::new(),
+            ask_at: shared.now.moment,
             questions: Vec::new(),
             has_input: true,
-        })
+            shared,
+        }
     }
 
     pub fn map(&self) -> &Arc<ClusterMap> {
@@ -145,6 +162,8 @@ impl Node {
             Done::Decoded { group, origin, decoded } => self.with_group(group, |group, shared| {
                 group.handle_snapshot_decoded(shared, origin, decoded);
             }),
+            Done::Packed(parcel) => self.handle_packed(parcel),
+            Done::Unpacked(parcel, state) => self.handle_unpacked(*parcel, state),
             Done::Linked(linked) => {
                 for parked in self.shared.handle_linked(linked) {
                     self.handle_item(parked.from, parked.item);
@@ -168,6 +187,10 @@ impl Node {
                 self.shared.handle_put_program(id, manifest, modules);
             }
             Request::EditMap(edit) => self.begin_edit(edit, Some(id)),
+            Request::RemoveNode { node, is_forced } => {
+                let response = self.handle_remove_node(node, is_forced);
+                self.shared.respond(id, response);
+            }
             Request::Status => self.shared.respond(id, Response::Status(Box::new(self.status()))),
             Request::PeerStatus(node) => {
                 self.requests.handle_peer_status(&mut self.shared, id, node)
@@ -193,11 +216,12 @@ impl Node {
 
     pub fn status(&self) -> Status {
         let shared = &self.shared;
+        let moving = self.moves.awaited.len() + self.moves.leaving.len();
         Status {
             node: shared.me,
             map_version: shared.map.version,
             replicas: self.groups.len() as u64,
-            recovering: self.recovering.len() as u64,
+            recovering: (self.recovering.len() + moving) as u64,
             led: shared.led.iter().filter_map(|id| self.groups[id].led_place()).collect(),
             counters: shared.counters,
             programs: shared.code.programs().len() as u64,
@@ -218,6 +242,9 @@ fn share(settings: Settings, me: NodeId, map: Arc<ClusterMap>, seed: [u8; 32], n
 
     Shared {
         me,
+        removed: BTreeSet::new(),
+        is_keeper_lost: false,
+        needs_arranging: false,
         directory: Arc::new(map.directory()),
         now,
         random,

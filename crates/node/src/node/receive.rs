@@ -6,7 +6,7 @@ use super::Node;
 use crate::disk::{GroupId, Room};
 use crate::group::Group;
 use crate::interface::{Now, Response};
-use crate::map::NodeId;
+use crate::map::{KEEPER, NodeId};
 use crate::packet::{Incarnation, Item, Packet};
 use crate::peers::News;
 use crate::shared::Shared;
@@ -14,7 +14,7 @@ use crate::shared::Shared;
 pub struct Question {
     from: NodeId,
     nonce: Incarnation,
-    groups: Vec<GroupId>,
+    groups: Vec<(GroupId, u64)>,
 }
 
 impl Node {
@@ -27,7 +27,15 @@ impl Node {
             return;
         }
         self.shared.counters.packets_received += 1;
+        if self.shared.removed.contains(&from) {
+            return self.turn_away(from, &packet);
+        }
         self.compare_maps(from, packet.map_version);
+        // With an older map, this node could not tell whom the removed have left their seats to.
+        if packet.map_version <= self.shared.map.version {
+            self.learn_removals(&packet.removed);
+        }
+        let knows_keeper = packet.map_version >= self.shared.map.seating(KEEPER).founded;
         let news = packet.envelope.map_or_else(News::default, |envelope| {
             self.shared.peers.handle_envelope(now.moment, from, envelope)
         });
@@ -44,10 +52,20 @@ impl Node {
             self.with_groups_of(from, |_, _| {});
         }
         for item in packet.items {
+            if !knows_keeper && matches!(item, Item::Command { at: KEEPER, .. }) {
+                continue;
+            }
             // What Raft said to an earlier incarnation rests on promises that this one may not keep.
             if news.is_for_me || !item.is_raft() {
                 self.handle_item(from, item);
             }
+        }
+    }
+
+    fn turn_away(&mut self, from: NodeId, packet: &Packet) {
+        // Two removed nodes must not tell each other so for ever.
+        if !packet.items.contains(&Item::Removed) {
+            self.shared.peers.send(from, Item::Removed);
         }
     }
 
@@ -87,8 +105,10 @@ impl Node {
             }
             Item::Answers { nonce, .. } if nonce != shared.peers.incarnation() => {}
             Item::Answers { answers, .. } => {
-                for (group, answer) in answers {
-                    self.with_group(group, |group, _| group.handle_answer(from, answer));
+                for (group, epoch, answer) in answers {
+                    if self.is_in_epoch(group, epoch) {
+                        self.with_group(group, |group, _| group.handle_answer(from, answer));
+                    }
                 }
             }
             Item::Place { message, .. } if shared.directory.listing(message.from).is_none() => {}
@@ -123,6 +143,11 @@ impl Node {
             Item::Module(bytes) => shared.handle_module(bytes),
             Item::WantMap => shared.peers.send(from, Item::Map(shared.map.encode())),
             Item::Map(bytes) => self.handle_map(&bytes),
+            Item::WantReplica { group, epoch } => self.handle_want_replica(group, epoch),
+            Item::Replica(parcel) => self.handle_replica(from, parcel),
+            Item::WantReport => self.handle_want_report(from),
+            Item::Report(report) => self.handle_report(from, report),
+            Item::Removed => self.learn_removals(&[self.shared.me]),
             Item::WantStatus(call) => {
                 let status = Box::new(self.status());
                 self.shared.peers.send(from, Item::Status(call, status));
@@ -149,10 +174,15 @@ impl Node {
             .send(from, Item::Leader { place, term: 0, leader: None, is_redirect: true });
     }
 
+    fn is_in_epoch(&self, id: GroupId, epoch: u64) -> bool {
+        self.groups.get(&id).is_some_and(|group| group.epoch() == epoch)
+    }
+
     /// One question for all the rejoining replicas that still need this peer's answer.
     pub(super) fn ask(&mut self, peer: NodeId) {
         let wants_answer = |id: &GroupId| self.groups[id].rejoin().wants_answer_from(peer);
-        let groups: Vec<GroupId> = self.recovering.iter().copied().filter(wants_answer).collect();
+        let groups = self.recovering.iter().copied().filter(wants_answer);
+        let groups: Vec<_> = groups.map(|id| (id, self.groups[&id].epoch())).collect();
         if !groups.is_empty() {
             let nonce = self.shared.peers.incarnation();
             self.shared.peers.send(peer, Item::Question { nonce, groups });
@@ -163,8 +193,10 @@ impl Node {
     pub(super) fn answer_questions(&mut self) {
         for Question { from, nonce, groups } in std::mem::take(&mut self.questions) {
             let mut answers = Vec::new();
-            for id in groups {
-                self.with_group(id, |group, _| answers.push((id, group.answer(from))));
+            for (id, epoch) in groups {
+                if self.is_in_epoch(id, epoch) {
+                    self.with_group(id, |group, _| answers.push((id, epoch, group.answer(from))));
+                }
             }
             let written = self.shared.writer.latest();
             self.shared.send_once_synced(written, from, Item::Answers { nonce, answers });

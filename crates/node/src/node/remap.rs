@@ -12,8 +12,7 @@ use bytes::Bytes;
 use waypoint_place::{Command, Document, Moment, PlaceId, Reply};
 
 use super::Node;
-use crate::disk::{BlobKey, GroupId, StoredGroup, Write};
-use crate::group::Group;
+use crate::disk::{BlobKey, Write};
 use crate::interface::{Output, RequestId, Response};
 use crate::map::{ClusterMap, Edit, KEEPER, NodeId};
 use crate::packet::Item;
@@ -35,6 +34,10 @@ enum Chore {
 }
 
 impl Chores {
+    pub fn is_arranging(&self) -> bool {
+        self.pending.values().any(|it| matches!(it, Chore::Edit { edit: Edit::Arrange(_), .. }))
+    }
+
     /// Gives up a client's edit, and says which request of the node's own was serving it.
     pub fn cancel(&mut self, id: RequestId) -> Option<RequestId> {
         let serves = |_: &RequestId, chore: &mut Chore| matches!(chore, Chore::Edit { client, .. } if *client == Some(id));
@@ -60,6 +63,7 @@ impl Node {
 
     pub(super) fn tend_map(&mut self) {
         if let Some((_, state)) = self.replica(KEEPER)
+            && !self.shared.is_keeper_lost
             && state.document().version > self.shared.map.version
         {
             self.handle_map(&state.document().bytes.clone());
@@ -79,6 +83,9 @@ impl Node {
         }
         if self.steward_deadline().is_some_and(|due| due <= self.shared.now.moment) {
             self.run_errands();
+        }
+        if self.survey_deadline().is_some_and(|due| due <= self.shared.now.moment) {
+            self.survey();
         }
     }
 
@@ -153,7 +160,7 @@ impl Node {
         };
         let shared = &mut self.shared;
         shared.writer.write(Write::PutBlob { key: BlobKey::Map, data: bytes.clone() });
-        let earlier = shared.directory.clone();
+        let (earlier, removed_earlier) = (shared.directory.clone(), shared.removed.clone());
         shared.adopt(Arc::new(map));
         shared.outputs.push_back(Output::Map(shared.map.clone()));
         if shared.led.contains(&KEEPER.into()) {
@@ -167,26 +174,7 @@ impl Node {
             self.requests.retarget(place, successor);
             shared.router.reroute(successor);
         }
+        self.handle_removals(&self.shared.removed - &removed_earlier);
         self.regroup();
-    }
-
-    /// Drops the replicas that are no longer this node's, and makes those that have become so.
-    fn regroup(&mut self) {
-        let shared = &mut self.shared;
-        let mine: Vec<GroupId> = shared.map.groups_at(shared.me).map(GroupId::from).collect();
-        for (id, group) in self.groups.extract_if(.., |id, _| !mine.contains(id)) {
-            group.dissolve(shared);
-            self.recovering.remove(&id);
-        }
-        for id in mine {
-            self.groups.entry(id).or_insert_with(|| {
-                self.recovering.insert(id);
-                self.dirty.push(id);
-                Box::new(
-                    Group::recover(shared, id, StoredGroup::default())
-                        .expect("an empty replica is sound"),
-                )
-            });
-        }
     }
 }

@@ -15,6 +15,7 @@ mod gateway;
 mod guard;
 mod launches;
 mod listen;
+mod members;
 mod outcomes;
 mod programs;
 mod results;
@@ -56,6 +57,9 @@ fn routes(gateway: Arc<Gateway>) -> Router {
         .route("/v1/batches/{batch}/results", get(results::all))
         .route("/v1/batches/{batch}/pages", post(results::pages))
         .route("/v1/tables/{table}", put(tables::create))
+        .route("/v1/nodes/{node}", put(members::add_node))
+        .route("/v1/nodes/{node}/remove", post(members::remove_node))
+        .route("/v1/places/{place}", put(members::add_place))
         .route("/v1/places/{place}/capacity", put(status::set_capacity))
         .route("/v1/places/{place}/retire", post(retire::retire))
         .route("/v1/places/{place}/sessions", post(tables::open_session))

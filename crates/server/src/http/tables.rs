@@ -10,6 +10,7 @@ use waypoint_client::api::{
     self, Answers, Code, Json, Operation, Problem, Session, Transaction, check_name,
 };
 use waypoint_machine::{Answer, TableOperation};
+use waypoint_node::Edit;
 use waypoint_place::{Command, Once, PlaceId, Reply, SessionId};
 
 use super::body::{Payload, check_count, done, in_proportion, json};
@@ -31,6 +32,8 @@ pub struct Range {
 
 pub async fn create(call: Call, Path(table): Path<String>) -> Answered {
     check_name("a table's name", &table)?;
+    // A place that is added after this edit begins with the table, and any other is told.
+    call.edit_map(Edit::AddTable(table.as_str().into())).await?;
     call.tell_everywhere(Command::CreateTable(table.into())).await?;
     Ok(done())
 }

@@ -101,7 +101,7 @@ impl World {
                 self.check_code_is_cached(node, &writes)?;
                 self.host(node).disk.write(number, writes);
             }
-            Output::Map(_) => {}
+            Output::Map(_) | Output::Removed => {}
             Output::Job(job) => {
                 let time =
                     self.random.micros(100..=self.pace.job_us) + self.host(node).job_slowness;

@@ -1,0 +1,102 @@
+//! `waypoint node`: adds a node to a running cluster, or removes one.
+
+use std::path::Path;
+
+use waypoint_client::{Client, Removed};
+use waypoint_config::Cluster;
+use waypoint_local::Detached;
+
+use super::cluster::is_this_machine;
+use crate::connection::{self, ClusterOption};
+use crate::error::Error;
+use crate::output::{count, note};
+
+#[derive(clap::Subcommand)]
+pub enum Node {
+    /// Add a node, which takes its share of the replicas and leaders once it runs
+    ///
+    /// It is given the next name, and a certificate signed with the directory's ca.key. If its host is
+    /// this machine it is started, and this returns when it has its share.
+    Add {
+        /// Its machine [default: that of the last node]
+        #[arg(long)]
+        host: Option<String>,
+        /// Its port for peers. The next is for clients [default: after the highest in use]
+        #[arg(long, value_name = "P")]
+        port: Option<u16>,
+        /// Leave it to be started with `waypoint serve`
+        #[arg(long)]
+        no_start: bool,
+    },
+    /// Remove a node for good, and wait until its replicas have been rebuilt elsewhere
+    ///
+    /// A node that is up hands its replicas over first, and then exits. For one that is down, this is
+    /// your word that its disk is gone. It goes on if interrupted, and can be given again.
+    Remove {
+        /// The node's name, such as n2
+        node: String,
+        /// Give up its disk at once, even if that leaves places a replica short until a node is added
+        #[arg(long)]
+        force: bool,
+    },
+}
+
+impl Node {
+    pub fn run(self, named: &ClusterOption) -> Result<(), Error> {
+        named.with_client(async |client| {
+            let mut cluster = Cluster::open(named.directory().unwrap_or(Path::new("")))?;
+            match self {
+                Node::Add { host, port, no_start } => {
+                    let node = cluster.prepare_node(&client.map().await, host.as_deref(), port)?;
+                    cluster.record_map(client.add_node(&node).await?)?;
+                    if !no_start && is_this_machine(&node.host) {
+                        return start(&client, &cluster, node.name).await;
+                    }
+                    let (name, host, directory) = (node.name, node.host, cluster.dir().display());
+                    note(&format!(
+                        "added {name}: on {host}, with {directory}'s cluster.json and credentials, \
+                         run `waypoint serve {directory} {name}`"
+                    ));
+                    Ok(())
+                }
+                Node::Remove { node, force } => remove(&client, &mut cluster, &node, force).await,
+            }
+        })
+    }
+}
+
+async fn start(client: &Client, cluster: &Cluster, name: String) -> Result<(), Error> {
+    let (id, binary) = (cluster.find_node(&name)?, connection::this_binary()?);
+    let mut nodes = Detached::find(cluster.dir())?;
+    nodes.start(&binary, std::slice::from_ref(&name))?;
+    note(&format!("added and started {name}, which is taking its share of the replicas"));
+    tokio::select! {
+        () = client.wait_until_joined(id) => Ok(()),
+        error = connection::watch(|| nodes.check(&binary)) => Err(error),
+    }
+}
+
+async fn remove(
+    client: &Client,
+    cluster: &mut Cluster,
+    node: &str,
+    force: bool,
+) -> Result<(), Error> {
+    let Removed { lost, unreplaced } = client.remove_node(node, force).await?;
+    // The removal stands without it, and a client's copy of the directory may be read-only.
+    if let Err(error) = cluster.record_map(client.map().await) {
+        note(&format!("the directory still lists {node}: {error}"));
+    }
+    if unreplaced > 0 {
+        let replicas = count(unreplaced as usize, "replica");
+        note(&format!("no node is free to take {replicas}: use `waypoint node add`"));
+    }
+    if lost.is_empty() {
+        return Ok(());
+    }
+    Err(Error::Work(format!(
+        "{node} is removed, but these places had most of their replicas on removed nodes, and \
+         cannot be rebuilt: {}; give up each with `waypoint place declare-lost`",
+        lost.join(", ")
+    )))
+}

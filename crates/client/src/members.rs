@@ -1,0 +1,74 @@
+//! Changing the cluster's nodes and places. The cluster carries it out, and the client only asks
+//! how far it has got.
+
+use std::time::Duration;
+
+use hyper::Method;
+use tokio::time::sleep;
+use waypoint_node::{ClusterMap, Membership, NodeEntry, NodeId};
+
+use crate::api::{Removal, Remove, check_name};
+use crate::request::Request;
+use crate::route::Route;
+use crate::{Client, Result};
+
+const LOOK_INTERVAL: Duration = Duration::from_millis(200);
+
+/// What a removal could not put right.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Removed {
+    /// Places most of whose replicas were on removed nodes.
+    pub lost: Vec<String>,
+    /// How many replicas have nowhere to go until a node is added.
+    pub unreplaced: u64,
+}
+
+impl Client {
+    /// That of the first node to answer, or else the one in hand.
+    pub async fn map(&self) -> ClusterMap {
+        self.refresh_map().await;
+        self.nodes.chart().map.clone()
+    }
+
+    /// Gives a map that lists the node, which is not running yet.
+    pub async fn add_node(&self, node: &NodeEntry) -> Result<ClusterMap> {
+        let request = Request::new(Method::PUT, &["nodes", &node.name]).with(node);
+        self.call(&mut Route::anywhere(), &request).await
+    }
+
+    /// Returns once a new node has its share of the replicas.
+    pub async fn wait_until_joined(&self, node: NodeId) {
+        while self.map().await.node(node).is_none_or(|it| it.membership == Membership::Joining) {
+            sleep(LOOK_INTERVAL).await;
+        }
+    }
+
+    /// Returns once its replicas have been rebuilt, as far as they can be. If it is dropped, the
+    /// removal still goes on.
+    pub async fn remove_node(&self, node: &str, force: bool) -> Result<Removed> {
+        check_name("a node's name", node)?;
+        let request =
+            Request::new(Method::POST, &["nodes", node, "remove"]).with(&Remove { force });
+        let (mut route, mut earlier) = (Route::anywhere(), None);
+        loop {
+            match self.call(&mut route, &request).await? {
+                Removal::Removed { lost, unreplaced } => return Ok(Removed { lost, unreplaced }),
+                Removal::Moving { replicas, down } => {
+                    if earlier.replace(replicas) == Some(replicas) && !down.is_empty() {
+                        self.report_waiting(&format!(
+                            "{} to return or be removed ({replicas} of {node}'s replicas to rebuild)",
+                            down.join(", ")
+                        ));
+                    }
+                }
+            }
+            sleep(LOOK_INTERVAL).await;
+        }
+    }
+
+    /// Returns once it serves, with the tables that the other places have.
+    pub async fn add_place(&self, place: &str) -> Result<()> {
+        check_name("a place's name", place)?;
+        self.tell(Route::anywhere(), Request::new(Method::PUT, &["places", place])).await
+    }
+}

@@ -1,0 +1,50 @@
+//! What the directory needs when a node is added: an address for it, and its certificate.
+
+use std::fs;
+
+use waypoint_node::{ClusterMap, Membership, NodeEntry, NodeId};
+
+use crate::{Cluster, Error, address, credentials};
+
+/// Every node and client will dial what the map says, so it must be an address on that host.
+pub fn check_node(node: &NodeEntry) -> Result<(), Error> {
+    let host = address::normalise_host(&node.host)?;
+    let is_on_host =
+        |it: &String| port_of(it).is_some_and(|port| *it == address::join(&host, port));
+    match [&node.peer_address, &node.http_address].into_iter().all(is_on_host) {
+        true => Ok(()),
+        false => Err(Error::BadOptions(format!("a node's addresses must be ports of {host}"))),
+    }
+}
+
+fn port_of(address: &str) -> Option<u16> {
+    address.rsplit_once(':')?.1.parse().ok().filter(|port| *port > 0)
+}
+
+impl Cluster {
+    /// Describes the next node of this map, and issues its certificate. Unless it is told otherwise,
+    /// it is on the last node's host, and has the ports after the highest in use.
+    pub fn prepare_node(
+        &self,
+        map: &ClusterMap,
+        host: Option<&str>,
+        port: Option<u16>,
+    ) -> Result<NodeEntry, Error> {
+        let last_host = map.nodes.last().map_or("", |node| &node.host);
+        let host = address::normalise_host(host.unwrap_or(last_host))?;
+        let highest = map.nodes.iter().filter_map(|node| port_of(&node.http_address)).max();
+        let port = port.or_else(|| highest?.checked_add(1)).filter(|it| (1..u16::MAX).contains(it));
+        let port = port.ok_or_else(|| Error::BadOptions("give a --port from 1 to 65534".into()))?;
+        let id = NodeId(map.nodes.len() as u32);
+        // One may be left from an attempt that was interrupted, perhaps for another host.
+        let _ = fs::remove_file(self.layout.identity(id));
+        credentials::issue(&self.layout, self.id(), id, &host)?;
+        Ok(NodeEntry {
+            name: id.to_string(),
+            peer_address: address::join(&host, port),
+            http_address: address::join(&host, port + 1),
+            membership: Membership::Joining,
+            host,
+        })
+    }
+}

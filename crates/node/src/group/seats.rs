@@ -1,0 +1,83 @@
+//! What a replica does when a seat of its group changes hands, its own or another's.
+
+use raft::eraftpb::{ConfChange, ConfChangeType};
+use waypoint_place::State;
+
+use super::replicate::Follower;
+use super::{Group, wire};
+use crate::disk::{Checkpoint, GroupId, StoredGroup, WriteNumber};
+use crate::map::NodeId;
+use crate::rejoin::Rejoin;
+use crate::shared::Shared;
+
+/// Those that a rejoining replica must hear from. A removed node is excused, since its disk is the
+/// group's one bad disk; but not if there are more, or the group would go on without what it lost.
+pub(super) fn witnesses(shared: &Shared, id: GroupId) -> Vec<NodeId> {
+    let is_beyond_repair = shared.map.is_beyond_repair(id.place(), &shared.removed);
+    let others = shared.map.replicas(id.place()).iter().filter(|node| **node != shared.me);
+    others.filter(|node| is_beyond_repair || !shared.removed.contains(node)).copied().collect()
+}
+
+impl Group {
+    pub fn epoch(&self) -> u64 {
+        self.seating.epoch
+    }
+
+    pub fn is_founded_as_in(&self, shared: &Shared) -> bool {
+        self.seating.founded == shared.map.seating(self.id.place()).founded
+    }
+
+    /// Follows the map and the removals, and says whether they made any difference. This node must
+    /// still have a seat.
+    pub fn reseat(&mut self, shared: &mut Shared) -> bool {
+        let (seating, witnesses) =
+            (shared.map.seating(self.id.place()), witnesses(shared, self.id));
+        let has_changed = seating.epoch != self.seating.epoch || witnesses != self.witnesses;
+        self.seating = seating;
+        if !has_changed {
+            return false;
+        }
+        let replicas = shared.map.replicas(self.id.place()).to_vec();
+        let earlier = std::mem::replace(&mut self.replicas, replicas.clone());
+        // Adding comes first, so that no quorum on the way is smaller than the true one.
+        for node in replicas.iter().filter(|node| !earlier.contains(node)) {
+            self.change_voters(ConfChangeType::AddNode, *node);
+            self.followers.push(Follower::new(*node));
+            self.forget_progress(shared, *node);
+        }
+        for node in earlier.iter().filter(|node| !replicas.contains(node)) {
+            self.handle_peer_restarted(shared, *node);
+            self.followers.retain(|follower| follower.node != *node);
+            self.change_voters(ConfChangeType::RemoveNode, *node);
+        }
+        if !self.rejoin.is_done() {
+            self.rejoin = Rejoin::new(witnesses.iter().copied());
+        }
+        self.witnesses = witnesses;
+        true
+    }
+
+    fn change_voters(&mut self, change_type: ConfChangeType, node: NodeId) {
+        let change = ConfChange { change_type, node_id: wire::raft_id(node), ..Default::default() };
+        self.raw.apply_conf_change(&change).expect("one voter comes or goes, and this one stays");
+    }
+
+    /// It says nothing until what it was recovered from is synced.
+    pub fn note_written(&mut self, number: WriteNumber) {
+        self.last_write = number;
+    }
+
+    /// All that it has written, with the state that stands for the checkpoint's data.
+    pub fn belongings(&self) -> (StoredGroup, State) {
+        let (log, (term, vote)) = (self.raw.store(), self.written_vote);
+        let (index, data) = (self.applied.index, Default::default());
+        let stored = StoredGroup {
+            term,
+            vote: wire::node_id(vote),
+            commit: index,
+            checkpoint: (index > 0).then_some(Checkpoint { index, term: self.applied.term, data }),
+            entries: log.entries_after(index),
+        };
+        (stored, self.place.state().clone())
+    }
+}

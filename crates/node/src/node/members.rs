@@ -1,0 +1,124 @@
+//! Removing nodes, and the steward's part in moving seats.
+//!
+//! That a node is removed spreads with every packet, and each node stores it. It needs no quorum,
+//! because it is what ends the wait of replicas that must hear from that node, the keeper's too.
+//!
+//! While the map calls for moves, the steward asks every node for a report, and edits the map by
+//! them. If the keeper itself has lost its quorum of disks, the first remaining node asks instead.
+//! Once all have the same map, and know enough to keep the old keeper silent, it founds a new one.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use waypoint_place::Moment;
+
+use super::Node;
+use crate::disk::{BlobKey, Write};
+use crate::interface::{Output, Response};
+use crate::map::{Edit, KEEPER, NodeId, Report, Survey};
+use crate::packet::Item;
+
+#[derive(Default)]
+pub struct Members {
+    /// The last from each node, and when it came.
+    reports: BTreeMap<NodeId, (Moment, Report)>,
+    survey_at: Moment,
+    /// How many nodes this one has called on in search of a newer map.
+    calls_paid: usize,
+}
+
+impl Node {
+    pub(super) fn handle_remove_node(&mut self, node: NodeId, is_forced: bool) -> Response {
+        if let Err(error) = self.shared.map.check_removal(node, &self.shared.removed, is_forced) {
+            return Response::EditRefused(error);
+        }
+        self.learn_removals(&[node]);
+        Response::Map(self.shared.map.clone())
+    }
+
+    pub(super) fn learn_removals(&mut self, nodes: &[NodeId]) {
+        let shared = &mut self.shared;
+        let is_news = |it: &NodeId| shared.map.node(*it).is_some() && !shared.removed.contains(it);
+        let news: Vec<NodeId> = nodes.iter().copied().filter(is_news).collect();
+        if news.is_empty() {
+            return;
+        }
+        shared.removed.extend(&news);
+        let data = postcard::to_stdvec(&shared.removed).expect("writing to a vector cannot fail");
+        shared.writer.write(Write::PutBlob { key: BlobKey::Removed, data: data.into() });
+        shared.adopt(shared.map.clone());
+        self.handle_removals(news);
+        self.regroup();
+    }
+
+    pub(super) fn handle_removals(&mut self, news: impl IntoIterator<Item = NodeId>) {
+        for node in news {
+            if node == self.shared.me {
+                self.shared.outputs.push_back(Output::Removed);
+            }
+            self.requests.handle_unreachable(&mut self.shared, node);
+            self.handle_death(node);
+        }
+    }
+
+    /// A node whose map is very old may have no neighbour left to tell it so.
+    pub(super) fn call_on_next_node(&mut self) {
+        self.members.calls_paid += 1;
+        let next =
+            (self.shared.me.0 as usize + self.members.calls_paid) % self.shared.map.nodes.len();
+        self.shared.peers.greet(NodeId(next as u32));
+    }
+
+    pub(super) fn handle_want_report(&mut self, from: NodeId) {
+        let unsettled = self.recovering.iter().chain(self.moves.awaited.keys());
+        let report = Report {
+            map_version: self.shared.map.version,
+            removed: self.shared.removed.clone(),
+            unsettled: unsettled.map(|group| group.place()).collect(),
+        };
+        self.shared.send_once_synced(self.shared.writer.latest(), from, Item::Report(report));
+    }
+
+    pub(super) fn handle_report(&mut self, from: NodeId, report: Report) {
+        self.members.reports.insert(from, (self.shared.now.moment, report));
+    }
+
+    fn remaining_nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.shared.map.node_ids().filter(|node| !self.shared.removed.contains(node))
+    }
+
+    pub(super) fn survey_deadline(&self) -> Option<Moment> {
+        let is_surveyor = match self.shared.is_keeper_lost {
+            true => self.remaining_nodes().next() == Some(self.shared.me),
+            false => self.shared.needs_arranging && self.shared.led.contains(&KEEPER.into()),
+        };
+        is_surveyor.then_some(self.members.survey_at)
+    }
+
+    pub(super) fn survey(&mut self) {
+        let (now, settings) = (self.shared.now.moment, &self.shared.settings);
+        self.members.survey_at = now + settings.search_interval;
+        let remaining: BTreeSet<NodeId> = self.remaining_nodes().collect();
+        let reports = &mut self.members.reports;
+        reports.retain(|node, (at, _)| {
+            now.since(*at) < settings.dead_after && remaining.contains(node)
+        });
+        let reports = reports.iter().map(|(node, (_, report))| (*node, report.clone())).collect();
+        remaining.iter().for_each(|node| self.shared.peers.send(*node, Item::WantReport));
+        let survey = Survey { removed: self.shared.removed.clone(), reports };
+        if self.shared.is_keeper_lost {
+            return self.refound_keeper(&survey, remaining.len());
+        }
+        let edit = Edit::Arrange(survey);
+        if !self.chores.is_arranging() && matches!(self.shared.map.edited(&edit), Ok(Some(_))) {
+            self.begin_edit(edit, None);
+        }
+    }
+
+    fn refound_keeper(&mut self, survey: &Survey, remaining: usize) {
+        let map = &self.shared.map;
+        let agrees = |it: &&Report| it.map_version == map.version && it.removed == survey.removed;
+        if survey.reports.values().filter(agrees).count() == remaining {
+            self.handle_map(&map.with_keeper_refounded(self.shared.me, &survey.removed).encode());
+        }
+    }
+}

@@ -1,0 +1,235 @@
+//! Keeping the node's replicas those that the map gives it, and carrying one to its seat's next
+//! occupant. `map::seats` says why that is safe.
+//!
+//! The old occupant keeps what it had stored, unchanged, until the map says that the new one has
+//! rejoined. The new one has no replica until the parcel comes, so it is as if it were down.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use waypoint_machine::ProgramHash;
+use waypoint_place::{Moment, State};
+
+use super::Node;
+use crate::disk::{Checkpoint, GroupId, StoredGroup, Write};
+use crate::group::Group;
+use crate::interface::StartError;
+use crate::job::Work;
+use crate::map::NodeId;
+use crate::packet::{Item, Parcel};
+use crate::schedule::backoff;
+
+/// The slowest link that a first try allows for.
+const BYTES_PER_SECOND_MIN: u64 = 4 << 20;
+
+#[derive(Default)]
+pub struct Moves {
+    /// Seats of this node's whose replicas have yet to come, and whether each is being unpacked.
+    pub awaited: BTreeMap<GroupId, bool>,
+    pub leaving: BTreeMap<GroupId, Leaving>,
+}
+
+/// A replica that has given up its seat.
+pub struct Leaving {
+    parcel: Parcel,
+    state: State,
+    sendings: u32,
+    /// `None` while it is being packed.
+    may_send_at: Option<Moment>,
+}
+
+impl Moves {
+    pub fn programs(&self) -> impl Iterator<Item = ProgramHash> + '_ {
+        self.leaving.values().flat_map(|leaving| leaving.parcel.programs.iter().copied())
+    }
+}
+
+impl Node {
+    /// Whether this node is the old occupant of a seat that is changing hands.
+    fn is_source(&self, id: GroupId) -> bool {
+        let arrival = self.shared.map.seating(id.place()).arrival;
+        arrival.is_some_and(|arrival| arrival.from == Some(self.shared.me))
+    }
+
+    /// The node that is to send this one its replica, if there is one that can.
+    fn source_of(&self, id: GroupId) -> Option<NodeId> {
+        let arrival = self.shared.map.seating(id.place()).arrival;
+        let from = arrival.filter(|arrival| arrival.node == self.shared.me)?.from;
+        from.filter(|from| !self.shared.removed.contains(from))
+    }
+
+    fn has_seat(&self, id: GroupId) -> bool {
+        self.shared.map.replicas(id.place()).contains(&self.shared.me)
+    }
+
+    /// The map must be the one that was stored with it.
+    pub(super) fn recover_group(
+        &mut self,
+        id: GroupId,
+        stored: StoredGroup,
+    ) -> Result<(), StartError> {
+        if !self.has_seat(id) && !self.is_source(id) {
+            self.shared.writer.write(Write::DropGroup { group: id });
+            return Ok(());
+        }
+        let damaged = |reason| StartError::DamagedGroup { group: id, reason };
+        let state = Group::stored_state(&self.shared, id, &stored).map_err(damaged)?;
+        match self.has_seat(id) {
+            true => self.open_group(id, &stored, state).map_err(damaged)?,
+            false => self.leave(id, stored, state),
+        }
+        Ok(())
+    }
+
+    fn open_group(
+        &mut self,
+        id: GroupId,
+        stored: &StoredGroup,
+        state: State,
+    ) -> Result<(), String> {
+        self.groups.insert(id, Box::new(Group::recover(&self.shared, id, stored, state)?));
+        self.moves.awaited.remove(&id);
+        self.recovering.insert(id);
+        self.dirty.push(id);
+        self.ask_at = self.shared.now.moment;
+        Ok(())
+    }
+
+    fn leave(&mut self, group: GroupId, stored: StoredGroup, state: State) {
+        let mut programs = state.programs();
+        programs.extend(stored.entries.iter().flat_map(|entry| &entry.programs));
+        let parcel = Parcel { group, epoch: 0, stored, programs: programs.into_iter().collect() };
+        let may_send_at = Some(self.shared.now.moment);
+        self.moves.leaving.insert(group, Leaving { parcel, state, sendings: 0, may_send_at });
+    }
+
+    /// After any change to the map or to the removals.
+    pub(super) fn regroup(&mut self) {
+        for id in self.groups.keys().copied().collect::<Vec<_>>() {
+            if !self.has_seat(id) || !self.groups[&id].is_founded_as_in(&self.shared) {
+                self.close_group(id);
+            } else if self.groups.get_mut(&id).is_some_and(|it| it.reseat(&mut self.shared)) {
+                self.dirty.push(id);
+                self.ask_at = self.shared.now.moment;
+            }
+        }
+        for group in self.moves.leaving.keys().copied().collect::<Vec<_>>() {
+            if !self.is_source(group) {
+                self.moves.leaving.remove(&group);
+                self.shared.writer.write(Write::DropGroup { group });
+            }
+        }
+        self.make_missing_replicas();
+    }
+
+    fn close_group(&mut self, id: GroupId) {
+        let Some(group) = self.groups.remove(&id) else { return };
+        if self.is_source(id) {
+            let (stored, state) = group.belongings();
+            self.leave(id, stored, state);
+        } else {
+            self.shared.writer.write(Write::DropGroup { group: id });
+        }
+        group.dissolve(&mut self.shared);
+        self.recovering.remove(&id);
+    }
+
+    fn make_missing_replicas(&mut self) {
+        let (map, me) = (self.shared.map.clone(), self.shared.me);
+        let seats: BTreeSet<GroupId> = map.groups_at(me).map(GroupId::from).collect();
+        self.moves.awaited.retain(|id, _| seats.contains(id));
+        let left = map.arrivals().filter(|(_, arrival)| arrival.from == Some(me));
+        for id in seats.into_iter().chain(left.map(|(place, _)| place.into())) {
+            if self.groups.contains_key(&id) || self.moves.leaving.contains_key(&id) {
+                continue;
+            }
+            if self.source_of(id).is_none() {
+                self.recover_group(id, StoredGroup::default()).expect("an empty replica is sound");
+            } else if !self.moves.awaited.contains_key(&id) {
+                self.moves.awaited.insert(id, false);
+                self.ask_at = self.shared.now.moment;
+            }
+        }
+    }
+
+    pub(super) fn ask_for_replicas(&mut self) {
+        for (&group, _) in self.moves.awaited.iter().filter(|(_, is_unpacking)| !**is_unpacking) {
+            if let Some(source) = self.source_of(group) {
+                let epoch = self.shared.map.seating(group.place()).epoch;
+                self.shared.peers.send(source, Item::WantReplica { group, epoch });
+            }
+        }
+    }
+
+    pub(super) fn handle_want_replica(&mut self, group: GroupId, epoch: u64) {
+        let shared = &mut self.shared;
+        if let Some(leaving) = self.moves.leaving.get_mut(&group)
+            && epoch == shared.map.seating(group.place()).epoch
+            && leaving.may_send_at.take_if(|at| *at <= shared.now.moment).is_some()
+        {
+            let parcel = Box::new(Parcel { epoch, ..leaving.parcel.clone() });
+            shared.start_job(Work::Pack { parcel, state: Box::new(leaving.state.clone()) });
+        }
+    }
+
+    /// It waits for the sync of the map, or a restart could put this replica back in its seat.
+    pub(super) fn handle_packed(&mut self, parcel: Box<Parcel>) {
+        let shared = &mut self.shared;
+        let Some(leaving) = self.moves.leaving.get_mut(&parcel.group) else { return };
+        let Some(arrival) = shared.map.seating(parcel.group.place()).arrival else { return };
+        let item = Item::Replica(parcel);
+        let transit = Duration::from_secs(item.size_bytes() as u64 / BYTES_PER_SECOND_MIN);
+        let timeout = backoff(shared.settings.snapshot_timeout + transit, leaving.sendings);
+        leaving.may_send_at = Some(shared.now.moment + timeout);
+        leaving.sendings = leaving.sendings.saturating_add(1);
+        shared.send_once_synced(shared.writer.latest(), arrival.node, item);
+    }
+
+    fn is_awaited(&self, parcel: &Parcel) -> bool {
+        self.moves.awaited.contains_key(&parcel.group)
+            && parcel.epoch == self.shared.map.seating(parcel.group.place()).epoch
+    }
+
+    pub(super) fn handle_replica(&mut self, from: NodeId, parcel: Box<Parcel>) {
+        if !self.is_awaited(&parcel) || self.source_of(parcel.group) != Some(from) {
+            return;
+        }
+        let shared = &mut self.shared;
+        let now = shared.now.moment;
+        if let Some(hash) = parcel.programs.iter().find(|hash| !shared.code.touch(now, **hash)) {
+            return shared.park(*hash, from, Item::Replica(parcel));
+        }
+        if self.moves.awaited.insert(parcel.group, true) == Some(false) {
+            shared.start_job(Work::Unpack(parcel));
+        }
+    }
+
+    pub(super) fn handle_unpacked(&mut self, parcel: Parcel, state: Option<Box<State>>) {
+        self.moves.awaited.entry(parcel.group).and_modify(|is_unpacking| *is_unpacking = false);
+        if !self.is_awaited(&parcel) {
+            return;
+        }
+        let Parcel { group, stored, .. } = parcel;
+        let state = match state {
+            Some(state) => Ok(*state),
+            None => Group::stored_state(&self.shared, group, &stored),
+        };
+        // One that cannot be used is asked for again.
+        if state.and_then(|state| self.open_group(group, &stored, state)).is_ok() {
+            self.store_replica(group, stored);
+        }
+    }
+
+    fn store_replica(&mut self, group: GroupId, stored: StoredGroup) {
+        let StoredGroup { term, vote, commit, checkpoint, entries } = stored;
+        let writer = &mut self.shared.writer;
+        if let Some(Checkpoint { index, term, data }) = checkpoint {
+            writer.write(Write::Checkpoint { group, index, term, data, discards_log: true });
+        }
+        if !entries.is_empty() {
+            writer.write(Write::Entries { group, entries });
+        }
+        let number = writer.write(Write::HardState { group, term, vote, commit });
+        self.with_group(group, |group, _| group.note_written(number));
+    }
+}

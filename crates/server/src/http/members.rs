@@ -1,0 +1,86 @@
+//! Adding and removing nodes, and adding places.
+//!
+//! The steward moves the replicas. So each request can be repeated at any node, and that is also
+//! how a client waits.
+
+use std::collections::BTreeSet;
+
+use axum::extract::Path;
+use waypoint_client::api::{Code, Problem, Removal, Remove, check_name};
+use waypoint_node::{
+    ClusterMap, Edit, KEEPER, Membership, NodeEntry, NodeId, Request, Response, Status,
+};
+use waypoint_place::{Command, PlaceId};
+
+use super::body::{Payload, done, json};
+use super::gateway::{Call, unexpected};
+use super::guard::Answered;
+use super::status::views;
+
+pub async fn add_node(call: Call, Path(name): Path<String>, mut body: Payload) -> Answered {
+    let node = NodeEntry { name, ..body.parse().await? };
+    waypoint_config::check_node(&node).map_err(|it| Problem::new(Code::Invalid, it.to_string()))?;
+    Ok(json(&*call.edit_map(Edit::AddNode(node)).await?))
+}
+
+pub async fn add_place(call: Call, Path(name): Path<String>) -> Answered {
+    check_name("a place's name", &name)?;
+    let map = call.edit_map(Edit::AddPlace(name.clone())).await?;
+    call.ask(call.place(&name)?, Command::Ping).await?;
+    // An agent may name it at once, wherever it is.
+    if views(&call.gateway, &map).await.iter().flatten().any(|it| it.map_version < map.version) {
+        return Err(Problem::new(Code::Busy, format!("not every node has heard of {name}")).into());
+    }
+    Ok(done())
+}
+
+pub async fn remove_node(call: Call, Path(name): Path<String>, mut body: Payload) -> Answered {
+    let Remove { force } = body.parse().await?;
+    let map = call.gateway.node.map();
+    let node = match map.find_node(&name) {
+        Some(node) => Some(node),
+        None => call.edit_map(Edit::Nothing).await?.find_node(&name),
+    };
+    let unknown = || Problem::new(Code::Invalid, format!("there is no node `{name:.80}`"));
+    let node = node.ok_or_else(unknown)?;
+    let map = call.gateway.node.map();
+    let views = views(&call.gateway, &map).await;
+    // One that is up hands its replicas over, so that no place is ever short of a copy.
+    if views[node.0 as usize].is_some() && (!force || node == call.gateway.me) {
+        call.edit_map(Edit::DrainNode(node)).await?;
+    } else {
+        match call.gateway.node.request(Request::RemoveNode { node, is_forced: force }).await {
+            Response::Map(_) => {}
+            Response::EditRefused(error) => Err(Problem::new(Code::Invalid, error.to_string()))?,
+            _ => Err(unexpected())?,
+        }
+    }
+    Ok(json(&progress(&map, &views, node)))
+}
+
+fn progress(map: &ClusterMap, views: &[Option<Status>], node: NodeId) -> Removal {
+    let is_unfinished = |place: &PlaceId| {
+        let arrival = map.seating(*place).arrival;
+        map.replicas(*place).contains(&node) || arrival.is_some_and(|it| it.from == Some(node))
+    };
+    let removed = map.removed();
+    let is_led = |place| views.iter().flatten().flat_map(|it| &it.led).any(|it| it.place == place);
+    let is_lost =
+        |it: &PlaceId| *it != KEEPER && map.is_beyond_repair(*it, &removed) && !is_led(*it);
+    let (lost, moving): (Vec<_>, Vec<_>) = map.groups().filter(is_unfinished).partition(is_lost);
+    let staying: Vec<NodeId> = map.node_ids().filter(|it| map.membership(*it).stays()).collect();
+    let has_nowhere_to_go = |place: &PlaceId| {
+        map.replicas(*place).contains(&node)
+            && staying.iter().all(|it| map.replicas(*place).contains(it))
+    };
+    let is_down =
+        |it: &NodeId| *it != node && views[it.0 as usize].is_none() && !removed.contains(it);
+    let down: BTreeSet<NodeId> = map.node_ids().filter(is_down).collect();
+    let is_removed = map.membership(node) == Membership::Removed;
+    if !is_removed || !moving.iter().all(has_nowhere_to_go) {
+        let down = down.iter().map(NodeId::to_string).collect();
+        return Removal::Moving { replicas: moving.len() as u64, down };
+    }
+    let lost = lost.iter().map(|place| map.places[place.0 as usize].listing.name.clone()).collect();
+    Removal::Removed { lost, unreplaced: moving.len() as u64 }
+}
