@@ -1,0 +1,148 @@
+//! Nodes come and go, and places are added, while agents hop and count their visits.
+
+use std::collections::BTreeSet;
+
+use serde_json::Value;
+
+use crate::harness::{Cluster, Running, launches, run, signal, text, wait_until, waypoint};
+
+const AGENTS: usize = 40;
+
+/// Each agent tours every place until it finds the gate open, and returns its count of visits.
+const TOUR: &str = "
+from waypoint import places, travel
+from gates import stock
+def main(number):
+    visits, cargo = 0, 'x' * 5000
+    while True:
+        travel('depot-0')
+        if stock.get('stop'):
+            return visits
+        for place in places():
+            travel(place)
+            stock.add('visits', 1)
+            visits += 1
+";
+
+fn start_touring(nodes: usize, places: usize) -> Cluster {
+    let cluster = Cluster::start(nodes, places);
+    wait_until("all have recovered", || is_settled(&cluster.status()));
+    cluster.launch(TOUR, "tour", &launches(AGENTS, "depot-0"));
+    cluster
+}
+
+fn list<'a>(status: &'a Value, key: &str) -> &'a Vec<Value> {
+    status[key].as_array().unwrap()
+}
+
+fn is_settled(status: &Value) -> bool {
+    list(status, "nodes").iter().all(|node| node["recovering"] == 0)
+        && list(status, "places").iter().all(|place| place["leader"] == place["replicas"][0])
+}
+
+/// Every place has three replicas on these nodes, and every visit was counted once.
+fn finish_touring(cluster: &Cluster, nodes: &[&str]) {
+    wait_until("leaders are where they belong", || is_settled(&cluster.status()));
+    let status = cluster.status();
+    let names: Vec<&Value> = list(&status, "nodes").iter().map(|node| &node["name"]).collect();
+    assert_eq!(names, nodes);
+    for place in list(&status, "places") {
+        let replicas: BTreeSet<_> =
+            list(place, "replicas").iter().flat_map(Value::as_str).collect();
+        assert!(replicas.len() == 3 && replicas.iter().all(|it| nodes.contains(it)), "{place}");
+    }
+    cluster.open_gate("depot-0", "stop");
+    let results = cluster.results("tour");
+    assert_eq!(results.len(), AGENTS);
+    let rows = cluster.run(&["table", "dump", "inventory"], "").succeeds().lines();
+    let counted =
+        rows.iter().filter(|row| row["key"] == "visits").flat_map(|it| it["value"].as_u64());
+    assert_eq!(counted.sum::<u64>(), results.iter().flat_map(Value::as_u64).sum::<u64>());
+}
+
+/// Kills a node that `node add` started, even if the test fails.
+struct Added(u32);
+
+impl Drop for Added {
+    fn drop(&mut self) {
+        signal("KILL", self.0);
+    }
+}
+
+fn add_node(cluster: &Cluster, name: &str) -> Added {
+    let bind = |port| std::net::TcpListener::bind(("127.0.0.1", port));
+    let pair = || {
+        let first = bind(0).unwrap();
+        let port = first.local_addr().unwrap().port();
+        bind(port.checked_add(1)?).ok().map(|_| port)
+    };
+    let port = std::iter::repeat_with(pair).flatten().next().unwrap();
+    let run = cluster.run(&["node", "add", "--port", &port.to_string()], "");
+    let pid = std::fs::read_to_string(cluster.directory().join(format!("{name}.pid")));
+    let added = pid.map(|pid| Added(pid.trim().parse().unwrap()));
+    run.succeeds();
+    added.unwrap()
+}
+
+#[test]
+fn removing_a_dead_node_frees_those_that_restarted_without_it_and_it_cannot_return() {
+    let mut cluster = start_touring(4, 6);
+    let (directory, first) =
+        (cluster.directory(), std::fs::read(cluster.directory().join("cluster.json")));
+    cluster.kill_nodes([0, 1]);
+    cluster.start_nodes([1]);
+    cluster.run(&["node", "remove", "n0"], "").succeeds();
+    cluster.run(&["node", "remove", "n0"], "").succeeds();
+    cluster.run(&["node", "remove", "n1"], "").fails(2, "too few nodes");
+    cluster.run(&["node", "remove", "n9"], "").fails(2, "no node `n9`");
+
+    std::fs::write(directory.join("cluster.json"), first.unwrap()).unwrap();
+    run(&mut waypoint(&["serve", text(&directory), "n0"]), "").fails(1, "has been removed");
+    cluster.kill_nodes([3]);
+    std::fs::remove_dir_all(directory.join("n3")).unwrap();
+    cluster.start_nodes([3]);
+    finish_touring(&cluster, &["n1", "n2", "n3"]);
+}
+
+#[test]
+fn a_new_node_takes_its_share_a_new_place_has_the_tables_and_a_live_node_hands_over() {
+    let mut cluster = start_touring(3, 8);
+    let _added = add_node(&cluster, "n3");
+    let status = cluster.status();
+    let seats = list(&status, "places").iter().flat_map(|place| list(place, "replicas"));
+    assert_eq!(seats.filter(|node| *node == "n3").count(), 6, "{status}");
+    let led = list(&status, "places").iter().filter(|place| place["replicas"][0] == "n3");
+    assert_eq!(led.count(), 2, "{status}");
+
+    cluster.run(&["table", "create", "ledger"], "").succeeds();
+    cluster.run(&["place", "add", "annex"], "").succeeds();
+    let row = r#"{"place": "annex", "key": "k", "value": 1}"#;
+    cluster.run(&["table", "load", "ledger"], row).succeeds();
+    wait_until("agents visit it", || cluster.stock("annex", "visits").is_u64());
+
+    cluster.run(&["node", "remove", "n0"], "").succeeds();
+    wait_until("it has exited", || cluster.nodes.check().is_err());
+    assert!(cluster.nodes.kill(0).unwrap_err().to_string().contains("has been removed"));
+    finish_touring(&cluster, &["n1", "n2", "n3"]);
+}
+
+#[test]
+fn a_cluster_of_one_grows_to_three_copies() {
+    let cluster = start_touring(1, 3);
+    let _added = [add_node(&cluster, "n1"), add_node(&cluster, "n2")];
+    finish_touring(&cluster, &["n0", "n1", "n2"]);
+}
+
+/// The map is kept by n0, n1 and n3, and depot-0 by n0, n1 and n2.
+#[test]
+fn the_map_outlives_two_of_its_keepers_and_a_place_that_did_not_is_named() {
+    let mut cluster = Cluster::start(5, 3);
+    wait_until("all have recovered", || is_settled(&cluster.status()));
+    cluster.kill_nodes([0, 1]);
+    let mut first = Running::start(&mut cluster.command(&["node", "remove", "n0"]));
+    cluster.run(&["node", "remove", "n1"], "").fails(1, "cannot be rebuilt: depot-0;");
+    wait_until("the other has ended", || first.child.try_wait().unwrap().is_some());
+    first.finish().fails(1, "declare-lost");
+    cluster.run(&["place", "add", "annex"], "").succeeds();
+    assert_eq!(cluster.stock("depot-1", "nothing"), Value::Null);
+}
