@@ -26,6 +26,8 @@ pub struct Scenario {
     pub closed: Option<PlaceId>,
     /// The last places may retire instead. No marks are left at them.
     pub retiring: Vec<PlaceId>,
+    /// How many times a node is added or removed, or a place added.
+    pub member_changes: u64,
     pub settings: Settings,
     pub pace: Pace,
     pub storm: Duration,
@@ -57,6 +59,7 @@ impl Scenario {
         Scenario {
             closed,
             retiring: Vec::new(),
+            member_changes: 0,
             place_names: map.places.iter().map(|place| place.listing.name.clone()).collect(),
             map: Arc::new(map),
             settings: draw_settings(random),
@@ -133,15 +136,19 @@ fn some_of<T: Clone>(random: &mut Random, all: &[T]) -> Vec<T> {
     chosen
 }
 
-fn draw_map(random: &mut Random) -> ClusterMap {
-    let node = |number| NodeEntry {
+pub fn node_entry(number: u32) -> NodeEntry {
+    NodeEntry {
         name: format!("n{number}"),
         host: format!("host-{number}"),
-        peer_address: String::new(),
+        peer_address: format!("host-{number}"),
         http_address: String::new(),
         membership: Membership::Member,
-    };
-    let nodes = (0..random.pick(&[1, 2, 3, 3, 3, 3, 3, 3, 4, 4, 5, 5, 7])).map(node).collect();
+    }
+}
+
+fn draw_map(random: &mut Random) -> ClusterMap {
+    let nodes =
+        (0..random.pick(&[1, 2, 3, 3, 3, 3, 3, 3, 4, 4, 5, 5, 7])).map(node_entry).collect();
     let places = random.pick(&[1, 2, 2, 3, 3, 4, 5, 8]);
     let capacity = random.pick(&[1, 2, 5, ROOMY, ROOMY, ROOMY]);
     let initial_tables = vec!["marks".into(), "counters".into(), "scratch".into()];

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
-use waypoint_node::{NodeId, Request, Response};
+use waypoint_node::{ClusterMap, Membership, NodeId, Request, Response};
 use waypoint_place::PlaceId;
 
 use crate::Detail;
@@ -21,6 +21,8 @@ const SEEDS_PER_MOOD: u64 = 1000;
 
 /// Places retire in the seeds of this block.
 const RETIRING_SEEDS: std::ops::Range<u64> = 2_000_000..3_000_000;
+/// Nodes come and go in the seeds of this block. In some, places retire or disks fill up as well.
+const MEMBER_SEEDS: std::ops::Range<u64> = 5_000_000..6_000_000;
 /// From here on, every third seed also has disks that fill up.
 const FULL_DISK_SEEDS_FROM: u64 = 9_000_000;
 
@@ -57,6 +59,14 @@ impl Sim {
         }
         if seed >= FULL_DISK_SEEDS_FROM && seed.is_multiple_of(3) {
             scenario.faults.extend(crate::faults::FULL_DISKS.repeat(2));
+        }
+        if MEMBER_SEEDS.contains(&seed) {
+            scenario.member_changes = random.number(2..=8);
+            match seed % 8 {
+                0 => scenario.add_retirements(&mut random),
+                1 => scenario.faults.extend(crate::faults::FULL_DISKS),
+                _ => {}
+            }
         }
         let world = World::new(&scenario, random.fork(), detail);
         Sim { scenario, world: RefCell::new(world), random: RefCell::new(random) }
@@ -99,8 +109,32 @@ impl Sim {
         self.now() < self.scenario.storm
     }
 
+    /// The newest that any node has had.
+    pub fn map(&self) -> Arc<ClusterMap> {
+        self.world().newest_map.clone()
+    }
+
+    /// Those that have been set up, and not removed.
     pub fn nodes(&self) -> Vec<NodeId> {
-        self.scenario.map.node_ids().collect()
+        let world = self.world();
+        let is_in_use = |node: &NodeId| {
+            let host = &world.hosts[node.0 as usize];
+            let is_removed = world.newest_map.membership(*node) == Membership::Removed;
+            host.first_map.is_some() && !host.is_written_off && !is_removed
+        };
+        world.newest_map.node_ids().filter(is_in_use).collect()
+    }
+
+    pub fn is_added(&self, place: PlaceId) -> bool {
+        self.scenario.map.standing(place).is_none()
+    }
+
+    /// While seats move, any two disks may come to share a place, so only one may be bad at a time.
+    pub fn may_lose_a_disk(&self) -> bool {
+        let map = self.map();
+        map.groups().all(|place| map.replicas(place).len() == 3)
+            && map.arrivals().all(|(_, arrival)| arrival.from.is_some())
+            && self.world().hosts.iter().all(|host| !host.disk.is_bad)
     }
 
     /// Those that last to the end of the run.

@@ -58,7 +58,8 @@ async fn work(sim: &Sim, ledger: &Ledger) -> Checked {
     let owners = try_join_all(orders.iter().map(|order| clients::own(sim, ledger, order)));
     let clerks = try_join_all((0..sim.scenario.clerks).map(|_| clients::clerk(sim, ledger)));
     let batches = clients::run_batches(sim, ledger, &orders);
-    try_join4(owners, clerks, batches, clients::retire_places(sim)).await.map(drop)
+    let operators = try_join(clients::retire_places(sim), clients::change_members(sim));
+    try_join4(owners, clerks, batches, operators).await.map(drop)
 }
 
 async fn within(

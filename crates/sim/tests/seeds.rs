@@ -10,6 +10,7 @@ const RETIRING_SEEDS: Range<u64> = 2_000_000..2_000_020;
 const LATER_SEEDS: Range<u64> = 2000..2010;
 const FULL_DISK_SEEDS: Range<u64> = 9_000_000..9_000_030;
 const TIMED_SEEDS: Range<u64> = 19_000_000..19_000_015;
+const MEMBER_SEEDS: Range<u64> = 5_000_000..5_000_025;
 const THREADS: usize = 2;
 
 fn require_no_violation(seeds: impl Iterator<Item = u64> + Send) {
@@ -23,6 +24,11 @@ fn require_no_violation(seeds: impl Iterator<Item = u64> + Send) {
 fn the_first_seeds_keep_every_promise() {
     require_no_violation(ORDINARY_SEEDS.chain(FRENZIED_SEEDS).chain(RETIRING_SEEDS));
     require_no_violation(LATER_SEEDS);
+}
+
+#[test]
+fn nodes_that_come_and_go_break_no_promise() {
+    require_no_violation(MEMBER_SEEDS);
 }
 
 #[test]

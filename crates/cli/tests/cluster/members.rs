@@ -107,6 +107,9 @@ fn removing_a_dead_node_frees_those_that_restarted_without_it_and_it_cannot_retu
 #[test]
 fn a_new_node_takes_its_share_a_new_place_has_the_tables_and_a_live_node_hands_over() {
     let mut cluster = start_touring(3, 8);
+    cluster.kill_nodes([0]);
+    let leaver = Running::start(&mut waypoint(&["serve", text(&cluster.directory()), "n0"]));
+    wait_until("it is back", || is_settled(&cluster.status()));
     let _added = add_node(&cluster, "n3");
     let status = cluster.status();
     let seats = list(&status, "places").iter().flat_map(|place| list(place, "replicas"));
@@ -121,8 +124,7 @@ fn a_new_node_takes_its_share_a_new_place_has_the_tables_and_a_live_node_hands_o
     wait_until("agents visit it", || cluster.stock("annex", "visits").is_u64());
 
     cluster.run(&["node", "remove", "n0"], "").succeeds();
-    wait_until("it has exited", || cluster.nodes.check().is_err());
-    assert!(cluster.nodes.kill(0).unwrap_err().to_string().contains("has been removed"));
+    leaver.finish().fails(1, "has been removed");
     finish_touring(&cluster, &["n1", "n2", "n3"]);
 }
 

@@ -17,17 +17,24 @@ pub struct Replicas {
     checked: BTreeMap<(PlaceId, NodeId), (u64, u64)>,
     /// By the map of some node, and so by a committed one.
     retired: BTreeSet<PlaceId>,
+    has_seen_moves: bool,
 }
 
 impl Replicas {
     pub fn check(&mut self, map: &ClusterMap, hosts: &[Host], id: NodeId) -> Checked {
         let host = &hosts[id.0 as usize];
         let (Some(node), Some(life)) = (host.node(), host.life()) else { return Ok(()) };
-        for place in map.place_ids().chain([KEEPER]) {
+        self.has_seen_moves |= !node.map().seatings.is_empty();
+        // A keeper that is founded again counts its entries from the start.
+        let keeper = (node.map().seating(KEEPER).founded == 0).then_some(KEEPER);
+        for place in node.map().place_ids().chain(keeper) {
             if matches!(node.map().standing(place), Some(Standing::Retired { .. })) {
                 self.retired.insert(place);
             }
-            let Some((index, state)) = node.replica(place) else { continue };
+            let Some((index, state)) = node.replica(place) else {
+                self.checked.remove(&(place, id));
+                continue;
+            };
             let before = self.checked.insert((place, id), (life, index));
             if before == Some((life, index)) {
                 continue;
@@ -38,7 +45,12 @@ impl Replicas {
                 continue;
             }
             if self.states.range((place, index)..=(place, u64::MAX)).next().is_none() {
-                check_is_durable(map, hosts, place, index, self.retired.contains(&place))?;
+                match self.has_seen_moves {
+                    true => check_was_durable(map, hosts, place, index)?,
+                    false => {
+                        check_is_durable(map, hosts, place, index, self.retired.contains(&place))?
+                    }
+                }
             }
             self.states.insert((place, index), (id, state.clone()));
         }
@@ -63,6 +75,15 @@ fn check_is_durable(
         })
         .count();
     let is_majority = 2 * holders > map.replicas(place).len();
+    require!(is_majority, "entry {index} of {place:?} was applied while on {holders} disks");
+    Ok(())
+}
+
+/// Once seats change hands, the majority may be of the disks that held them then.
+fn check_was_durable(first: &ClusterMap, hosts: &[Host], place: PlaceId, index: u64) -> Checked {
+    let has_held = |it: &&Host| it.disk.is_bad || it.disk.last_index_kept(place.into()) >= index;
+    let holders = hosts.iter().filter(has_held).count();
+    let is_majority = 2 * holders > first.keepers.len();
     require!(is_majority, "entry {index} of {place:?} was applied while on {holders} disks");
     Ok(())
 }

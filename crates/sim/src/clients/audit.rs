@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use waypoint_machine::{Answer, TableOperation};
-use waypoint_node::{Request, Response, Status};
+use waypoint_node::{NodeId, Request, Response, Status};
 use waypoint_place::{Command, PlaceId, Reply, Summary};
 
 use super::batches::{CANCELLED_BATCH, KEPT_BATCH};
@@ -43,6 +43,11 @@ pub async fn audit(sim: &Sim, ledger: &Ledger) -> Checked {
         .await;
     sim.tell(format_args!("the audit waits for retired places to leave every disk"));
     wait_until(sim, |_| sim.scenario.retiring.iter().all(|place| is_dropped(sim, *place))).await;
+    if sim.scenario.member_changes > 0 {
+        sim.tell(format_args!("the audit waits for removed nodes to stop, and old replicas to go"));
+        sim.map().removed().into_iter().try_for_each(|node| sim.world().start(node))?;
+        wait_until(sim, |_| sim.map().node_ids().all(|node| has_only_its_seats(sim, node))).await;
+    }
     Ok(())
 }
 
@@ -64,18 +69,28 @@ async fn wait_until(sim: &Sim, condition: impl Fn(&[Status]) -> bool) {
 
 /// Every place is led, by its preferred node alone, and holds nothing but rows.
 fn is_at_rest(sim: &Sim, statuses: &[Status]) -> bool {
-    let mut led_places = 0;
+    let (map, mut led_places) = (sim.map(), 0);
     for status in statuses {
         for led in &status.led {
             let Summary { capacity, rows, .. } = led.summary;
             let is_empty = led.summary == Summary { capacity, rows, ..Summary::default() };
-            if !is_empty || sim.scenario.map.replicas(led.place)[0] != status.node {
+            if !is_empty || map.replicas(led.place).first() != Some(&status.node) {
                 return false;
             }
             led_places += 1;
         }
     }
-    led_places == sim.places().len() && statuses.iter().all(|status| status.recovering == 0)
+    let added = map.place_ids().filter(|place| sim.is_added(*place)).count();
+    led_places == sim.places().len() + added && statuses.iter().all(|status| status.recovering == 0)
+}
+
+fn has_only_its_seats(sim: &Sim, node: NodeId) -> bool {
+    let (map, mut world) = (sim.map(), sim.world());
+    let host = world.host(node);
+    match map.removed().contains(&node) {
+        true => host.life().is_none(),
+        false => host.disk.durable.groups.keys().all(|it| map.replicas(it.place()).contains(&node)),
+    }
 }
 
 fn is_dropped(sim: &Sim, place: PlaceId) -> bool {
@@ -90,7 +105,8 @@ fn is_dropped(sim: &Sim, place: PlaceId) -> bool {
 /// Every replica has all of its place's log on its disk.
 fn is_level(sim: &Sim) -> bool {
     sim.places().into_iter().all(|place| {
-        let replicas = sim.scenario.map.replicas(place).iter();
+        let map = sim.map();
+        let replicas = map.replicas(place).iter();
         let ends = replicas.map(|node| sim.world().host(*node).disk.last_index(place.into()));
         ends.collect::<BTreeSet<u64>>().len() == 1
     })

@@ -52,6 +52,9 @@ impl<'a> Client<'a> {
                 }
                 (Some(Response::Reply(reply)), _) => return reply,
                 (Some(Response::UnknownProgram(_)), Some(code)) => self.put_program(code).await,
+                (Some(Response::UnknownPlace), _) if self.sim.is_added(place) => {
+                    self.sim.sleep(self.random.millis(1..=100)).await;
+                }
                 (None, _) => {
                     self.sim.reach("client: tried another node");
                     self.sim.sleep(self.random.millis(1..=100)).await;

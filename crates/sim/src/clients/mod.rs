@@ -5,6 +5,7 @@ mod audit;
 mod batches;
 mod clerk;
 mod client;
+mod fitter;
 mod owner;
 mod retirer;
 
@@ -18,6 +19,7 @@ pub use self::audit::audit;
 pub use self::batches::run_batches;
 pub use self::clerk::clerk;
 pub use self::client::Client;
+pub use self::fitter::change_members;
 pub use self::owner::{draw_orders, own};
 pub use self::retirer::retire_places;
 use crate::check::tickets::Tickets;

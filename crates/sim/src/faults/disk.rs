@@ -61,6 +61,9 @@ async fn replace_disk(mut strike: Strike<'_>, contents: Stored) -> Checked {
 
 /// Of a place's three disks, only one at a time may be bad.
 fn is_within_the_fault_model(strike: &Strike<'_>) -> bool {
+    if strike.sim.scenario.member_changes > 0 {
+        return strike.sim.may_lose_a_disk();
+    }
     let map = &strike.sim.scenario.map;
     map.groups_at(strike.victim).all(|place| {
         let others = map.replicas(place).iter().filter(|node| **node != strike.victim);

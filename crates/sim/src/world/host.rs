@@ -1,19 +1,25 @@
 //! One machine: a disk, a clock, and perhaps a running node.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use waypoint_node::{Node, NodeId, Status};
+use waypoint_node::{ClusterMap, Node, NodeId, StartError, Status};
 use waypoint_place::PlaceId;
 
 use super::clock::Clock;
 use super::disk::Disk;
 use super::{Input, World};
-use crate::check::Checked;
+use crate::Detail::Story;
+use crate::check::{Checked, require};
 use crate::random::Random;
 
 pub struct Host {
     pub disk: Disk,
     pub clock: Clock,
+    /// The one in its cluster directory. A node that is being added has none yet.
+    pub first_map: Option<Arc<ClusterMap>>,
+    /// The operator has decided to remove it, and never starts it but by mistake.
+    pub is_written_off: bool,
     /// Added to each job.
     pub job_slowness: Duration,
     pub(super) process: Option<Process>,
@@ -43,8 +49,10 @@ pub enum Stop {
 }
 
 impl Host {
-    pub(super) fn new(random: &mut Random) -> Host {
+    pub(super) fn new(random: &mut Random, first_map: Option<Arc<ClusterMap>>) -> Host {
         Host {
+            first_map,
+            is_written_off: false,
             disk: Disk::default(),
             clock: Clock::new(random),
             job_slowness: Duration::ZERO,
@@ -84,11 +92,18 @@ impl Host {
 impl World {
     pub fn start(&mut self, id: NodeId) -> Checked {
         let host = &mut self.hosts[id.0 as usize];
+        let Some(map) = host.first_map.clone().filter(|_| host.process.is_none()) else {
+            return Ok(());
+        };
         host.clock.restart(self.agenda.now, &mut self.random);
         let (stored, now) = (host.disk.durable.clone(), host.clock.read(self.agenda.now));
         let (settings, seed) = (self.settings.clone(), self.random.seed());
-        let node = Node::new(settings, id, self.map.clone(), stored, seed, now)
-            .map_err(|error| format!("{id} cannot start from what it wrote: {error}"))?;
+        let node = match Node::new(settings, id, map, stored, seed, now) {
+            Err(StartError::Removed(_)) => return self.check_is_removed(id),
+            node => {
+                node.map_err(|error| format!("{id} cannot start from what it wrote: {error}"))?
+            }
+        };
         host.starts += 1;
         host.process = Some(Process {
             node,
@@ -103,6 +118,27 @@ impl World {
         Ok(())
     }
 
+    pub(super) fn check_is_removed(&mut self, node: NodeId) -> Checked {
+        let is_removed =
+            self.host(node).is_written_off || self.newest_map.removed().contains(&node);
+        require!(is_removed, "{node} takes itself to be removed");
+        self.log.count("members: removed node turned away", 1);
+        Ok(())
+    }
+
+    /// There is only ever one map of each version.
+    pub(super) fn note_map(&mut self, node: NodeId, map: Arc<ClusterMap>) -> Checked {
+        let first = self.maps.entry(map.version).or_insert_with(|| map.clone());
+        require!(*first == map, "{node} has another map of version {}", map.version);
+        if map.version > self.newest_map.version {
+            let keepers = (&map.keepers, &map.seatings);
+            self.log.note(Story, format_args!("{node} has map {}: {keepers:?}", map.version));
+            self.hosts.resize_with(map.nodes.len(), || Host::new(&mut self.random, None));
+            self.newest_map = map;
+        }
+        Ok(())
+    }
+
     pub fn stop(&mut self, node: NodeId, how: Stop) -> Checked {
         let host = &mut self.hosts[node.0 as usize];
         let Some(process) = host.process.take() else { return Ok(()) };
@@ -111,7 +147,7 @@ impl World {
         host.disk.lose_power(&mut self.random, &mut self.log)?;
         if how == Stop::Killed {
             self.requests.retain(|_, (asked, _)| *asked != node);
-            self.map.node_ids().for_each(|peer| self.break_connection(peer, node));
+            self.newest_map.node_ids().for_each(|peer| self.break_connection(peer, node));
         }
         Ok(())
     }

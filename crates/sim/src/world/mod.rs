@@ -36,6 +36,9 @@ pub struct World {
     pub network: Network,
     pub log: Log,
     pub forger: Option<Forger>,
+    pub newest_map: Arc<ClusterMap>,
+    /// By version.
+    maps: BTreeMap<u64, Arc<ClusterMap>>,
     map: Arc<ClusterMap>,
     settings: Settings,
     pace: Pace,
@@ -98,10 +101,16 @@ impl Agenda {
 impl World {
     pub fn new(scenario: &Scenario, mut random: Random, detail: Detail) -> World {
         World {
-            hosts: scenario.map.node_ids().map(|_| Host::new(&mut random)).collect(),
+            hosts: scenario
+                .map
+                .node_ids()
+                .map(|_| Host::new(&mut random, Some(scenario.map.clone())))
+                .collect(),
             network: Network::new(scenario.pace.packet_us, random.fork()),
             log: Log::new(detail),
             forger: None,
+            newest_map: scenario.map.clone(),
+            maps: BTreeMap::new(),
             map: scenario.map.clone(),
             settings: scenario.settings.clone(),
             pace: scenario.pace,
@@ -211,7 +220,11 @@ impl World {
 
     /// Each node's own view, for the report of a run that is stuck.
     pub fn describe_what_is_left(&self) -> String {
-        self.map.node_ids().zip(&self.hosts).map(|(node, host)| host.describe(node)).collect()
+        self.newest_map
+            .node_ids()
+            .zip(&self.hosts)
+            .map(|(node, host)| host.describe(node))
+            .collect()
     }
 
     pub fn conclude(mut self, checked: Checked) -> Run {

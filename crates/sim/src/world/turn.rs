@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use waypoint_node::{BlobKey, Lane, NodeId, Output, Packet, Write, WriteNumber};
 
-use super::{Event, Input, Local, World};
+use super::{Event, Input, Local, Stop, World};
 use crate::Detail::{Everything, Story};
 use crate::check::{Checked, require};
 
@@ -46,7 +46,11 @@ impl World {
             return Ok(());
         }
         let (outputs, wait) = self.run_node(id)?;
+        let is_removed = outputs.iter().any(|output| matches!(output, Output::Removed));
         outputs.into_iter().try_for_each(|output| self.carry_out(id, output))?;
+        if is_removed {
+            return self.stop(id, Stop::Killed);
+        }
         self.begin_sync(id);
         if let Some(wait) = wait {
             self.plan_turn(id, wait.max(TURN_TIME_MIN));
@@ -101,7 +105,8 @@ impl World {
                 self.check_code_is_cached(node, &writes)?;
                 self.host(node).disk.write(number, writes);
             }
-            Output::Map(_) | Output::Removed => {}
+            Output::Map(map) => self.note_map(node, map)?,
+            Output::Removed => self.check_is_removed(node)?,
             Output::Job(job) => {
                 let time =
                     self.random.micros(100..=self.pace.job_us) + self.host(node).job_slowness;
@@ -165,7 +170,10 @@ impl World {
         let host = &mut self.hosts[node.0 as usize];
         let Some(process) = &mut host.process else { return Ok(()) };
         // The node is taken at its word, as an operator would take it.
-        if host.disk.is_bad && process.node.status().recovering == 0 {
+        // With an old map it may not know all that it has to recover.
+        let knows_its_seats = process.node.map().seatings == self.newest_map.seatings;
+        let may_recover = host.disk.is_bad && !host.is_written_off && knows_its_seats;
+        if may_recover && process.node.status().recovering == 0 {
             host.disk.is_bad = false;
             for (place, index) in std::mem::take(&mut host.disk.owed) {
                 let is_back = process.node.replica(place).is_none()

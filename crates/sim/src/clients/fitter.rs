@@ -1,0 +1,118 @@
+//! The operator who adds and removes nodes, and adds places, in the middle of the storm. It seldom
+//! waits for one change to end before it begins the next.
+
+use std::time::Duration;
+
+use waypoint_machine::TableOperation;
+use waypoint_node::{ClusterMap, Edit, KEEPER, Membership, NodeId, Request};
+use waypoint_place::{Command, PlaceId, Reply};
+
+use super::Client;
+use crate::check::{Checked, require};
+use crate::scenario::node_entry;
+use crate::sim::Sim;
+use crate::world::Stop;
+
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+
+pub async fn change_members(sim: &Sim) -> Checked {
+    let changes = sim.scenario.member_changes;
+    if changes == 0 {
+        return Ok(());
+    }
+    let mut client = Client::new(sim);
+    for _ in 0..changes {
+        sim.sleep(client.random.millis(1..=sim.scenario.storm.as_millis() as u64 / changes)).await;
+        match client.random.below(9) {
+            0..3 => add_node(sim, &mut client).await?,
+            3 => add_place(sim, &mut client).await?,
+            4 | 5 => drain_node(sim, &mut client).await?,
+            _ => remove_nodes(sim, &mut client).await?,
+        }
+    }
+    while sim.map().needs_arranging() {
+        sim.sleep(LOOK_EVERY).await;
+    }
+    Ok(())
+}
+
+async fn add_node(sim: &Sim, client: &mut Client<'_>) -> Checked {
+    let node = NodeId(sim.map().nodes.len() as u32);
+    let map = client.edit_map(Edit::AddNode(node_entry(node.0))).await?;
+    sim.tell(format_args!("{node} is added"));
+    sim.reach("members: node added");
+    sim.sleep(client.random.millis(1..=500)).await;
+    sim.world().host(node).first_map = Some(map);
+    sim.world().start(node)
+}
+
+async fn add_place(sim: &Sim, client: &mut Client<'_>) -> Checked {
+    let place = PlaceId(sim.map().places.len() as u32);
+    let name = format!("annex-{}", place.0);
+    client.edit_map(Edit::AddTable(name.as_str().into())).await?;
+    client.edit_map(Edit::AddPlace(name.clone())).await?;
+    sim.tell(format_args!("place {} is added", place.0));
+    sim.reach("members: place added");
+    let operations = vec![TableOperation::Scan { prefix: String::new(), after: None, limit: None }];
+    let scan = Command::Table { name: name.into(), operations, once: None };
+    let reply = client.command(place, scan).await;
+    require!(matches!(reply, Reply::Answers(_)), "a new place lacks a table: {reply:?}");
+    Ok(())
+}
+
+async fn drain_node(sim: &Sim, client: &mut Client<'_>) -> Checked {
+    let (node, map) = (client.random.pick(&sim.nodes()), sim.map());
+    if map.node_ids().filter(|it| *it != node && map.membership(*it).stays()).count() >= 3 {
+        sim.tell(format_args!("{node} is to hand over and leave"));
+        sim.reach("members: live node drained");
+        client.edit_map(Edit::DrainNode(node)).await?;
+    }
+    Ok(())
+}
+
+/// Gives up one disk, or those of two keepers that share no place.
+async fn remove_nodes(sim: &Sim, client: &mut Client<'_>) -> Checked {
+    let map = sim.map();
+    let keepers = map.keepers.iter().copied().take(2).collect::<Vec<_>>();
+    let is_shared = |it| it != KEEPER && keepers.iter().all(|node| map.replicas(it).contains(node));
+    let victims = match map.needs_arranging() || map.groups().any(is_shared) {
+        true => vec![client.random.pick(&sim.nodes())],
+        false => keepers,
+    };
+    let remaining =
+        map.node_ids().filter(|it| map.membership(*it).stays() && !victims.contains(it));
+    if remaining.count() < 3 || !sim.may_lose_a_disk() {
+        return Ok(());
+    }
+    sim.reach(["members: node removed", "members: two keepers removed"][victims.len() - 1]);
+    for node in &victims {
+        sim.tell(format_args!("{node} is to be removed"));
+        sim.world().host(*node).disk.is_bad = true;
+        sim.world().host(*node).is_written_off = true;
+        if client.random.percent(60) {
+            sim.world().stop(*node, Stop::PowerLost)?;
+        }
+    }
+    while !victims.iter().all(|node| is_replaced(&sim.map(), *node)) {
+        for node in victims.iter().copied() {
+            let gateway = client.random.pick(&sim.nodes());
+            sim.ask(gateway, Request::RemoveNode { node, is_forced: false }, LOOK_EVERY).await;
+            // It comes back from the dead, at any stage.
+            if client.random.percent(5) {
+                sim.world().start(node)?;
+            }
+        }
+        sim.sleep(LOOK_EVERY).await;
+    }
+    victims.iter().for_each(|node| sim.world().host(*node).disk.is_bad = false);
+    sim.tell(format_args!("the replicas of {victims:?} have been rebuilt"));
+    Ok(())
+}
+
+fn is_replaced(map: &ClusterMap, node: NodeId) -> bool {
+    let is_keeper_whole = map.keepers.len() == 3 && map.seating(KEEPER).arrival.is_none();
+    map.membership(node) == Membership::Removed
+        && is_keeper_whole
+        && map.groups_at(node).next().is_none()
+        && map.arrivals().all(|(_, arrival)| arrival.from != Some(node))
+}
