@@ -29,6 +29,7 @@ The simulator delivers a garbled copy ahead of some real packets. In the first 9
 | 197: an unreadable record was stored and committed, and stopped the replica when it was applied | Records are decoded at the door. |
 | One wrong length in a snapshot reserved all of memory: `imbl` trusts a map's length, and `postcard` checks only a list's | Such maps are read as lists. |
 | A record named code that its entry did not list | Checked at the door. |
+| A launch ended with no result, since its count of agents was wrong | Its owner gets a failure report. |
 | A count of bytes went below zero | It saturates. |
 | Over HTTP, a 401 had an `Allow` header, which `axum` adds outside a route's middleware | The guard comes before routing. |
 

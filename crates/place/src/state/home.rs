@@ -332,7 +332,7 @@ impl State {
         let has_ended = launch.has_ended();
         if has_ended && let Some(launch) = batch.running.remove(&key.id) {
             batch.positions.insert(key.id.clone(), batch.outcomes.len() as u64);
-            let outcome = launch.into_outcome(key.id.clone());
+            let outcome = launch.into_outcome(key.id.clone(), self.id);
             batch.outcomes_bytes += (key.id.len() + outcome_bytes(&outcome)) as u64;
             batch.outcomes.push_back(Arc::new(outcome));
         }

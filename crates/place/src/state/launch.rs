@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::inquest::Inquest;
 use super::mailbox::Member;
 use crate::command::{Outcome, Report};
-use crate::ids::{AgentId, Name, Timestamp};
+use crate::ids::{AgentId, Name, PlaceId, Timestamp};
 use crate::letter::{Address, Doom, End, Post, Posts};
 use crate::resident::{Limits, Wakeup};
 
@@ -117,15 +117,12 @@ impl Launch {
         self.members.values().filter(|member| member.has_mailbox()).count() as u64
     }
 
-    pub fn into_outcome(self, id: Name) -> Outcome {
+    /// If its counts are wrong, its owner is told so, and the place's other launches go on.
+    pub fn into_outcome(self, id: Name, home: PlaceId) -> Outcome {
+        let message = "the launch's home lost count of its agents";
+        let miscounted = || Err(Box::new(Report::bare("MachineFault", message, home, 0)));
         let Launch { result, output, failures, dead_letters, .. } = self;
-        Outcome {
-            id,
-            result: result.expect("the first agent has ended"),
-            output,
-            failures,
-            dead_letters,
-        }
+        Outcome { id, result: result.unwrap_or_else(miscounted), output, failures, dead_letters }
     }
 
     pub fn abandon(&mut self, report: Report, effects: &mut Effects) {
