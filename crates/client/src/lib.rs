@@ -15,6 +15,7 @@ mod batch;
 mod chart;
 mod error;
 mod launch;
+mod lost;
 mod members;
 mod nodes;
 mod program;

@@ -15,7 +15,7 @@ use waypoint_node::NodeId;
 use waypoint_place::PlaceId;
 
 use crate::agenda::{Agenda, Outlet, Party, produce};
-use crate::api::{Cursor, ITEMS_MAX, Outcome, Page, Read, Until, check_name};
+use crate::api::{Code, Cursor, ITEMS_MAX, Losses, Outcome, Page, Read, Until, check_name};
 use crate::request::{Request, Setback};
 use crate::{Client, Result};
 
@@ -34,6 +34,7 @@ struct Reader {
     batch: String,
     /// By home.
     cursors: Vec<u64>,
+    losses: Losses,
     outlet: Outlet<Outcome>,
 }
 
@@ -76,7 +77,13 @@ impl Client {
 impl Reader {
     fn new(client: &Client, batch: &str, outlet: Outlet<Outcome>) -> Reader {
         let cursors = client.directory().homes().map(|_| 0).collect();
-        Reader { client: client.clone(), batch: batch.to_owned(), cursors, outlet }
+        Reader {
+            client: client.clone(),
+            batch: batch.to_owned(),
+            cursors,
+            losses: Losses::default(),
+            outlet,
+        }
     }
 
     /// Dropping the future ends its requests, and leaves the cursors right.
@@ -97,7 +104,8 @@ impl Reader {
                 }
                 Some(news) = inbox.recv() => match news {
                     News::Setback(home, node, setback) => agenda.add_again(home, node, setback)?,
-                    News::Page(home, page) => {
+                    News::Page(home, mut page) => {
+                        self.losses.note(&mut page);
                         agenda.succeed(home);
                         unfinished -= usize::from(page.finished);
                         self.deliver(home, page.outcomes).await;
@@ -105,7 +113,7 @@ impl Reader {
                 },
             }
         }
-        Ok(())
+        self.losses.problem(&self.batch).map_or(Ok(()), |problem| Err(problem.into()))
     }
 
     fn visit(
@@ -174,7 +182,7 @@ impl Visit {
         if page.finished || page.error.is_some() {
             self.homes.remove(&home);
         }
-        Ok(match page.error.take() {
+        Ok(match page.error.take_if(|problem| problem.code != Code::PlaceLost) {
             Some(problem) => News::Setback(home, self.node, Setback::Refused(problem)),
             None => News::Page(home, page),
         })

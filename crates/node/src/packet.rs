@@ -187,6 +187,19 @@ pub struct Parcel {
 pub struct MalformedPacket(String);
 
 impl Packet {
+    /// For a simulated network that cuts off some places, and spares their nodes' others.
+    pub fn retain(
+        &mut self,
+        keeps_raft_of: impl Fn(PlaceId) -> bool,
+        keeps_message: impl Fn(&waypoint_place::Message) -> bool,
+    ) {
+        self.items.retain(|item| match item {
+            Item::Raft { group, .. } => keeps_raft_of(group.place()),
+            Item::Place { message, .. } => keeps_message(message),
+            _ => true,
+        });
+    }
+
     /// Appends it to the buffer.
     pub fn encode_into(&self, buffer: &mut Vec<u8>) {
         buffer.push(PROTOCOL_VERSION);

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use waypoint_place::{CensusOrder, Command, Moment, Name, Phase, PlaceId, Reply, Standing};
+use waypoint_place::{CensusOrder, Command, Era, Moment, Name, Phase, PlaceId, Reply, Standing};
 
 use crate::map::{ClusterMap, Edit};
 
@@ -14,7 +14,7 @@ use crate::map::{ClusterMap, Edit};
 pub enum Errand {
     Close(PlaceId),
     Seal { attempt: u64 },
-    Census { round: u64, phase: Phase, place: PlaceId },
+    Census { era: Era, phase: Phase, place: PlaceId },
 }
 
 #[derive(Default)]
@@ -25,7 +25,7 @@ pub struct Steward {
 
 #[derive(Default)]
 struct Progress {
-    round: u64,
+    era: Era,
     phase: Phase,
     finished: BTreeSet<PlaceId>,
     batches: BTreeSet<Name>,
@@ -54,10 +54,10 @@ impl Steward {
 
     fn census_errands(&mut self, map: &ClusterMap) -> BTreeMap<Errand, (PlaceId, Command)> {
         let Some(census) = &map.census else { return BTreeMap::new() };
-        if self.census.round != census.round {
-            self.census = Progress { round: census.round, ..Progress::default() };
+        if self.census.era != census.era {
+            self.census = Progress { era: census.era, ..Progress::default() };
         }
-        let Progress { round, phase, ref finished, ref batches } = self.census;
+        let Progress { era, phase, ref finished, ref batches } = self.census;
         // An estate must not change hands while its launches are being counted. Fencing comes
         // first, because the handover may be waiting for a verdict from the lost place.
         if phase != Phase::Fence && map.handover.is_some() {
@@ -65,7 +65,7 @@ impl Steward {
         }
         let directory = map.directory();
         let order = CensusOrder {
-            round,
+            era,
             phase,
             lost: census.lost.iter().map(|lost| (*lost, directory.resolve(*lost))).collect(),
             homes: map.homes,
@@ -78,7 +78,7 @@ impl Steward {
         let remaining = directory.living().filter(|place| !finished.contains(place));
         remaining
             .map(|place| {
-                (Errand::Census { round, phase, place }, (place, Command::Census(order.clone())))
+                (Errand::Census { era, phase, place }, (place, Command::Census(order.clone())))
             })
             .collect()
     }
@@ -94,8 +94,8 @@ impl Steward {
             (Errand::Seal { attempt }, Reply::Occupancy(_)) => {
                 Some(Edit::AbandonHandover { attempt })
             }
-            (Errand::Census { round, phase, place }, Reply::Batches(batches))
-                if (round, phase) == (self.census.round, self.census.phase) =>
+            (Errand::Census { era, phase, place }, Reply::Batches(batches))
+                if (era, phase) == (self.census.era, self.census.phase) =>
             {
                 self.census.finished.insert(place);
                 self.census.batches.extend(batches);
@@ -109,15 +109,16 @@ impl Steward {
     pub fn review_census(&mut self, map: &ClusterMap) -> Option<Edit> {
         let census = &mut self.census;
         let is_over = |place| map.replicas(place).is_empty() || census.finished.contains(&place);
-        if map.census.as_ref()?.round != census.round || !map.place_ids().all(is_over) {
+        if map.census.as_ref()?.era != census.era || !map.place_ids().all(is_over) {
             return None;
         }
         census.phase = match census.phase {
             Phase::Fence => Phase::Watch,
             Phase::Watch => Phase::List,
-            Phase::List => Phase::Report,
+            Phase::List => Phase::Part,
+            Phase::Part => Phase::Report,
             Phase::Report => Phase::Judge,
-            Phase::Judge => return Some(Edit::FinishCensus { round: census.round }),
+            Phase::Judge => return Some(Edit::FinishCensus { era: census.era }),
         };
         census.finished.clear();
         self.due = Moment::default();

@@ -3,7 +3,7 @@
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{LaunchKey, PlaceId};
+use crate::ids::{Era, LaunchKey, PlaceId};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Listing {
@@ -24,6 +24,8 @@ pub enum Standing {
     /// It is gone with all that it held. The successor takes the launches that would have been its.
     Lost {
         successor: PlaceId,
+        /// It is lost again, in a later era, when its successor is.
+        era: Era,
     },
 }
 
@@ -31,6 +33,7 @@ pub enum Standing {
 pub struct Directory {
     listings: Vec<Listing>,
     homes: u32,
+    era: Era,
     by_name: HashMap<String, PlaceId>,
     open_names_json: String,
 }
@@ -44,7 +47,8 @@ impl Directory {
         let mut open_names: Vec<&str> = open.map(|each| each.name.as_str()).collect();
         open_names.sort_unstable();
         let open_names_json = serde_json::Value::from(open_names).to_string();
-        Directory { listings, homes: homes.max(1), by_name, open_names_json }
+        let era = losses(&listings).map(|(_, era)| era).max().unwrap_or_default();
+        Directory { listings, era, homes: homes.max(1), by_name, open_names_json }
     }
 
     pub fn find(&self, name: &str) -> Option<PlaceId> {
@@ -66,9 +70,18 @@ impl Directory {
     /// The place whose replicas answer for this one.
     pub fn resolve(&self, place: PlaceId) -> PlaceId {
         match self.standing(place) {
-            Standing::Retired { successor } | Standing::Lost { successor } => successor,
+            Standing::Retired { successor } | Standing::Lost { successor, .. } => successor,
             Standing::Open | Standing::Retiring => place,
         }
+    }
+
+    /// That of the latest loss.
+    pub fn era(&self) -> Era {
+        self.era
+    }
+
+    pub fn losses(&self) -> impl Iterator<Item = (PlaceId, Era)> + '_ {
+        losses(&self.listings)
     }
 
     /// The places that have replicas.
@@ -89,4 +102,11 @@ impl Directory {
     pub(crate) fn open_names_json(&self) -> &str {
         &self.open_names_json
     }
+}
+
+fn losses(listings: &[Listing]) -> impl Iterator<Item = (PlaceId, Era)> + '_ {
+    listings.iter().zip(0..).filter_map(|(listing, id)| match listing.standing {
+        Standing::Lost { era, .. } => Some((PlaceId(id), era)),
+        _ => None,
+    })
 }

@@ -97,3 +97,21 @@ impl Add<Duration> for Moment {
         Moment(self.0.saturating_add(u64::try_from(duration.as_micros()).unwrap_or(u64::MAX)))
     }
 }
+
+/// How many places have been declared lost. A channel towards a lost place begins again in the era
+/// of its loss, with numbers that only its stand-in answers to. So replicas that were given up for
+/// dead, and come back, cannot swallow a letter.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Era(pub u16);
+
+impl Era {
+    const SHIFT: u32 = u64::BITS - u16::BITS;
+
+    pub fn of(sequence: Sequence) -> Era {
+        Era((sequence.0 >> Era::SHIFT) as u16)
+    }
+
+    pub(crate) fn first_sequence(self) -> Sequence {
+        Sequence(u64::from(self.0) << Era::SHIFT)
+    }
+}

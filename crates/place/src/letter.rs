@@ -118,6 +118,8 @@ pub enum Doom {
     /// The only one that spares the launch's other agents.
     MailboxFull,
     TooMuchKept,
+    /// Some of what its agents had told their home was lost with a place.
+    LettersLost,
 }
 
 impl Doom {
@@ -134,6 +136,10 @@ impl Doom {
             Doom::PlaceLost => (
                 "PlaceLost",
                 "a place that it depended on was declared lost; any state shown is the newest that survives, and may be stale",
+            ),
+            Doom::LettersLost => (
+                "PlaceLost",
+                "some of the launch's messages or output were lost with a place, so all of it was stopped; any state shown may be stale",
             ),
             Doom::TooMuchOutput => ("BudgetExceeded", "the launch has printed too much"),
             Doom::MailboxFull => (

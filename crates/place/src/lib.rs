@@ -33,7 +33,7 @@ pub use command::{
     Ticket,
 };
 pub use directory::{Directory, Listing, Standing};
-pub use ids::{AgentId, LaunchKey, Moment, Name, PlaceId, Sequence, SessionId, Timestamp};
+pub use ids::{AgentId, Era, LaunchKey, Moment, Name, PlaceId, Sequence, SessionId, Timestamp};
 pub use long::{Step, Stepped};
 pub use message::{Body, Cargo, Claim, Message, Verdict};
 pub use place::{Context, Counters, Output, Place, Proposal};

@@ -191,6 +191,8 @@ impl Place {
 
     /// For display only: a leader's includes what it has yet to commit.
     pub fn summary(&self) -> Summary {
-        self.leader.as_ref().map_or(&self.committed, |leader| leader.speculative()).summary()
+        let state = self.leader.as_ref().map_or(&self.committed, |leader| leader.speculative());
+        // A leader that has been deposed, and does not know it, may well think that it has forgotten.
+        Summary { is_halted: self.committed.is_halted, ..state.summary() }
     }
 }

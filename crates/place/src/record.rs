@@ -10,7 +10,7 @@ use waypoint_machine::{Answer, ProgramHash};
 
 use crate::command::{Document, NewLaunch, Once};
 use crate::delta::Delta;
-use crate::ids::{LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId, Timestamp};
+use crate::ids::{Era, LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId, Timestamp};
 use crate::letter::Letter;
 use crate::message::Verdict;
 use crate::resident::{Form, Resident, Wait};
@@ -85,7 +85,11 @@ pub enum Change {
     // Retiring, and losing a place.
     Retire(Lifecycle),
     Bequeath,
+    /// Names every place that has ever been lost.
+    Fence(Vec<(PlaceId, Era)>),
     Census(CensusOrder),
+    /// Another place has shown that this one has forgotten what it once committed.
+    Halt,
 
     // Operators and outside clients.
     SetCapacity {

@@ -28,6 +28,8 @@ pub struct Scenario {
     pub retiring: Vec<PlaceId>,
     /// How many times a node is added or removed, or a place added.
     pub member_changes: u64,
+    /// Whether most of those are lost rather than retired.
+    pub has_losses: bool,
     pub settings: Settings,
     pub pace: Pace,
     pub storm: Duration,
@@ -60,6 +62,7 @@ impl Scenario {
             closed,
             retiring: Vec::new(),
             member_changes: 0,
+            has_losses: false,
             place_names: map.places.iter().map(|place| place.listing.name.clone()).collect(),
             map: Arc::new(map),
             settings: draw_settings(random),
@@ -82,13 +85,27 @@ impl Scenario {
 
     /// Adds places that are homes like any other, and that retire during the storm.
     pub fn add_retirements(&mut self, random: &mut Random) {
+        self.add_passing_places(random, workloads::NOMADS);
+    }
+
+    pub fn add_losses(&mut self, random: &mut Random) {
+        self.add_passing_places(random, workloads::CASTAWAYS);
+        self.has_losses = true;
+    }
+
+    /// Whether a place may end with all that it held.
+    pub fn may_lose(&self, place: PlaceId) -> bool {
+        self.has_losses && self.retiring.contains(&place)
+    }
+
+    fn add_passing_places(&mut self, random: &mut Random, visitors: Workload) {
         let lasting = self.map.places.len().min(3);
         let count = lasting as u32 + random.pick(&[1, 2, 2, 3, 4]);
         let map = ClusterMap::new(self.map.nodes.clone(), count, self.map.initial_capacity);
         self.place_names = map.places.iter().map(|place| place.listing.name.clone()).collect();
         (self.closed, self.retiring) = (None, map.place_ids().skip(lasting).collect());
         self.map = Arc::new(ClusterMap { initial_tables: self.map.initial_tables.clone(), ..map });
-        self.workloads.extend(vec![workloads::NOMADS; self.workloads.len()]);
+        self.workloads.extend(vec![visitors; self.workloads.len()]);
     }
 
     /// With a short storm, so that there is still work in doubt when it ends.

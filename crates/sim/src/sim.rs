@@ -25,6 +25,8 @@ const RETIRING_SEEDS: std::ops::Range<u64> = 2_000_000..3_000_000;
 const MEMBER_SEEDS: std::ops::Range<u64> = 5_000_000..6_000_000;
 /// From here on, every third seed also has disks that fill up.
 const FULL_DISK_SEEDS_FROM: u64 = 9_000_000;
+/// Places are lost in the seeds of this block.
+const LOSING_SEEDS: std::ops::Range<u64> = 7_000_000..8_000_000;
 
 /// The seeds of this block keep the default settings, for which recovery has a time limit.
 const TIMED_SEEDS: std::ops::Range<u64> = 19_000_000..20_000_000;
@@ -67,6 +69,9 @@ impl Sim {
                 1 => scenario.faults.extend(crate::faults::FULL_DISKS),
                 _ => {}
             }
+        }
+        if LOSING_SEEDS.contains(&seed) {
+            scenario.add_losses(&mut random);
         }
         let world = World::new(&scenario, random.fork(), detail);
         Sim { scenario, world: RefCell::new(world), random: RefCell::new(random) }

@@ -7,6 +7,7 @@ use waypoint_sim::{Detail, run, survey};
 const ORDINARY_SEEDS: Range<u64> = 0..50;
 const FRENZIED_SEEDS: Range<u64> = 1000..1015;
 const RETIRING_SEEDS: Range<u64> = 2_000_000..2_000_020;
+const LOSING_SEEDS: Range<u64> = 7_000_000..7_000_020;
 const LATER_SEEDS: Range<u64> = 2000..2010;
 const FULL_DISK_SEEDS: Range<u64> = 9_000_000..9_000_030;
 const TIMED_SEEDS: Range<u64> = 19_000_000..19_000_015;
@@ -23,7 +24,7 @@ fn require_no_violation(seeds: impl Iterator<Item = u64> + Send) {
 #[test]
 fn the_first_seeds_keep_every_promise() {
     require_no_violation(ORDINARY_SEEDS.chain(FRENZIED_SEEDS).chain(RETIRING_SEEDS));
-    require_no_violation(LATER_SEEDS);
+    require_no_violation(LATER_SEEDS.chain(LOSING_SEEDS));
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use crate::connection::ClusterOption;
 use crate::error::Error;
+use crate::output;
 
 #[derive(clap::Subcommand)]
 pub enum Place {
@@ -29,6 +30,13 @@ pub enum Place {
         #[arg(long)]
         drop_tables: bool,
     },
+    /// Give your word that its disks are gone for good, and have the agents lost with it reported
+    ///
+    /// This cannot be undone. It returns when the census is over, or says which places hold it up.
+    DeclareLost {
+        /// The place's name
+        place: String,
+    },
 }
 
 impl Place {
@@ -37,6 +45,16 @@ impl Place {
             Place::Add { place } => Ok(client.add_place(&place).await?),
             Place::Set { place, capacity } => Ok(client.set_capacity(&place, capacity).await?),
             Place::Retire { place, drop_tables } => Ok(client.retire(&place, drop_tables).await?),
+            Place::DeclareLost { place } => {
+                let silent = client.declare_lost(&place).await?.join(", ");
+                if !silent.is_empty() {
+                    output::note(&format!(
+                        "{place} is declared lost, but the census waits for {silent}: bring them \
+                         back, or declare them lost too"
+                    ));
+                }
+                Ok(())
+            }
         })
     }
 }

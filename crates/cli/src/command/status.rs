@@ -38,7 +38,13 @@ impl Status {
 }
 
 fn describe(mut status: api::Status, rows_max: usize) -> String {
-    let summary = summary(&status);
+    let mut summary = summary(&status);
+    for PlaceStatus { name, .. } in status.places.iter().filter(|place| place.halted) {
+        summary += &format!(
+            "{name} has HALTED: its disks have forgotten what it had committed. Restore them, or \
+             run `waypoint place declare-lost {name}`\n"
+        );
+    }
     if status.nodes.len() > rows_max {
         status.nodes.sort_by_key(|node| (node.up, node.recovering == Some(0)));
     }

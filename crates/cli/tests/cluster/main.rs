@@ -11,6 +11,7 @@ mod doubt;
 mod examples;
 mod harness;
 mod lifetime;
+mod lost;
 mod members;
 mod night;
 mod overload;

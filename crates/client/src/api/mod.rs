@@ -3,6 +3,7 @@
 
 mod json;
 mod launch;
+mod lost;
 mod members;
 mod outcome;
 mod problem;
@@ -13,6 +14,7 @@ mod token;
 
 pub use json::Json;
 pub use launch::{Launch, Launches, Limits, Upload, Uploaded, Verdict};
+pub use lost::{Loss, Losses};
 pub use members::{Removal, Remove};
 pub use outcome::{
     Cursor, Ending, Fault, Frame, Outcome, Page, Progress, Read, Report, State, Until,

@@ -109,6 +109,12 @@ pub struct Page {
     pub from: u64,
     pub outcomes: Vec<Outcome>,
     pub finished: bool,
+    /// How many of the batch's launches were running here when they were last counted.
+    #[serde(default)]
+    pub running: u64,
+    /// The home was declared lost, and another place answers in its name.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_stand_in: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub error: Option<Problem>,
 }

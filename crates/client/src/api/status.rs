@@ -35,6 +35,8 @@ pub struct PlaceStatus {
     /// Those of them that wait for room at their first place.
     pub launches_waiting: Option<u64>,
     pub rows: Option<u64>,
+    /// Its disks have forgotten what it had committed, and it has stopped until it is declared lost.
+    pub halted: bool,
 }
 
 /// Summed over the nodes that answered, each since it last started.
@@ -97,7 +99,9 @@ impl Status {
             nodes.push(NodeStatus { name: node.name.clone(), up: view.is_some(), recovering });
         }
         let places = (map.places.iter().zip(leaders))
-            .filter(|(place, _)| !matches!(place.listing.standing, Standing::Retired { .. }))
+            .filter(|(place, _)| {
+                matches!(place.listing.standing, Standing::Open | Standing::Retiring)
+            })
             .map(|(place, leader)| PlaceStatus::new(map, place, leader));
         Status { nodes, places: places.collect(), totals: Totals::sum(views) }
     }
@@ -118,6 +122,7 @@ impl PlaceStatus {
             capacity: figure(|summary| summary.capacity),
             launches_running: figure(|summary| summary.launches_running),
             launches_waiting: figure(|summary| summary.launches_waiting),
+            halted: leader.is_some_and(|(_, led)| led.summary.is_halted),
             rows: figure(|summary| summary.rows),
         }
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use waypoint_place::{Listing, Name, PlaceId, Standing};
+use waypoint_place::{Era, Listing, Name, PlaceId, Standing};
 
 use super::{ClusterMap, Handover, Membership, NodeEntry, NodeId, PlaceEntry, Seating, Survey};
 
@@ -37,7 +37,7 @@ pub enum Edit {
         attempt: u64,
     },
     FinishCensus {
-        round: u64,
+        era: Era,
     },
 }
 
@@ -61,6 +61,8 @@ pub enum EditError {
     NameUsed,
     #[error("a census of lost agents is under way; try again when it has ended")]
     CensusUnderWay,
+    #[error("the cluster has lost as many places as it can count")]
+    TooManyLost,
 }
 
 impl ClusterMap {
@@ -81,9 +83,7 @@ impl ClusterMap {
             Edit::BeginHandover(place) => next.begin_handover(place)?,
             Edit::AbandonHandover { attempt } if is_current(attempt) => next.handover = None,
             Edit::FinishHandover { attempt } if is_current(attempt) => next.finish_handover(),
-            Edit::FinishCensus { round } => {
-                drop(next.census.take_if(|census| census.round == round))
-            }
+            Edit::FinishCensus { era } => drop(next.census.take_if(|census| census.era == era)),
             Edit::Nothing | Edit::AbandonHandover { .. } | Edit::FinishHandover { .. } => {}
         }
         Ok((next != *self).then(|| ClusterMap { version: self.version + 1, ..next }))
@@ -194,7 +194,7 @@ impl ClusterMap {
     fn finish_handover(&mut self) {
         if let Some(Handover { place, successor, .. }) = self.handover.take() {
             self.replace(place, |standing| match standing {
-                Standing::Lost { .. } => Standing::Lost { successor },
+                Standing::Lost { era, .. } => Standing::Lost { successor, era },
                 _ => Standing::Retired { successor },
             });
         }
@@ -207,9 +207,11 @@ impl ClusterMap {
             Standing::Open | Standing::Retiring => {}
         }
         let successor = self.successor_for(place)?;
-        let lost = self.replace(place, |_| Standing::Lost { successor });
+        let era = Era(self.directory().era().0.checked_add(1).ok_or(EditError::TooManyLost)?);
+        let lost = self.replace(place, |_| Standing::Lost { successor, era });
         let census = self.census.get_or_insert_default();
-        census.round = self.version;
+        census.era = era;
+        census.lost.retain(|earlier| !lost.contains(earlier));
         census.lost.extend(lost);
         // A place that was handing over to this one may have sent its estate already.
         match self

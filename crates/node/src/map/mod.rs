@@ -10,7 +10,7 @@ use std::fmt;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use waypoint_place::{Directory, Listing, Name, PlaceId, Standing};
+use waypoint_place::{Directory, Era, Listing, Name, PlaceId, Standing};
 
 pub use access::{Access, AccessEdit, AccessError, Grant, Owner, TokenHash};
 pub use arrange::{Report, Survey};
@@ -65,7 +65,7 @@ pub struct Handover {
 /// Places have been declared lost, and it is not yet known which agents were lost with them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Census {
-    pub round: u64,
+    pub era: Era,
     pub lost: Vec<PlaceId>,
 }
 

@@ -6,11 +6,11 @@ use waypoint_machine::RefusalReason;
 
 use super::draft::Held;
 use super::{Input, Leader};
-use crate::ids::{Moment, PlaceId, Sequence};
+use crate::ids::{Era, Moment, PlaceId, Sequence};
 use crate::message::{Body, Cargo, Claim, Message, Verdict};
 use crate::place::{Context, Output};
 use crate::record::Change;
-use crate::state::{Known, Lifecycle, State};
+use crate::state::{Inbound, Known, Lifecycle, State};
 
 /// Launches may fill the upper half of a place no faster than this.
 const UPPER_HALF_FILL_TIME: Duration = Duration::from_secs(2);
@@ -60,7 +60,13 @@ fn is_crowded(state: &State) -> bool {
 }
 
 fn known(state: &State, message: &Message) -> Option<Known> {
-    Some(state.homes.get(&message.to)?.inbound.known(message.from, message.sequence))
+    Some(inbound(state, message)?.known(message.from, message.sequence))
+}
+
+/// `None` unless this place answers for the offer's destination, in the offer's era.
+pub(super) fn inbound<'a>(state: &'a State, offer: &Message) -> Option<&'a Inbound> {
+    let home = state.homes.get(&offer.to).filter(|home| home.era == Era::of(offer.sequence));
+    home.map(|home| &home.inbound)
 }
 
 fn answer(to: &Message, body: Body) -> Message {

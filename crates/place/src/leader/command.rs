@@ -93,10 +93,14 @@ impl Leader {
             Command::Seal { attempt, successor, drops_tables } => {
                 return self.seal(at, attempt, successor, drops_tables);
             }
+            // A later fence empties channels without verdicts, which an earlier census must not
+            // take for their having been settled.
+            Command::Census(order) if order.era != state.census.era() => {
+                return Err(Rejection::Busy);
+            }
             Command::Census(order) => {
                 if !state.census.has_begun(&order) {
                     self.draft.change(Change::Census(order));
-                    self.dispatcher.look_again();
                 }
                 let state = self.draft.state();
                 return state

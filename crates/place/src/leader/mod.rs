@@ -4,6 +4,7 @@
 //! committed state. Every decision goes through [`Draft::change`], so that the speculative state is
 //! always exactly what the committed one will be.
 
+mod amnesia;
 mod arrive;
 mod clock;
 mod command;
@@ -112,9 +113,16 @@ impl Leader {
     }
 
     pub fn handle_message(&mut self, committed: &State, context: Context<'_>, message: Message) {
+        if self.is_halted() {
+            return;
+        }
+        if amnesia::is_betrayed_by(self.draft.state(), &message) {
+            return self.draft.change(Change::Halt);
+        }
         let Message { from, sequence, .. } = message;
         match message.body {
             Body::Offer { .. } | Body::Probe { .. } => {
+                self.outputs.extend(amnesia::reminder(committed, &message));
                 self.handle_offer(committed, context, message)
             }
             // It answers an offer of a retired place, whose numbers mean nothing in this outbox.
@@ -156,6 +164,14 @@ impl Leader {
     }
 
     pub fn advance(&mut self, committed: &State, context: Context<'_>) {
+        if self.is_halted() {
+            self.answer_watchers(committed, context.now, false);
+            return self.turn_all_away();
+        }
+        if self.draft.state().census.era() < context.directory.era() {
+            self.draft.change(Change::Fence(context.directory.losses().collect()));
+            self.dispatcher.look_again();
+        }
         self.clock.observe(context);
         if self.can_work()
             && self.draft.state().next_alarm().is_some_and(|due| due <= self.clock.now())
@@ -241,6 +257,9 @@ impl Leader {
         let alarm = self.draft.state().next_alarm().map(|due| self.clock.moment_of(due));
         let work = if has_work { Some(now) } else { alarm };
         let watcher = self.watchers.iter().map(|watcher| watcher.due).min();
+        if self.is_halted() {
+            return self.draft.next_deadline(now).into_iter().chain(watcher).min();
+        }
         let deadlines = [
             work.filter(|_| self.can_work()),
             self.draft.next_deadline(now),

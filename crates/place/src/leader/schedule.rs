@@ -17,7 +17,7 @@ use crate::letter::{Address, Letter, Posts};
 use crate::long::{Done, Step, Stepped, Work};
 use crate::place::{Context, Output};
 use crate::record::Change;
-use crate::resident::{Resident, Wait};
+use crate::resident::{Resident, Wait, Wakeup};
 use crate::state::State;
 use crate::step::{AgentStep, AgentStepped, Effects, TableCall};
 
@@ -192,7 +192,9 @@ impl Leader {
 
     fn backed_up_home(&self, context: Context<'_>, resident: &Resident) -> Option<PlaceId> {
         let home = context.directory.home_of(&resident.terms.launch);
-        self.draft.state().outbox.is_backed_up(home).then_some(home)
+        // Letters to a lost home drain only after the census, which waits for the stranded.
+        let is_stranded = resident.wait == Wait::Over(Wakeup::Stranded);
+        (!is_stranded && self.draft.state().outbox.is_backed_up(home)).then_some(home)
     }
 
     fn try_step(

@@ -4,27 +4,31 @@
 //! surviving place is taken through the [`Phase`]s, each finished everywhere before the next begins.
 //! An agent that is alive is seen somewhere between `Watch` and `Report`, because each place first
 //! waits for the verdicts on all that it had in flight. A home then reports whomever nobody saw.
+//!
+//! Letters are lost with a place too, and a home must tell those from letters that are merely late.
+//! So it is told only how many each machine had sent before `List`. By `Judge` all of those have
+//! arrived, unless they never will, and so has the post that announces each of those machines.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use waypoint_machine::{Answer, Problem};
 
 use super::{Event, Home, Item, State};
-use crate::ids::{AgentId, LaunchKey, Name, PlaceId, Sequence};
-use crate::letter::{Doom, Letter};
+use crate::ids::{AgentId, Era, LaunchKey, Name, PlaceId, Sequence};
+use crate::letter::Letter;
 use crate::resident::{Resident, Wait, Wakeup};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Phase {
-    /// Nothing more is taken from the lost, or sent there. A hop in doubt is never resumed, for the
-    /// agent may have been accepted and gone on: its copy here serves only for the report.
+    /// Wait until the place has fenced, and has written home about each agent that this stranded.
     #[default]
     Fence,
     /// Note every agent that is or comes here, and settle all that was in flight.
     Watch,
     /// Each home lists the agents that it believes to be alive.
     List,
+    /// Wait until each caller whose agent has left has told its home so.
+    Part,
     /// Tell each home whom this place has seen.
     Report,
     /// Each home fails those on its list whom nobody saw.
@@ -35,10 +39,10 @@ pub enum Phase {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CensusOrder {
     /// Higher for each new census. One that is interrupted by another loss is simply overtaken.
-    pub round: u64,
+    pub era: Era,
     pub phase: Phase,
-    /// The places that have been lost since the last census ended, with those that it answered for, each with the place
-    /// that now takes its launches.
+    /// The places that have been lost since the last census ended, and those that they answered for,
+    /// each with the place that now takes its launches.
     pub lost: Vec<(PlaceId, PlaceId)>,
     /// How many places can be homes.
     pub homes: u32,
@@ -50,7 +54,8 @@ pub struct CensusOrder {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Sighting {
     pub agents: BTreeSet<AgentId>,
-    pub letters_sent: u64,
+    /// `None` if it was first seen too late for its letters to be waited for.
+    pub letters_sent: Option<u64>,
 }
 
 /// By the machine's outermost agent.
@@ -58,21 +63,40 @@ pub type Sightings = BTreeMap<AgentId, Sighting>;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Census {
-    lost: BTreeSet<PlaceId>,
-    reached: (u64, Phase),
+    lost: BTreeMap<PlaceId, Era>,
+    era: Era,
+    reached: (Era, Phase),
     /// Where each channel stood when the phase began.
     marks: BTreeMap<PlaceId, Sequence>,
     seen: Option<BTreeMap<LaunchKey, Sightings>>,
+    /// Those that were leaving their callers when `Part` began.
+    parting: BTreeSet<(LaunchKey, AgentId)>,
+    /// Kept after `Judge`, since a new steward must gather them again.
     batches: BTreeSet<Name>,
 }
 
 impl Census {
     pub fn is_lost(&self, place: PlaceId) -> bool {
-        self.lost.contains(&place)
+        self.lost.contains_key(&place)
+    }
+
+    pub fn has_losses(&self) -> bool {
+        !self.lost.is_empty()
+    }
+
+    /// That of the latest loss against which this place has fenced.
+    pub fn era(&self) -> Era {
+        self.era
+    }
+
+    /// Says whether it is news.
+    pub fn note_loss(&mut self, place: PlaceId, era: Era) -> bool {
+        self.era = self.era.max(era);
+        self.lost.insert(place, era) != Some(era)
     }
 
     pub fn has_begun(&self, order: &CensusOrder) -> bool {
-        self.reached >= (order.round, order.phase)
+        self.reached >= (order.era, order.phase)
     }
 
     pub fn batches(&self) -> Vec<Name> {
@@ -97,59 +121,47 @@ impl Census {
         let Some(seen) = &mut self.seen else { return };
         let sighting = seen.entry(launch.clone()).or_default().entry(machine).or_default();
         sighting.agents.extend(agents);
-        sighting.letters_sent = sighting.letters_sent.max(letters_sent);
+        if self.reached.1 == Phase::Watch {
+            sighting.letters_sent = Some(letters_sent);
+        }
     }
 }
 
 impl State {
     /// Whether this place has nothing left to do for the phase that it has reached.
     pub(crate) fn is_census_phase_over(&self) -> bool {
-        let is_stranded =
-            |(_, resident): (_, &Resident)| resident.wait == Wait::Over(Wakeup::Stranded);
+        let owes_a_step = |(_, resident): (_, &Resident)| match resident.wait {
+            Wait::Over(Wakeup::Stranded) => true,
+            Wait::Over(Wakeup::Parted(agent)) => {
+                self.census.parting.contains(&(resident.terms.launch.clone(), agent))
+            }
+            _ => false,
+        };
         let is_flushed = self.census.marks.iter().all(|(to, mark)| self.outbox.floor(*to) >= *mark);
-        is_flushed && !self.residents.iter().any(is_stranded)
+        is_flushed && !self.residents.iter().any(owes_a_step)
     }
 
     pub(super) fn take_census(&mut self, order: CensusOrder, events: &mut Vec<Event>) {
-        self.census.reached = (order.round, order.phase);
+        self.census.reached = (order.era, order.phase);
         match order.phase {
-            Phase::Fence => order.lost.iter().for_each(|(place, _)| self.fence(*place, events)),
+            Phase::Fence => {}
             Phase::Watch => self.watch(&order),
             Phase::List => self.list_the_living(),
+            Phase::Part => self.note_partings(),
             Phase::Report => self.report_sightings(&order, events),
             Phase::Judge => self.judge(&order, events),
         }
         self.census.marks = match order.phase {
-            Phase::Watch | Phase::Report => self.outbox.marks(),
+            Phase::Watch | Phase::Part | Phase::Report => self.outbox.marks(),
             Phase::Fence | Phase::List | Phase::Judge => BTreeMap::new(),
         };
-    }
-
-    fn fence(&mut self, lost: PlaceId, events: &mut Vec<Event>) {
-        self.census.lost.insert(lost);
-        self.dooms.hear(lost, u64::MAX, &[], Vec::new());
-        for item in self.outbox.remove_towards(lost) {
-            if let Item::Hop(id) = item {
-                self.wake(id, Wakeup::Stranded, events);
-            }
-        }
-        let orphaned = self.residents.iter().filter_map(|(id, resident)| match resident.wait {
-            Wait::Home { home } if home == lost => Some((id, Wakeup::Doomed(Doom::PlaceLost))),
-            Wait::Table { place } if place == lost => {
-                let message = "the table's place has been lost".to_owned();
-                Some((id, Wakeup::Answer(Answer::Error(Problem::Gone, message))))
-            }
-            _ => None,
-        });
-        for (id, wakeup) in orphaned.collect::<Vec<_>>() {
-            self.wake(id, wakeup, events);
-        }
     }
 
     fn watch(&mut self, order: &CensusOrder) {
         // Only now that every place has fenced is it safe for anyone to answer in a lost one's name.
         for (lost, _) in order.lost.iter().filter(|(_, successor)| *successor == self.id) {
-            self.homes.entry(*lost).or_insert_with(Home::in_place_of_a_lost_one);
+            let era = self.census.lost.get(lost).copied().unwrap_or(order.era);
+            self.homes.entry(*lost).or_insert_with(|| Home::in_place_of_a_lost_one(era));
         }
         self.census.seen = Some(BTreeMap::new());
         for (_, resident) in self.residents.iter() {
@@ -177,7 +189,20 @@ impl State {
         }
     }
 
+    fn note_partings(&mut self) {
+        let parting = self.residents.iter().filter_map(|(_, resident)| {
+            let agent = match resident.wait {
+                Wait::Hop { traveller: Some(_), .. } => resident.boundaries.last()?.agent,
+                Wait::Over(Wakeup::Parted(agent)) => agent,
+                _ => return None,
+            };
+            Some((resident.terms.launch.clone(), agent))
+        });
+        self.census.parting = parting.collect();
+    }
+
     fn report_sightings(&mut self, order: &CensusOrder, events: &mut Vec<Event>) {
+        self.census.parting.clear();
         let seen = self.census.seen.take().unwrap_or_default();
         self.census.batches = seen.keys().map(|launch| launch.batch.clone()).collect();
         self.census.batches.extend(self.homes.values().flat_map(Home::batch_names));
@@ -191,7 +216,6 @@ impl State {
     }
 
     fn judge(&mut self, order: &CensusOrder, events: &mut Vec<Event>) {
-        self.census.batches.clear();
         let mut running = Vec::new();
         for (id, home) in &mut self.homes {
             home.learn_of_lost_batches(&order.batches);

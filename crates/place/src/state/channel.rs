@@ -8,7 +8,7 @@ use waypoint_machine::ProgramHash;
 
 use super::Event;
 use super::home::Queued;
-use crate::ids::{LaunchKey, PlaceId, ResidentId, Sequence};
+use crate::ids::{Era, LaunchKey, PlaceId, ResidentId, Sequence};
 use crate::letter::{Address, Letter};
 use crate::message::Verdict;
 use crate::resident::Wakeup;
@@ -64,7 +64,13 @@ impl Outbox {
         self.letter_bytes.get(&to).is_some_and(|bytes| *bytes >= BACKLOG_BYTES_MAX)
     }
 
-    pub fn remove_towards(&mut self, to: PlaceId) -> Vec<Item> {
+    pub fn has_issued(&self, to: PlaceId, sequence: Sequence) -> bool {
+        self.next.get(&to).is_some_and(|next| sequence < *next)
+    }
+
+    /// Gives what was unsettled.
+    pub fn begin_again(&mut self, to: PlaceId, era: Era) -> Vec<Item> {
+        self.next.insert(to, era.first_sequence());
         self.letter_bytes.remove(&to);
         let removed =
             self.items.extract_if((to, Sequence(0))..=(to, Sequence(u64::MAX)), |_, _| true);
@@ -137,6 +143,12 @@ impl Inbound {
             return Known::Settled;
         }
         self.verdicts.get(&(from, sequence)).map_or(Known::New, |verdict| Known::Decided(*verdict))
+    }
+
+    /// The verdict on the highest number that has one.
+    pub fn latest(&self, from: PlaceId) -> Option<(Sequence, Verdict)> {
+        let mut all = self.verdicts.range((from, Sequence(0))..=(from, Sequence(u64::MAX)));
+        all.next_back().map(|((_, sequence), verdict)| (*sequence, *verdict))
     }
 
     pub fn decide(&mut self, from: PlaceId, sequence: Sequence, floor: Sequence, verdict: Verdict) {

@@ -83,6 +83,10 @@ impl State {
         if self.dooms.cancelled_batches.contains(&launch.batch) {
             return Some(Doom::Cancelled);
         }
+        // An agent can outlive its launch's record, and this is its owner's last word on it.
+        if self.census.has_losses() && self.forgotten.contains(&launch.batch) {
+            return Some(Doom::Cancelled);
+        }
         if self.dooms.heard.is_empty() {
             return None;
         }

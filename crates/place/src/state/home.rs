@@ -10,7 +10,7 @@ use waypoint_machine::{ProgramHash, RefusalReason};
 use super::launch::{Effects, Launch};
 use super::{Alarm, Event, Inbound, Item, State};
 use crate::command::{NewLaunch, Outcome, Rejection, Report, Results};
-use crate::ids::{LaunchKey, Name, PlaceId};
+use crate::ids::{Era, LaunchKey, Name, PlaceId};
 use crate::letter::{Doom, Post, Posts, Target};
 use crate::message::Verdict;
 use crate::resident::Wakeup;
@@ -24,6 +24,8 @@ pub struct Home {
     pub inbound: Inbound,
     batches: BTreeMap<Name, Batch>,
     loss: Loss,
+    /// It answers only to the numbers of this era.
+    pub era: Era,
 }
 
 /// Whether this home stands in for one that was lost with all its records.
@@ -49,8 +51,8 @@ struct Batch {
 }
 
 impl Home {
-    pub fn in_place_of_a_lost_one() -> Home {
-        Home { loss: Loss::Uncounted, ..Home::default() }
+    pub fn in_place_of_a_lost_one(era: Era) -> Home {
+        Home { era, loss: Loss::Uncounted, ..Home::default() }
     }
 
     pub fn learn_of_lost_batches(&mut self, batches: &[Name]) {
@@ -243,7 +245,7 @@ impl State {
     pub(super) fn dispatch(&mut self, to: PlaceId, events: &mut Vec<Event>) {
         match self.queue.pop(to) {
             Some(queued) if self.census.is_lost(to) => {
-                self.abandon(&queued, Doom::PlaceLost.describe(), events)
+                self.settle_launch(queued, Verdict::Refused(RefusalReason::Retired), events)
             }
             Some(queued) => self.outbox.push(to, Item::Launch(queued), events),
             None => {}
@@ -296,10 +298,19 @@ impl State {
         self.wake_the_doomed(events);
     }
 
-    pub(super) fn forget(&mut self, batch: Name) {
+    pub(super) fn forget(&mut self, batch: Name, events: &mut Vec<Event>) {
         self.homes.values_mut().for_each(|home| drop(home.batches.remove(&batch)));
         self.dooms.forget(&batch);
         self.forgotten.insert(batch);
+        if self.census.has_losses() {
+            self.wake_the_doomed(events);
+        }
+    }
+
+    pub(super) fn disown(&mut self, home: PlaceId) {
+        if let Some(home) = self.homes.remove(&home) {
+            self.queue.remove_all(|key| home.progress(key).is_some());
+        }
     }
 
     pub(super) fn read_posts(&mut self, home: PlaceId, letter: Posts, events: &mut Vec<Event>) {

@@ -40,8 +40,10 @@ impl Launch {
         let Some(inquest) = &mut self.inquest else { return };
         for (machine, sighting) in sightings {
             sighting.agents.iter().for_each(|agent| _ = inquest.unseen.remove(agent));
-            let letters_sent = inquest.letters_sent.entry(machine).or_default();
-            *letters_sent = sighting.letters_sent.max(*letters_sent);
+            if let Some(sent) = sighting.letters_sent {
+                let letters_sent = inquest.letters_sent.entry(machine).or_default();
+                *letters_sent = sent.max(*letters_sent);
+            }
         }
     }
 
@@ -52,19 +54,26 @@ impl Launch {
         let has_gap =
             inquest.letters_sent.iter().any(|(machine, sent)| self.lacks_letters(*machine, *sent))
                 || inquest.unseen.iter().any(|agent| self.has_unread_letters(*agent));
+        let doom = if has_gap { Doom::LettersLost } else { Doom::PlaceLost };
         if has_gap {
-            self.doom(Doom::PlaceLost, effects);
-            effects.dooms.push((None, Doom::PlaceLost));
+            self.doom(doom, effects);
+            self.turn_away_unread(doom, effects);
+            effects.dooms.push((None, doom));
             effects.leaves_orphans = true;
             inquest.unseen = self.members.keys().copied().collect();
         }
         for agent in inquest.unseen {
-            let (kind, message) = Doom::PlaceLost.describe();
-            let report = inquest
-                .stranded
-                .remove(&agent)
-                .unwrap_or_else(|| Report::bare(kind, message, lost_place, 0));
+            let (kind, message) = doom.describe();
+            let mut report = Report::bare(kind, message, lost_place, 0);
+            if let Some(stranded) = inquest.stranded.remove(&agent) {
+                report = stranded;
+                report.failure.message = message.to_owned();
+            }
             self.end(agent, End::Failed(Box::new(report)), effects);
+        }
+        // An agent that got away may be lost another day, and leave nothing newer.
+        if !inquest.stranded.is_empty() {
+            self.inquest.get_or_insert_default().stranded = inquest.stranded;
         }
         self.close_servers_if_alone(effects);
     }

@@ -173,6 +173,13 @@ impl Launch {
         self.machines.get(&machine).is_some_and(|each| !each.early.is_empty())
     }
 
+    /// Answers the machines that wait behind a letter that will never come.
+    pub(super) fn turn_away_unread(&self, doom: Doom, effects: &mut Effects) {
+        let unread = self.machines.values().flat_map(|machine| machine.early.values());
+        let waiting = unread.filter(|(_, posts)| matches!(posts.last(), Some(Post::Await { .. })));
+        effects.wakeups.extend(waiting.map(|(address, _)| (*address, Wakeup::Doomed(doom))));
+    }
+
     fn next_letter(&mut self, machine: AgentId) -> Option<(Address, Vec<Post>)> {
         let correspondent = self.machines.get_mut(&machine).filter(|each| each.is_announced)?;
         let letter = correspondent.early.remove(&correspondent.letters_read)?;

@@ -6,6 +6,7 @@
 mod census;
 mod channel;
 mod doom;
+mod fence;
 mod home;
 mod inquest;
 mod launch;
@@ -55,6 +56,8 @@ pub struct State {
     pub(crate) queue: Queue,
     pub(crate) dooms: Dooms,
     pub(crate) census: Census,
+    /// It knows that it has forgotten its past, and does nothing more.
+    pub(crate) is_halted: bool,
     pub(crate) forgotten: imbl::OrdSet<Name>,
     pub(crate) sessions: Sessions,
     pub(crate) document: Document,
@@ -94,6 +97,8 @@ pub struct Summary {
     /// Offers and letters that have no verdict yet.
     pub unsettled: u64,
     pub rows: u64,
+    /// Its disks have forgotten what it had committed, and it waits to be declared lost.
+    pub is_halted: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -117,6 +122,7 @@ impl State {
             queue: Queue::default(),
             dooms: Dooms::default(),
             census: Census::default(),
+            is_halted: false,
             forgotten: imbl::OrdSet::new(),
             sessions: Sessions::default(),
             document: Document::default(),
@@ -166,6 +172,7 @@ impl State {
             launches_waiting: self.queue.len() as u64,
             unsettled: self.outbox.len() as u64,
             rows: self.tables.rows(),
+            is_halted: self.is_halted,
         }
     }
 
@@ -193,10 +200,12 @@ impl State {
             Change::Dispatch { to } => self.dispatch(to, events),
             Change::Cancel { home, launch } => self.cancel(home, &launch, events),
             Change::CancelBatch(batch) => self.cancel_batch(batch, events),
-            Change::Forget(batch) => self.forget(batch),
+            Change::Forget(batch) => self.forget(batch, events),
             Change::Announce(places) => self.announce(&places, events),
             Change::Retire(lifecycle) => self.lifecycle = lifecycle,
             Change::Bequeath => self.bequeath(events),
+            Change::Fence(losses) => self.fence(losses, events),
+            Change::Halt => self.is_halted = true,
             Change::Census(order) => self.take_census(order, events),
             Change::SetCapacity { capacity, session } => {
                 (self.capacity, self.capacity_session) = (capacity, session)

@@ -34,6 +34,8 @@ async fn count_running(call: &Call, batch: &Name) -> Result<u64, Problem> {
         Ok(_) => Err(unexpected()),
         // An earlier try got as far as this home.
         Err(problem) if problem.code == Code::Forgotten => Ok(0),
+        // What still runs of a lost home's launches is stopped by being forgotten.
+        Err(problem) if problem.code == Code::PlaceLost => Ok(0),
         Err(problem) => Err(problem),
     });
     running.sum()

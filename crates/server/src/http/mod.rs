@@ -15,6 +15,7 @@ mod gateway;
 mod guard;
 mod launches;
 mod listen;
+mod lost;
 mod members;
 mod outcomes;
 mod programs;
@@ -61,6 +62,7 @@ fn routes(gateway: Arc<Gateway>) -> Router {
         .route("/v1/nodes/{node}/remove", post(members::remove_node))
         .route("/v1/places/{place}", put(members::add_place))
         .route("/v1/places/{place}/capacity", put(status::set_capacity))
+        .route("/v1/places/{place}/lost", post(lost::declare))
         .route("/v1/places/{place}/retire", post(retire::retire))
         .route("/v1/places/{place}/sessions", post(tables::open_session))
         .route("/v1/places/{place}/tables/{table}", get(tables::scan).post(tables::transact))

@@ -11,8 +11,8 @@ use axum::extract::{Path, Query};
 use futures_util::{Stream, StreamExt, stream};
 use serde::Deserialize;
 use tokio::sync::Semaphore;
-use waypoint_client::api::{self, Cursor, Page, Problem, Read, Refusal, Until};
-use waypoint_place::{Command, Name, PlaceId, Reply, Results};
+use waypoint_client::api::{self, Cursor, Losses, Page, Problem, Read, Refusal, Until};
+use waypoint_place::{Command, Name, PlaceId, Reply, Results, Standing};
 
 use super::body::{Payload, check_count, line, lines};
 use super::gateway::{Call, unexpected};
@@ -41,6 +41,7 @@ struct Reader {
     from: u64,
     /// How many outcomes the home is known to have.
     ended: u64,
+    running: u64,
     next: Next,
     silent_polls: u32,
 }
@@ -70,14 +71,17 @@ pub async fn pages(call: Call, Path(batch): Path<String>, mut payload: Payload) 
 pub async fn all(call: Call, Path(batch): Path<String>, options: Query<Options>) -> Answered {
     let until = if options.wait { Until::Ended } else { Until::Now };
     let cursors = call.directory().homes().map(|home| (home, 0)).collect();
-    let batch = call.batch_name(&batch)?;
-    let pages = read(call, batch, cursors, until);
-    Ok(lines(stream::unfold(Some(pages), |pages| async {
-        let mut pages = pages?;
-        let page = pages.next().await?;
+    let name = call.batch_name(&batch)?;
+    let pages = read(call, name, cursors, until);
+    Ok(lines(stream::unfold(Some((pages, Losses::default(), batch)), |reading| async {
+        let (mut pages, mut losses, batch) = reading?;
+        let Some(mut page) = pages.next().await else {
+            return Some((line(&Refusal { error: losses.problem(&batch)? }), None));
+        };
+        losses.note(&mut page);
         Some(match page.error {
             Some(error) => (line(&Refusal { error }), None),
-            None => (page.outcomes.iter().flat_map(line).collect(), Some(pages)),
+            None => (page.outcomes.iter().flat_map(line).collect(), Some((pages, losses, batch))),
         })
     })))
 }
@@ -103,6 +107,7 @@ fn read(
             until,
             from,
             ended: 0,
+            running: 0,
             next: Next::Count,
             silent_polls: 0,
         };
@@ -120,6 +125,9 @@ impl Reader {
                 Ok(outcomes) => (page.outcomes, page.finished) = (outcomes, reader.is_finished()),
                 Err(problem) => page.error = Some(problem),
             }
+            page.running = reader.running;
+            let standing = reader.call.directory().standing(reader.home);
+            page.is_stand_in = matches!(standing, Standing::Lost { .. });
             let goes_on = !page.finished && page.error.is_none();
             Some((page, goes_on.then_some(reader)))
         })
@@ -143,7 +151,7 @@ impl Reader {
 
     async fn count(&mut self) -> Result<(), Problem> {
         let counts = self.ask(&self.call, count_command(&self.batch)).await?;
-        (self.ended, self.silent_polls) = (counts.ended, 0);
+        (self.ended, self.running, self.silent_polls) = (counts.ended, counts.running, 0);
         self.next = match self.until {
             Until::Now => Next::Finish,
             Until::Ended if counts.running == 0 => Next::Finish,

@@ -9,9 +9,9 @@ use crate::workloads::{Ending, Plan};
 
 /// One line that `agents/trail.py` printed.
 pub struct Mark<'a> {
-    actor: &'a str,
-    count: u64,
-    label: &'a str,
+    pub actor: &'a str,
+    pub count: u64,
+    pub label: &'a str,
     pub place: &'a str,
     pub ticket: u64,
     version: u64,

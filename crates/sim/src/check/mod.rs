@@ -3,6 +3,7 @@
 
 pub mod doubt;
 pub mod launch;
+pub mod losses;
 pub mod replicas;
 pub mod tickets;
 

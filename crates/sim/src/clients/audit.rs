@@ -12,7 +12,7 @@ use super::batches::{CANCELLED_BATCH, KEPT_BATCH};
 use super::clerk::read_counter;
 use super::{Client, Ledger};
 use crate::check::launch::Mark;
-use crate::check::{Checked, require};
+use crate::check::{Checked, losses, require};
 use crate::sim::Sim;
 use crate::world::Stop;
 
@@ -25,17 +25,26 @@ pub async fn audit(sim: &Sim, ledger: &Ledger) -> Checked {
         sim.nodes().into_iter().try_for_each(|node| sim.world().stop(node, Stop::PowerLost))?;
         sim.nodes().into_iter().try_for_each(|node| sim.world().start(node))?;
     }
+    if sim.scenario.has_losses {
+        stop_orphans(sim).await?;
+    }
     sim.tell(format_args!("the audit waits for the places to empty"));
     wait_until(sim, |statuses| is_at_rest(sim, statuses)).await;
     let mut client = Client::new(sim);
+    let mut rows = Vec::new();
     for place in sim.places() {
         read_counter(&mut client, ledger, place).await?;
-        ledger.tickets(place).check_none_is_missing()?;
-        check_marks(sim, &mut client, ledger, place).await?;
+        if !sim.scenario.has_losses {
+            ledger.tickets(place).check_none_is_missing()?;
+        }
+        rows.extend(check_marks(sim, &mut client, ledger, place).await?);
         for batch in [KEPT_BATCH, CANCELLED_BATCH] {
             let reply = client.command(place, Command::Forget(batch.into())).await;
             require!(reply == Reply::Done, "`{batch}` cannot be forgotten: {reply:?}");
         }
+    }
+    if sim.scenario.has_losses {
+        check_losses(ledger, &rows)?;
     }
     sim.tell(format_args!("the audit waits for the replicas to catch up and free their code"));
     let is_clean = |statuses: &[Status]| statuses.iter().all(|status| status.programs == 0);
@@ -47,6 +56,37 @@ pub async fn audit(sim: &Sim, ledger: &Ledger) -> Checked {
         sim.tell(format_args!("the audit waits for removed nodes to stop, and old replicas to go"));
         sim.map().removed().into_iter().try_for_each(|node| sim.world().start(node))?;
         wait_until(sim, |_| sim.map().node_ids().all(|node| has_only_its_seats(sim, node))).await;
+    }
+    Ok(())
+}
+
+/// The agents of a launch whose record is gone carry on, some for ever, until their batch is
+/// cancelled or forgotten.
+async fn stop_orphans(sim: &Sim) -> Checked {
+    let mut client = Client::new(sim);
+    let command = client.random.pick(&[Command::CancelBatch as fn(_) -> _, Command::Forget]);
+    for place in sim.places() {
+        client.command(place, Command::CancelBatch(CANCELLED_BATCH.into())).await;
+        if client.command(place, command(KEPT_BATCH.into())).await != Reply::Done {
+            let reply = client.command(place, Command::CancelBatch(KEPT_BATCH.into())).await;
+            require!(reply == Reply::Done, "a batch's cancel was answered with {reply:?}");
+        }
+    }
+    Ok(())
+}
+
+fn check_losses(ledger: &Ledger, rows: &[String]) -> Checked {
+    let mut by_launch: BTreeMap<&str, Vec<&str>> = BTreeMap::new();
+    for (id, line) in rows.iter().filter_map(|row| row.split_once(' ')) {
+        by_launch.entry(id).or_default().push(line);
+    }
+    for (id, children) in ledger.castaways.borrow().iter() {
+        let rows = by_launch.remove(&**id).unwrap_or_default();
+        let checked = ledger.outcomes.borrow().get(id).map_or(Ok(()), |outcome| {
+            losses::check_none_is_doubled(&rows)?;
+            losses::check_castaways(outcome, &rows, *children)
+        });
+        checked.map_err(|violation| format!("{id}: {violation}"))?;
     }
     Ok(())
 }
@@ -113,12 +153,13 @@ fn is_level(sim: &Sim) -> bool {
 }
 
 /// A mark's row and its line come from one step, so there must be both or neither, and one of each.
+/// Gives all the rows.
 async fn check_marks(
     sim: &Sim,
     client: &mut Client<'_>,
     ledger: &Ledger,
     place: PlaceId,
-) -> Checked {
+) -> Result<Vec<String>, String> {
     let operations = vec![TableOperation::Scan { prefix: String::new(), after: None, limit: None }];
     let command = Command::Table { name: "marks".into(), operations, once: None };
     let reply = client.command(place, command).await;
@@ -127,6 +168,7 @@ async fn check_marks(
         _ => return Err(format!("a scan was answered with {reply:?}")),
     };
     let rows: Vec<(String, u64)> = serde_json::from_str(rows).map_err(|error| error.to_string())?;
+    let all = rows.iter().map(|(row, _)| row.clone()).collect();
     let mut rows = BTreeMap::from_iter(rows);
     let name = &sim.scenario.place_names[place.0 as usize];
     for (id, outcome) in ledger.outcomes.borrow().iter() {
@@ -137,6 +179,14 @@ async fn check_marks(
             }
         }
     }
+    rows.retain(|row, _| !may_be_unprinted(ledger, row));
     require!(rows.is_empty(), "{name} has the rows of steps that printed nothing: {rows:?}");
-    Ok(())
+    Ok(all)
+}
+
+/// Output is lost with a launch's record, and when a launch is written off.
+fn may_be_unprinted(ledger: &Ledger, row: &str) -> bool {
+    let id = row.split(' ').next().unwrap_or_default();
+    ledger.unrecorded.borrow().contains(id)
+        || ledger.outcomes.borrow().get(id).is_some_and(|outcome| losses::is_written_off(outcome))
 }

@@ -16,7 +16,8 @@ pub const CANCELLED_BATCH: &str = "cancelled";
 
 pub async fn run_batches(sim: &Sim, ledger: &Ledger, orders: &[Order]) -> Checked {
     let streams: BTreeSet<_> = orders.iter().map(|order| (&order.key.batch, order.home)).collect();
-    let readers = streams.into_iter().map(|(batch, home)| {
+    let streams = streams.into_iter().filter(|(_, home)| !sim.scenario.may_lose(*home));
+    let readers = streams.map(|(batch, home)| {
         let here = orders.iter().filter(|order| order.key.batch == *batch && order.home == home);
         read_results(sim, ledger, batch, home, here.map(|order| order.key.id.clone()).collect())
     });

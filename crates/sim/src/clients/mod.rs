@@ -6,11 +6,12 @@ mod batches;
 mod clerk;
 mod client;
 mod fitter;
+mod loser;
 mod owner;
 mod retirer;
 
 use std::cell::{Cell, RefCell, RefMut};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use waypoint_place::{Name, Outcome, PlaceId};
@@ -32,6 +33,10 @@ pub struct Ledger {
     tickets: Vec<RefCell<Tickets>>,
     outcomes: RefCell<BTreeMap<Name, Arc<Outcome>>>,
     has_cancelled_batch: Cell<bool>,
+    /// The launches whose agents may be lost, each with how many children it has.
+    castaways: RefCell<BTreeMap<Name, usize>>,
+    /// Those whose home has said that their records are gone.
+    unrecorded: RefCell<BTreeSet<Name>>,
 }
 
 impl Ledger {
@@ -40,6 +45,8 @@ impl Ledger {
             tickets: sim.places().iter().map(|_| RefCell::default()).collect(),
             outcomes: RefCell::default(),
             has_cancelled_batch: Cell::new(false),
+            castaways: RefCell::default(),
+            unrecorded: RefCell::default(),
         }
     }
 

@@ -6,11 +6,14 @@ use std::time::Duration;
 
 use futures_util::future::try_join3;
 use serde_json::Value;
-use waypoint_place::{Command, LaunchKey, NewLaunch, Outcome, PlaceId, Reply, Report, Terms};
+use waypoint_place::{
+    Command, LaunchKey, NewLaunch, Outcome, PlaceId, Rejection, Reply, Report, Terms,
+};
 
 use super::batches::{CANCELLED_BATCH, KEPT_BATCH};
 use super::{Client, Ledger};
 use crate::check::launch::{Launched, Mark};
+use crate::check::losses;
 use crate::check::{Checked, require};
 use crate::programs;
 use crate::random::Random;
@@ -68,11 +71,19 @@ pub async fn own(sim: &Sim, ledger: &Ledger, order: &Order) -> Checked {
         sim.sleep(order.due.saturating_sub(sim.now())).await;
         let (home, start) = (order.home.0, order.start.0);
         sim.tell(format_args!("{id}: {name} {}, home {home}, start {start}", plan.arguments));
+        if matches!(plan.ending, Ending::Castaway) {
+            let children = plan.arguments[1].as_array().map_or(0, Vec::len);
+            ledger.castaways.borrow_mut().insert(id.clone(), children);
+        }
         launch(sim, order, order.version).await?;
         sim.tell(format_args!("{id} is acknowledged"));
         let has_cancelled = Cell::new(false);
         let judge = async {
-            let outcome = follow(sim, ledger, order).await?;
+            let Some(outcome) = follow(sim, ledger, order).await? else {
+                sim.reach("loss: a launch's record is gone");
+                ledger.unrecorded.borrow_mut().insert(id.clone());
+                return Ok(());
+            };
             let is_batch_cancelled =
                 &*order.key.batch == CANCELLED_BATCH && ledger.has_cancelled_batch.get();
             judge(sim, order, &outcome, has_cancelled.get() || is_batch_cancelled)
@@ -100,14 +111,21 @@ async fn launch(sim: &Sim, order: &Order, version: u64) -> Checked {
     };
     let command = Command::Launch(launch);
     let reply = Client::new(sim).command_with_code(order.home, command, Some(&code)).await;
-    require!(reply == Reply::Done, "the launch was answered with {reply:?}");
+    let is_right = reply == Reply::Done || is_record_lost(sim, order, &reply);
+    require!(is_right, "the launch was answered with {reply:?}");
     Ok(())
+}
+
+/// A stand-in knows nothing of a batch that has left no trace.
+fn is_record_lost(sim: &Sim, order: &Order, reply: &Reply) -> bool {
+    sim.scenario.may_lose(order.home)
+        && matches!(reply, Reply::Rejected(Rejection::Lost | Rejection::NoSuchLaunch))
 }
 
 /// A second launch under the same id must change nothing, even if it names a newer release.
 async fn launch_again(sim: &Sim, order: &Order) -> Checked {
     let mut random = sim.random();
-    if !random.percent(20) {
+    if !random.percent(20) || sim.scenario.may_lose(order.home) {
         return Ok(());
     }
     sim.sleep(random.millis(1..=5000)).await;
@@ -124,16 +142,20 @@ async fn cancel(sim: &Sim, order: &Order, has_cancelled: &Cell<bool>) -> Checked
     sim.tell(format_args!("{} is to be cancelled", order.key.id));
     has_cancelled.set(true);
     let reply = client.command(order.home, Command::Cancel(order.key.clone())).await;
-    require!(reply == Reply::Done, "its cancel was answered with {reply:?}");
+    let is_right = reply == Reply::Done || is_record_lost(sim, order, &reply);
+    require!(is_right, "its cancel was answered with {reply:?}");
     Ok(())
 }
 
 /// Reads the output as it comes. What has been read can never be taken back.
-async fn follow(sim: &Sim, ledger: &Ledger, order: &Order) -> Result<Arc<Outcome>, String> {
+async fn follow(sim: &Sim, ledger: &Ledger, order: &Order) -> Result<Option<Arc<Outcome>>, String> {
     let (mut client, mut read) = (Client::new(sim), String::new());
     loop {
         let command = Command::Follow { launch: order.key.clone(), from: read.len() as u64 };
         let reply = client.command(order.home, command).await;
+        if is_record_lost(sim, order, &reply) {
+            return Ok(None);
+        }
         let Reply::Progress { output, outcome } = reply else {
             return Err(format!("it was acknowledged, and now the answer is {reply:?}"));
         };
@@ -147,7 +169,7 @@ async fn follow(sim: &Sim, ledger: &Ledger, order: &Order) -> Result<Arc<Outcome
         if let Some(outcome) = outcome {
             require!(read == outcome.output, "it printed\n{read}and then\n{}", outcome.output);
             ledger.note_outcome(&outcome)?;
-            return Ok(outcome);
+            return Ok(Some(outcome));
         }
     }
 }
@@ -166,6 +188,17 @@ fn judge(sim: &Sim, order: &Order, outcome: &Outcome, may_be_cancelled: bool) ->
     {
         sim.reach("launch: its first place had retired");
         require!(outcome.output.is_empty(), "it was refused, and printed {}", outcome.output);
+        return Ok(());
+    }
+    // The audit judges it, against the tables.
+    if matches!(order.plan.ending, Ending::Castaway) {
+        for report in losses::reports(outcome).filter(|it| it.failure.kind == "PlaceLost") {
+            sim.reach(match (losses::is_written_off(outcome), report.failure.frames.is_empty()) {
+                (true, _) => "loss: stopped, for letters were lost",
+                (false, true) => "loss: an agent was reported",
+                (false, false) => "loss: an agent was reported with its state",
+            });
+        }
         return Ok(());
     }
     let Order { plan, version, .. } = order;

@@ -8,6 +8,7 @@ use waypoint_node::Edit;
 use waypoint_place::{PlaceId, Standing};
 
 use super::Client;
+use super::loser::lose_places;
 use crate::check::{Checked, require};
 use crate::sim::Sim;
 
@@ -15,6 +16,9 @@ pub async fn retire_places(sim: &Sim) -> Checked {
     let places = &sim.scenario.retiring;
     if places.is_empty() {
         return Ok(());
+    }
+    if sim.scenario.has_losses {
+        return lose_places(sim).await;
     }
     let storm = sim.scenario.storm;
     match sim.random().below(3) {
@@ -33,12 +37,16 @@ pub async fn retire_places(sim: &Sim) -> Checked {
     }
 }
 
-async fn retire(sim: &Sim, place: PlaceId, delay_max: Duration) -> Checked {
+pub async fn retire(sim: &Sim, place: PlaceId, delay_max: Duration) -> Checked {
     let mut client = Client::new(sim);
     sim.sleep(client.random.millis(1..=1 + delay_max.as_millis() as u64)).await;
     sim.tell(format_args!("place {} is to retire", place.0));
     loop {
         let map = client.edit_map(Edit::Retire { place, drops_tables: true }).await?;
+        if let Some(Standing::Lost { .. }) = map.standing(place) {
+            sim.reach("loss: of a place that was retiring");
+            return Ok(());
+        }
         if let Some(Standing::Retired { successor }) = map.standing(place) {
             require!(!map.replicas(successor).is_empty(), "successors form a chain: {map:?}");
             sim.tell(format_args!("place {} has retired to {}", place.0, successor.0));

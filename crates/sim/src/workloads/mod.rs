@@ -35,6 +35,9 @@ pub const ALL: &[Workload] = &[
 /// For runs in which places retire.
 pub const NOMADS: Workload = messages::nomads;
 
+/// For runs in which places are lost.
+pub const CASTAWAYS: Workload = travel::castaways;
+
 /// Each with the seeds that run it. A longer [`ALL`] would change what every seed draws, those
 /// that once failed included.
 pub const LATER: &[(Range<u64>, Workload)] = &[(2000..1_000_000, messages::relay)];
@@ -65,6 +68,8 @@ pub enum Ending {
     },
     /// Only a cancel ends it.
     Never,
+    /// Any of its agents may be lost with a place. It returns the names of those that were.
+    Castaway,
 }
 
 /// What a workload draws from.

@@ -1,9 +1,11 @@
 //! Agents that hop: alone, slowly, and in families.
 
 use serde_json::{Value, json};
+use waypoint_place::PlaceId;
 
 use super::{Draw, Ending, LONG_STEP_WORK, Plan};
 use crate::programs::source;
+use crate::random::Random;
 
 pub fn tour(draw: &mut Draw<'_>) -> Plan {
     let route = draw.route(12);
@@ -50,4 +52,27 @@ pub fn family(draw: &mut Draw<'_>) -> Plan {
     plan.marks("main", "joined", results.iter().map(|_| &meeting_place));
     let ending = Ending::Returns(json!(results));
     Plan { arguments: json!([children, meeting_place]), ending, ..plan }
+}
+
+pub fn castaways(draw: &mut Draw<'_>) -> Plan {
+    let everywhere = [draw.places, draw.retiring].concat();
+    let route = |random: &mut Random, places: &[String]| -> Vec<String> {
+        (0..random.number(1..=14)).map(|_| random.pick(places)).collect()
+    };
+    let main_stays_safe = draw.random.percent(60);
+    let own_route = route(draw.random, if main_stays_safe { draw.places } else { &everywhere });
+    let mut children = Vec::new();
+    for _ in 0..draw.random.number(0..=4) {
+        let (is_spawned, talks) = (draw.random.percent(50), draw.random.percent(30));
+        children.push(json!([is_spawned, talks, route(draw.random, &everywhere)]));
+    }
+    if !main_stays_safe {
+        draw.start = PlaceId(draw.random.below(everywhere.len()) as u32);
+    }
+    let pause = draw.random.pick(&[0.0, 0.05, 0.5, 1.5]);
+    Plan::new(
+        source!("castaways"),
+        json!([own_route, children, draw.places, pause]),
+        Ending::Castaway,
+    )
 }

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use waypoint_node::{Lane, NodeId};
+use waypoint_node::{Lane, NodeId, Packet};
+use waypoint_place::{Body, Cargo, Era, Message, PlaceId};
 
 use crate::random::Random;
 
@@ -12,6 +13,10 @@ const BYTES_PER_MICROSECOND: u64 = 100;
 pub struct Network {
     /// Each is a direction in which nothing passes. Faults overlap, so one may be listed twice.
     pub cuts: Vec<(NodeId, NodeId)>,
+    /// The replicas of these are heard by nobody on another node.
+    pub cut_off_places: Vec<PlaceId>,
+    /// Agents still leave these, but their letters do not.
+    pub gagged_places: Vec<PlaceId>,
     pub weather: Vec<Weather>,
     latency_max_us: u64,
     random: Random,
@@ -44,8 +49,19 @@ pub enum Weather {
 
 impl Network {
     pub fn new(latency_max_us: u64, random: Random) -> Network {
-        let (cuts, weather, lanes) = Default::default();
-        Network { cuts, weather, latency_max_us, random, lanes }
+        let (cuts, cut_off_places, gagged_places, weather, lanes) = Default::default();
+        Network { cuts, cut_off_places, gagged_places, weather, latency_max_us, random, lanes }
+    }
+
+    pub(super) fn censor(&self, packet: &mut Packet) {
+        let is_heard = |message: &Message| {
+            let is_letter = matches!(message.body, Body::Offer { cargo: Cargo::Letter(_), .. });
+            let is_silenced = self.cut_off_places.contains(&message.from)
+                || (is_letter && self.gagged_places.contains(&message.from));
+            // In a later era, it is a stand-in that speaks.
+            !is_silenced || Era::of(message.sequence) > Era(0)
+        };
+        packet.retain(|place| !self.cut_off_places.contains(&place), is_heard);
     }
 
     /// How long each copy of a packet takes to arrive. There are none if it is lost.

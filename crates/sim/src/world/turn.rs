@@ -96,7 +96,8 @@ impl World {
 
     fn carry_out(&mut self, node: NodeId, output: Output) -> Checked {
         match output {
-            Output::Send { to, lane, packet } => {
+            Output::Send { to, lane, mut packet } => {
+                self.network.censor(&mut packet);
                 require!(to != node, "{node} sends to itself");
                 self.send(node, to, lane, &packet);
             }

@@ -1,0 +1,58 @@
+//! Declaring a place lost, and what that means for a batch's results.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Code, Page, Problem};
+
+/// How far the census has got. The declaration itself is committed in any case.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "stage", rename_all = "snake_case")]
+pub enum Loss {
+    Counting {
+        /// Places that the census needs, and that do not answer.
+        silent: Vec<String>,
+    },
+    /// Every agent that was lost has been reported.
+    Counted,
+}
+
+/// What a reader has learned of lost homes. It is told last, after every outcome that survives.
+#[derive(Default)]
+pub struct Losses {
+    /// Those that may have had launches of the batch.
+    homes: BTreeSet<String>,
+    stand_ins: BTreeSet<String>,
+    is_known: bool,
+}
+
+impl Losses {
+    /// Turns a page that says that its home is lost into that home's last.
+    pub fn note(&mut self, page: &mut Page) {
+        self.is_known |= !page.outcomes.is_empty() || page.running > 0;
+        if page.error.take_if(|problem| problem.code == Code::PlaceLost).is_some() {
+            self.homes.insert(page.home.clone());
+            page.finished = true;
+        } else if page.is_stand_in {
+            self.stand_ins.insert(page.home.clone());
+        }
+    }
+
+    /// A batch of which no trace is left cannot be told from one that never was.
+    pub fn problem(&self, batch: &str) -> Option<Problem> {
+        let list = |homes: &BTreeSet<String>| Vec::from_iter(homes.iter().cloned()).join(", ");
+        let message = if !self.homes.is_empty() {
+            format!(
+                "any launches of `{batch}` that were recorded at {} are lost",
+                list(&self.homes)
+            )
+        } else if !self.is_known && !self.stand_ins.is_empty() {
+            let homes = list(&self.stand_ins);
+            format!("nothing is known of `{batch}`, whose records may have been lost with {homes}")
+        } else {
+            return None;
+        };
+        Some(Problem::new(Code::PlaceLost, message))
+    }
+}

@@ -1,0 +1,44 @@
+//! Shutting out a place that has been declared lost, whose replicas may yet come back.
+//!
+//! A place fences as soon as its directory shows the loss. From then on it takes nothing from the
+//! lost one, and what it had on offer there will never have a verdict. A hop in doubt is never
+//! resumed, for the agent may have been accepted and gone on: its copy serves only for a report.
+
+use waypoint_machine::{Answer, Problem};
+
+use super::{Event, Item, State};
+use crate::ids::{Era, PlaceId};
+use crate::letter::Doom;
+use crate::resident::{Wait, Wakeup};
+
+impl State {
+    pub(super) fn fence(&mut self, losses: Vec<(PlaceId, Era)>, events: &mut Vec<Event>) {
+        for (lost, era) in losses {
+            if self.census.note_loss(lost, era) {
+                self.shut_out(lost, era, events);
+            }
+        }
+    }
+
+    fn shut_out(&mut self, lost: PlaceId, era: Era, events: &mut Vec<Event>) {
+        // It was lost while it retired, and its estate had come. The letters to it have not.
+        self.disown(lost);
+        self.dooms.hear(lost, u64::MAX, &[], Vec::new());
+        for item in self.outbox.begin_again(lost, era) {
+            if let Item::Hop(id) = item {
+                self.wake(id, Wakeup::Stranded, events);
+            }
+        }
+        let orphaned = self.residents.iter().filter_map(|(id, resident)| match resident.wait {
+            Wait::Home { home } if home == lost => Some((id, Wakeup::Doomed(Doom::PlaceLost))),
+            Wait::Table { place } if place == lost => {
+                let message = "the table's place has been lost".to_owned();
+                Some((id, Wakeup::Answer(Answer::Error(Problem::Gone, message))))
+            }
+            _ => None,
+        });
+        for (id, wakeup) in orphaned.collect::<Vec<_>>() {
+            self.wake(id, wakeup, events);
+        }
+    }
+}

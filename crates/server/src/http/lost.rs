@@ -1,0 +1,30 @@
+//! Declaring a place lost, and saying how far the census has got.
+//!
+//! The request only edits the map, so it can be repeated at any node, and that is how a client waits.
+
+use std::time::Duration;
+
+use axum::extract::Path;
+use futures_util::future::join_all;
+use waypoint_client::api::Loss;
+use waypoint_node::Edit;
+use waypoint_place::Command;
+
+use super::body::json;
+use super::gateway::Call;
+use super::guard::Answered;
+
+const PING_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub async fn declare(call: Call, Path(name): Path<String>) -> Answered {
+    let map = call.edit_map(Edit::DeclareLost(call.place(&name)?)).await?;
+    if map.census.is_none() {
+        return Ok(json(&Loss::Counted));
+    }
+    let (directory, mut call) = (map.directory(), call);
+    call.timeout = call.timeout.min(PING_TIMEOUT);
+    let pings = join_all(directory.living().map(|place| call.ask(place, Command::Ping))).await;
+    let silent = directory.living().zip(pings).filter(|(_, ping)| ping.is_err());
+    let silent = silent.map(|(place, _)| directory.name(place).to_owned()).collect();
+    Ok(json(&Loss::Counting { silent }))
+}

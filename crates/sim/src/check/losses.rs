@@ -1,0 +1,57 @@
+//! What must hold when places are lost: no agent is doubled, none that lives is reported, and none
+//! that is lost goes unreported. An agent that has marked `settled` is beyond all danger.
+
+use std::collections::BTreeSet;
+
+use waypoint_place::{Outcome, Report};
+
+use super::launch::Mark;
+use super::{Checked, require};
+
+/// A launch that has lost letters is stopped as a whole, its living agents too.
+pub fn is_written_off(outcome: &Outcome) -> bool {
+    reports(outcome).any(|report| report.failure.message.contains("all of it was stopped"))
+}
+
+pub fn reports(outcome: &Outcome) -> impl Iterator<Item = &Report> {
+    outcome.result.as_ref().err().map(|report| &**report).into_iter().chain(&outcome.failures)
+}
+
+/// `rows` are the launch's marks in the tables of the places that last.
+pub fn check_castaways(outcome: &Outcome, rows: &[&str], children: usize) -> Checked {
+    let marks = rows.iter().map(|row| Mark::parse(row)).collect::<Result<Vec<_>, _>>()?;
+    let settled = marks.iter().filter(|mark| mark.label == "settled").map(|mark| mark.actor);
+    let settled: BTreeSet<&str> = settled.collect();
+    let count = |kind| reports(outcome).filter(|report| report.failure.kind == kind).count();
+    let (lost, cancelled) = (count("PlaceLost"), count("Cancelled"));
+    require!(lost + cancelled + count("Refused") == reports(outcome).count(), "{outcome:?}");
+    require!(reports(outcome).count() <= 1 + children, "an agent is reported twice: {outcome:?}");
+    if is_written_off(outcome) {
+        return Ok(());
+    }
+    require!(lost + settled.len() <= 1 + children, "{settled:?} settled, and {lost} were lost");
+    match &outcome.result {
+        Err(report) if report.failure.kind == "PlaceLost" => {
+            require!(!settled.contains("main"), "main was reported lost, and settled");
+        }
+        Ok(json) if cancelled == 0 => {
+            let names: Vec<String> = serde_json::from_str(json).map_err(|it| it.to_string())?;
+            require!(names.len() == lost, "{names:?} failed to join, and {lost} were reported");
+            require!(lost + settled.len() == 1 + children, "only {settled:?} settled");
+            let is_alive = |name: &String| settled.contains(name.as_str());
+            require!(!names.iter().any(is_alive), "{names:?} were lost, and {settled:?} settled");
+        }
+        _ => {}
+    }
+    Ok(())
+}
+
+/// Whatever became of a launch, none of its agents took the same step twice.
+pub fn check_none_is_doubled(rows: &[&str]) -> Checked {
+    let mut steps = BTreeSet::new();
+    for row in rows {
+        let Mark { actor, count, .. } = Mark::parse(row)?;
+        require!(steps.insert((actor, count)), "{actor} took step {count} twice: {rows:?}");
+    }
+    Ok(())
+}
