@@ -30,10 +30,10 @@ pub(super) fn is_betrayed_by(state: &State, message: &Message) -> bool {
     }
 }
 
-/// An offer that its source has long since settled is a stray copy, or comes from a source that has
+/// A probe that its source has long since settled is a stray copy, or comes from a source that has
 /// forgotten. Repeating the latest verdict does nothing to the first, and tells the second.
 pub(super) fn reminder(committed: &State, offer: &Message) -> Option<Output> {
-    let inbound = inbound(committed, offer)?;
+    let inbound = inbound(committed, offer).filter(|_| matches!(offer.body, Body::Probe { .. }))?;
     let is_settled = inbound.known(offer.from, offer.sequence) == Known::Settled;
     let (sequence, verdict) = is_settled.then(|| inbound.latest(offer.from))??;
     let body = Body::Verdict { verdict, is_crowded: false };

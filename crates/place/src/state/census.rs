@@ -111,6 +111,13 @@ impl Census {
         }
     }
 
+    /// A machine that ends as it arrives is seen in no other way.
+    pub fn notice_letter(&mut self, letter: &Letter) {
+        if let Letter::Posts(posts) = letter {
+            self.sight(&posts.launch, posts.machine, std::iter::empty(), posts.number + 1);
+        }
+    }
+
     pub fn sight(
         &mut self,
         launch: &LaunchKey,

@@ -32,8 +32,12 @@ impl Launch {
         let living =
             self.members.iter().filter(|(_, member)| member.has_mailbox() && !is_unstarted);
         let unseen = living.map(|(agent, _)| *agent).collect();
+        // A machine whose birth was lost may have ended long since, and left only these.
+        let unread =
+            self.machines.iter().filter_map(|(id, each)| Some((*id, each.last_unread()? + 1)));
+        let letters_sent = unread.collect();
         let inquest = self.inquest.get_or_insert_default();
-        (inquest.unseen, inquest.letters_sent) = (unseen, BTreeMap::new());
+        (inquest.unseen, inquest.letters_sent) = (unseen, letters_sent);
     }
 
     pub fn hear_of_sightings(&mut self, sightings: Sightings) {

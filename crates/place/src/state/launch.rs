@@ -57,6 +57,12 @@ pub struct Correspondent {
     pub calling: Option<AgentId>,
 }
 
+impl Correspondent {
+    pub fn last_unread(&self) -> Option<u64> {
+        self.early.keys().next_back().copied()
+    }
+}
+
 /// What a launch asks of its place.
 pub struct Effects {
     pub clock: Timestamp,

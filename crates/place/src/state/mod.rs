@@ -186,7 +186,10 @@ impl State {
                 self.put(id, revision.apply(earlier), events);
             }
             Change::Remove { id } => drop(self.take(id)),
-            Change::Mail { to, letter } => self.outbox.push(to, Item::Letter(letter), events),
+            Change::Mail { to, letter } => {
+                self.census.notice_letter(&letter);
+                self.outbox.push(to, Item::Letter(letter), events);
+            }
             Change::Decide { at, from, sequence, floor, verdict } => {
                 self.homes.entry(at).or_default().inbound.decide(from, sequence, floor, verdict);
             }

@@ -28,7 +28,10 @@ impl Replicas {
         // A keeper that is founded again counts its entries from the start.
         let keeper = (node.map().seating(KEEPER).founded == 0).then_some(KEEPER);
         for place in node.map().place_ids().chain(keeper) {
-            if matches!(node.map().standing(place), Some(Standing::Retired { .. })) {
+            if matches!(
+                node.map().standing(place),
+                Some(Standing::Retired { .. } | Standing::Lost { .. })
+            ) {
                 self.retired.insert(place);
             }
             let Some((index, state)) = node.replica(place) else {
@@ -59,7 +62,7 @@ impl Replicas {
 }
 
 /// What has been applied is on a majority of disks, or was before one of them went bad, or
-/// dropped the place because it had retired.
+/// dropped the place because it had retired or been declared lost.
 fn check_is_durable(
     map: &ClusterMap,
     hosts: &[Host],
