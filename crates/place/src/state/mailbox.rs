@@ -159,6 +159,14 @@ impl Launch {
         }
     }
 
+    pub(super) fn translate_timeouts(&mut self, translate: impl Fn(Timestamp) -> Timestamp) {
+        for waiter in self.members.values_mut().filter_map(|member| member.waiter.as_mut()) {
+            if let Wants::Message { due: Some(due) } = &mut waiter.wants {
+                *due = translate(*due);
+            }
+        }
+    }
+
     pub(super) fn time_out(&mut self, agent: AgentId, effects: &mut Effects) {
         self.answer(agent, Answer::Missing, effects);
     }

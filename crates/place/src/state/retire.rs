@@ -35,7 +35,9 @@ pub enum Lifecycle {
 pub struct Estate {
     homes: BTreeMap<PlaceId, Home>,
     queue: Queue,
+    /// The timeouts of those who wait for messages, by the clock below.
     alarms: Vec<(Timestamp, Alarm)>,
+    clock: Timestamp,
     dooms: Dooms,
 }
 
@@ -79,15 +81,23 @@ impl State {
             homes: std::mem::take(&mut self.homes),
             queue: std::mem::take(&mut self.queue),
             alarms: std::mem::take(&mut self.alarms).into_iter().collect(),
+            clock: self.clock,
             dooms: std::mem::take(&mut self.dooms),
         };
         self.outbox.push(successor, Item::Letter(Letter::Estate(Box::new(estate))), events);
     }
 
-    pub(super) fn inherit(&mut self, estate: Estate, events: &mut Vec<Event>) {
+    pub(super) fn inherit(&mut self, mut estate: Estate, events: &mut Vec<Event>) {
+        // The two places' clocks may differ by anything, so what carries over is the time left.
+        let now = self.clock;
+        let translate =
+            |due: Timestamp| Timestamp(now.0.saturating_add(due.0.saturating_sub(estate.clock.0)));
+        for home in estate.homes.values_mut() {
+            home.for_each_running(|_, launch| launch.translate_timeouts(translate));
+        }
         self.homes.extend(estate.homes);
         self.queue.absorb(estate.queue, events);
-        self.alarms.extend(estate.alarms);
+        self.alarms.extend(estate.alarms.into_iter().map(|(due, alarm)| (translate(due), alarm)));
         self.dooms.absorb(estate.dooms);
     }
 }
