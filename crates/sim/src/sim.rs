@@ -27,6 +27,8 @@ const MEMBER_SEEDS: std::ops::Range<u64> = 5_000_000..6_000_000;
 const FULL_DISK_SEEDS_FROM: u64 = 9_000_000;
 /// Places are lost in the seeds of this block.
 const LOSING_SEEDS: std::ops::Range<u64> = 7_000_000..8_000_000;
+/// In this half of it, a place that is about to be lost may withhold verdicts rather than letters.
+const VERDICTLESS_SEEDS: std::ops::Range<u64> = 7_500_000..8_000_000;
 
 /// The seeds of this block keep the default settings, for which recovery has a time limit.
 const TIMED_SEEDS: std::ops::Range<u64> = 19_000_000..20_000_000;
@@ -73,7 +75,8 @@ impl Sim {
         if LOSING_SEEDS.contains(&seed) {
             scenario.add_losses(&mut random);
         }
-        let world = World::new(&scenario, random.fork(), detail);
+        let mut world = World::new(&scenario, random.fork(), detail);
+        world.network.gags_verdicts = VERDICTLESS_SEEDS.contains(&seed);
         Sim { scenario, world: RefCell::new(world), random: RefCell::new(random) }
     }
 

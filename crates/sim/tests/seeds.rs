@@ -7,7 +7,7 @@ use waypoint_sim::{Detail, run, survey};
 const ORDINARY_SEEDS: Range<u64> = 0..50;
 const FRENZIED_SEEDS: Range<u64> = 1000..1015;
 const RETIRING_SEEDS: Range<u64> = 2_000_000..2_000_020;
-const LOSING_SEEDS: Range<u64> = 7_000_000..7_000_020;
+const LOSING_SEEDS: Range<u64> = 7_499_990..7_500_010;
 const LATER_SEEDS: Range<u64> = 2000..2010;
 const FULL_DISK_SEEDS: Range<u64> = 9_000_000..9_000_030;
 const TIMED_SEEDS: Range<u64> = 19_000_000..19_000_015;

@@ -17,6 +17,8 @@ pub struct Network {
     pub cut_off_places: Vec<PlaceId>,
     /// Agents still leave these, but their letters do not.
     pub gagged_places: Vec<PlaceId>,
+    /// Whether it is their verdicts instead, so that an agent in doubt has in truth gone on.
+    pub gags_verdicts: bool,
     pub weather: Vec<Weather>,
     latency_max_us: u64,
     random: Random,
@@ -50,14 +52,27 @@ pub enum Weather {
 impl Network {
     pub fn new(latency_max_us: u64, random: Random) -> Network {
         let (cuts, cut_off_places, gagged_places, weather, lanes) = Default::default();
-        Network { cuts, cut_off_places, gagged_places, weather, latency_max_us, random, lanes }
+        Network {
+            gags_verdicts: false,
+            cuts,
+            cut_off_places,
+            gagged_places,
+            weather,
+            latency_max_us,
+            random,
+            lanes,
+        }
     }
 
     pub(super) fn censor(&self, packet: &mut Packet) {
         let is_heard = |message: &Message| {
-            let is_letter = matches!(message.body, Body::Offer { cargo: Cargo::Letter(_), .. });
+            let is_gagged = match message.body {
+                Body::Offer { cargo: Cargo::Letter(_), .. } => !self.gags_verdicts,
+                Body::Verdict { .. } => self.gags_verdicts,
+                _ => false,
+            };
             let is_silenced = self.cut_off_places.contains(&message.from)
-                || (is_letter && self.gagged_places.contains(&message.from));
+                || (is_gagged && self.gagged_places.contains(&message.from));
             // In a later era, it is a stand-in that speaks.
             !is_silenced || Era::of(message.sequence) > Era(0)
         };
