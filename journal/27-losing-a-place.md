@@ -19,7 +19,8 @@ For agents, yes. Once every place has begun `Watch`, a living agent is at a plac
 | `forget` withdrew the only means of stopping an agent whose record was lost. | After a loss, forgetting stops them. |
 
 Found by the simulator (seed 7000815): a child whose birth was lost, and that had ended before the census, was seen by nobody, and its
-output vanished unremarked. Unread letters and letters posted during `Watch` now count as sightings.
+output vanished unremarked. Unread letters and letters posted during `Watch` now count as sightings. And seed 7500609: a new
+steward asked about `Fence`, and places answered about the `Watch` that they had reached, which waited for a stand-in that had not been told.
 
 ## Evidence
 

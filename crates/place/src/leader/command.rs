@@ -99,12 +99,13 @@ impl Leader {
                 return Err(Rejection::Busy);
             }
             Command::Census(order) => {
+                let phase = order.phase;
                 if !state.census.has_begun(&order) {
                     self.draft.change(Change::Census(order));
                 }
                 let state = self.draft.state();
                 return state
-                    .is_census_phase_over()
+                    .is_census_phase_over(phase)
                     .then(|| Reply::Batches(state.census.batches()))
                     .ok_or(Rejection::Busy);
             }

@@ -135,8 +135,12 @@ impl Census {
 }
 
 impl State {
-    /// Whether this place has nothing left to do for the phase that it has reached.
-    pub(crate) fn is_census_phase_over(&self) -> bool {
+    /// Whether this place has nothing left to do for a phase that it has begun.
+    pub(crate) fn is_census_phase_over(&self, phase: Phase) -> bool {
+        // A new steward begins again. The later phase may be waiting for places that it has yet to tell.
+        if phase < self.census.reached.1 {
+            return true;
+        }
         let owes_a_step = |(_, resident): (_, &Resident)| match resident.wait {
             Wait::Over(Wakeup::Stranded) => true,
             Wait::Over(Wakeup::Parted(agent)) => {
