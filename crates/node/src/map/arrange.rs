@@ -145,10 +145,8 @@ impl ClusterMap {
         let fill = |place, seat: usize| {
             let mut others = self.replicas(place).to_vec();
             let from = (seat < others.len()).then(|| others.remove(seat));
-            // One that is handing this very seat on must first let go of its replica.
-            let source = self.seating(place).arrival.and_then(|arrival| arrival.from);
             let up = self.staying().filter(|it| survey.reports.contains_key(it));
-            let node = self.best_node(up.filter(|it| Some(*it) != source), &others, seat, loads)?;
+            let node = self.best_node(up, &others, seat, loads)?;
             Some((place, Arrival { node, from }))
         };
         let refill = |place| {
