@@ -50,7 +50,9 @@ impl Node {
                     let node = cluster.prepare_node(&client.map().await, host.as_deref(), port)?;
                     cluster.record_map(client.add_node(&node).await?)?;
                     if !no_start && is_this_machine(&node.host) {
-                        return start(&client, &cluster, node.name).await;
+                        start(&client, &cluster, node.name).await?;
+                        // A node that loses its disk must not find itself the only replica here.
+                        return Ok(cluster.record_map(client.map().await)?);
                     }
                     let (name, host, directory) = (node.name, node.host, cluster.dir().display());
                     note(&format!(

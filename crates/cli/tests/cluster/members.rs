@@ -1,6 +1,8 @@
 //! Nodes come and go, and places are added, while agents hop and count their visits.
 
 use std::collections::BTreeSet;
+use std::net::TcpListener;
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use serde_json::Value;
 
@@ -70,13 +72,12 @@ impl Drop for Added {
 }
 
 fn add_node(cluster: &Cluster, name: &str) -> Added {
-    let bind = |port| std::net::TcpListener::bind(("127.0.0.1", port));
-    let pair = || {
-        let first = bind(0).unwrap();
-        let port = first.local_addr().unwrap().port();
-        bind(port.checked_add(1)?).ok().map(|_| port)
-    };
-    let port = std::iter::repeat_with(pair).flatten().next().unwrap();
+    // Below those that the system gives to outgoing connections, which could take one meanwhile.
+    static PORTS_TRIED: AtomicU32 = AtomicU32::new(0);
+    let is_free = |port| TcpListener::bind(("127.0.0.1", port)).is_ok();
+    let next = || (std::process::id() * 8 + PORTS_TRIED.fetch_add(1, Ordering::Relaxed)) % 500;
+    let mut ports = std::iter::repeat_with(next).map(|number| 26_000 + 2 * number as u16);
+    let port = ports.find(|port| is_free(*port) && is_free(port + 1)).unwrap();
     let run = cluster.run(&["node", "add", "--port", &port.to_string()], "");
     let pid = std::fs::read_to_string(cluster.directory().join(format!("{name}.pid")));
     let added = pid.map(|pid| Added(pid.trim().parse().unwrap()));
@@ -133,6 +134,23 @@ fn a_cluster_of_one_grows_to_three_copies() {
     let cluster = start_touring(1, 3);
     let _added = [add_node(&cluster, "n1"), add_node(&cluster, "n2")];
     finish_touring(&cluster, &["n0", "n1", "n2"]);
+}
+
+#[test]
+fn a_node_with_no_disk_and_the_first_map_is_found_by_nodes_that_it_has_never_heard_of() {
+    let mut cluster = start_touring(3, 2);
+    let description = cluster.directory().join("cluster.json");
+    let first = std::fs::read(&description).unwrap();
+    let _added = [add_node(&cluster, "n3"), add_node(&cluster, "n4")];
+    for node in [1, 2] {
+        cluster.kill_nodes([node]);
+        cluster.run(&["node", "remove", &format!("n{node}")], "").succeeds();
+    }
+    cluster.kill_nodes([0]);
+    std::fs::remove_dir_all(cluster.directory().join("n0")).unwrap();
+    std::fs::write(&description, first).unwrap();
+    cluster.start_nodes([0]);
+    finish_touring(&cluster, &["n0", "n3", "n4"]);
 }
 
 /// The map is kept by n0, n1 and n3, and depot-0 by n0, n1 and n2.

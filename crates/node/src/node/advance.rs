@@ -76,6 +76,7 @@ impl Node {
             self.ask_for_replicas();
             self.call_on_next_node();
         }
+        self.introduce_self();
         self.requests.advance(&mut self.shared);
         self.shared.retry_fetches();
         self.shared.router.advance(now, &self.shared.map, &mut self.shared.peers);

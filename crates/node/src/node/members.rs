@@ -15,7 +15,7 @@ use super::Node;
 use crate::disk::{BlobKey, Write};
 use crate::interface::{Output, Response};
 use crate::map::{Edit, KEEPER, NodeId, Report, Survey};
-use crate::packet::Item;
+use crate::packet::{Item, Packet};
 
 #[derive(Default)]
 pub struct Members {
@@ -24,6 +24,7 @@ pub struct Members {
     survey_at: Moment,
     /// How many nodes this one has called on in search of a newer map.
     calls_paid: usize,
+    introduce_at: Moment,
 }
 
 impl Node {
@@ -66,6 +67,29 @@ impl Node {
         let next =
             (self.shared.me.0 as usize + self.members.calls_paid) % self.shared.map.nodes.len();
         self.shared.peers.greet(NodeId(next as u32));
+    }
+
+    /// An older node that has lost its disk may know none of those that remain, and so can neither
+    /// answer them nor ask for their map. A neighbour that is silent is therefore sent it unasked.
+    pub(super) fn introduce_self(&mut self) {
+        let shared = &mut self.shared;
+        if shared.map.seatings.is_empty() || shared.now.moment < self.members.introduce_at {
+            return;
+        }
+        self.members.introduce_at = shared.now.moment + shared.settings.snapshot_timeout;
+        let is_unheard = |node: &NodeId| *node < shared.me && !shared.peers.is_alive(*node);
+        for node in shared.peers.neighbours().filter(is_unheard).collect::<Vec<_>>() {
+            shared.peers.send(node, Item::Map(shared.map.encode()));
+        }
+    }
+
+    /// From a node that is newer than this one's map.
+    pub(super) fn handle_introduction(&mut self, packet: Packet) {
+        for item in packet.items {
+            if let Item::Map(bytes) = item {
+                self.handle_map(&bytes);
+            }
+        }
     }
 
     pub(super) fn handle_want_report(&mut self, from: NodeId) {

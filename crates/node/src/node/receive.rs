@@ -20,8 +20,11 @@ pub struct Question {
 impl Node {
     pub fn handle_packet(&mut self, now: Now, from: NodeId, packet: Packet) {
         self.note_input(now);
-        if from == self.shared.me || self.shared.map.node(from).is_none() {
+        if from == self.shared.me {
             return;
+        }
+        if self.shared.map.node(from).is_none() {
+            return self.handle_introduction(packet);
         }
         if self.shared.room == Room::Full {
             return;

@@ -122,7 +122,7 @@ async fn shake_hands<P>(shared: &Arc<Shared<P>>, tcp: TcpStream) -> io::Result<C
     if !certificate.is_some_and(|certificate| certificate_names(certificate, from)) {
         return Err(refusal(format!("it claims to be {from}, but has another's certificate")));
     }
-    let peer = shared.peers.find(from).ok_or_else(|| refusal(format!("{from} is not a peer")))?;
+    let peer = shared.peers.admit(from).ok_or_else(|| refusal(format!("{from} is not a peer")))?;
     // Answered before it is checked, so that the dialler too can say what the mismatch is.
     Greeting::new(shared.cluster, shared.me, lane).write(&mut stream).await?;
     greeting.check(shared.cluster)?;

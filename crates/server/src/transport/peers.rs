@@ -33,6 +33,17 @@ impl<P> Peers<P> {
         self.by_id.read().unwrap_or_else(PoisonError::into_inner).get(&id).cloned()
     }
 
+    /// For a node that has shown its certificate. One whose id is beyond the list has been added
+    /// since, and may be the only one that can say so. It has no address until the list is replaced.
+    pub fn admit(&self, id: NodeId) -> Option<Arc<Peer<P>>> {
+        let mut by_id = self.by_id.write().unwrap_or_else(PoisonError::into_inner);
+        let listed = by_id.values().filter(|peer| !peer.address.is_empty());
+        if listed.map(|peer| peer.id).max().is_some_and(|last| last < id) {
+            by_id.entry(id).or_insert_with(|| Peer::new(id, String::new()));
+        }
+        by_id.get(&id).cloned()
+    }
+
     pub fn replace(&self, addresses: impl IntoIterator<Item = (NodeId, String)>) {
         let mut addresses: HashMap<NodeId, String> = addresses.into_iter().collect();
         let mut by_id = self.by_id.write().unwrap_or_else(PoisonError::into_inner);

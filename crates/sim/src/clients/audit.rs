@@ -128,7 +128,10 @@ fn has_only_its_seats(sim: &Sim, node: NodeId) -> bool {
     let (map, mut world) = (sim.map(), sim.world());
     let host = world.host(node);
     match map.removed().contains(&node) {
-        true => host.life().is_none(),
+        // It can be told only by a node that it knows of.
+        true => {
+            host.node().is_none_or(|it| it.map().node_ids().all(|it| map.removed().contains(&it)))
+        }
         false => host.disk.durable.groups.keys().all(|it| map.replicas(it.place()).contains(&node)),
     }
 }
