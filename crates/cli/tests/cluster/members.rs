@@ -163,6 +163,8 @@ fn the_map_outlives_two_of_its_keepers_and_a_place_that_did_not_is_named() {
     cluster.run(&["node", "remove", "n1"], "").fails(1, "cannot be rebuilt: depot-0;");
     wait_until("the other has ended", || first.child.try_wait().unwrap().is_some());
     first.finish().fails(1, "declare-lost");
+    cluster.run(&["place", "declare-lost", "depot-0"], "").succeeds();
+    cluster.run(&["node", "remove", "n1"], "").succeeds();
     cluster.run(&["place", "add", "annex"], "").succeeds();
     assert_eq!(cluster.stock("depot-1", "nothing"), Value::Null);
 }
