@@ -163,7 +163,9 @@ impl Group {
             self.end_snapshot(shared, node);
         }
         self.release_transfer(shared);
-        shared.led.remove(&self.id);
+        // Those who wait for its replies should look for the next leader at once.
+        self.raw.raft.become_follower(self.raw.raft.term, raft::INVALID_ID);
+        self.tend_tenure(shared);
         shared.totals.replace_share(self.share, Totals::default());
         shared.writer.purge_persisted(self.id);
     }
