@@ -50,7 +50,9 @@ impl Group {
             self.followers.retain(|follower| follower.node != *node);
             self.change_voters(ConfChangeType::RemoveNode, *node);
         }
-        if !self.rejoin.is_done() {
+        // One that had nobody to ask may have been going by an old map.
+        if !self.rejoin.is_done() || self.witnesses.is_empty() {
+            self.rejoined_by = None;
             self.rejoin = Rejoin::new(witnesses.iter().copied());
         }
         self.witnesses = witnesses;

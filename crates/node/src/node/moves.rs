@@ -4,6 +4,7 @@
 //! The old occupant keeps what it had stored, unchanged, until the map says that the new one has
 //! rejoined. The new one has no replica until the parcel comes, so it is as if it were down.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -109,6 +110,7 @@ impl Node {
             if !self.has_seat(id) || !self.groups[&id].is_founded_as_in(&self.shared) {
                 self.close_group(id);
             } else if self.groups.get_mut(&id).is_some_and(|it| it.reseat(&mut self.shared)) {
+                self.recovering.insert(id);
                 self.dirty.push(id);
                 self.ask_at = self.shared.now.moment;
             }
@@ -145,8 +147,8 @@ impl Node {
             }
             if self.source_of(id).is_none() {
                 self.recover_group(id, StoredGroup::default()).expect("an empty replica is sound");
-            } else if !self.moves.awaited.contains_key(&id) {
-                self.moves.awaited.insert(id, false);
+            } else if let Entry::Vacant(awaited) = self.moves.awaited.entry(id) {
+                awaited.insert(false);
                 self.ask_at = self.shared.now.moment;
             }
         }
