@@ -76,13 +76,15 @@ impl Cluster {
         self.description.id
     }
 
-    /// The map as `init` made it, or as it was when a node was last added or removed from here.
+    /// The map as `init` made it, or as it was last recorded here.
     pub fn map(&self) -> &ClusterMap {
         &self.description.map
     }
 
-    /// Puts a newer map in `cluster.json`, all at once.
+    /// Puts a newer map in `cluster.json`, all at once. A node and a command may both be doing so.
     pub fn record_map(&mut self, map: ClusterMap) -> Result<(), Error> {
+        let _lock = files::lock(self.dir())?;
+        *self = Cluster::open(self.dir())?;
         if map.version <= self.map().version {
             return Ok(());
         }

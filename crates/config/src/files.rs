@@ -57,6 +57,12 @@ pub(crate) fn create(path: &Path, mode: u32, text: &str) -> Result<(), Error> {
     write().map_err(|cause| Error::io("write", path, cause))
 }
 
+/// Waits for any other holder, and lasts until it is dropped.
+pub(crate) fn lock(path: &Path) -> Result<File, Error> {
+    let locked = File::open(path).and_then(|file| file.lock().map(|()| file));
+    locked.map_err(|cause| Error::io("lock", path, cause))
+}
+
 pub(crate) fn sync_directory(path: &Path) -> Result<(), Error> {
     File::open(path).and_then(|file| file.sync_all()).map_err(|e| Error::io("sync", path, e))
 }

@@ -37,6 +37,10 @@ pub enum Output {
     Job(Job),
     /// The node has a newer map.
     Map(Arc<ClusterMap>),
+    /// This is to be the map that the node is given at its next start, and must be kept apart from its
+    /// disk before any later output is carried out. By an older one the node has a group to itself, so
+    /// with an empty or an old disk it would ask nobody, and begin a second history.
+    StartFrom(Arc<ClusterMap>),
     /// The node has been removed from the cluster, and is to stop for good.
     Removed,
     Respond {

@@ -87,7 +87,7 @@ impl Shared {
         let shown = map.removed();
         self.removed.extend(&shown);
         let news: Vec<NodeId> = self.removed.difference(&shown).copied().collect();
-        self.is_keeper_lost = map.is_beyond_repair(KEEPER, &self.removed);
+        self.is_keeper_lost = map.is_stopped(KEEPER, &self.removed);
         self.needs_arranging = !news.is_empty() || map.needs_arranging();
         self.peers.adopt(map.version, news, &(&map.neighbours_of(self.me) - &self.removed));
         self.map = map;

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use tokio::sync::{Notify, oneshot, watch};
+use waypoint_config::Cluster;
 use waypoint_node::{ClusterMap, Job, Node, Now, Output, RequestId, Response};
 
 use crate::clock::Clock;
@@ -48,6 +49,7 @@ impl Workers {
 
 pub struct Driver {
     pub node: Node,
+    pub cluster: Cluster,
     pub clock: Clock,
     pub inbox: Arc<Inbox>,
     pub log: LogWriter,
@@ -64,6 +66,17 @@ impl Driver {
         let addresses = map.nodes.iter().map(|node| node.peer_address.clone());
         self.transport.set_peers(map.node_ids().zip(addresses));
         self.maps.send_replace(map);
+    }
+
+    /// The one wait for a disk on this thread. It comes only while a group grows from one seat.
+    fn start_from(&mut self, map: &ClusterMap) {
+        if let Err(error) = self.cluster.record_map(map.clone()) {
+            tracing::error!(
+                "{error}; before this node is started with an empty or an old disk, it must be \
+                 given a cluster.json with version {} of the map or a later one",
+                map.version
+            );
+        }
     }
 
     /// Returns after [`Input::Stop`], when the log is closed.
@@ -117,6 +130,7 @@ impl Driver {
                 Output::Send { to, lane, packet } => self.transport.send(to, lane, packet),
                 Output::Store { number, writes } => self.log.store(number, writes),
                 Output::Map(map) => self.adopt(map),
+                Output::StartFrom(map) => self.start_from(&map),
                 Output::Removed => self.removed.notify_one(),
                 Output::Job(job) => self.workers.run(job, Arc::clone(&self.inbox)),
                 Output::Respond { id, response } => {

@@ -73,6 +73,7 @@ async fn run(
         removed: Arc::clone(&removed),
         maps,
         node,
+        cluster: cluster.clone(),
         clock,
         inbox: Arc::clone(&inbox),
         log: LogWriter::start(log, Arc::clone(&inbox), meters)?,

@@ -153,6 +153,26 @@ fn a_node_with_no_disk_and_the_first_map_is_found_by_nodes_that_it_has_never_hea
     finish_touring(&cluster, &["n0", "n3", "n4"]);
 }
 
+#[test]
+fn the_first_node_of_a_cluster_that_grew_can_lose_its_disk() {
+    let mut cluster = start_touring(1, 3);
+    let _added = [add_node(&cluster, "n1"), add_node(&cluster, "n2")];
+    wait_until("all have recovered", || is_settled(&cluster.status()));
+    cluster.kill_nodes([0]);
+    std::fs::remove_dir_all(cluster.directory().join("n0")).unwrap();
+    cluster.start_nodes([0]);
+    finish_touring(&cluster, &["n0", "n1", "n2"]);
+}
+
+#[test]
+fn a_cluster_of_two_outlives_one_of_them() {
+    let cluster = start_touring(1, 3);
+    drop(add_node(&cluster, "n1"));
+    cluster.run(&["node", "remove", "n1", "--force"], "").succeeds();
+    let _added = [add_node(&cluster, "n2"), add_node(&cluster, "n3")];
+    finish_touring(&cluster, &["n0", "n2", "n3"]);
+}
+
 /// The map is kept by n0, n1 and n3, and depot-0 by n0, n1 and n2.
 #[test]
 fn the_map_outlives_two_of_its_keepers_and_a_place_that_did_not_is_named() {

@@ -11,11 +11,12 @@ use crate::rejoin::Rejoin;
 use crate::shared::Shared;
 
 /// Those that a rejoining replica must hear from. A removed node is excused, since its disk is the
-/// group's one bad disk; but not if there are more, or the group would go on without what it lost.
+/// group's one bad disk; but not if there are more, or the group would go on without what it lost;
+/// nor if it was the only other, or a disk rolled back to that time would have nobody to ask.
 pub(super) fn witnesses(shared: &Shared, id: GroupId) -> Vec<NodeId> {
-    let is_beyond_repair = shared.map.is_beyond_repair(id.place(), &shared.removed);
+    let is_stopped = shared.map.is_stopped(id.place(), &shared.removed);
     let others = shared.map.replicas(id.place()).iter().filter(|node| **node != shared.me);
-    others.filter(|node| is_beyond_repair || !shared.removed.contains(node)).copied().collect()
+    others.filter(|node| is_stopped || !shared.removed.contains(node)).copied().collect()
 }
 
 impl Group {

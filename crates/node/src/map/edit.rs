@@ -89,7 +89,7 @@ impl ClusterMap {
         Ok((next != *self).then(|| ClusterMap { version: self.version + 1, ..next }))
     }
 
-    /// Enough nodes must remain to fill every seat, or if it is forced, a majority of them.
+    /// Enough nodes must remain to fill every seat, or if it is forced, enough to meet every quorum.
     pub fn check_removal(
         &self,
         node: NodeId,
@@ -100,7 +100,7 @@ impl ClusterMap {
         let stays = |it: &NodeId| self.membership(*it).stays() && !removed.contains(it);
         let remaining = self.node_ids().filter(stays).filter(|it| *it != node).count();
         let seats = self.groups().map(|place| self.replicas(place).len()).max().unwrap_or(1);
-        let needed = if is_forced { seats / 2 + 1 } else { seats };
+        let needed = if is_forced { seats.div_ceil(2) } else { seats };
         match stays(&node) && remaining < needed {
             true => Err(EditError::TooFewNodes { remaining, needed }),
             false => Ok(()),

@@ -67,6 +67,14 @@ impl ClusterMap {
         is_quorum_gone(replicas) || is_quorum_gone(earlier)
     }
 
+    /// Whether the group cannot go on as it is seated. One of two seats is so when either is removed,
+    /// though the other has all that was committed.
+    pub fn is_stopped(&self, place: PlaceId, removed: &BTreeSet<NodeId>) -> bool {
+        let replicas = self.replicas(place);
+        let is_half_a_pair = replicas.len() == 2 && replicas.iter().any(|it| removed.contains(it));
+        is_half_a_pair || self.is_beyond_repair(place, removed)
+    }
+
     /// Gives the node the seat of `from`, or a new one.
     pub(super) fn seat(&mut self, place: PlaceId, arrival: Arrival) {
         let replicas = match place {

@@ -159,9 +159,14 @@ impl Node {
             return;
         };
         let shared = &mut self.shared;
+        let map = Arc::new(map);
+        let is_alone = |map: &ClusterMap, place| map.replicas(place) == [shared.me];
+        if shared.map.groups().any(|place| is_alone(&shared.map, place) && !is_alone(&map, place)) {
+            shared.outputs.push_back(Output::StartFrom(map.clone()));
+        }
         shared.writer.write(Write::PutBlob { key: BlobKey::Map, data: bytes.clone() });
         let (earlier, removed_earlier) = (shared.directory.clone(), shared.removed.clone());
-        shared.adopt(Arc::new(map));
+        shared.adopt(map);
         shared.outputs.push_back(Output::Map(shared.map.clone()));
         if shared.led.contains(&KEEPER.into()) {
             // Any packet will do to tell them, and one that is lost is made up for by the next.

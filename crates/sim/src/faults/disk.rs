@@ -51,11 +51,6 @@ async fn replace_disk(mut strike: Strike<'_>, contents: Stored) -> Checked {
         }
     }
     sim.world().stop(victim, strike.random.pick(&[Stop::Killed, Stop::PowerLost]))?;
-    if sim.scenario.map.nodes.len() == 1 {
-        // Nothing could tell it from a new cluster of one, so its directory must have been updated.
-        let map = sim.map();
-        sim.world().host(victim).first_map = Some(map);
-    }
     sim.world().host(victim).disk.durable = contents;
     sim.world().host(victim).disk.is_bad = true;
     sim.tell(format_args!("{victim} stops, and its disk is replaced"));

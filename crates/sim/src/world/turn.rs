@@ -107,6 +107,7 @@ impl World {
                 self.host(node).disk.write(number, writes);
             }
             Output::Map(map) => self.note_map(node, map)?,
+            Output::StartFrom(map) => self.host(node).first_map = Some(map),
             Output::Removed => self.check_is_removed(node)?,
             Output::Job(job) => {
                 let time =
