@@ -187,6 +187,10 @@ impl Leader {
                 break;
             }
         }
+        if self.draft.state().is_ready_to_bequeath() {
+            // The time left of its timeouts counts from now, however long it has been idle.
+            self.draft.change(Change::Clock(self.clock.now()));
+        }
         self.dispatcher.advance(&mut self.draft, context);
         self.transmitter.retry(committed, context.now, &mut self.outputs);
         self.answer_watchers(committed, context.now, false);

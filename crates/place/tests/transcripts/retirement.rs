@@ -74,3 +74,26 @@ def main():
     world.pass(5.0);
     assert_eq!(world.ask(HOME, seal), Reply::Done);
 }
+
+/// Both places have long been idle by then, so neither's last record says what time it is.
+#[test]
+fn a_timeout_keeps_its_time_left_at_a_successor_whose_clock_is_hours_behind_or_ahead() {
+    let source = "
+def main():
+    start = now()
+    try:
+        receive(timeout=100)
+    except TimeoutError:
+        return now() - start
+";
+    for ahead in [None, Some(HOME), Some(B)] {
+        let mut world = World::new();
+        ahead.into_iter().for_each(|place| world.set_clock_ahead(place, 5 * 3600));
+        world.launch(Limits::default(), source);
+        world.pass(60.0);
+        world.retire(HOME, B);
+        world.fail_over(B);
+        let waited = result(&world.finish()).as_f64().unwrap();
+        assert!((100.0..101.0).contains(&waited), "{waited} s, with {ahead:?} ahead");
+    }
+}

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use foldhash::HashMap;
 use serde_json::Value;
@@ -44,15 +45,17 @@ pub struct World {
 
 struct Surroundings {
     now: Moment,
+    /// How far ahead the wall clock of each place is.
+    skews: [Duration; 3],
     directory: Arc<Directory>,
     programs: HashMap<ProgramHash, Arc<Program>>,
 }
 
 impl Surroundings {
-    fn context(&self) -> Context<'_> {
+    fn context(&self, at: PlaceId) -> Context<'_> {
         Context {
             now: self.now,
-            wall_clock: Timestamp(self.now.0),
+            wall_clock: Timestamp((self.now + self.skews[at.0 as usize]).0),
             directory: &self.directory,
             programs: &self.programs,
             is_congested: false,
@@ -78,7 +81,12 @@ impl World {
             parked: Vec::new(),
             unreachable: None,
             stored_bytes: 0,
-            around: Surroundings { now: Moment(0), directory, programs: HashMap::default() },
+            around: Surroundings {
+                now: Moment(0),
+                skews: Default::default(),
+                directory,
+                programs: HashMap::default(),
+            },
             wire: VecDeque::new(),
             replies: HashMap::default(),
             counter: 0,
@@ -117,12 +125,12 @@ impl World {
         let place = &mut self.places[at.0 as usize];
         assert!(place.state() == self.followers[at.0 as usize].state(), "the replicas differ");
         *place = Place::new(State::decode(&place.state().encode()).unwrap());
-        place.lead(self.around.context(), [self.counter as u8; 32]);
+        place.lead(self.around.context(at), [self.counter as u8; 32]);
     }
 
     /// The place does all that it can without a commit.
     pub fn think(&mut self, at: PlaceId) {
-        let (place, context) = (&mut self.places[at.0 as usize], self.around.context());
+        let (place, context) = (&mut self.places[at.0 as usize], self.around.context(at));
         place.advance(context);
         while let Some(output) = place.poll_output() {
             match output {
@@ -139,7 +147,7 @@ impl World {
     pub fn work(&mut self, at: PlaceId) {
         self.think(at);
         while self.deadline(at).is_some_and(|due| due <= self.around.now) {
-            let (place, context) = (&mut self.places[at.0 as usize], self.around.context());
+            let (place, context) = (&mut self.places[at.0 as usize], self.around.context(at));
             if let Some(proposal) = place.poll_proposal(context.now) {
                 place.handle_committed(context, &proposal.record).unwrap();
                 self.followers[at.0 as usize].handle_committed(context, &proposal.record).unwrap();
@@ -153,7 +161,7 @@ impl World {
     pub fn unpark(&mut self, at: PlaceId) {
         self.parks_steps = false;
         for step in std::mem::take(&mut self.parked) {
-            self.places[at.0 as usize].handle_stepped(self.around.context(), step.run());
+            self.places[at.0 as usize].handle_stepped(self.around.context(at), step.run());
         }
         self.work(at);
     }
@@ -164,7 +172,7 @@ impl World {
 
     /// The message reaches this place, whatever its address, and nothing is committed.
     pub fn hand(&mut self, at: PlaceId, message: &Message) {
-        self.places[at.0 as usize].handle_message(self.around.context(), message.clone());
+        self.places[at.0 as usize].handle_message(self.around.context(at), message.clone());
         self.think(at);
     }
 
@@ -191,8 +199,12 @@ impl World {
         self.around.now = end;
     }
 
+    pub fn set_clock_ahead(&mut self, at: PlaceId, seconds: u64) {
+        self.around.skews[at.0 as usize] = Duration::from_secs(seconds);
+    }
+
     fn after(&self, seconds: f64) -> Moment {
-        self.around.now + std::time::Duration::from_secs_f64(seconds)
+        self.around.now + Duration::from_secs_f64(seconds)
     }
 
     /// Delivers one message, or else meets the next deadline. Says whether there was either.
@@ -212,8 +224,9 @@ impl World {
     pub fn tell(&mut self, at: PlaceId, command: Command) -> Ticket {
         self.counter += 1;
         let ticket = Ticket(self.counter);
-        self.places[at.0 as usize].handle_command(ticket, at, command);
-        self.think(at);
+        let successor = self.around.directory.resolve(at);
+        self.places[successor.0 as usize].handle_command(ticket, at, command);
+        self.think(successor);
         ticket
     }
 
@@ -223,7 +236,7 @@ impl World {
 
     pub fn ask(&mut self, at: PlaceId, command: Command) -> Reply {
         let ticket = self.tell(at, command);
-        self.work(at);
+        self.work(self.around.directory.resolve(at));
         self.reply(ticket).expect("the place has replied")
     }
 
