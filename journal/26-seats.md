@@ -33,8 +33,11 @@ No full second had fewer than 1,973 hops, the slowest hop took 243 ms, and there
 - I had assumed that a node with an old map always knows somebody who is left. Now its silent neighbours send it theirs, and the
   transport admits a certified node that is newer than its list.
 - A replica rolled back to when it had the only seat had nobody to ask, and stayed rejoined when the newer map came.
-- The wiped founder of a cluster of one, started from its first directory, is a new cluster for all that it can tell. Nothing can fix
-  that in the node. It is a documented limit, and the simulator now gives that node a current directory.
+- The wiped founder of a cluster of one, started from its first directory, is a new cluster for all that it can tell. We first made
+  that a limit, and had the simulator update the directory, which no command did: the map that `node add` records may still seat the
+  founder alone. After a review, the node itself records the map there before it shares a group, and the simulator does only that.
+- The review also found that a keeper of two seats, one of them removed, had no quorum and was never founded again. A test with real
+  processes covers that. The simulator does not, since it gives up no disk until every group has three seats.
 - A timeout inherited from a retired place whose clock was ahead lasted minutes.
 
 **Not shown.** With the check of epochs taken out of questions and answers, a survey found nothing in 130 s on three threads: maps spread
