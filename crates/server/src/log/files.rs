@@ -2,18 +2,19 @@
 //! which tears writes, forgets what was not synced, and fills up.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind};
+use std::io::{self, ErrorKind, IoSlice};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{FallocateFlags, fallocate, fstatvfs};
+use rustix::io::{pwritev, retry_on_intr};
 
 /// Every write begins and ends at a multiple of this. A disk that loses power may spoil the whole
 /// of a block that it was writing, so no block is shared between a synced frame and a later one.
 pub const BLOCK_BYTES: usize = 4096;
 
-/// A larger write goes to the disk in pieces of this size.
-const STAGE_BYTES_MAX: usize = 2 << 20;
+/// What the operating system takes in one vectored write.
+const PARTS_PER_CALL_MAX: usize = 1024;
 
 /// One directory of files. Nothing is durable until it has been synced.
 pub trait Files {
@@ -31,25 +32,21 @@ pub trait Files {
     fn sync_names(&mut self) -> io::Result<()>;
     /// How much more the disk can take.
     fn available_bytes(&mut self) -> io::Result<usize>;
-    /// Gives back the memory that only a busy log needs.
-    fn rest(&mut self) {}
 }
 
-/// Writes go round the page cache where the file system allows it. What is written is hardly ever
-/// read, so to cache it would only cost time and push out what is of use.
+/// Writes go through the page cache, though they are hardly ever read: going round it made the
+/// night slower by more than a third.
 pub struct Directory {
     path: PathBuf,
     directory: File,
     written: Option<(String, File)>,
     read: Option<(String, File)>,
-    /// Direct writes must come from aligned memory. The copy to here takes the place of the kernel's.
-    stage: Vec<u8>,
 }
 
 impl Directory {
     pub fn open(path: &Path) -> io::Result<Directory> {
         let (path, directory) = (path.to_owned(), File::open(path)?);
-        Ok(Directory { path, directory, written: None, read: None, stage: Vec::new() })
+        Ok(Directory { path, directory, written: None, read: None })
     }
 
     /// An open file would keep its space after it was removed.
@@ -87,21 +84,19 @@ impl Files for Directory {
 
     fn write(&mut self, name: &str, mut offset: usize, parts: &[&[u8]]) -> io::Result<()> {
         let file = keep_open(&mut self.written, name, || open_to_write(&self.path.join(name)))?;
-        let total_bytes: usize = parts.iter().map(|part| part.len()).sum();
-        let stage = aligned(&mut self.stage, total_bytes.next_power_of_two().min(STAGE_BYTES_MAX));
-        let mut filled = 0;
-        for mut part in parts.iter().copied() {
-            while !part.is_empty() {
-                let (piece, rest) = part.split_at(part.len().min(stage.len() - filled));
-                stage[filled..][..piece.len()].copy_from_slice(piece);
-                (filled, part) = (filled + piece.len(), rest);
-                if filled == stage.len() {
-                    write_blocks(file, stage, offset)?;
-                    (offset, filled) = (offset + filled, 0);
-                }
+        let parts = parts.iter().filter(|part| !part.is_empty());
+        let mut slices: Vec<IoSlice<'_>> = parts.map(|part| IoSlice::new(part)).collect();
+        let mut rest = &mut slices[..];
+        while !rest.is_empty() {
+            let some = &rest[..rest.len().min(PARTS_PER_CALL_MAX)];
+            let written = retry_on_intr(|| pwritev(file, some, offset as u64))?;
+            if written == 0 {
+                return Err(ErrorKind::WriteZero.into());
             }
+            offset += written;
+            IoSlice::advance_slices(&mut rest, written);
         }
-        write_blocks(file, &stage[..filled], offset)
+        Ok(())
     }
 
     fn sync(&mut self, name: &str) -> io::Result<()> {
@@ -132,10 +127,6 @@ impl Files for Directory {
             disk.f_bavail.saturating_mul(disk.f_frsize) as usize
         })
     }
-
-    fn rest(&mut self) {
-        self.stage = Vec::new();
-    }
 }
 
 fn keep_open<'a>(
@@ -151,28 +142,5 @@ fn keep_open<'a>(
 }
 
 fn open_to_write(path: &Path) -> io::Result<File> {
-    let file = File::options().write(true).open(path)?;
-    // A file system that refuses is written through the cache.
-    #[cfg(target_os = "linux")]
-    let _ = rustix::fs::fcntl_setfl(&file, rustix::fs::OFlags::DIRECT);
-    Ok(file)
-}
-
-fn write_blocks(file: &File, blocks: &[u8], offset: usize) -> io::Result<()> {
-    match file.write_all_at(blocks, offset as u64) {
-        // The disk's blocks are larger than ours, which only a direct write minds.
-        Err(error) if error.kind() == ErrorKind::InvalidInput => {
-            rustix::fs::fcntl_setfl(file, rustix::fs::OFlags::empty())?;
-            file.write_all_at(blocks, offset as u64)
-        }
-        outcome => outcome,
-    }
-}
-
-fn aligned(buffer: &mut Vec<u8>, size_bytes: usize) -> &mut [u8] {
-    if buffer.len() < size_bytes + BLOCK_BYTES {
-        *buffer = vec![0; size_bytes + BLOCK_BYTES];
-    }
-    let start = buffer.as_ptr().addr().wrapping_neg() % BLOCK_BYTES;
-    &mut buffer[start..][..size_bytes]
+    File::options().write(true).open(path)
 }

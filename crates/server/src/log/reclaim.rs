@@ -12,14 +12,16 @@ use super::files::Files;
 use super::frame::Draft;
 use super::{Log, LogError};
 
-const BUDGET_BYTES_PER_REPLICA: usize = 2 << 20;
+/// A busy node must take seconds to go round its log. Checkpoints hold the agents that are passing
+/// through, so frequent ones slow the node, which makes agents queue, which makes checkpoints larger.
+const BUDGET_BYTES_PER_REPLICA: usize = 8 << 20;
 const BUDGET_BYTES_MIN: usize = 32 << 20;
-const BUDGET_BYTES_MAX: usize = 128 << 20;
+const BUDGET_BYTES_MAX: usize = 512 << 20;
 const SEGMENTS_PER_BUDGET: usize = 16;
 
 /// Each time round the log, every checkpoint is written or copied again. A budget of this many times
 /// their size keeps that a small share of all that is written, however large the places grow.
-const BUDGET_PER_SETTLED_BYTE: usize = 3;
+const BUDGET_PER_SETTLED_BYTE: usize = 5;
 
 /// Less garbage than this is not worth waking an idle node for.
 const GARBAGE_BYTES_MIN: usize = 1 << 20;

@@ -124,7 +124,6 @@ impl<F: Files> Log<F> {
             self.append(&Draft::default(), self.next.floor)?;
             self.is_sealed = true;
         }
-        self.files.rest();
         Ok(())
     }
 
