@@ -34,6 +34,8 @@ pub struct Moves {
 pub struct Leaving {
     parcel: Parcel,
     state: State,
+    /// The code that its disk names. After a restart the parcel is made from that, and needs it.
+    on_disk: Vec<ProgramHash>,
     sendings: u32,
     /// `None` while it is being packed.
     may_send_at: Option<Moment>,
@@ -41,7 +43,8 @@ pub struct Leaving {
 
 impl Moves {
     pub fn programs(&self) -> impl Iterator<Item = ProgramHash> + '_ {
-        self.leaving.values().flat_map(|leaving| leaving.parcel.programs.iter().copied())
+        let leaving = self.leaving.values();
+        leaving.flat_map(|leaving| leaving.parcel.programs.iter().chain(&leaving.on_disk)).copied()
     }
 }
 
@@ -77,7 +80,7 @@ impl Node {
         let state = Group::stored_state(&self.shared, id, &stored).map_err(damaged)?;
         match self.has_seat(id) {
             true => self.open_group(id, &stored, state).map_err(damaged)?,
-            false => self.leave(id, stored, state),
+            false => self.leave(id, stored, state, Vec::new()),
         }
         Ok(())
     }
@@ -96,12 +99,20 @@ impl Node {
         Ok(())
     }
 
-    fn leave(&mut self, group: GroupId, stored: StoredGroup, state: State) {
+    fn leave(
+        &mut self,
+        group: GroupId,
+        stored: StoredGroup,
+        state: State,
+        on_disk: Vec<ProgramHash>,
+    ) {
         let mut programs = state.programs();
         programs.extend(stored.entries.iter().flat_map(|entry| &entry.programs));
         let parcel = Parcel { group, epoch: 0, stored, programs: programs.into_iter().collect() };
         let may_send_at = Some(self.shared.now.moment);
-        self.moves.leaving.insert(group, Leaving { parcel, state, sendings: 0, may_send_at });
+        self.moves
+            .leaving
+            .insert(group, Leaving { parcel, state, on_disk, sendings: 0, may_send_at });
     }
 
     /// After any change to the map or to the removals.
@@ -128,7 +139,7 @@ impl Node {
         let Some(group) = self.groups.remove(&id) else { return };
         if self.is_source(id) {
             let (stored, state) = group.belongings();
-            self.leave(id, stored, state);
+            self.leave(id, stored, state, group.programs().collect());
         } else {
             self.shared.writer.write(Write::DropGroup { group: id });
         }
