@@ -22,6 +22,12 @@ Found by the simulator (seed 7000815): a child whose birth was lost, and that ha
 output vanished unremarked. Unread letters and letters posted during `Watch` now count as sightings. And seed 7500609: a new
 steward asked about `Fence`, and places answered about the `Watch` that they had reached, which waited for a stand-in that had not been told.
 
+Found later (seeds 7497971, 7502597, 7503613, 7505927): a launch ran twice. Its home started it and was lost before the client heard, so
+the client asked again. The stand-in refuses the batches that the census names, but those were only the ones with a living agent or a
+surviving record, and this launch had already ended. Now a place keeps the name of each batch that takes a step there, until it is
+forgotten, and hands the names on when it retires. Refusing *every* batch would need no memory, but a share of all later launches would
+fail for ever. Left open: a batch whose records and steps were all at lost places leaves no name, even if it wrote through a `resource` handle.
+
 ## Evidence
 
 Seeds from 7,000,000 cut places off, or stop only their letters (from 7,500,000: their verdicts), declare them lost alone, together and

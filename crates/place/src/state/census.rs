@@ -8,6 +8,10 @@
 //! Letters are lost with a place too, and a home must tell those from letters that are merely late.
 //! So it is told only how many each machine had sent before `List`. By `Judge` all of those have
 //! arrived, unless they never will, and so has the post that announces each of those machines.
+//!
+//! A lost home's stand-in cannot tell a new launch from the repeat of one that has already run, so it
+//! refuses every batch that may have had one. That run may have ended long before the census. So
+//! each place keeps the name of every batch that has taken a step there, until it is forgotten.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -71,7 +75,7 @@ pub struct Census {
     seen: Option<BTreeMap<LaunchKey, Sightings>>,
     /// Those that were leaving their callers when `Part` began.
     parting: BTreeSet<(LaunchKey, AgentId)>,
-    /// Kept after `Judge`, since a new steward must gather them again.
+    /// Those that have taken a step here, and those that had a record here at a `Report`.
     batches: BTreeSet<Name>,
 }
 
@@ -103,8 +107,20 @@ impl Census {
         self.batches.iter().cloned().collect()
     }
 
+    pub fn note_batch(&mut self, batch: &Name) {
+        // Every step comes this way, and nearly none brings a name that is worth a clone.
+        if !self.batches.contains(batch) {
+            self.batches.insert(batch.clone());
+        }
+    }
+
+    pub fn forget(&mut self, batch: &Name) {
+        self.batches.remove(batch);
+    }
+
     /// A copy in doubt proves nothing, but a step that ends in doubt does.
     pub fn notice(&mut self, resident: &Resident) {
+        self.note_batch(&resident.terms.launch.batch);
         if self.seen.is_some() {
             let agents = resident.boundaries.iter().map(|boundary| boundary.agent);
             self.sight(&resident.terms.launch, resident.outermost(), agents, resident.letters_sent);
@@ -114,6 +130,7 @@ impl Census {
     /// A machine that ends as it arrives is seen in no other way.
     pub fn notice_letter(&mut self, letter: &Letter) {
         if let Letter::Posts(posts) = letter {
+            self.note_batch(&posts.launch.batch);
             self.sight(&posts.launch, posts.machine, std::iter::empty(), posts.number + 1);
         }
     }
@@ -215,7 +232,7 @@ impl State {
     fn report_sightings(&mut self, order: &CensusOrder, events: &mut Vec<Event>) {
         self.census.parting.clear();
         let seen = self.census.seen.take().unwrap_or_default();
-        self.census.batches = seen.keys().map(|launch| launch.batch.clone()).collect();
+        self.census.batches.extend(seen.keys().map(|launch| launch.batch.clone()));
         self.census.batches.extend(self.homes.values().flat_map(Home::batch_names));
         let mut by_home: BTreeMap<PlaceId, Vec<(LaunchKey, Sightings)>> = BTreeMap::new();
         for (launch, sightings) in seen {

@@ -301,6 +301,7 @@ impl State {
     pub(super) fn forget(&mut self, batch: Name, events: &mut Vec<Event>) {
         self.homes.values_mut().for_each(|home| drop(home.batches.remove(&batch)));
         self.dooms.forget(&batch);
+        self.census.forget(&batch);
         self.forgotten.insert(batch);
         if self.census.has_losses() {
             self.wake_the_doomed(events);

@@ -13,7 +13,7 @@ use waypoint_machine::ProgramHash;
 
 use super::doom::Dooms;
 use super::{Alarm, Event, Home, Item, Queue, State};
-use crate::ids::{PlaceId, Timestamp};
+use crate::ids::{Name, PlaceId, Timestamp};
 use crate::letter::Letter;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,6 +39,8 @@ pub struct Estate {
     alarms: Vec<(Timestamp, Alarm)>,
     clock: Timestamp,
     dooms: Dooms,
+    /// Those that a later census must hear of.
+    batches: Vec<Name>,
 }
 
 impl Lifecycle {
@@ -83,6 +85,7 @@ impl State {
             alarms: std::mem::take(&mut self.alarms).into_iter().collect(),
             clock: self.clock,
             dooms: std::mem::take(&mut self.dooms),
+            batches: self.census.batches(),
         };
         self.outbox.push(successor, Item::Letter(Letter::Estate(Box::new(estate))), events);
     }
@@ -99,5 +102,6 @@ impl State {
         self.queue.absorb(estate.queue, events);
         self.alarms.extend(estate.alarms.into_iter().map(|(due, alarm)| (translate(due), alarm)));
         self.dooms.absorb(estate.dooms);
+        estate.batches.iter().for_each(|batch| self.census.note_batch(batch));
     }
 }
