@@ -17,14 +17,46 @@ pub struct Replicas {
     checked: BTreeMap<(PlaceId, NodeId), (u64, u64)>,
     /// By the map of some node, and so by a committed one.
     retired: BTreeSet<PlaceId>,
-    has_seen_moves: bool,
+    seats: BTreeMap<PlaceId, Seats>,
+}
+
+/// Who has sat in each of a group's seats, as of the newest epoch that any node has seen.
+struct Seats {
+    epoch: u64,
+    /// For each seat, its occupants in turn.
+    occupants: Vec<Vec<NodeId>>,
+}
+
+impl Seats {
+    fn new(map: &ClusterMap, place: PlaceId) -> Seats {
+        let occupants = map.replicas(place).iter().map(|node| vec![*node]).collect();
+        Seats { epoch: map.seating(place).epoch, occupants }
+    }
+
+    fn follow(&mut self, map: &ClusterMap, place: PlaceId) {
+        if map.seating(place).epoch <= self.epoch {
+            return;
+        }
+        self.epoch = map.seating(place).epoch;
+        let replicas = map.replicas(place);
+        for node in replicas {
+            if self.occupants.iter().any(|seat| seat.last() == Some(node)) {
+                continue;
+            }
+            let is_vacant =
+                |seat: &&mut Vec<NodeId>| seat.last().is_some_and(|last| !replicas.contains(last));
+            match self.occupants.iter_mut().find(is_vacant) {
+                Some(seat) => seat.push(*node),
+                None => self.occupants.push(vec![*node]),
+            }
+        }
+    }
 }
 
 impl Replicas {
-    pub fn check(&mut self, map: &ClusterMap, hosts: &[Host], id: NodeId) -> Checked {
+    pub fn check(&mut self, hosts: &[Host], id: NodeId) -> Checked {
         let host = &hosts[id.0 as usize];
         let (Some(node), Some(life)) = (host.node(), host.life()) else { return Ok(()) };
-        self.has_seen_moves |= !node.map().seatings.is_empty();
         // A keeper that is founded again counts its entries from the start.
         let keeper = (node.map().seating(KEEPER).founded == 0).then_some(KEEPER);
         for place in node.map().place_ids().chain(keeper) {
@@ -34,6 +66,8 @@ impl Replicas {
             ) {
                 self.retired.insert(place);
             }
+            let seats = self.seats.entry(place).or_insert_with(|| Seats::new(node.map(), place));
+            seats.follow(node.map(), place);
             let Some((index, state)) = node.replica(place) else {
                 self.checked.remove(&(place, id));
                 continue;
@@ -48,8 +82,9 @@ impl Replicas {
                 continue;
             }
             if self.states.range((place, index)..=(place, u64::MAX)).next().is_none() {
-                match self.has_seen_moves {
-                    true => check_was_durable(map, hosts, place, index)?,
+                let map = node.map();
+                match seats.epoch > 0 {
+                    true => check_was_durable(map, seats, hosts, place, index)?,
                     false => {
                         check_is_durable(map, hosts, place, index, self.retired.contains(&place))?
                     }
@@ -82,11 +117,23 @@ fn check_is_durable(
     Ok(())
 }
 
-/// Once seats change hands, the majority may be of the disks that held them then.
-fn check_was_durable(first: &ClusterMap, hosts: &[Host], place: PlaceId, index: u64) -> Checked {
-    let has_held = |it: &&Host| it.disk.is_bad || it.disk.last_index_kept(place.into()) >= index;
-    let holders = hosts.iter().filter(has_held).count();
-    let is_majority = 2 * holders > first.keepers.len();
-    require!(is_majority, "entry {index} of {place:?} was applied while on {holders} disks");
+/// The same for a group whose seats have changed hands. A seat counts once, if any of those who
+/// have sat in it had the entry. The majority is of the seats that the applying node knows.
+fn check_was_durable(
+    map: &ClusterMap,
+    seats: &Seats,
+    hosts: &[Host],
+    place: PlaceId,
+    index: u64,
+) -> Checked {
+    let has_held = |node: &NodeId| {
+        let disk = &hosts[node.0 as usize].disk;
+        disk.is_bad || disk.last_index_kept(place.into()) >= index
+    };
+    let holders = seats.occupants.iter().filter(|seat| seat.iter().any(has_held)).count();
+    // What was committed just before a seat was added may be applied just after.
+    let is_growing = map.seating(place).arrival.is_some_and(|arrival| arrival.from.is_none());
+    let is_majority = 2 * holders > map.replicas(place).len() - usize::from(is_growing);
+    require!(is_majority, "entry {index} of {place:?} was applied while in {holders} seats");
     Ok(())
 }

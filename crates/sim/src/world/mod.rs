@@ -39,7 +39,6 @@ pub struct World {
     pub newest_map: Arc<ClusterMap>,
     /// By version.
     maps: BTreeMap<u64, Arc<ClusterMap>>,
-    map: Arc<ClusterMap>,
     settings: Settings,
     pace: Pace,
     random: Random,
@@ -111,7 +110,6 @@ impl World {
             forger: None,
             newest_map: scenario.map.clone(),
             maps: BTreeMap::new(),
-            map: scenario.map.clone(),
             settings: scenario.settings.clone(),
             pace: scenario.pace,
             random,

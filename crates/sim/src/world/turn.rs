@@ -168,7 +168,7 @@ impl World {
     }
 
     fn observe(&mut self, node: NodeId) -> Checked {
-        self.replicas.check(&self.map, &self.hosts, node)?;
+        self.replicas.check(&self.hosts, node)?;
         let host = &mut self.hosts[node.0 as usize];
         let Some(process) = &mut host.process else { return Ok(()) };
         // The node is taken at its word, as an operator would take it.
