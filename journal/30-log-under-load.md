@@ -40,3 +40,14 @@ know why: these disks are virtual, and on others it may differ. The last commit 
 
 A busy node's log may now take about 770 MiB instead of 190. It still makes do with less on a small disk, and still shrinks when idle.
 The feedback is pushed further off, not removed: a checkpoint that left out agents whose records are still in the log would remove it.
+
+## Afterwards
+
+Against the baseline again, alternately, on a quiet 32-core machine. Every run is shown, and none had a violation. They last 8 to 19 s.
+
+| 600 places on 16 nodes | baseline `34ad42f` | `89bf942` |
+|---|---|---|
+| 4 KiB, hops/s | 69,118 · 62,738 · 58,634 | 85,220 · 88,619 · 79,333 |
+| 4 KiB, µs of CPU a hop | 272 · 261 · 246 | 263 · 246 · 255 |
+| mix, hops/s | 21,148 · 22,539 · 18,305 | 38,432 · 37,165 · 33,406 |
+| mix, KiB to disk a hop | 68 · 63 · 68 | 60 · 61 · 56 |
