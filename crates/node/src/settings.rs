@@ -2,6 +2,11 @@
 
 use std::time::Duration;
 
+use crate::schedule::backoff;
+
+/// The slowest link that a first try allows for.
+const BYTES_PER_SECOND_MIN: u64 = 4 << 20;
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Settings {
     /// A neighbour that has been sent nothing for this long gets a ping.
@@ -64,6 +69,14 @@ pub struct Settings {
     pub load_bytes_max: usize,
     /// How many leaders get a turn in one call of `advance`, which bounds how long the call takes.
     pub turns_per_advance_max: usize,
+}
+
+impl Settings {
+    /// When to give up for lost a snapshot or a moving replica, after so many earlier tries.
+    pub(crate) fn sending_timeout(&self, size_bytes: usize, tries: u32) -> Duration {
+        let transit = Duration::from_secs(size_bytes as u64 / BYTES_PER_SECOND_MIN);
+        backoff(self.snapshot_timeout + transit, tries)
+    }
 }
 
 impl Default for Settings {

@@ -3,8 +3,6 @@
 //! The leader sends its committed state as it is now, not its last checkpoint. Other threads encode
 //! and decode it, and the follower stores the same bytes as its own checkpoint.
 
-use std::time::Duration;
-
 use raft::ProgressState;
 use waypoint_place::{Moment, Place};
 
@@ -13,11 +11,7 @@ use crate::disk::Write;
 use crate::job::{Decoded, Origin, Purpose, Work};
 use crate::map::NodeId;
 use crate::packet::{Item, RaftMessage, Snapshot};
-use crate::schedule::backoff;
 use crate::shared::Shared;
-
-/// The slowest link that a first try allows for.
-const BYTES_PER_SECOND_MIN: u64 = 4 << 20;
 
 /// A snapshot on its way to one follower. It holds one of the node's slots.
 #[derive(Clone, Copy)]
@@ -91,9 +85,8 @@ impl Group {
             return;
         };
         if *index == snapshot.position.index {
-            let transit = Duration::from_secs(snapshot.data.len() as u64 / BYTES_PER_SECOND_MIN);
             let timeout =
-                backoff(shared.settings.snapshot_timeout + transit, follower.snapshots_lost);
+                shared.settings.sending_timeout(snapshot.data.len(), follower.snapshots_lost);
             *lost_at = Some(shared.now.moment + timeout);
             shared.counters.snapshots_sent += 1;
             shared

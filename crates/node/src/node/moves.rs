@@ -6,7 +6,6 @@
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
 
 use waypoint_machine::ProgramHash;
 use waypoint_place::{Moment, State};
@@ -18,10 +17,6 @@ use crate::interface::StartError;
 use crate::job::Work;
 use crate::map::NodeId;
 use crate::packet::{Item, Parcel};
-use crate::schedule::backoff;
-
-/// The slowest link that a first try allows for.
-const BYTES_PER_SECOND_MIN: u64 = 4 << 20;
 
 #[derive(Default)]
 pub struct Moves {
@@ -191,8 +186,7 @@ impl Node {
         let Some(leaving) = self.moves.leaving.get_mut(&parcel.group) else { return };
         let Some(arrival) = shared.map.seating(parcel.group.place()).arrival else { return };
         let item = Item::Replica(parcel);
-        let transit = Duration::from_secs(item.size_bytes() as u64 / BYTES_PER_SECOND_MIN);
-        let timeout = backoff(shared.settings.snapshot_timeout + transit, leaving.sendings);
+        let timeout = shared.settings.sending_timeout(item.size_bytes(), leaving.sendings);
         leaving.may_send_at = Some(shared.now.moment + timeout);
         leaving.sendings = leaving.sendings.saturating_add(1);
         shared.send_once_synced(shared.writer.latest(), arrival.node, item);
