@@ -17,7 +17,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use crate::error::ServeError;
 
@@ -60,7 +60,7 @@ impl Identity {
 
     fn right_checksum(&self) -> String {
         let Identity { format, cluster, node, .. } = self;
-        format!("{:016x}", xxh3_64(format!("{format} {cluster} {node}").as_bytes()))
+        format!("{:016x}", XxHash3_64::oneshot(format!("{format} {cluster} {node}").as_bytes()))
     }
 }
 

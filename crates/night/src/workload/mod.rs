@@ -10,7 +10,7 @@ mod zipf;
 use std::ops::RangeInclusive;
 
 use fastrand::Rng;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use twox_hash::XxHash3_64;
 
 pub use cargo::Shape;
 pub use size::{BANDS, StateSize, band_of};
@@ -113,7 +113,7 @@ impl Workload {
 
     pub fn random(&self, purpose: Purpose, number: u64) -> Rng {
         let name = [(purpose as u64).to_le_bytes(), number.to_le_bytes()];
-        Rng::with_seed(xxh3_64_with_seed(name.as_flattened(), self.seed))
+        Rng::with_seed(XxHash3_64::oneshot_with_seed(self.seed, name.as_flattened()))
     }
 
     fn stop_after(&self, previous: usize, random: &mut Rng) -> Stop {

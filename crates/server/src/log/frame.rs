@@ -12,7 +12,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use twox_hash::XxHash3_64;
 
 use super::files::BLOCK_BYTES;
 use super::item::Key;
@@ -54,7 +54,7 @@ pub struct Digest {
 
 impl Digest {
     fn of(fields: &[u8], data: &[u8]) -> Digest {
-        let checksum = xxh3_64_with_seed(data, xxh3_64(fields));
+        let checksum = XxHash3_64::oneshot_with_seed(XxHash3_64::oneshot(fields), data);
         Digest { fields_bytes: fields.len(), size_bytes: fields.len() + data.len(), checksum }
     }
 
@@ -107,11 +107,12 @@ pub struct Header {
 impl Header {
     pub fn stamp(self, head: &mut [u8], salt: u64) {
         let (header, changes) = head.split_at_mut(HEADER_BYTES);
-        let words = [self.sequence.0, self.floor.0, changes.len() as u64, xxh3_64(changes)];
+        let words =
+            [self.sequence.0, self.floor.0, changes.len() as u64, XxHash3_64::oneshot(changes)];
         let words = words.map(u64::to_le_bytes);
         let (fields, checksum) = header.split_at_mut(HEADER_BYTES - WORD_BYTES);
         fields.copy_from_slice(words.as_flattened());
-        checksum.copy_from_slice(&xxh3_64_with_seed(fields, salt).to_le_bytes());
+        checksum.copy_from_slice(&XxHash3_64::oneshot_with_seed(salt, fields).to_le_bytes());
     }
 }
 
@@ -136,12 +137,12 @@ pub fn find(bytes: &[u8], salt: u64) -> Found {
         return Found::Nothing;
     };
     let [sequence, floor, changes_bytes, checksum, seal] = header.map(u64::from_le_bytes);
-    if seal != xxh3_64_with_seed(&bytes[..HEADER_BYTES - WORD_BYTES], salt) {
+    if seal != XxHash3_64::oneshot_with_seed(salt, &bytes[..HEADER_BYTES - WORD_BYTES]) {
         return Found::Nothing;
     }
     let header = Header { sequence: Sequence(sequence), floor: Sequence(floor) };
     let changes = bytes[HEADER_BYTES..].get(..changes_bytes as usize);
-    let changes = changes.filter(|changes| xxh3_64(changes) == checksum);
+    let changes = changes.filter(|changes| XxHash3_64::oneshot(changes) == checksum);
     let frame = changes.and_then(|changes| check_values(header, changes, bytes));
     frame.map_or(Found::Broken(header), Found::Whole)
 }

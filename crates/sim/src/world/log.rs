@@ -3,8 +3,8 @@
 use std::fmt::Arguments;
 use std::time::Duration;
 
+use twox_hash::XxHash3_64;
 use waypoint_node::Counters;
-use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::check::Checked;
 use crate::{Detail, Paths, Run};
@@ -39,7 +39,8 @@ impl Log {
     }
 
     pub fn digest(&mut self, bytes: &[u8]) {
-        self.digest = xxh3_64_with_seed(bytes, self.digest ^ self.now.as_micros() as u64);
+        self.digest =
+            XxHash3_64::oneshot_with_seed(self.digest ^ self.now.as_micros() as u64, bytes);
     }
 
     pub fn count(&mut self, path: &'static str, times: u64) {
