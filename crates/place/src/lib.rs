@@ -26,6 +26,7 @@ mod record;
 mod resident;
 mod state;
 mod step;
+mod stored;
 mod tables;
 
 pub use command::{
@@ -39,3 +40,4 @@ pub use message::{Body, Cargo, Claim, Message, Verdict};
 pub use place::{Context, Counters, Output, Place, Proposal};
 pub use resident::{Limits, Terms};
 pub use state::{CensusOrder, Malformed, Phase, State, Summary};
+pub use stored::Thinned;

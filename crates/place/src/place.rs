@@ -14,7 +14,8 @@ use crate::leader::Leader;
 use crate::long::{Step, Stepped};
 use crate::message::Message;
 use crate::record::Change;
-use crate::state::{self, Malformed, State, Summary};
+use crate::state::{Malformed, State, Summary};
+use crate::stored::{self, Thinned};
 
 /// What a leader needs to know of the world around it.
 #[derive(Clone, Copy)]
@@ -117,7 +118,7 @@ impl Place {
             return Ok(leader.handle_committed(&mut self.committed, context, record));
         }
         let mut events = Vec::new();
-        for change in state::decode::<Vec<Change>>(record)? {
+        for change in stored::decode(record)? {
             self.committed.apply(change, &mut events);
             events.clear();
         }
@@ -127,8 +128,13 @@ impl Place {
     /// Whether a record can be read, and needs no code but what it is said to. One that fails must
     /// never reach a log, where it would stop every replica.
     pub fn can_read(record: &[u8], programs: &[ProgramHash]) -> bool {
-        let Ok(changes) = state::decode::<Vec<Change>>(record) else { return false };
+        let Ok(changes) = stored::decode_without_images(record) else { return false };
         changes.iter().flat_map(Change::programs).all(|hash| programs.contains(&hash))
+    }
+
+    /// A record that has been applied here, without the images of agents that have left since.
+    pub fn thin(&self, record: &Bytes) -> Thinned {
+        stored::thin(record, &self.committed)
     }
 
     pub fn handle_message(&mut self, context: Context<'_>, message: Message) {

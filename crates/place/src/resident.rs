@@ -140,6 +140,19 @@ impl Resident {
         size_of::<Resident>() + self.form.bytes().len() + traveller
     }
 
+    /// Whether its image has been left out, because it is known to have gone. No image is empty.
+    pub fn is_hollow(&self) -> bool {
+        matches!(&self.form, Form::Image(image) if image.is_empty())
+    }
+
+    pub fn hollow_out(&mut self) {
+        let Form::Image(image) = &mut self.form else { return };
+        *image = Bytes::new();
+        if let Wait::Hop { traveller, .. } = &mut self.wait {
+            *traveller = None;
+        }
+    }
+
     /// The innermost boundary as it would leave, given its image if it leaves a caller behind.
     pub fn traveller(&self, image: Option<&Bytes>) -> Option<Traveller> {
         Some(Traveller {

@@ -14,7 +14,8 @@ use crate::ids::Moment;
 use crate::message::Message;
 use crate::place::{Counters, Proposal};
 use crate::record::{Change, Revision};
-use crate::state::{self, Event, State};
+use crate::state::{Event, State};
+use crate::stored;
 
 /// With this many records under way, changes gather in the next one. That is the place's own group
 /// commit: the busier it is, the larger its records.
@@ -45,10 +46,10 @@ struct Record {
 }
 
 impl Record {
-    fn encode(&self) -> Bytes {
-        let stored = |(at, change)| self.revisions.get(&at).unwrap_or(change);
-        let changes: Vec<&Change> = self.changes.iter().enumerate().map(stored).collect();
-        state::encode(&changes, changes.iter().map(|change| change.size_bytes()).sum()).into()
+    fn encode(&mut self) -> Bytes {
+        let mut changes: Vec<&mut Change> = self.changes.iter_mut().collect();
+        self.revisions.iter_mut().for_each(|(at, revision)| changes[*at] = revision);
+        stored::encode(&mut changes)
     }
 }
 

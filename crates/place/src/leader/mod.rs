@@ -76,8 +76,13 @@ impl Input {
 
 impl Leader {
     pub fn new(committed: &State, context: Context<'_>, seed: [u8; 32]) -> Leader {
+        let mut draft = Draft::new(committed.clone());
+        // The record in which that agent left was committed, so more disks were lost than allowed.
+        if committed.is_too_thin_for(committed) {
+            draft.change(Change::Halt);
+        }
         Leader {
-            draft: Draft::new(committed.clone()),
+            draft,
             clock: Clock::new(committed.clock, context),
             inputs: VecDeque::new(),
             input_bytes: 0,

@@ -103,7 +103,13 @@ pub struct Summary {
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("a place's stored bytes cannot be read: {0}")]
-pub struct Malformed(String);
+pub struct Malformed(pub(crate) String);
+
+impl From<postcard::Error> for Malformed {
+    fn from(error: postcard::Error) -> Malformed {
+        Malformed(error.to_string())
+    }
+}
 
 impl State {
     /// A place as it begins. Every replica must be given the same.
@@ -283,10 +289,13 @@ pub fn encode(value: &impl Serialize, size_hint: usize) -> Vec<u8> {
 }
 
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Malformed> {
+    decode_first(bytes).map(|(value, _)| value)
+}
+
+/// Also gives the bytes that follow it.
+pub fn decode_first<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8]), Malformed> {
     match bytes.split_first() {
-        Some((&FORMAT_VERSION, rest)) => {
-            postcard::from_bytes(rest).map_err(|error| Malformed(error.to_string()))
-        }
+        Some((&FORMAT_VERSION, rest)) => Ok(postcard::take_from_bytes(rest)?),
         _ => Err(Malformed("another version of Waypoint wrote them".to_owned())),
     }
 }

@@ -54,6 +54,11 @@ impl Residents {
         self.next_id
     }
 
+    /// Ids are never used again, so it has left for good.
+    pub fn has_left(&self, id: ResidentId) -> bool {
+        id < self.next_id && self.get(id).is_none()
+    }
+
     pub fn agents(&self) -> u64 {
         self.totals.agents
     }
@@ -76,6 +81,40 @@ impl Residents {
 }
 
 impl State {
+    /// Drops the images of the residents that have left by the time of a later committed state.
+    pub fn thin(&mut self, later: &State) {
+        self.hollow_out(|id| later.residents.has_left(id));
+    }
+
+    /// Whether the states are equal, but for images that have been thinned out of either.
+    pub fn agrees_with(&self, other: &State) -> bool {
+        let hollow: Vec<_> = self.hollow_residents().chain(other.hollow_residents()).collect();
+        let hollowed = |state: &State| {
+            let mut state = state.clone();
+            state.hollow_out(|id| hollow.contains(&id));
+            state
+        };
+        if hollow.is_empty() { self == other } else { hollowed(self) == hollowed(other) }
+    }
+
+    /// Whether it lacks the image of a resident that has not left by this or a later committed state.
+    pub fn is_too_thin_for(&self, later: &State) -> bool {
+        self.hollow_residents().any(|id| !later.residents.has_left(id))
+    }
+
+    fn hollow_residents(&self) -> impl Iterator<Item = ResidentId> {
+        self.residents.iter().filter(|(_, resident)| resident.is_hollow()).map(|(id, _)| id)
+    }
+
+    fn hollow_out(&mut self, is_chosen: impl Fn(ResidentId) -> bool) {
+        let Residents { all, totals, .. } = &mut self.residents;
+        for (_, resident) in all.iter_mut().filter(|(id, _)| is_chosen(**id)) {
+            totals.count(resident, u64::saturating_sub);
+            resident.hollow_out();
+            totals.count(resident, u64::saturating_add);
+        }
+    }
+
     pub(super) fn put(&mut self, id: ResidentId, mut resident: Resident, events: &mut Vec<Event>) {
         let earlier = self.take(id);
         assert!(

@@ -1,0 +1,120 @@
+//! A record as it is sent and stored: the changes first, and the images of its agents after them.
+//!
+//! ```text
+//! version | for each image, its resident and its length | the changes, without images | the images
+//! ```
+//!
+//! Most images are garbage within milliseconds, when their agents have been accepted elsewhere. So a
+//! replica that is sent a record late can be sent it *thinned*, without the images of residents that
+//! have left since. That takes no decoding of the changes.
+//!
+//! Such a replica holds a *hollow* resident until it applies the record that removes it. That record
+//! was committed before the thinning, so every later leader has applied it: no leader ever meets a
+//! hollow resident, and only leaders read images.
+
+use bytes::Bytes;
+
+use crate::ids::ResidentId;
+use crate::record::Change;
+use crate::resident::{Form, Resident};
+use crate::state::{self, Malformed, State};
+
+/// An image is left in its record, and keeps all of it in memory, only if it is this much of it.
+const SHARED_FRACTION_MIN: usize = 4;
+
+type Contents = Vec<(ResidentId, usize)>;
+
+struct Parts<'a> {
+    contents: Contents,
+    changes: &'a [u8],
+    images: &'a [u8],
+}
+
+/// What can be left out of a committed record.
+pub struct Thinned {
+    pub record: Bytes,
+    /// Whether some of its images are still needed, so that a later thinning may gain more.
+    pub has_images: bool,
+}
+
+fn image_of(change: &mut Change) -> Option<(ResidentId, &mut Bytes)> {
+    match change {
+        Change::Put { id, resident: Resident { form: Form::Image(image), .. } } => {
+            Some((*id, image))
+        }
+        _ => None,
+    }
+}
+
+/// The changes are left as they were.
+pub fn encode(changes: &mut [&mut Change]) -> Bytes {
+    let size_bytes = changes.iter().map(|change| change.size_bytes()).sum();
+    let with_images = changes.iter_mut().filter_map(|change| image_of(change));
+    let images: Vec<_> = with_images.map(|(id, image)| (id, std::mem::take(image))).collect();
+    let contents: Contents = images.iter().map(|(id, image)| (*id, image.len())).collect();
+    let mut record = state::encode(&(contents, &*changes), size_bytes);
+    let with_images = changes.iter_mut().filter_map(|change| image_of(change));
+    for ((_, slot), (_, image)) in with_images.zip(images) {
+        record.extend_from_slice(&image);
+        *slot = image;
+    }
+    record.into()
+}
+
+fn split(record: &[u8]) -> Result<Parts<'_>, Malformed> {
+    let (contents, rest): (Contents, _) = state::decode_first(record)?;
+    let length = contents.iter().try_fold(rest.len(), |left, (_, bytes)| left.checked_sub(*bytes));
+    let (changes, images) = rest.split_at(length.ok_or_else(mismatch)?);
+    Ok(Parts { contents, changes, images })
+}
+
+fn mismatch() -> Malformed {
+    Malformed("a record's images are not those that it lists".to_owned())
+}
+
+pub fn decode(record: &Bytes) -> Result<Vec<Change>, Malformed> {
+    decode_with(record, |image| match image.len() * SHARED_FRACTION_MIN >= record.len() {
+        true => record.slice_ref(image),
+        false => Bytes::copy_from_slice(image),
+    })
+}
+
+/// It fails exactly when [`decode`] would.
+pub fn decode_without_images(record: &[u8]) -> Result<Vec<Change>, Malformed> {
+    decode_with(record, |_| Bytes::new())
+}
+
+fn decode_with(record: &[u8], keep: impl Fn(&[u8]) -> Bytes) -> Result<Vec<Change>, Malformed> {
+    let Parts { contents, changes, mut images } = split(record)?;
+    let mut changes: Vec<Change> = postcard::from_bytes(changes)?;
+    let mut contents = contents.into_iter();
+    for (id, slot) in changes.iter_mut().filter_map(image_of) {
+        let (_, length) =
+            contents.next().filter(|(listed, _)| *listed == id).ok_or_else(mismatch)?;
+        *slot = keep(images.split_off(..length).ok_or_else(mismatch)?);
+    }
+    contents.next().map_or(Ok(changes), |_| Err(mismatch()))
+}
+
+/// The record must be among those that led to `committed`.
+pub fn thin(record: &Bytes, committed: &State) -> Thinned {
+    let Ok(Parts { mut contents, changes, mut images }) = split(record) else {
+        return Thinned { record: record.clone(), has_images: false };
+    };
+    let (all_bytes, mut kept) = (images.len(), Vec::new());
+    for (id, length) in &mut contents {
+        let image = images.split_off(..*length).expect("the lengths add up to the images");
+        match committed.residents.has_left(*id) {
+            true => *length = 0,
+            false => kept.push(image),
+        }
+    }
+    let kept_bytes: usize = kept.iter().map(|image| image.len()).sum();
+    if kept_bytes == all_bytes {
+        return Thinned { record: record.clone(), has_images: kept_bytes > 0 };
+    }
+    let mut thinned = state::encode(&contents, record.len() - (all_bytes - kept_bytes));
+    thinned.extend_from_slice(changes);
+    kept.iter().for_each(|image| thinned.extend_from_slice(image));
+    Thinned { record: thinned.into(), has_images: kept_bytes > 0 }
+}
