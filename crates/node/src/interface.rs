@@ -146,6 +146,8 @@ pub struct Counters {
     pub code_bytes: u64,
     /// Those that it won.
     pub elections: u64,
+    /// How often a leader's two followers changed roles, because the prompt one was slow.
+    pub partners_changed: u64,
     pub snapshots_sent: u64,
     pub snapshots_installed: u64,
     pub checkpoints: u64,

@@ -41,6 +41,11 @@ pub struct Settings {
     /// Anything larger goes by the bulk lane.
     pub bulk_bytes_min: usize,
 
+    /// How often the follower that trails is sent what has ripened.
+    pub trail_tick: Duration,
+    /// The least that the other follower is given to acknowledge, before the two change roles.
+    pub partner_patience_min: Duration,
+
     /// Applied entries stay in memory for followers that lag, up to this size for the whole node.
     pub retained_bytes_max: usize,
     /// And for no longer than this.
@@ -55,6 +60,8 @@ pub struct Settings {
     /// A quiet group with a smaller log waits several times as long before it checkpoints.
     pub quiet_log_bytes_min: usize,
     pub checkpoints_max: usize,
+    /// How long a checkpoint waits for the agents in it to leave, so that it can do without their images.
+    pub checkpoint_ripening: Duration,
 
     /// How long code that no replica names is kept after its last use.
     pub code_kept_for: Duration,
@@ -72,6 +79,10 @@ pub struct Settings {
 }
 
 impl Settings {
+    pub(crate) fn appends_in_flight_max(&self) -> usize {
+        (self.group_flight_bytes_max / self.append_bytes_max.max(1)).max(1)
+    }
+
     /// When to give up for lost a snapshot or a moving replica, after so many earlier tries.
     pub(crate) fn sending_timeout(&self, size_bytes: usize, tries: u32) -> Duration {
         let transit = Duration::from_secs(size_bytes as u64 / BYTES_PER_SECOND_MIN);
@@ -99,6 +110,8 @@ impl Default for Settings {
             group_flight_bytes_max: 8 << 20,
             peer_flight_bytes_max: 32 << 20,
             bulk_bytes_min: 128 << 10,
+            trail_tick: Duration::from_millis(150),
+            partner_patience_min: Duration::from_millis(20),
             retained_bytes_max: 256 << 20,
             retained_age_max: Duration::from_secs(20),
             snapshots_max: 8,
@@ -107,6 +120,7 @@ impl Default for Settings {
             quiet_after: Duration::from_secs(5),
             quiet_log_bytes_min: 16 << 10,
             checkpoints_max: 2,
+            checkpoint_ripening: Duration::from_millis(400),
             code_kept_for: Duration::from_secs(60),
             parked_bytes_max: 64 << 20,
             agents_under_way_max: 2000,

@@ -8,6 +8,7 @@ use waypoint_place::{Context, Directory, Moment};
 
 use crate::code::Code;
 use crate::disk::{GroupId, Room, WriteNumber};
+use crate::group::Promptness;
 use crate::interface::{Counters, Now, Output, RequestId, Response};
 use crate::job::{Job, Work};
 use crate::map::{ClusterMap, KEEPER, NodeId};
@@ -43,6 +44,7 @@ pub struct Shared {
     pub has_steward_work: bool,
     pub counters: Counters,
     pub totals: Totals,
+    pub promptness: Promptness,
 
     /// The groups whose places this node leads.
     pub led: BTreeSet<GroupId>,

@@ -3,16 +3,20 @@
 //! A busy group checkpoints when its log has grown to twice its last checkpoint, so checkpoints add
 //! at most half again to what it writes. A quiet one checkpoints in the end however little it has
 //! logged, for a small record can free a great deal of state.
+//!
+//! A busy place is full of agents that are only passing through. So its state is set aside for a
+//! moment, and then written without the images of those that have left.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use waypoint_machine::ProgramHash;
-use waypoint_place::Moment;
+use waypoint_place::{Moment, State};
 
 use super::Group;
-use crate::disk::{Entry, Write};
-use crate::job::Purpose;
+use crate::disk::{Entry, Room, Write};
+use crate::job::{Purpose, Work};
 use crate::packet::Snapshot;
+use crate::rejoin::Position;
 use crate::shared::Shared;
 
 /// A group whose log is too small to be worth a checkpoint must be quiet this many times as long.
@@ -31,6 +35,14 @@ pub struct Checkpoints {
     applied_at: Moment,
     is_wanted: bool,
     is_encoding: bool,
+    ripening: Option<Ripening>,
+}
+
+/// The state for the next checkpoint.
+struct Ripening {
+    position: Position,
+    state: Box<State>,
+    ripe_at: Moment,
 }
 
 impl Checkpoints {
@@ -71,24 +83,56 @@ impl Checkpoints {
 
 impl Group {
     pub fn handle_checkpoint_wanted(&mut self) {
-        self.checkpoints.is_wanted = !self.checkpoints.is_encoding;
+        self.checkpoints.is_wanted =
+            !self.checkpoints.is_encoding && self.checkpoints.ripening.is_none();
     }
 
     pub(super) fn tend_checkpoint(&mut self, shared: &mut Shared) -> Option<Moment> {
         if self.checkpoints.is_encoding || self.applied.index == self.checkpoints.index {
             return None;
         }
-        let due = self.checkpoint_due(shared);
-        if shared.now.moment < due {
-            return Some(due);
+        let now = shared.now.moment;
+        if self.checkpoints.ripening.is_none() {
+            let due = self.checkpoint_due(shared);
+            if now < due {
+                return Some(due);
+            }
+            if self.is_worth_ripening(shared) {
+                self.set_state_aside(now + shared.settings.checkpoint_ripening);
+            }
+        }
+        if let Some(ripening) = self.checkpoints.ripening.as_ref().filter(|it| now < it.ripe_at) {
+            return Some(ripening.ripe_at);
         }
         if shared.checkpoint_slots.take(self.id) {
-            let checkpoints = &mut self.checkpoints;
-            (checkpoints.is_encoding, checkpoints.is_wanted) = (true, false);
-            checkpoints.log_bytes = 0;
-            self.start_encoding(shared, Purpose::Checkpoint);
+            self.start_checkpoint(shared);
         }
         None
+    }
+
+    /// A node that is short of disk needs its log shortened now.
+    fn is_worth_ripening(&self, shared: &Shared) -> bool {
+        let is_busy = shared.now.moment < self.checkpoints.applied_at + shared.settings.quiet_after;
+        is_busy && shared.room == Room::Plenty && self.place.state().load_bytes() > 0
+    }
+
+    fn set_state_aside(&mut self, ripe_at: Moment) {
+        let (position, state) = (self.applied, Box::new(self.place.state().clone()));
+        self.checkpoints.ripening = Some(Ripening { position, state, ripe_at });
+        (self.checkpoints.log_bytes, self.checkpoints.is_wanted) = (0, false);
+    }
+
+    fn start_checkpoint(&mut self, shared: &mut Shared) {
+        if self.checkpoints.ripening.is_none() {
+            self.set_state_aside(shared.now.moment);
+        }
+        let Some(Ripening { position, mut state, .. }) = self.checkpoints.ripening.take() else {
+            return;
+        };
+        state.thin(self.place.state());
+        self.checkpoints.is_encoding = true;
+        let (group, purpose) = (self.id, Purpose::Checkpoint);
+        shared.start_job(Work::Encode { group, purpose, position, state });
     }
 
     fn checkpoint_due(&self, shared: &Shared) -> Moment {

@@ -115,6 +115,10 @@ impl Group {
             self.forget_leader_if(from);
         }
         let is_content = is_trial && self.living_leader(shared).is_some_and(|node| node != from);
+        if !is_content && last < self.last_position() && self.election.failures == 0 {
+            // It trailed, and cannot win. There is no reason to wait for it.
+            self.election.stand_at = Some(shared.now.moment);
+        }
         if is_content || !self.rejoin.may_vote_for(last) {
             return;
         }

@@ -36,7 +36,7 @@ impl Group {
     }
 
     /// The term, if the place leads and Raft still agrees.
-    fn leading_term(&self) -> Option<u64> {
+    pub(super) fn leading_term(&self) -> Option<u64> {
         let term = self.tenure.as_ref()?.term;
         (self.is_raft_leader() && term == self.raw.raft.term).then_some(term)
     }

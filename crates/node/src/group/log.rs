@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 
 use raft::eraftpb::{self, ConfState, HardState};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
+use waypoint_place::{Place, Thinned};
 
 use super::wire;
 use crate::disk::Entry;
@@ -59,6 +60,41 @@ impl Log {
         }
     }
 
+    /// Thins an applied entry, and says whether it still has images.
+    pub fn thin(&mut self, index: u64, place: &Place) -> bool {
+        let entry = &mut self.entries[(index - self.base.index - 1) as usize];
+        let Thinned { record, has_images } = place.thin(&entry.data);
+        self.bytes = self.bytes + record.len() - entry.data.len();
+        entry.data = record;
+        has_images
+    }
+
+    /// The position of one entry, and as many of those after it, up to `last`, as one append takes.
+    pub fn run_after(
+        &self,
+        index: u64,
+        last: u64,
+        bytes_max: usize,
+    ) -> Option<(Position, Vec<Entry>)> {
+        let after = Position { term: self.term(index).ok()?, index };
+        let run = self.run(index + 1, last.max(index) + 1, bytes_max as u64).ok()?;
+        Some((after, run.cloned().collect()))
+    }
+
+    /// It has the first entry, however large that is.
+    fn run(
+        &self,
+        low: u64,
+        high: u64,
+        bytes_max: u64,
+    ) -> raft::Result<impl Iterator<Item = &Entry>> {
+        let mut bytes = 0;
+        Ok(self.entries.range(self.offset(low)?..self.offset(high)?).take_while(move |entry| {
+            bytes += entry.size_bytes() as u64;
+            bytes <= bytes_max || entry.index == low
+        }))
+    }
+
     pub fn restart_at(&mut self, base: Position) {
         (self.base, self.entries, self.bytes) = (base, VecDeque::new(), 0);
     }
@@ -85,16 +121,8 @@ impl Storage for Log {
         max_size: impl Into<Option<u64>>,
         _: GetEntriesContext,
     ) -> raft::Result<Vec<eraftpb::Entry>> {
-        let bytes_max = max_size.into().unwrap_or(u64::MAX);
-        let (mut taken, mut bytes) = (Vec::new(), 0);
-        for entry in self.entries.range(self.offset(low)?..self.offset(high)?) {
-            bytes += entry.size_bytes() as u64;
-            if bytes > bytes_max && !taken.is_empty() {
-                break;
-            }
-            taken.push(wire::entry_to_raft(entry));
-        }
-        Ok(taken)
+        let run = self.run(low, high, max_size.into().unwrap_or(u64::MAX))?;
+        Ok(run.map(wire::entry_to_raft).collect())
     }
 
     fn term(&self, index: u64) -> raft::Result<u64> {

@@ -13,6 +13,7 @@ mod receive;
 mod replicate;
 mod seats;
 mod snapshot;
+mod trail;
 mod wire;
 
 use std::collections::BTreeSet;
@@ -27,6 +28,8 @@ use self::election::Election;
 use self::lead::Tenure;
 use self::log::Log;
 use self::replicate::Follower;
+pub use self::trail::Promptness;
+use self::trail::Trail;
 use crate::disk::{GroupId, StoredGroup, WriteNumber};
 use crate::job::Decoded;
 use crate::map::{NodeId, Seating};
@@ -52,6 +55,8 @@ pub struct Group {
     election: Election,
     /// The other replicas, as a leader sees them.
     followers: Vec<Follower>,
+    trail: Trail,
+    appends_in_flight_max: usize,
     /// There is one while the place leads, which begins a little after Raft does.
     tenure: Option<Tenure>,
     /// Nodes to tell when there is a leader.
@@ -121,6 +126,8 @@ impl Group {
             seating: shared.map.seating(id.place()),
             election: Election::default(),
             followers: peers().map(Follower::new).collect(),
+            trail: Trail::default(),
+            appends_in_flight_max: shared.settings.appends_in_flight_max(),
             tenure: None,
             askers: BTreeSet::new(),
             announced: None,
@@ -227,15 +234,14 @@ fn start_raft(
     let voters = replicas.iter().copied().map(wire::raft_id).collect();
     let mut log = Log::new(hard_state, ConfState { voters, ..Default::default() }, base);
     log.append(&stored.entries);
-    let append_bytes_max = shared.settings.append_bytes_max.max(1);
     let config = raft::Config {
         id: wire::raft_id(shared.me),
         applied: base.index,
         pre_vote: true,
         // A follower learns of a commit with the next append, or else by a heartbeat.
         skip_bcast_commit: true,
-        max_size_per_msg: append_bytes_max as u64,
-        max_inflight_msgs: (shared.settings.group_flight_bytes_max / append_bytes_max).max(1),
+        max_size_per_msg: shared.settings.append_bytes_max.max(1) as u64,
+        max_inflight_msgs: shared.settings.appends_in_flight_max(),
         max_committed_size_per_ready: APPLY_BYTES_MAX,
         ..Default::default()
     };

@@ -78,6 +78,7 @@ impl Group {
             let matched = self.followers.iter().map(|each| self.progress(each.node).matched);
             self.held_by_all = matched.fold(self.raw.raft.raft_log.committed, u64::min);
         }
+        let trail = self.tend_trail(shared);
         let positions = 0..self.followers.len();
         let tend = |position: usize| {
             let node = self.followers[position].node;
@@ -88,10 +89,11 @@ impl Group {
             let snapshot = self.tend_snapshot(shared, position);
             match self.followers[position].snapshot {
                 Some(_) => snapshot,
+                None if self.is_trailing(node) => None,
                 None => self.tend_heartbeat(shared, position),
             }
         };
-        positions.filter_map(tend).min()
+        positions.filter_map(tend).chain(trail).min()
     }
 
     fn tend_heartbeat(&mut self, shared: &mut Shared, position: usize) -> Option<Moment> {

@@ -47,7 +47,14 @@ impl Group {
             let index = self.applied.index;
             self.followers[position].snapshot = Some(Sending { index, lost_at: None });
             self.progress_mut(node).become_snapshot(index);
-            self.start_encoding(shared, Purpose::Snapshot { to: node });
+            let (state, purpose) =
+                (Box::new(self.place.state().clone()), Purpose::Snapshot { to: node });
+            shared.start_job(Work::Encode {
+                group: self.id,
+                purpose,
+                position: self.applied,
+                state,
+            });
         }
         None
     }
@@ -58,11 +65,6 @@ impl Group {
         // A late refusal of an append can make Raft look further back than it has to.
         progress.next_idx = progress.next_idx.max(progress.matched + 1);
         progress.recent_active && progress.next_idx <= base
-    }
-
-    pub(super) fn start_encoding(&self, shared: &mut Shared, purpose: Purpose) {
-        let state = Box::new(self.place.state().clone());
-        shared.start_job(Work::Encode { group: self.id, purpose, position: self.applied, state });
     }
 
     /// Says whether there was one.

@@ -258,6 +258,7 @@ fn share(settings: Settings, me: NodeId, map: Arc<ClusterMap>, seed: [u8; 32], n
         has_steward_work: false,
         counters: Default::default(),
         totals: Default::default(),
+        promptness: Default::default(),
         led: BTreeSet::new(),
         runnable: Line::default(),
         retained: VecDeque::new(),

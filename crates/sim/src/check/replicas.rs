@@ -11,8 +11,8 @@ use crate::world::Host;
 
 #[derive(Default)]
 pub struct Replicas {
-    /// The state that the first replica to stop at each index had there.
-    states: BTreeMap<(PlaceId, u64), (NodeId, State)>,
+    /// The states that replicas have had at each index. They differ only in how they were thinned.
+    states: BTreeMap<(PlaceId, u64), Vec<(NodeId, State)>>,
     /// The life of each replica's node, and its index, when it was last checked.
     checked: BTreeMap<(PlaceId, NodeId), (u64, u64)>,
     /// By the map of some node, and so by a committed one.
@@ -77,11 +77,12 @@ impl Replicas {
                 continue;
             }
             require!(before < Some((life, index)), "{id} went back to {index} of {place:?}");
-            if let Some((other, theirs)) = self.states.get(&(place, index)) {
-                require!(state == theirs, "{id} and {other} differ at {index} of {place:?}");
-                continue;
-            }
-            if self.states.range((place, index)..=(place, u64::MAX)).next().is_none() {
+            let newest = self.states.range((place, index)..=(place, u64::MAX)).next_back();
+            require!(
+                !state.is_too_thin_for(newest.map_or(state, |(_, states)| &states[0].1)),
+                "{id} lacks the image of an agent that is still there, at {index} of {place:?}"
+            );
+            if newest.is_none() {
                 let map = node.map();
                 match seats.epoch > 0 {
                     true => check_was_durable(map, seats, hosts, place, index)?,
@@ -90,10 +91,27 @@ impl Replicas {
                     }
                 }
             }
-            self.states.insert((place, index), (id, state.clone()));
+            check_agreement(self.states.entry((place, index)).or_default(), id, state)
+                .map_err(|other| format!("{id} and {other} differ at {index} of {place:?}"))?;
         }
         Ok(())
     }
+}
+
+/// The error is a node that had something else.
+fn check_agreement(
+    seen: &mut Vec<(NodeId, State)>,
+    id: NodeId,
+    state: &State,
+) -> Result<(), NodeId> {
+    if seen.iter().any(|(_, theirs)| state == theirs) {
+        return Ok(());
+    }
+    if let Some((other, _)) = seen.iter().find(|(_, theirs)| !state.agrees_with(theirs)) {
+        return Err(*other);
+    }
+    seen.push((id, state.clone()));
+    Ok(())
 }
 
 /// What has been applied is on a majority of disks, or was before one of them went bad, or

@@ -56,6 +56,7 @@ impl Log {
         self.count("node: module fetched", counters.code_fetches);
         self.count("node: election won", counters.elections);
         self.count("node: snapshot sent", counters.snapshots_sent);
+        self.count("node: followers changed roles", counters.partners_changed);
         self.count("node: snapshot installed", counters.snapshots_installed);
         self.count("node: checkpoint", counters.checkpoints);
     }

@@ -1,0 +1,220 @@
+//! Letting one follower trail, so that it is never sent the images of agents that only pass through.
+//!
+//! A commit needs two disks: the leader's and that of one follower, its *partner*. The third replica
+//! is sent each entry a moment later, when it is committed and its agents have mostly left, and so
+//! thinned of their images. To Raft it is just a follower that lags, so safety is untouched. An agent
+//! that stays has its third copy within [`TICKS_MAX`] ticks.
+//!
+//! A commit no longer waits for the faster of two followers, but for a chosen one. So when the partner
+//! is much slower than partners usually are, the two change roles. With anything else amiss, nobody
+//! trails, and Raft sends as it always does.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use raft::ProgressState;
+use waypoint_place::Moment;
+
+use super::{Group, wire};
+use crate::map::NodeId;
+use crate::packet::{Item, RaftMessage};
+use crate::shared::Shared;
+
+/// An entry waits no more ticks than this for its agents to leave. Nor may the trailing follower take
+/// longer to acknowledge it.
+const TICKS_MAX: usize = 4;
+/// A partner is given this many times as long as acknowledgements have lately taken.
+const PATIENCE_FACTOR: u32 = 4;
+/// How many acknowledgements that average is mostly made of.
+const AVERAGED_COUNT: u32 = 256;
+/// How long nobody trails after a follower could not keep up.
+const REST: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct Trail {
+    roles: Option<Roles>,
+    /// An entry that the partner has yet to acknowledge, and when it was first seen waiting.
+    awaited: Option<(u64, Moment)>,
+    tick_at: Option<Moment>,
+    /// One for each of the last ticks, oldest first.
+    marks: VecDeque<Mark>,
+    /// No entry up to this one will get any thinner.
+    thinned: u64,
+    rests_until: Moment,
+}
+
+#[derive(Clone, Copy)]
+struct Roles {
+    partner: NodeId,
+    trailing: NodeId,
+}
+
+#[derive(Clone, Copy)]
+struct Mark {
+    applied: u64,
+    /// The last entry that the trailing follower had been sent.
+    sent: u64,
+}
+
+/// How long the partners of all of a node's groups take to acknowledge.
+#[derive(Default)]
+pub struct Promptness {
+    usual: Duration,
+}
+
+impl Promptness {
+    fn note(&mut self, taken: Duration) {
+        self.usual = (self.usual * (AVERAGED_COUNT - 1) + taken) / AVERAGED_COUNT;
+    }
+}
+
+impl Group {
+    pub(super) fn is_trailing(&self, node: NodeId) -> bool {
+        self.trail.roles.is_some_and(|roles| roles.trailing == node)
+    }
+
+    pub(super) fn tend_trail(&mut self, shared: &mut Shared) -> Option<Moment> {
+        if !self.may_trail(shared) {
+            self.end_trailing();
+        } else if self.trail.roles.is_none() && self.have_all_been_sent_the_committed() {
+            self.cast(Roles { partner: self.followers[0].node, trailing: self.followers[1].node });
+        }
+        let patience_ends_at = self.tend_partner(shared);
+        [patience_ends_at, self.tend_ticks(shared)].into_iter().flatten().min()
+    }
+
+    fn may_trail(&self, shared: &Shared) -> bool {
+        let is_sound = |node| {
+            shared.peers.is_alive(node) && self.progress(node).state == ProgressState::Replicate
+        };
+        self.leading_term().is_some()
+            && !self.is_transferring()
+            && self.seating.arrival.is_none()
+            && self.trail.rests_until <= shared.now.moment
+            && matches!(&self.followers[..], [a, b] if is_sound(a.node) && is_sound(b.node))
+    }
+
+    fn have_all_been_sent_the_committed(&self) -> bool {
+        let committed = self.raw.raft.raft_log.committed;
+        self.followers.iter().all(|follower| self.progress(follower.node).next_idx > committed)
+    }
+
+    /// Raft sends nothing by itself to a follower that may have no append in flight.
+    fn cast(&mut self, roles: Roles) {
+        self.raw.raft.adjust_max_inflight_msgs(wire::raft_id(roles.trailing), 0);
+        self.trail.roles = Some(roles);
+    }
+
+    fn end_trailing(&mut self) {
+        let Some(Roles { trailing, .. }) = self.trail.roles.take() else { return };
+        self.trail.awaited = None;
+        self.trail.marks.iter_mut().for_each(|mark| mark.sent = 0);
+        self.raw.raft.adjust_max_inflight_msgs(wire::raft_id(trailing), self.appends_in_flight_max);
+        if self.is_raft_leader() && self.has_replica_at(trailing) {
+            self.thin_through(self.applied.index, self.trail.thinned);
+            self.raw.raft.send_append(wire::raft_id(trailing));
+        }
+    }
+
+    fn tend_partner(&mut self, shared: &mut Shared) -> Option<Moment> {
+        let Roles { partner, trailing } = self.trail.roles?;
+        let (now, matched) = (shared.now.moment, self.progress(partner).matched);
+        let patience = shared.promptness.usual * PATIENCE_FACTOR;
+        let patience = patience.max(shared.settings.partner_patience_min);
+        if let Some((index, since)) = self.trail.awaited {
+            if matched < index && now < since + patience {
+                return Some(since + patience);
+            }
+            shared.promptness.note(now.since(since).min(patience));
+            self.trail.awaited = None;
+            if matched < index {
+                shared.counters.partners_changed += 1;
+                self.end_trailing();
+                self.cast(Roles { partner: trailing, trailing: partner });
+                return self.tend_partner(shared);
+            }
+        }
+        let last_index = self.raw.raft.raft_log.last_index();
+        self.trail.awaited = (matched < last_index).then_some((last_index, now));
+        self.trail.awaited.map(|_| now + patience)
+    }
+
+    /// Entries are thinned for a follower that is away, too. Its backlog then takes little memory,
+    /// and little time when it returns.
+    fn tend_ticks(&mut self, shared: &mut Shared) -> Option<Moment> {
+        let now = shared.now.moment;
+        if self.trail.tick_at.take_if(|due| *due <= now).is_some() && self.is_raft_leader() {
+            self.tick(shared);
+        }
+        let log = &self.raw.raft.raft_log;
+        let is_behind = |Roles { trailing, .. }| {
+            let progress = self.progress(trailing);
+            progress.matched < log.last_index() || progress.committed_index < log.committed
+        };
+        let has_work = self.is_raft_leader()
+            && (self.trail.roles.is_some_and(is_behind)
+                || self.trail.thinned.max(self.held_by_all) < self.applied.index);
+        match has_work {
+            true => _ = self.trail.tick_at.get_or_insert(now + shared.settings.trail_tick),
+            false => (self.trail.tick_at, _) = (None, self.trail.marks.clear()),
+        }
+        self.trail.tick_at
+    }
+
+    fn tick(&mut self, shared: &mut Shared) {
+        let is_full = self.trail.marks.len() >= TICKS_MAX - 1;
+        let oldest = self.trail.marks.pop_front_if(|_| is_full);
+        let applied = self.applied.index;
+        let overdue = match shared.totals.retained_bytes > shared.settings.retained_bytes_max / 2 {
+            true => applied,
+            false => oldest.map_or(0, |mark| mark.applied),
+        };
+        self.thin_through(applied, overdue);
+        let mut sent = 0;
+        if let Some(Roles { trailing, .. }) = self.trail.roles {
+            let is_answering = self.progress(trailing).matched >= oldest.map_or(0, |it| it.sent);
+            match is_answering && self.send_thinned(shared, trailing) {
+                true => sent = self.progress(trailing).next_idx - 1,
+                false => self.rest(shared),
+            }
+        }
+        self.trail.marks.push_back(Mark { applied, sent });
+    }
+
+    fn rest(&mut self, shared: &Shared) {
+        self.trail.rests_until = shared.now.moment + REST;
+        self.end_trailing();
+    }
+
+    /// Entries up to `overdue` are as thin as they will get, whoever is still here.
+    fn thin_through(&mut self, last: u64, overdue: u64) {
+        let first = self.trail.thinned.max(self.raw.store().base().index) + 1;
+        self.trail.thinned = first - 1;
+        for index in first..=last {
+            let has_images = self.raw.mut_store().thin(index, &self.place);
+            if self.trail.thinned + 1 == index && (!has_images || index <= overdue) {
+                self.trail.thinned = index;
+            }
+        }
+    }
+
+    /// Says whether all that was ripe could go. Even an empty append is sent, for it carries the
+    /// commit index, and its refusal would show that an earlier one was lost.
+    fn send_thinned(&mut self, shared: &mut Shared, to: NodeId) -> bool {
+        let (group, term, ripe) = (self.id, self.raw.raft.term, self.trail.thinned);
+        let (commit, held_by_all) = (self.raw.raft.raft_log.committed, self.held_by_all);
+        for _ in 0..self.appends_in_flight_max {
+            let sent = self.progress(to).next_idx - 1;
+            let run = self.raw.store().run_after(sent, ripe, shared.settings.append_bytes_max);
+            let Some((after, entries)) = run else { return false };
+            let sent = sent + entries.len() as u64;
+            self.progress_mut(to).optimistic_update(sent);
+            let message = RaftMessage::Append { after, entries, commit, held_by_all };
+            shared.peers.send(to, Item::Raft { group, term, message });
+            if sent >= ripe {
+                return true;
+            }
+        }
+        false
+    }
+}
