@@ -1,14 +1,14 @@
 //! Names, numbers and times, each a type of its own.
 
 use std::ops::Add;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-/// The name of a batch, a launch, a table or a row. Cheap to copy.
-pub type Name = Arc<str>;
+/// The name of a batch, a launch, a table or a row. Cheap to copy: a short one is held inline,
+/// so that it costs no allocation to read and no cache miss to compare, and a long one is shared.
+pub type Name = smol_str::SmolStr;
 
 macro_rules! numbers {
     ($($(#[$doc:meta])* $name:ident($inner:ty);)*) => {$(

@@ -64,7 +64,8 @@ impl Tables {
 /// Operations on top of some tables, which stay as they were.
 pub struct Transaction<'a> {
     tables: &'a Tables,
-    changed: BTreeMap<Name, BTreeMap<Name, Option<Name>>>,
+    /// By table and key.
+    changed: BTreeMap<(Name, Name), Option<Name>>,
     /// Each changed table that has been scanned, with the changes made. Merging the two instead
     /// would pass over every deleted row at every scan, which no fuel pays for.
     scanned: BTreeMap<Name, Rows>,
@@ -158,14 +159,11 @@ impl<'a> Transaction<'a> {
     }
 
     pub fn into_writes(self) -> Vec<Write> {
-        let in_table = |(table, rows): (Name, BTreeMap<Name, Option<Name>>)| {
-            rows.into_iter().map(move |(key, value)| Write { table: table.clone(), key, value })
-        };
-        self.changed.into_iter().flat_map(in_table).collect()
+        self.changed.into_iter().map(|((table, key), value)| Write { table, key, value }).collect()
     }
 
-    fn get<'s>(&'s self, name: &str, rows: &'s Rows, key: &str) -> Option<&'s str> {
-        match self.changed.get(name).and_then(|changed| changed.get(key)) {
+    fn get<'s>(&'s self, name: &Name, rows: &'s Rows, key: &str) -> Option<&'s str> {
+        match self.changed.get(&(name.clone(), key.into())) {
             Some(value) => value.as_deref(),
             None => rows.get(key).map(|value| &**value),
         }
@@ -176,18 +174,21 @@ impl<'a> Transaction<'a> {
         if let Some(rows) = self.scanned.get_mut(name) {
             set_row(rows, key.into(), value.map(Name::from));
         }
-        let earlier =
-            self.changed.entry(name.clone()).or_default().insert(key.into(), value.map(Name::from));
+        let earlier = self.changed.insert((name.clone(), key.into()), value.map(Name::from));
         self.written_bytes += size(value);
         self.written_bytes -= earlier.map_or(0, |earlier| size(earlier.as_deref()));
         Answer::Done
     }
 
     fn current_rows<'s>(&'s mut self, name: &Name, stored: &'s Rows) -> &'s Rows {
-        let Some(changed) = self.changed.get(name) else { return stored };
+        let later = self.changed.range((name.clone(), Name::default())..);
+        let mut changed = later.take_while(|((table, _), _)| table == name).peekable();
+        if changed.peek().is_none() {
+            return stored;
+        }
         self.scanned.entry(name.clone()).or_insert_with(|| {
             let mut rows = stored.clone();
-            changed.iter().for_each(|(key, value)| set_row(&mut rows, key.clone(), value.clone()));
+            changed.for_each(|((_, key), value)| set_row(&mut rows, key.clone(), value.clone()));
             rows
         })
     }

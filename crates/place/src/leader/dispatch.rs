@@ -125,7 +125,10 @@ impl Dispatcher {
     /// A place that has yet to accept one list is sent no other, so a silent place costs one letter.
     fn announce(&mut self, draft: &mut Draft, context: Context<'_>) {
         let state = draft.state();
-        let is_dooms = |(_, item): (_, &Item)| matches!(item, Item::Letter(Letter::Dooms { .. }));
+        let is_dooms = |(_, item): (_, &Item)| match item {
+            Item::Letter(letter) => matches!(**letter, Letter::Dooms { .. }),
+            Item::Hop(_) | Item::Launch(_) => false,
+        };
         let behind = context.directory.living().filter(|place| state.dooms.is_behind(*place));
         let (busy, free): (Vec<_>, Vec<_>) =
             behind.partition(|place| state.outbox.towards(*place).any(is_dooms));

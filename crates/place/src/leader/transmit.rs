@@ -2,6 +2,9 @@
 //!
 //! The transmitter is only ever shown the committed state, so it cannot offer what might be undone.
 //! No timer here ends anything: silence only ever leads to asking again.
+//!
+//! Nearly every offer has its verdict long before a retry is due, so a first try sets no timer of
+//! its own. When the oldest of them falls due, those that are still unsettled are given theirs.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -10,6 +13,7 @@ use waypoint_machine::RefusalReason;
 
 use super::Leader;
 use crate::ids::{AgentId, Moment, PlaceId, Sequence};
+use crate::letter::Letter;
 use crate::message::{Body, Cargo, Claim, Message, Verdict};
 use crate::place::{Context, Output};
 use crate::record::Change;
@@ -32,6 +36,8 @@ type Key = (PlaceId, Sequence);
 pub struct Transmitter {
     unsettled: BTreeMap<Key, Attempts>,
     timers: BTreeSet<(Moment, Key)>,
+    /// No first try that lacks a timer is due before this.
+    untimed_due: Option<Moment>,
     fresh_agents: usize,
     /// The places whose last verdict on an agent was that they are full.
     full: BTreeSet<PlaceId>,
@@ -71,18 +77,25 @@ impl Transmitter {
     }
 
     pub fn next_deadline(&self) -> Option<Moment> {
-        self.timers.first().map(|(due, _)| *due)
+        self.timers.first().map(|(due, _)| *due).into_iter().chain(self.untimed_due).min()
     }
 
     fn track(&mut self, key: Key, attempts: Attempts) {
-        self.fresh_agents += usize::from(attempts.is_fresh_agent());
         self.timers.insert((attempts.due, key));
+        self.track_untimed(key, attempts);
+    }
+
+    fn track_untimed(&mut self, key: Key, attempts: Attempts) {
+        self.fresh_agents += usize::from(attempts.is_fresh_agent());
         self.unsettled.insert(key, attempts);
     }
 
     fn untrack(&mut self, key: Key) -> Option<Attempts> {
         let attempts = self.unsettled.remove(&key)?;
         self.fresh_agents -= usize::from(attempts.is_fresh_agent());
+        if self.unsettled.is_empty() {
+            (self.timers, self.untimed_due) = (BTreeSet::new(), None);
+        }
         self.timers.remove(&(attempts.due, key));
         Some(attempts)
     }
@@ -102,7 +115,8 @@ impl Transmitter {
             if is_unwelcome { UNANNOUNCED_TO_FULL_BYTES_MAX } else { UNANNOUNCED_BYTES_MAX };
         let is_large = cargo.size_bytes() > unannounced_max;
         let (due, is_hop) = (now + FIRST_RETRY_AFTER, cargo.claim() == Claim::Hop);
-        self.track(
+        self.untimed_due.get_or_insert(due);
+        self.track_untimed(
             key,
             Attempts { due, probes: u32::from(is_large), probes_before_cargo: 0, is_hop },
         );
@@ -136,6 +150,9 @@ impl Transmitter {
     }
 
     pub fn retry(&mut self, committed: &State, now: Moment, outputs: &mut VecDeque<Output>) {
+        if self.untimed_due.take_if(|due| *due <= now).is_some() {
+            self.timers.extend(self.unsettled.iter().map(|(key, attempts)| (attempts.due, *key)));
+        }
         for _ in 0..RETRIES_PER_TURN_MAX {
             let Some(&(_, key)) = self.timers.first().filter(|(due, _)| *due <= now) else {
                 return;
@@ -165,7 +182,7 @@ impl Transmitter {
 
 fn cargo(committed: &State, (to, sequence): Key) -> Option<Cargo> {
     Some(match committed.outbox.get(to, sequence)? {
-        Item::Letter(letter) => Cargo::Letter(letter.clone()),
+        Item::Letter(letter) => Cargo::Letter(Letter::clone(letter)),
         Item::Launch(queued) => Cargo::Agent(Traveller {
             terms: queued.launch.terms.clone(),
             boundary: Boundary::new(AgentId::FIRST, false),

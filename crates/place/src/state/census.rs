@@ -239,7 +239,7 @@ impl State {
             by_home.entry(launch.home(order.homes)).or_default().push((launch, sightings));
         }
         for (home, sightings) in by_home {
-            self.outbox.push(home, Item::Letter(Letter::Sightings(sightings)), events);
+            self.outbox.push(home, Item::letter(Letter::Sightings(sightings)), events);
         }
     }
 

@@ -117,7 +117,7 @@ impl State {
             self.dooms.announced.insert(*place, version);
             self.outbox.push(
                 *place,
-                Item::Letter(Letter::Dooms {
+                Item::letter(Letter::Dooms {
                     version,
                     predecessors: predecessors.clone(),
                     dooms: dooms.clone(),

@@ -247,7 +247,7 @@ impl State {
             Some(queued) if self.census.is_lost(to) => {
                 self.settle_launch(queued, Verdict::Refused(RefusalReason::Retired), events)
             }
-            Some(queued) => self.outbox.push(to, Item::Launch(queued), events),
+            Some(queued) => self.outbox.push(to, Item::Launch(Box::new(queued)), events),
             None => {}
         }
     }

@@ -3,14 +3,16 @@
 //! Applying is deterministic and cannot fail. Besides changing the state it reports [`Event`]s,
 //! which only a leader has a use for.
 
+mod by_place;
 mod census;
-mod channel;
 mod doom;
 mod fence;
 mod home;
+mod inbound;
 mod inquest;
 mod launch;
 mod mailbox;
+mod outbox;
 mod residents;
 mod retire;
 mod session;
@@ -22,9 +24,10 @@ use waypoint_machine::ProgramHash;
 
 use census::Census;
 pub use census::{CensusOrder, Phase, Sightings};
-pub use channel::{Inbound, Item, Known, Outbox};
 use doom::Dooms;
 pub use home::{Home, Queue};
+pub use inbound::{Inbound, Known};
+pub use outbox::{Item, Outbox};
 use residents::Residents;
 pub use retire::{Estate, Lifecycle};
 pub use session::{Recalled, Sessions};
@@ -194,7 +197,7 @@ impl State {
             Change::Remove { id } => drop(self.take(id)),
             Change::Mail { to, letter } => {
                 self.census.notice_letter(&letter);
-                self.outbox.push(to, Item::Letter(letter), events);
+                self.outbox.push(to, Item::letter(letter), events);
             }
             Change::Decide { at, from, sequence, floor, verdict } => {
                 self.homes.entry(at).or_default().inbound.decide(from, sequence, floor, verdict);
@@ -202,7 +205,7 @@ impl State {
             Change::Read { at, from, letter } => self.read(at, from, letter, events),
             Change::Settle { to, sequence, verdict } => match self.outbox.remove(to, sequence) {
                 Some(Item::Hop(id)) => self.settle_hop(id, verdict, events),
-                Some(Item::Launch(queued)) => self.settle_launch(queued, verdict, events),
+                Some(Item::Launch(queued)) => self.settle_launch(*queued, verdict, events),
                 Some(Item::Letter(_)) | None => {}
             },
             Change::Launch { home, launch } => self.launch(home, launch, events),

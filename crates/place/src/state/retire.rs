@@ -87,7 +87,7 @@ impl State {
             dooms: std::mem::take(&mut self.dooms),
             batches: self.census.batches(),
         };
-        self.outbox.push(successor, Item::Letter(Letter::Estate(Box::new(estate))), events);
+        self.outbox.push(successor, Item::letter(Letter::Estate(Box::new(estate))), events);
     }
 
     pub(super) fn inherit(&mut self, mut estate: Estate, events: &mut Vec<Event>) {

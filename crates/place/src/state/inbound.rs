@@ -1,0 +1,125 @@
+//! The receiving end of the channels between places: the verdicts that their sources may still ask
+//! for. A mere high-water mark would forget which of them were refusals, and so drop or double an
+//! agent.
+//!
+//! Nearly every verdict is an acceptance of a number just above its source's floor, and is one bit
+//! beside that floor. Only the others are kept in a tree, which is usually empty.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::by_place::ByPlace;
+use crate::ids::{PlaceId, Sequence};
+use crate::message::Verdict;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Inbound {
+    windows: ByPlace<Window>,
+    /// Refusals, and acceptances that were too far above the floor for the window.
+    others: BTreeMap<(PlaceId, Sequence), Verdict>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Window {
+    floor: Sequence,
+    /// The lowest bit is for the floor itself.
+    accepted: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Known {
+    New,
+    Decided(Verdict),
+    /// The source has committed its verdict, so this offer is a stray copy.
+    Settled,
+}
+
+impl Window {
+    fn bit(self, sequence: Sequence) -> Option<u64> {
+        let above = sequence.0.checked_sub(self.floor.0)?;
+        1u64.checked_shl(above.try_into().ok()?)
+    }
+
+    fn raise(&mut self, floor: Sequence) {
+        self.accepted = self.bit(floor).map_or(0, |bit| self.accepted >> bit.ilog2());
+        self.floor = floor;
+    }
+
+    fn latest(self) -> Option<Sequence> {
+        Some(Sequence(self.floor.0.checked_add(self.accepted.checked_ilog2()?.into())?))
+    }
+}
+
+impl Inbound {
+    pub fn known(&self, from: PlaceId, sequence: Sequence) -> Known {
+        let Some(window) = self.windows.get(from) else { return Known::New };
+        if sequence < window.floor {
+            return Known::Settled;
+        }
+        if window.bit(sequence).is_some_and(|bit| window.accepted & bit != 0) {
+            return Known::Decided(Verdict::Accepted);
+        }
+        self.others.get(&(from, sequence)).map_or(Known::New, |verdict| Known::Decided(*verdict))
+    }
+
+    /// The verdict on the highest number that has one.
+    pub fn latest(&self, from: PlaceId) -> Option<(Sequence, Verdict)> {
+        let in_window = self.windows.get(from)?.latest().map(|latest| (latest, Verdict::Accepted));
+        let mut others = self.others.range((from, Sequence(0))..=(from, Sequence(u64::MAX)));
+        let other = others.next_back().map(|((_, sequence), verdict)| (*sequence, *verdict));
+        in_window.into_iter().chain(other).max_by_key(|(sequence, _)| *sequence)
+    }
+
+    pub fn decide(&mut self, from: PlaceId, sequence: Sequence, floor: Sequence, verdict: Verdict) {
+        assert_eq!(self.known(from, sequence), Known::New, "an offer is decided twice");
+        let window = self.windows.get_or_default(from);
+        if floor > window.floor {
+            self.others.extract_if((from, window.floor)..(from, floor), |_, _| true).for_each(drop);
+            window.raise(floor);
+            if self.others.is_empty() {
+                // An emptied tree keeps its root, and every later look would fetch it.
+                self.others = BTreeMap::new();
+            }
+        }
+        match window.bit(sequence) {
+            Some(bit) if verdict == Verdict::Accepted => window.accepted |= bit,
+            _ if sequence < window.floor => {}
+            _ => drop(self.others.insert((from, sequence), verdict)),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use waypoint_machine::RefusalReason;
+
+    use super::*;
+
+    #[test]
+    fn every_verdict_is_remembered_until_the_floor_passes_it() {
+        let (from, mut random) = (PlaceId(7), fastrand::Rng::with_seed(1));
+        let (mut inbound, mut verdicts, mut floor) = (Inbound::default(), BTreeMap::new(), 0);
+        for _ in 0..2000 {
+            let sequence = floor + random.u64(..150);
+            if verdicts.contains_key(&sequence) {
+                continue;
+            }
+            let is_refused = random.u8(..4) == 0;
+            let verdict =
+                if is_refused { Verdict::Refused(RefusalReason::Full) } else { Verdict::Accepted };
+            let told = (floor + (random.u64(..100) >> random.u8(..8))).saturating_sub(2);
+            inbound.decide(from, Sequence(sequence), Sequence(told), verdict);
+            floor = floor.max(told);
+            verdicts.insert(sequence, verdict);
+            verdicts = verdicts.split_off(&floor);
+            for each in floor.saturating_sub(3)..floor + 160 {
+                let known = verdicts.get(&each).map_or(Known::New, |it| Known::Decided(*it));
+                let known = if each < floor { Known::Settled } else { known };
+                assert_eq!(inbound.known(from, Sequence(each)), known);
+            }
+            let latest = verdicts.last_key_value().map(|(at, verdict)| (Sequence(*at), *verdict));
+            assert_eq!(inbound.latest(from), latest);
+        }
+    }
+}
