@@ -99,6 +99,14 @@ impl Detached {
         Ok(())
     }
 
+    pub fn pause(&self, node: &str) -> Result<(), Error> {
+        self.signal(node, Signal::Stop)
+    }
+
+    pub fn resume(&self, node: &str) -> Result<(), Error> {
+        self.signal(node, Signal::Continue)
+    }
+
     /// Stops the nodes that were found, and returns how many they were, once they are gone.
     pub fn stop(mut self, nodes: &[String]) -> Result<usize, Error> {
         let count = self.found.len();
@@ -130,6 +138,16 @@ impl Detached {
 
     fn pid_path(&self, node: &str) -> PathBuf {
         self.directory.join(format!("{node}.pid"))
+    }
+
+    /// The node is looked for again, since it may have been restarted.
+    fn signal(&self, node: &str, signal: Signal) -> Result<(), Error> {
+        let now = Detached::find(&self.directory)?;
+        let pids = now.found.iter().filter(|(_, name)| *name == node).map(|(pid, _)| pid);
+        for process in pids.filter_map(|pid| now.system.process(*pid)) {
+            process.kill_with(signal);
+        }
+        Ok(())
     }
 
     fn signal_and_wait(&mut self, signals: &[Signal]) {

@@ -1,10 +1,11 @@
-//! Kills nodes with SIGKILL while the night runs, and starts each again five seconds later.
+//! Kills or freezes nodes while the night runs, and brings each back five seconds later.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use serde::Serialize;
 use tokio::time::{sleep_until, timeout};
 use waypoint_local::{Detached, Throwaway};
 
@@ -22,16 +23,27 @@ const LAST_SAMPLE_TIMEOUT: Duration = Duration::from_millis(250);
 pub struct CrashPlan {
     /// One node, drawn from the seed. If that one is down already, nothing happens.
     pub every: Option<Duration>,
+    /// The same, but the node is frozen.
+    pub freeze_every: Option<Duration>,
     /// Every node at once, this long after the first launch.
     pub all_at: Option<Duration>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Fault {
+    /// SIGKILL. The node's peers see its connections close.
+    Kill,
+    /// SIGSTOP. They see only silence.
+    Freeze,
 }
 
 /// The cluster's processes on this machine. Only the night's own thread touches them.
 pub struct Nodes {
     names: Vec<String>,
     processes: RefCell<Processes>,
-    /// When each node that is down, by its position in `names`, is to be started.
-    down: RefCell<BTreeMap<usize, Instant>>,
+    /// When each node that is down, by its position in `names`, is to be brought back.
+    down: RefCell<BTreeMap<usize, (Instant, Fault)>>,
 }
 
 enum Processes {
@@ -41,7 +53,7 @@ enum Processes {
 
 impl CrashPlan {
     pub(crate) fn has_any(&self) -> bool {
-        self.every.is_some() || self.all_at.is_some()
+        self.every.is_some() || self.freeze_every.is_some() || self.all_at.is_some()
     }
 
     /// Returns when there is nothing more to do, which with `every` is never.
@@ -55,15 +67,20 @@ impl CrashPlan {
     ) -> Result<(), Error> {
         let mut random = workload.random(Purpose::Crash, 0);
         let mut one = self.every.map(|every| timing.started() + every);
+        let mut frozen = self.freeze_every.map(|every| timing.started() + every);
         let mut all = self.all_at.map(|at| timing.started() + at);
-        while let Some(next) = [one, all, nodes.next_restart()].into_iter().flatten().min() {
+        while let Some(next) = [one, frozen, all, nodes.next_restart()].into_iter().flatten().min()
+        {
             sleep_until(next.into()).await;
-            let victims = if Some(next) == all {
+            let (victims, fault) = if Some(next) == all {
                 all = None;
-                (0..nodes.names.len()).collect()
+                ((0..nodes.names.len()).collect(), Fault::Kill)
             } else if Some(next) == one {
                 one = self.every.map(|every| next + every);
-                vec![random.usize(..nodes.names.len())]
+                (vec![random.usize(..nodes.names.len())], Fault::Kill)
+            } else if Some(next) == frozen {
+                frozen = self.freeze_every.map(|every| next + every);
+                (vec![random.usize(..nodes.names.len())], Fault::Freeze)
             } else {
                 nodes.restart(|due| due <= next)?;
                 continue;
@@ -72,9 +89,10 @@ impl CrashPlan {
             if !victims.is_empty() {
                 // If it runs out, the sample before stands.
                 let _ = timeout(LAST_SAMPLE_TIMEOUT, meter.sample()).await;
-                timing.note_crash(nodes.names_of(&victims));
-                nodes.kill(&victims)?;
-                progress.say(&format!("killed {}", nodes.names_of(&victims).join(", ")));
+                timing.note_crash(nodes.names_of(&victims), fault);
+                nodes.strike(&victims, fault)?;
+                let done = if fault == Fault::Kill { "killed" } else { "froze" };
+                progress.say(&format!("{done} {}", nodes.names_of(&victims).join(", ")));
             }
         }
         Ok(())
@@ -118,9 +136,23 @@ impl Nodes {
         self.restart(|_| true)
     }
 
-    fn kill(&self, victims: &[usize]) -> Result<(), Error> {
+    fn strike(&self, victims: &[usize], fault: Fault) -> Result<(), Error> {
         let due = Instant::now() + DOWNTIME;
-        self.down.borrow_mut().extend(victims.iter().map(|node| (*node, due)));
+        self.down.borrow_mut().extend(victims.iter().map(|node| (*node, (due, fault))));
+        match fault {
+            Fault::Kill => self.kill(victims),
+            Fault::Freeze => victims.iter().try_for_each(|node| self.freeze(*node)),
+        }
+    }
+
+    fn freeze(&self, node: usize) -> Result<(), Error> {
+        match &mut *self.processes.borrow_mut() {
+            Processes::Throwaway(cluster) => Ok(cluster.pause(node)?),
+            Processes::Detached { cluster, .. } => Ok(cluster.pause(&self.names[node])?),
+        }
+    }
+
+    fn kill(&self, victims: &[usize]) -> Result<(), Error> {
         match (&mut *self.processes.borrow_mut(), victims) {
             (Processes::Throwaway(cluster), [node]) => cluster.kill(*node)?,
             // There are several only when all are meant.
@@ -131,11 +163,16 @@ impl Nodes {
     }
 
     fn restart(&self, is_due: impl Fn(Instant) -> bool) -> Result<(), Error> {
-        for (node, _) in self.down.borrow_mut().extract_if(.., |_, due| is_due(*due)) {
-            match &mut *self.processes.borrow_mut() {
-                Processes::Throwaway(cluster) => cluster.start_node(node)?,
-                Processes::Detached { cluster, binary } => {
+        for (node, (_, fault)) in self.down.borrow_mut().extract_if(.., |_, (due, _)| is_due(*due))
+        {
+            match (&mut *self.processes.borrow_mut(), fault) {
+                (Processes::Throwaway(cluster), Fault::Kill) => cluster.start_node(node)?,
+                (Processes::Throwaway(cluster), Fault::Freeze) => cluster.resume(node)?,
+                (Processes::Detached { cluster, binary }, Fault::Kill) => {
                     cluster.start(binary, &self.names_of(&[node]))?;
+                }
+                (Processes::Detached { cluster, .. }, Fault::Freeze) => {
+                    cluster.resume(&self.names[node])?
                 }
             }
         }
@@ -143,7 +180,7 @@ impl Nodes {
     }
 
     fn next_restart(&self) -> Option<Instant> {
-        self.down.borrow().values().min().copied()
+        self.down.borrow().values().map(|(due, _)| *due).min()
     }
 
     fn running_among(&self, nodes: Vec<usize>) -> Vec<usize> {

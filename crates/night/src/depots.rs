@@ -10,7 +10,7 @@ use waypoint_client::api::{self, Json, PlaceStatus, Status};
 
 use crate::Error;
 use crate::checker::{Checker, Row};
-use crate::workload::{SKUS_PER_DEPOT, Workload, sku_key};
+use crate::workload::{Workload, sku_key};
 
 const TABLE: &str = "inventory";
 const DUMPS_AT_ONCE: usize = 16;
@@ -35,7 +35,8 @@ pub(crate) async fn stock(client: &Client, workload: &Arc<Workload>) -> Result<(
         api::Row { place: workload.depots()[depot].clone(), key: sku_key(sku), value }
     };
     let depots = 0..workload.depots().len();
-    let rows = depots.flat_map(|depot| (0..SKUS_PER_DEPOT).map(move |sku| row(depot, sku)));
+    let rows =
+        depots.flat_map(|depot| (0..workload.skus_at(depot)).map(move |sku| row(depot, sku)));
     client.load(TABLE, stream::iter(rows)).await?;
     Ok(())
 }

@@ -36,6 +36,8 @@ pub(crate) struct Launcher {
     workload: Arc<Workload>,
     window: Window,
     timing: Arc<Timing>,
+    /// No launch is made later than this after the first.
+    time_limit: Option<Duration>,
     /// When each unacknowledged launch was due, by its id. The client bounds how many there are.
     due: Arc<Mutex<HashMap<String, Instant>>>,
 }
@@ -74,8 +76,13 @@ impl Window {
 }
 
 impl Launcher {
-    pub fn new(workload: Arc<Workload>, window: Window, timing: Arc<Timing>) -> Launcher {
-        Launcher { workload, window, timing, due: Arc::default() }
+    pub fn new(
+        workload: Arc<Workload>,
+        window: Window,
+        timing: Arc<Timing>,
+        time_limit: Option<Duration>,
+    ) -> Launcher {
+        Launcher { workload, window, timing, time_limit, due: Arc::default() }
     }
 
     /// Returns when every launch has been acknowledged.
@@ -96,6 +103,11 @@ impl Launcher {
                 return None;
             }
             let due = launcher.window.admit(launcher.timing.started(), hops_launched).await;
+            if launcher.time_limit.is_some_and(|limit| launcher.timing.started().elapsed() > limit)
+            {
+                return None;
+            }
+            launcher.timing.note_launch();
             let (launch, hops) = launcher.describe(agent);
             lock(&launcher.due).insert(launch.id.clone(), due);
             Some((launch, (launcher, agent + 1, hops_launched + hops)))

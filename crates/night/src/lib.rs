@@ -5,7 +5,8 @@
 //! - [`workload`] turns a seed into routes, cargo and inventories.
 //! - `launcher` starts the agents, and `collector` hands their results to the [`checker`].
 //! - `crashes` kills nodes meanwhile, and `usage` and `timing` keep the figures for the [`Summary`].
-//! - `depots` prepares the places beforehand and inspects them afterwards.
+//! - `depots` prepares the places beforehand and inspects them afterwards, and `disk` measures
+//!   what the disk would allow.
 //!
 //! Everything streams, so memory follows the depots and the agents in flight, and not the total.
 
@@ -13,6 +14,7 @@ pub mod checker;
 mod collector;
 mod crashes;
 mod depots;
+mod disk;
 mod launcher;
 mod night;
 mod progress;
@@ -31,6 +33,9 @@ pub use summary::Summary;
 
 pub const AGENT_FILE: &str = "reconcile.py";
 pub const AGENT_SOURCE: &str = include_str!("../../../examples/reconcile.py");
+/// The agent of [`workload::Variant::talk`]. It imports the other.
+pub const TALKER_FILE: &str = "reconcile_with_partner.py";
+pub const TALKER_SOURCE: &str = include_str!("../../../examples/reconcile_with_partner.py");
 
 /// Why a night could not be run to its end. One that ends wrongly has a [`Summary`] that says so.
 #[derive(Debug, thiserror::Error)]
@@ -46,6 +51,8 @@ pub enum Error {
          wait for their batch to end, or cancel it"
     )]
     NotIdle(String),
+    #[error("cannot measure the disk: {0}")]
+    Disk(std::io::Error),
     #[error("interrupted")]
     Interrupted,
     #[error("a task of the night's own failed: {0}")]

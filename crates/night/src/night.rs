@@ -1,5 +1,6 @@
 //! The order of a night: prepare, launch and collect while nodes crash, inspect, clear away.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -16,7 +17,7 @@ use crate::summary::{Setting, Summary};
 use crate::timing::Timing;
 use crate::usage::Meter;
 use crate::workload::Workload;
-use crate::{Error, depots};
+use crate::{Error, depots, disk};
 
 const HEALTH_INTERVAL: Duration = Duration::from_millis(200);
 /// Someone who has pressed Ctrl-C does not want to wait for a cluster that is down.
@@ -26,6 +27,11 @@ pub struct Night {
     pub client: Client,
     pub workload: Arc<Workload>,
     pub pace: Pace,
+    /// Launching ends after this long, even if there are agents left.
+    pub time_limit: Option<Duration>,
+    pub measures_disk: bool,
+    /// The cluster's.
+    pub directory: PathBuf,
     pub crashes: CrashPlan,
     pub nodes: Nodes,
     /// How many hosts the cluster's nodes are on.
@@ -61,10 +67,11 @@ impl Night {
         upload: impl Future<Output = waypoint_client::Result<Program>>,
         batch: &str,
     ) -> Result<Summary, Error> {
-        let setting = self.prepare().await?;
+        let mut setting = self.prepare().await?;
         let program = upload.await?;
         let checker = Arc::new(Checker::new(self.workload.clone()));
-        let meter = Meter::start(self.client.clone()).await?;
+        let disk_bandwidth = self.measure_disk(setting.nodes).await?;
+        let meter = Meter::start(self.client.clone(), self.directory.clone()).await?;
         let timing = Arc::new(Timing::start());
 
         let mut tasks = self.spawn_tasks(program, batch, &checker, &timing);
@@ -74,16 +81,18 @@ impl Night {
                 return Err(error);
             }
             () = meter.keep_sampling() => {}
-            () = self.progress.keep_showing(&self.workload, &timing) => {}
+            () = self.progress.keep_showing(&self.workload, &timing, self.time_limit) => {}
         }
-        meter.sample().await;
+        // A frozen node must be awake to say what it used.
         self.nodes.restart_all()?;
+        let used = meter.finish().await;
+        setting.agents = timing.launched();
 
         self.progress.stage("checking the tables and the places");
-        checker.check_all_ended();
+        checker.check_all_ended(timing.launched());
         depots::inspect(&self.client, &self.workload, &checker).await?;
         let summary =
-            Summary::new(setting, checker.take_verdict(), timing.figures(), meter.finish());
+            Summary::new(setting, checker.take_verdict(), timing.figures(), used, disk_bandwidth);
         self.clear_away(batch, &summary).await?;
         Ok(summary)
     }
@@ -102,6 +111,16 @@ impl Night {
         Ok(setting)
     }
 
+    async fn measure_disk(&self, writers: usize) -> Result<Option<f64>, Error> {
+        if !self.measures_disk {
+            return Ok(None);
+        }
+        self.progress.stage("measuring the disk");
+        let directory = self.directory.clone();
+        let measure = move || disk::measure_bandwidth(&directory, writers);
+        tokio::task::spawn_blocking(measure).await?.map(Some).map_err(Error::Disk)
+    }
+
     /// On the runtime's threads, so that they go on while this one waits for a process to die.
     fn spawn_tasks(
         &self,
@@ -111,7 +130,8 @@ impl Night {
         timing: &Arc<Timing>,
     ) -> JoinSet<Result<(), Error>> {
         let window = Window::new(self.pace);
-        let launcher = Launcher::new(self.workload.clone(), window.clone(), timing.clone());
+        let launcher =
+            Launcher::new(self.workload.clone(), window.clone(), timing.clone(), self.time_limit);
         let collector = Collector { checker: checker.clone(), window, timing: timing.clone() };
         let (launching, launched) = oneshot::channel::<()>();
         let outcomes = self.client.results_while(batch, async { drop(launched.await) });

@@ -40,9 +40,13 @@ impl Progress {
         }
     }
 
-    pub(crate) async fn keep_showing(&self, workload: &Workload, timing: &Timing) {
+    pub(crate) async fn keep_showing(
+        &self,
+        workload: &Workload,
+        timing: &Timing,
+        time_limit: Option<Duration>,
+    ) {
         self.bar.set_style(style("{elapsed_precise} [{wide_bar}] {msg}").progress_chars("=> "));
-        self.bar.set_length(workload.agents);
         let mut recent = VecDeque::with_capacity(TICKS_IN_RATE);
         for tick in 1_u64.. {
             let (ended, hops) = timing.done();
@@ -52,10 +56,12 @@ impl Progress {
             recent.push_back((Instant::now(), hops));
             let (since, hops_then) = recent[0];
             let rate = (hops - hops_then) as f64 / since.elapsed().max(TICK).as_secs_f64();
-            let line = describe(ended, workload.agents, rate);
+            let agents = expected_agents(workload, timing, time_limit);
+            let line = describe(ended, agents, rate);
             if self.bar.is_hidden() && tick % TICKS_PER_LINE == 0 {
                 self.say(&line);
             }
+            self.bar.set_length(agents);
             self.bar.set_position(ended);
             self.bar.set_message(line);
             tokio::time::sleep(TICK).await;
@@ -65,6 +71,15 @@ impl Progress {
     pub(crate) fn finish(&self) {
         self.bar.finish_and_clear();
     }
+}
+
+/// With a time limit, as many as will have been launched if the pace so far is kept.
+fn expected_agents(workload: &Workload, timing: &Timing, time_limit: Option<Duration>) -> u64 {
+    let Some(limit) = time_limit else { return workload.agents };
+    let (ended, _) = timing.done();
+    let elapsed = timing.started().elapsed().max(TICK);
+    let to_come = ended as f64 * limit.saturating_sub(elapsed).div_duration_f64(elapsed);
+    workload.agents.min(timing.launched() + to_come as u64)
 }
 
 fn describe(ended: u64, agents: u64, hops_per_second: f64) -> String {

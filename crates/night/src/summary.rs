@@ -11,7 +11,8 @@ use crate::checker::Verdict;
 use crate::launcher::Pace;
 use crate::night::Night;
 use crate::timing::{Figures, Spread};
-use crate::workload::Shape;
+use crate::usage::{Footprints, Used};
+use crate::workload::{DEPOT_SKEW, LARGE_DEPOTS, Shape, Variant};
 
 #[derive(Serialize)]
 pub struct Summary {
@@ -25,7 +26,13 @@ pub struct Summary {
     failure_examples: Vec<String>,
     #[serde(flatten)]
     figures: Figures,
+    #[serde(flatten)]
+    footprints: Footprints,
     per_hop: PerHop,
+    /// The night's own process, which `per_hop` leaves out.
+    client_cpu_us_per_hop: f64,
+    disk_bytes_per_state_byte: f64,
+    disk_bound: Option<DiskBound>,
     /// By node, over the life of its process.
     peak_memory_bytes: Vec<u64>,
 }
@@ -34,14 +41,18 @@ pub struct Summary {
 #[derive(Serialize)]
 pub(crate) struct Setting {
     seed: u64,
-    agents: u64,
+    pub agents: u64,
+    /// For how long agents are launched, if that is limited.
+    launch_seconds: Option<f64>,
     state: String,
     shape: Shape,
+    #[serde(flatten)]
+    variant: Variant,
     rate: Option<u64>,
     in_flight: Option<u32>,
     places: usize,
     machines: usize,
-    nodes: usize,
+    pub nodes: usize,
     replicas: usize,
 }
 
@@ -55,6 +66,23 @@ struct PerHop {
     messages: f64,
 }
 
+/// How fast the night could go if every replica wrote each hop's cargo once, and nothing else.
+#[derive(Serialize)]
+struct DiskBound {
+    synced_bytes_per_second: f64,
+    hops_per_second: f64,
+    share_reached: f64,
+}
+
+impl DiskBound {
+    fn new(synced_bytes_per_second: f64, replicas: usize, figures: &Figures) -> DiskBound {
+        let hop_bytes = (replicas as f64 * figures.mean_state_bytes).max(1.0);
+        let hops_per_second = synced_bytes_per_second / hop_bytes;
+        let share_reached = figures.hops_per_second / hops_per_second;
+        DiskBound { synced_bytes_per_second, hops_per_second, share_reached }
+    }
+}
+
 impl Setting {
     pub fn new(night: &Night, status: &Status) -> Setting {
         let (rate, in_flight) = match night.pace {
@@ -66,6 +94,8 @@ impl Setting {
             agents: night.workload.agents,
             state: night.workload.state.to_string(),
             shape: night.workload.shape,
+            launch_seconds: night.time_limit.map(|limit| limit.as_secs_f64()),
+            variant: night.workload.variant(),
             rate,
             in_flight,
             places: night.workload.depots().len(),
@@ -81,7 +111,24 @@ impl Setting {
             (Some(rate), _) => format!("at {} hops/s", HumanCount(rate)),
             (None, agents) => format!("{} in flight", HumanCount(agents.unwrap_or(0).into())),
         };
-        format!("{}, {pace}, state {state}, {shape}, seed {seed}", counted(self.agents, "agent"))
+        let agents = match self.launch_seconds {
+            Some(seconds) => format!("agents for up to {seconds} s"),
+            None => counted(self.agents, "agent"),
+        };
+        format!("{agents}, {pace}, state {state}, {shape}{}, seed {seed}", self.describe_variant())
+    }
+
+    fn describe_variant(&self) -> String {
+        let Variant { skew, hub, rows, talk } = self.variant;
+        let parts = [
+            (skew != DEPOT_SKEW).then(|| format!(", skew {skew}")),
+            hub.map(|share| format!(", a hub with {:.0}% of the hops", share * 100.0)),
+            rows.map(|rows| {
+                format!(", {} at the {LARGE_DEPOTS} busiest depots", counted(rows.into(), "row"))
+            }),
+            talk.then(|| ", with partners".to_owned()),
+        ];
+        parts.into_iter().flatten().collect()
     }
 
     fn describe_cluster(&self) -> String {
@@ -100,12 +147,19 @@ impl Summary {
         setting: Setting,
         verdict: Verdict,
         figures: Figures,
-        usage: Vec<Usage>,
+        used: Used,
+        disk_bandwidth: Option<f64>,
     ) -> Summary {
+        let Used { by_node: usage, footprints, own_cpu } = used;
         let hops = figures.hops.max(1) as f64;
         let per_hop = |part: fn(&Usage) -> f64| usage.iter().map(part).sum::<f64>() / hops;
         let Verdict { violations, failures } = verdict;
+        let disk_bytes = per_hop(|node| node.disk_bytes as f64);
         Summary {
+            disk_bound: disk_bandwidth.map(|rate| DiskBound::new(rate, setting.replicas, &figures)),
+            disk_bytes_per_state_byte: disk_bytes / figures.mean_state_bytes.max(1.0),
+            client_cpu_us_per_hop: own_cpu.as_micros() as f64 / hops,
+            footprints,
             setting,
             violations: violations.count,
             failures: failures.count,
@@ -114,7 +168,7 @@ impl Summary {
             figures,
             per_hop: PerHop {
                 cpu_us: per_hop(|node| node.cpu_seconds * 1e6),
-                disk_bytes: per_hop(|node| node.disk_bytes as f64),
+                disk_bytes,
                 syncs: per_hop(|node| node.syncs as f64),
                 wire_bytes: per_hop(|node| node.wire_bytes as f64),
                 messages: per_hop(|node| node.packets as f64),
@@ -142,21 +196,47 @@ impl Summary {
     fn write_costs(&self, to: &mut fmt::Formatter<'_>) -> fmt::Result {
         if let Some(stall) = self.figures.longest_stall_seconds {
             let crashes = self.figures.crashes.len();
-            writeln!(to, "crashes  {crashes}, and the longest stall after one was {stall:.2} s")?;
+            write!(to, "crashes  {crashes}, and the longest stall after one was {stall:.2} s")?;
+            let returns = self.figures.crashes.iter().map(|crash| crash.return_stall_seconds);
+            writeln!(to, "; after a return, {:.2} s", returns.fold(0.0, f64::max))?;
         }
         let PerHop { cpu_us, disk_bytes, syncs, wire_bytes, messages } = self.per_hop;
         let (disk, wire) = (ByteSize(disk_bytes as u64), ByteSize(wire_bytes as u64));
         write!(to, "per hop  {cpu_us:.0} µs of CPU, {disk} to disk, {syncs:.3} syncs, ")?;
         writeln!(to, "{wire} on the wire, {messages:.1} messages")?;
+        writeln!(
+            to,
+            "client   {:.1} µs of CPU a hop, to launch and to check",
+            self.client_cpu_us_per_hop
+        )?;
+        self.write_disk(to)?;
         let peaks = || self.peak_memory_bytes.iter().copied().map(ByteSize);
         let (least, most) = (peaks().min().unwrap_or_default(), peaks().max().unwrap_or_default());
         writeln!(to, "memory   {least} to {most} a node, at the peak")
+    }
+
+    fn write_disk(&self, to: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            to,
+            "disk     {:.2} bytes written for each byte of state",
+            self.disk_bytes_per_state_byte
+        )?;
+        if let Some(bound) = &self.disk_bound {
+            let bandwidth = ByteSize(bound.synced_bytes_per_second as u64);
+            let (rate, percent) =
+                (HumanCount(bound.hops_per_second as u64), bound.share_reached * 100.0);
+            write!(to, "; {percent:.0}% of its bound, which is {rate} hops/s at {bandwidth}/s")?;
+        }
+        writeln!(to)
     }
 
     fn write_times(&self, to: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(to, "{:<20}{:>12}{:>10}{:>10}{:>10}", "ms", "count", "p50", "p99", "max")?;
         for band in &self.figures.hop_times {
             write_spread(to, &format!("hop, {}", band.band), &band.times)?;
+        }
+        if let Some(times) = &self.figures.talk_times {
+            write_spread(to, "message and answer", times)?;
         }
         write_spread(to, "launch", &self.figures.launch_wait)
     }

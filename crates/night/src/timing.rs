@@ -4,13 +4,14 @@
 //! read them, so across machines they are only as good as those clocks agree.
 
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
 use hdrhistogram::Histogram;
 use serde::Serialize;
 
 use crate::checker::Journey;
-use crate::crashes::DOWNTIME;
+use crate::crashes::{DOWNTIME, Fault};
 use crate::lock;
 use crate::workload::{BANDS, band_of};
 
@@ -19,6 +20,7 @@ const SIGNIFICANT_DIGITS: u8 = 3;
 pub(crate) struct Timing {
     started: Instant,
     started_since_1970: f64,
+    launched: AtomicU64,
     launch_waits: Mutex<Durations>,
     books: Mutex<Books>,
 }
@@ -27,9 +29,13 @@ pub(crate) struct Timing {
 struct Books {
     outcomes: u64,
     hops: u64,
+    /// Summed over the hops.
+    cargo_bytes: u64,
     last_outcome: Duration,
+    talk_times: Durations,
     hop_times: [Durations; BANDS.len()],
     hops_by_second: Vec<u64>,
+    longest_hop_ms_by_second: Vec<u64>,
     /// In the order of their times.
     crashes: Vec<Crash>,
 }
@@ -43,8 +49,11 @@ struct Durations {
 pub struct Crash {
     pub at_seconds: f64,
     pub nodes: Vec<String>,
+    pub fault: Fault,
     /// The longest hop that was under way at any time while the nodes were down.
     pub stall_seconds: f64,
+    /// The longest hop that began after their return, within as long again.
+    pub return_stall_seconds: f64,
 }
 
 #[derive(Serialize)]
@@ -68,13 +77,19 @@ pub struct Figures {
     /// From the first launch to the last result.
     pub seconds: f64,
     pub hops_per_second: f64,
+    /// The mean, over the hops, of the cargo that they carried.
+    pub mean_state_bytes: f64,
     pub hop_times: Vec<BandTimes>,
+    /// From sending a message to a partner to having its answer.
+    pub talk_times: Option<Spread>,
     /// From the moment at which a launch was due to its acknowledgement.
     pub launch_wait: Spread,
     pub crashes: Vec<Crash>,
     pub longest_stall_seconds: Option<f64>,
     /// How many hops arrived in each second of the night.
     pub hops_by_second: Vec<u64>,
+    /// The longest of those.
+    pub longest_hop_ms_by_second: Vec<u64>,
 }
 
 impl Timing {
@@ -82,6 +97,7 @@ impl Timing {
         Timing {
             started: Instant::now(),
             started_since_1970: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64(),
+            launched: AtomicU64::new(0),
             launch_waits: Mutex::default(),
             books: Mutex::default(),
         }
@@ -91,13 +107,23 @@ impl Timing {
         self.started
     }
 
+    pub fn note_launch(&self) {
+        self.launched.fetch_add(1, Ordering::Relaxed);
+    }
+
+    pub fn launched(&self) -> u64 {
+        self.launched.load(Ordering::Relaxed)
+    }
+
     pub fn note_acknowledgement(&self, wait: Duration) {
         lock(&self.launch_waits).record(wait.as_micros() as u64);
     }
 
-    pub fn note_crash(&self, nodes: Vec<String>) {
+    pub fn note_crash(&self, nodes: Vec<String>, fault: Fault) {
         let at_seconds = self.started.elapsed().as_secs_f64();
-        lock(&self.books).crashes.push(Crash { at_seconds, nodes, stall_seconds: 0.0 });
+        let crash =
+            Crash { at_seconds, nodes, fault, stall_seconds: 0.0, return_stall_seconds: 0.0 };
+        lock(&self.books).crashes.push(crash);
     }
 
     pub fn note_outcome(&self, received: Instant, journey: Option<&Journey>) {
@@ -106,11 +132,17 @@ impl Timing {
         books.last_outcome = books.last_outcome.max(received - self.started);
         let Some(journey) = journey else { return };
         let mut left = journey.started - self.started_since_1970;
-        for &time_us in &journey.hop_times_us {
+        let band = band_of(journey.cargo_bytes);
+        books.cargo_bytes += journey.cargo_bytes * journey.hop_times_us.len() as u64;
+        for (stop, &time_us) in journey.hop_times_us.iter().enumerate() {
             let arrived = left + time_us as f64 / 1e6;
-            books.hop_times[band_of(journey.cargo_bytes)].record(time_us.max(0) as u64);
+            books.hop_times[band].record(time_us.max(0) as u64);
             books.note_hop(left, arrived);
             left = arrived;
+            if let Some(&time_us) = journey.talk_times_us.get(stop) {
+                books.talk_times.record(time_us.max(0) as u64);
+                left += time_us as f64 / 1e6;
+            }
         }
     }
 
@@ -130,6 +162,9 @@ impl Timing {
             hops: books.hops,
             seconds,
             hops_per_second: if seconds > 0.0 { books.hops as f64 / seconds } else { 0.0 },
+            mean_state_bytes: books.cargo_bytes as f64 / books.hops.max(1) as f64,
+            talk_times: Some(books.talk_times.spread()).filter(|times| times.count > 0),
+            longest_hop_ms_by_second: books.longest_hop_ms_by_second.clone(),
             hop_times: bands.filter(|band| band.times.count > 0).collect(),
             launch_wait: lock(&self.launch_waits).spread(),
             crashes: books.crashes.clone(),
@@ -148,13 +183,22 @@ impl Books {
         let second = (arrived as usize).min(self.last_outcome.as_secs() as usize);
         if self.hops_by_second.len() <= second {
             self.hops_by_second.resize(second + 1, 0);
+            self.longest_hop_ms_by_second.resize(second + 1, 0);
         }
         self.hops_by_second[second] += 1;
+        let longest_ms = &mut self.longest_hop_ms_by_second[second];
+        *longest_ms = (((arrived - left) * 1e3) as u64).max(*longest_ms);
 
-        let was_over = |crash: &Crash| crash.at_seconds + DOWNTIME.as_secs_f64() < left;
+        let downtime = DOWNTIME.as_secs_f64();
+        let was_over = |crash: &Crash| crash.at_seconds + 2.0 * downtime < left;
         let first = self.crashes.partition_point(was_over);
         let met = self.crashes[first..].iter_mut().take_while(|crash| crash.at_seconds <= arrived);
-        met.for_each(|crash| crash.stall_seconds = crash.stall_seconds.max(arrived - left));
+        for crash in met {
+            let was_back = crash.at_seconds + downtime < left;
+            let stall =
+                if was_back { &mut crash.return_stall_seconds } else { &mut crash.stall_seconds };
+            *stall = stall.max(arrived - left);
+        }
     }
 }
 
@@ -193,17 +237,24 @@ mod tests {
         lock(&timing.books).crashes.push(Crash {
             at_seconds: 10.0,
             nodes: Vec::new(),
+            fault: Fault::Kill,
             stall_seconds: 0.0,
+            return_stall_seconds: 0.0,
         });
         // These end at 9.5, 11.5, 12.5, 15.5 and 22.5 seconds.
         let hop_times_us = [95, 20, 10, 30, 70].map(|tenths| tenths * 100_000).to_vec();
-        let journey =
-            Journey { cargo_bytes: 9000, started: timing.started_since_1970, hop_times_us };
+        let journey = Journey {
+            cargo_bytes: 9000,
+            started: timing.started_since_1970,
+            hop_times_us,
+            talk_times_us: Vec::new(),
+        };
         timing.note_outcome(timing.started + Duration::from_secs(25), Some(&journey));
 
         let figures = timing.figures();
         assert_eq!((figures.hops, figures.seconds), (5, 25.0));
         assert_eq!(figures.longest_stall_seconds, Some(3.0));
+        assert_eq!(figures.crashes[0].return_stall_seconds, 7.0);
         assert_eq!(figures.hops_by_second[9..13], [1, 0, 1, 1]);
         assert_eq!(figures.hop_times[0].band, "8-128 KiB");
         assert_eq!(figures.hop_times[0].times.max_ms, 9500.0);

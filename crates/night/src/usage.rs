@@ -4,20 +4,42 @@
 //! summed. Only what a node used between its last sample and its death is missed, and a sample is
 //! taken just before each crash that the night itself causes.
 
-use std::time::Duration;
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
 
+use rustix::time::{ClockId, clock_gettime};
+use serde::Serialize;
 use tokio::sync::Mutex;
 use waypoint_client::Client;
 use waypoint_client::api::Usage;
 
-use crate::Error;
+use crate::{Error, disk, lock};
 
-const SAMPLE_INTERVAL: Duration = Duration::from_secs(2);
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Meter {
     client: Client,
     /// By node. Held while a sample is taken: an old one after a newer would look like a restart.
     accounts: Mutex<Vec<Account>>,
+    /// The cluster's, under which the nodes on this machine keep their data.
+    directory: PathBuf,
+    started: Instant,
+    own_cpu_at_start: Duration,
+    footprints: std::sync::Mutex<Footprints>,
+}
+
+pub(crate) struct Used {
+    pub by_node: Vec<Usage>,
+    pub footprints: Footprints,
+    /// Of the night's own process.
+    pub own_cpu: Duration,
+}
+
+/// Summed over the nodes, at the end of each second. One that is down counts as it was last seen.
+#[derive(Default, Serialize)]
+pub(crate) struct Footprints {
+    memory_bytes_by_second: Vec<u64>,
+    disk_in_use_bytes_by_second: Vec<u64>,
 }
 
 #[derive(Default)]
@@ -27,20 +49,39 @@ struct Account {
 }
 
 impl Meter {
-    pub async fn start(client: Client) -> Result<Meter, Error> {
+    pub async fn start(client: Client, directory: PathBuf) -> Result<Meter, Error> {
         let open = |sample: Option<Usage>| Account {
             last_sample: sample.unwrap_or_default(),
             total: Usage::default(),
         };
         let accounts = client.usage().await?.into_iter().map(open).collect();
-        Ok(Meter { client, accounts: Mutex::new(accounts) })
+        Ok(Meter {
+            client,
+            accounts: Mutex::new(accounts),
+            directory,
+            started: Instant::now(),
+            own_cpu_at_start: own_cpu(),
+            footprints: Default::default(),
+        })
     }
 
     pub async fn keep_sampling(&self) {
         loop {
             tokio::time::sleep(SAMPLE_INTERVAL).await;
             self.sample().await;
+            self.note_footprint().await;
         }
+    }
+
+    async fn note_footprint(&self) {
+        let accounts = self.accounts.lock().await;
+        let memory_bytes = accounts.iter().map(|account| account.last_sample.memory_bytes).sum();
+        let disk_bytes = disk::bytes_in_use(&self.directory);
+        // A sample that was slow stands for all the seconds since the one before.
+        let seconds = self.started.elapsed().as_secs() as usize;
+        let mut footprints = lock(&self.footprints);
+        footprints.memory_bytes_by_second.resize(seconds, memory_bytes);
+        footprints.disk_in_use_bytes_by_second.resize(seconds, disk_bytes);
     }
 
     /// A node that does not answer is made up for by its next sample.
@@ -52,10 +93,17 @@ impl Meter {
         }
     }
 
-    /// By node.
-    pub fn finish(self) -> Vec<Usage> {
-        self.accounts.into_inner().into_iter().map(|account| account.total).collect()
+    pub async fn finish(self) -> Used {
+        let own_cpu = own_cpu() - self.own_cpu_at_start;
+        self.sample().await;
+        let footprints = std::mem::take(&mut *lock(&self.footprints));
+        let by_node = self.accounts.into_inner().into_iter().map(|account| account.total).collect();
+        Used { by_node, footprints, own_cpu }
     }
+}
+
+fn own_cpu() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default()
 }
 
 impl Account {

@@ -14,6 +14,8 @@ use crate::transport::Traffic;
 pub struct Usage {
     /// User and system time of all threads.
     pub cpu_micros: u64,
+    /// The memory that is resident now. It is 0 on systems other than Linux.
+    pub memory_bytes: u64,
     /// The most memory that was ever resident. It is 0 on systems other than Linux.
     pub peak_memory_bytes: u64,
     /// Bytes written to the log, with padding and what is copied out of old segments.
@@ -43,7 +45,8 @@ impl Meters {
         let cpu = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
         Usage {
             cpu_micros: cpu.as_micros() as u64,
-            peak_memory_bytes: peak_memory_bytes().unwrap_or(0),
+            memory_bytes: process_status_bytes("VmRSS:").unwrap_or(0),
+            peak_memory_bytes: process_status_bytes("VmHWM:").unwrap_or(0),
             disk_bytes: self.disk_bytes.load(Relaxed),
             syncs: self.syncs.load(Relaxed),
             wire_bytes: traffic.bytes_sent,
@@ -52,9 +55,9 @@ impl Meters {
     }
 }
 
-fn peak_memory_bytes() -> Option<u64> {
+fn process_status_bytes(label: &str) -> Option<u64> {
     let status = fs::read_to_string("/proc/self/status").ok()?;
-    let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:"))?;
+    let line = status.lines().find_map(|line| line.strip_prefix(label))?;
     let kibibytes: u64 = line.split_whitespace().next()?.parse().ok()?;
     Some(kibibytes * 1024)
 }

@@ -1,6 +1,7 @@
 //! `waypoint night`: the main job, on a throwaway cluster unless one is named. See `docs/night.md`.
 
 use std::collections::HashSet;
+use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,13 +12,18 @@ use waypoint_compiler::Sources;
 use waypoint_config::Cluster;
 use waypoint_local::Throwaway;
 use waypoint_machine::Budget;
-use waypoint_night::workload::{Shape, StateSize, Workload};
-use waypoint_night::{AGENT_FILE, AGENT_SOURCE, CrashPlan, Nodes, Pace, Progress, Summary};
+use waypoint_night::workload::{DEPOT_SKEW, Shape, StateSize, Variant, Workload};
+use waypoint_night::{
+    AGENT_FILE, AGENT_SOURCE, CrashPlan, Nodes, Pace, Progress, Summary, TALKER_FILE, TALKER_SOURCE,
+};
 
 use crate::connection::{self, ClusterOption, Interrupts};
 use crate::error::Error;
 use crate::output;
 
+const DEFAULT_AGENTS: u64 = 2000;
+/// With `--seconds` alone: fifty full nights.
+const DEFAULT_AGENTS_IN_TIME: u64 = 100_000_000;
 const DEFAULT_PLACES: usize = 12;
 const DEFAULT_NODES: usize = 3;
 /// Enough that each sync carries many hops. More would only lengthen the queues.
@@ -25,14 +31,23 @@ const IN_FLIGHT_PER_NODE: usize = 256;
 const DEFAULT_IN_FLIGHT_MAX: usize = 16_384;
 /// The checker needs a bit for each.
 const AGENTS_MAX: u64 = 1_000_000_000;
-const CRASH_SECONDS: std::ops::RangeInclusive<f64> = 0.01..=1e9;
+/// A table is checked by one scan, which gives 512 MiB at most.
+const ROWS_MAX: i64 = 10_000_000;
+const SECONDS: RangeInclusive<f64> = 0.01..=1e9;
+/// Beyond this, hardly any draw would fall on a depot but the first.
+const SKEWS: RangeInclusive<f64> = 0.0..=4.0;
+/// No agent goes to a depot twice running.
+const HUB_SHARES: RangeInclusive<f64> = 0.0..=0.5;
 
 #[derive(clap::Args)]
 pub struct Night {
-    /// Agents to launch, of 35 hops each on average
-    #[arg(long, value_name = "N", default_value_t = 2000)]
+    /// Agents to launch, of 35 hops each on average [default: 2000, unless there are --seconds]
+    #[arg(long, value_name = "N")]
     #[arg(value_parser = value_parser!(u64).range(1..=AGENTS_MAX))]
-    agents: u64,
+    agents: Option<u64>,
+    /// Keep launching for this long, and then wait for the agents that are under way
+    #[arg(long, value_name = "S", value_parser = seconds)]
+    seconds: Option<Duration>,
     /// Places to visit [default: 12, or all of a named cluster's]
     #[arg(long, value_name = "M", value_parser = value_parser!(u32).range(2..))]
     places: Option<u32>,
@@ -45,6 +60,19 @@ pub struct Night {
     /// Random bytes, or manifest lines that change at every visit
     #[arg(long, value_name = "blob|records", default_value_t = Shape::Blob)]
     shape: Shape,
+    /// The exponent of Zipf's distribution over the depots; 0 makes all equally busy
+    #[arg(long, value_name = "S", default_value_t = DEPOT_SKEW)]
+    #[arg(value_parser = |text: &str| number_in(text, SKEWS))]
+    skew: f64,
+    /// Send this share of all hops, up to 0.5, to one depot
+    #[arg(long, value_name = "FRACTION", value_parser = |text: &str| number_in(text, HUB_SHARES))]
+    hub: Option<f64>,
+    /// Give each of the four busiest depots this many rows, and spread the visits evenly over them
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=ROWS_MAX))]
+    rows: Option<u32>,
+    /// Have each agent exchange a message with a partner on every visit
+    #[arg(long)]
+    talk: bool,
     /// Launch on a schedule, however the cluster is doing [default: as fast as it goes]
     #[arg(long, value_name = "HOPS_PER_S", value_parser = value_parser!(u64).range(1..))]
     rate: Option<u64>,
@@ -55,9 +83,15 @@ pub struct Night {
     /// Kill a random node this often, and start it again 5 s later
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     crash_every: Option<Duration>,
+    /// Freeze a random node this often, and wake it 5 s later
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    freeze_every: Option<Duration>,
     /// Kill every node at once, this long after the first launch, and start them again 5 s later
     #[arg(long, value_name = "SECONDS", value_parser = seconds)]
     crash_all_at: Option<Duration>,
+    /// Measure the disk's synced bandwidth first, and say how close the night came to it
+    #[arg(long)]
+    measure_disk: bool,
     /// Decides the routes, the cargo and the crashes [default: a new one, which is printed]
     #[arg(long, value_name = "S")]
     seed: Option<u64>,
@@ -84,8 +118,7 @@ impl Night {
     }
 
     async fn run_night(&self, named: &ClusterOption) -> Result<Summary, Error> {
-        let sources = Sources::single(AGENT_FILE, AGENT_SOURCE);
-        let modules = waypoint_compiler::build(&sources, Budget::default())?.modules;
+        let modules = waypoint_compiler::build(&self.sources(), Budget::default())?.modules;
         let mut interrupts = Interrupts::catch()?;
         let night = self.set_up(named).await?;
 
@@ -94,6 +127,14 @@ impl Night {
         let interrupted = async { interruption = Some(interrupts.next().await) };
         let ending = night.run(client.put_program(&modules), interrupted).await;
         ending.map_err(|error| interruption.unwrap_or_else(|| error.into()))
+    }
+
+    fn sources(&self) -> Sources {
+        if !self.talk {
+            return Sources::single(AGENT_FILE, AGENT_SOURCE);
+        }
+        let files = [(TALKER_FILE, TALKER_SOURCE), (AGENT_FILE, AGENT_SOURCE)];
+        Sources::in_memory(TALKER_FILE, files.map(|(name, text)| (name.into(), text.into())))
     }
 
     async fn set_up(&self, named: &ClusterOption) -> Result<waypoint_night::Night, Error> {
@@ -107,7 +148,14 @@ impl Night {
         Ok(waypoint_night::Night {
             workload: Arc::new(self.workload(client.open_places().await)?),
             pace: self.pace(members.len()),
-            crashes: CrashPlan { every: self.crash_every, all_at: self.crash_all_at },
+            crashes: CrashPlan {
+                every: self.crash_every,
+                freeze_every: self.freeze_every,
+                all_at: self.crash_all_at,
+            },
+            time_limit: self.seconds,
+            measures_disk: self.measure_disk,
+            directory: cluster.dir().to_owned(),
             machines: members.iter().map(|node| &node.host).collect::<HashSet<_>>().len(),
             client,
             nodes,
@@ -134,7 +182,10 @@ impl Night {
         }
         depots.truncate(wanted);
         let seed = self.seed.map_or_else(new_seed, Ok)?;
-        Workload::new(seed, self.agents, depots, self.state, self.shape)
+        let default = if self.seconds.is_some() { DEFAULT_AGENTS_IN_TIME } else { DEFAULT_AGENTS };
+        let variant = Variant { skew: self.skew, hub: self.hub, rows: self.rows, talk: self.talk };
+        Workload::new(seed, self.agents.unwrap_or(default), depots, self.state, self.shape)
+            .map(|workload| workload.vary(variant))
             .ok_or_else(|| Error::Input("a night needs a cluster of two places or more".to_owned()))
     }
 
@@ -149,9 +200,14 @@ fn new_seed() -> Result<u64, Error> {
     getrandom::u32().map(u64::from).map_err(|error| Error::Work(format!("no randomness: {error}")))
 }
 
+fn number_in(text: &str, range: RangeInclusive<f64>) -> Result<f64, String> {
+    let number = text.parse().ok().filter(|number| range.contains(number));
+    number.ok_or_else(|| format!("give a number from {} to {}", range.start(), range.end()))
+}
+
 fn seconds(text: &str) -> Result<Duration, String> {
     match text.parse() {
-        Ok(seconds) if CRASH_SECONDS.contains(&seconds) => Ok(Duration::from_secs_f64(seconds)),
-        _ => Err(format!("give a number of seconds, {} or more", CRASH_SECONDS.start())),
+        Ok(seconds) if SECONDS.contains(&seconds) => Ok(Duration::from_secs_f64(seconds)),
+        _ => Err(format!("give a number of seconds, {} or more", SECONDS.start())),
     }
 }

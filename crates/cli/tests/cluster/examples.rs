@@ -1,4 +1,4 @@
-//! The examples do what they say. `reconcile.py` is run by the night.
+//! The examples do what they say. `reconcile.py` and its variant are run by the night.
 
 use std::path::Path;
 

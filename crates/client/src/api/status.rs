@@ -59,6 +59,9 @@ pub struct Totals {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Usage {
     pub cpu_seconds: f64,
+    /// Resident now.
+    #[serde(default)]
+    pub memory_bytes: u64,
     pub peak_memory_bytes: u64,
     /// Written to its log.
     pub disk_bytes: u64,

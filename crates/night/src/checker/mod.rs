@@ -15,7 +15,7 @@ use std::sync::{Arc, Mutex};
 use serde::Deserialize;
 
 use crate::lock;
-use crate::workload::{self, Plan, SKUS_PER_DEPOT, Stop, Workload};
+use crate::workload::{self, Plan, Stop, Workload};
 use chain::Chain;
 pub use chain::Row;
 pub use violation::Violation;
@@ -50,6 +50,8 @@ pub struct Journey {
     /// In seconds since 1970.
     pub started: f64,
     pub hop_times_us: Vec<i64>,
+    /// After each hop, the exchange with its partner. Empty if it has none.
+    pub talk_times_us: Vec<i64>,
 }
 
 /// What the agent's `main` returns.
@@ -60,6 +62,11 @@ struct AgentResult<'a> {
     digest: &'a str,
     started: f64,
     hop_times_us: Vec<i64>,
+    /// The partner's answers: each is the sum of the quantities found so far.
+    #[serde(default)]
+    totals: Vec<i64>,
+    #[serde(default)]
+    talk_times_us: Vec<i64>,
 }
 
 #[derive(Deserialize)]
@@ -74,7 +81,7 @@ impl Checker {
     pub fn new(workload: Arc<Workload>) -> Checker {
         let open_depot = |depot| {
             let open_chain = |sku| Chain::new(workload.opening_quantity(depot, sku));
-            Mutex::new((0..SKUS_PER_DEPOT).map(open_chain).collect())
+            Mutex::new((0..workload.skus_at(depot)).map(open_chain).collect())
         };
         Checker {
             ended: (0..workload.agents.div_ceil(64)).map(|_| AtomicU64::new(0)).collect(),
@@ -98,21 +105,27 @@ impl Checker {
     }
 
     /// For when every launch has been acknowledged, and the cluster has no more outcomes to give.
-    pub fn check_all_ended(&self) {
+    /// A night that ran out of time has launched only the first of its agents.
+    pub fn check_all_ended(&self, launched: u64) {
         for agent in 0..self.workload.agents {
             let (word, bit) = self.ended_bit(agent);
-            if word.load(Ordering::Relaxed) & bit == 0 {
-                self.note(Violation::NoResult { id: workload::launch_id(agent) });
+            let id = || workload::launch_id(agent);
+            match (agent < launched, word.load(Ordering::Relaxed) & bit != 0) {
+                (true, false) => self.note(Violation::NoResult { id: id() }),
+                (false, true) => self.note(Violation::NeverLaunched { id: id() }),
+                _ => {}
             }
         }
     }
 
     /// Takes each of a depot's keys with its JSON, after the last result.
     pub fn check_table<'a>(&self, depot: usize, rows: impl Iterator<Item = (&'a str, &'a str)>) {
-        let mut values = vec![None; SKUS_PER_DEPOT as usize];
+        let mut values = vec![None; self.workload.skus_at(depot) as usize];
         for (key, json) in rows {
-            if let Some(sku) = workload::sku_of_key(key) {
-                values[sku as usize] = Some(json);
+            if let Some(value) =
+                workload::sku_of_key(key).and_then(|sku| values.get_mut(sku as usize))
+            {
+                *value = Some(json);
             }
         }
         let chains = lock(&self.chains[depot]);
@@ -144,11 +157,14 @@ impl Checker {
         if result.digest != self.workload.digest(&plan) {
             self.note(Violation::WrongCargo { id: id.to_owned() });
         }
+        if self.workload.variant().talk && !result.has_right_totals() {
+            self.note(Violation::WrongAnswers { id: id.to_owned() });
+        }
         for (stop, finding) in plan.route.iter().zip(&result.findings) {
             self.add_visit(stop, Row { qty: finding.qty, rev: finding.rev });
         }
-        let AgentResult { started, hop_times_us, .. } = result;
-        Ok(Journey { cargo_bytes: plan.cargo_bytes, started, hop_times_us })
+        let AgentResult { started, hop_times_us, talk_times_us, .. } = result;
+        Ok(Journey { cargo_bytes: plan.cargo_bytes, started, hop_times_us, talk_times_us })
     }
 
     /// Returns the agent's number, if this is its first outcome.
@@ -210,6 +226,17 @@ impl Checker {
 
     fn note(&self, violation: Violation) {
         lock(&self.verdict).violations.add(violation);
+    }
+}
+
+impl AgentResult<'_> {
+    /// A message that was lost, repeated or overtaken, either way, would change a total.
+    fn has_right_totals(&self) -> bool {
+        let add = |total: &mut i64, finding: &Finding| {
+            *total = total.wrapping_add(finding.qty);
+            Some(*total)
+        };
+        self.findings.iter().scan(0, add).eq(self.totals.iter().copied())
     }
 }
 

@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 
 use super::chain::Break;
 use super::*;
-use crate::workload::{Shape, StateSize, launch_id, sku_key};
+use crate::workload::{SKUS_PER_DEPOT, Shape, StateSize, Variant, launch_id, sku_key};
 
 const DEPOTS: usize = 3;
 const AGENTS: u64 = 70;
@@ -74,7 +74,7 @@ impl Night {
         for (id, result) in self.results.iter().rev() {
             checker.check_result(id, &result.to_string());
         }
-        checker.check_all_ended();
+        checker.check_all_ended(AGENTS);
         for (depot, table) in self.tables.iter().enumerate() {
             let values: Vec<String> = table.values().map(|row| json!(row).to_string()).collect();
             let keys = table.keys().map(String::as_str);
@@ -142,6 +142,24 @@ fn the_cargo_of_another_agent() {
 }
 
 #[test]
+fn an_answer_from_a_partner_that_came_twice() {
+    let mut night = Night::faultless();
+    for (_, result) in &mut night.results {
+        let found = result["findings"].as_array().unwrap().iter().map(|finding| &finding[2]);
+        let add = |total: &mut i64, qty: &Value| {
+            *total += qty.as_i64().unwrap();
+            Some(*total)
+        };
+        result["totals"] = found.scan(0, add).collect();
+    }
+    let talking = Variant { talk: true, ..Variant::default() };
+    night.workload = Arc::new(Arc::into_inner(night.workload).unwrap().vary(talking));
+    assert_eq!(night.violations(), []);
+    night.results[1].1["totals"][4] = night.results[1].1["totals"][3].clone();
+    assert_eq!(night.violations(), [Violation::WrongAnswers { id: launch_id(1) }]);
+}
+
+#[test]
 fn a_write_that_was_lost() {
     let violations = Night::with_fault(|row| row.rev -= 1).violations();
     assert!(violations.iter().any(|violation| {
@@ -191,7 +209,7 @@ fn agents_and_hops_left_behind() {
 fn failures_are_all_counted_but_not_all_kept() {
     let checker = Checker::new(Night::before_any_agent().workload);
     (0..AGENTS).for_each(|agent| checker.check_failure(&launch_id(agent), "KeyError"));
-    checker.check_all_ended();
+    checker.check_all_ended(AGENTS);
     let Verdict { violations, failures } = checker.take_verdict();
     assert_eq!((violations.count, failures.count), (0, AGENTS));
     assert_eq!(failures.examples.len(), EXAMPLES_KEPT);

@@ -16,6 +16,8 @@ pub enum Violation {
     OffRoute { id: String, stop: usize },
     #[error("the cargo of {id} has the wrong digest")]
     WrongCargo { id: String },
+    #[error("the answers that {id} had from its partner do not follow from its findings")]
+    WrongAnswers { id: String },
     #[error("{key} at {depot}: {cause}")]
     BrokenChain { depot: String, key: String, cause: Break },
     #[error("{key} at {depot} should end with qty {} and rev {}, but is {found}", .end.qty, .end.rev)]

@@ -10,6 +10,7 @@ mod zipf;
 use std::ops::RangeInclusive;
 
 use fastrand::Rng;
+use serde::Serialize;
 use twox_hash::XxHash3_64;
 
 pub use cargo::Shape;
@@ -21,7 +22,9 @@ pub const MEAN_STOPS: u64 = 35;
 const STOPS: RangeInclusive<usize> = 20..=50;
 const CORRECTIONS: RangeInclusive<i64> = -50..=50;
 const OPENING_QUANTITIES: RangeInclusive<i64> = 0..=9999;
-const DEPOT_SKEW: f64 = 0.8;
+pub const DEPOT_SKEW: f64 = 0.8;
+/// How many depots have [`Variant::rows`]. Hundreds of such tables would not fit on one machine.
+pub const LARGE_DEPOTS: usize = 4;
 const SKU_SKEW: f64 = 1.0;
 /// Sets the night's rows apart from any others in the table.
 const SKU_PREFIX: &str = "night-";
@@ -31,10 +34,30 @@ pub struct Workload {
     pub agents: u64,
     pub state: StateSize,
     pub shape: Shape,
+    variant: Variant,
     /// The names of the places, busiest first.
     depots: Vec<String>,
     depot_odds: Zipf,
     sku_odds: Zipf,
+}
+
+/// How a night departs from the usual one, in search of a cliff.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Variant {
+    /// The exponent of Zipf's distribution over the depots. At 0 all are equally busy.
+    pub skew: f64,
+    /// The share of all hops that go to the first depot: half at most, as none goes there twice running.
+    pub hub: Option<f64>,
+    /// The SKUs at each of the [`LARGE_DEPOTS`] busiest depots, where visits then spread evenly.
+    pub rows: Option<u32>,
+    /// Whether each agent exchanges a message with a partner on every visit.
+    pub talk: bool,
+}
+
+impl Default for Variant {
+    fn default() -> Variant {
+        Variant { skew: DEPOT_SKEW, hub: None, rows: None, talk: false }
+    }
 }
 
 /// All that one agent will do.
@@ -72,8 +95,22 @@ impl Workload {
     ) -> Option<Workload> {
         let depot_odds = Zipf::new(depots.len(), DEPOT_SKEW);
         let sku_odds = Zipf::new(SKUS_PER_DEPOT as usize, SKU_SKEW);
-        let workload = Workload { seed, agents, state, shape, depots, depot_odds, sku_odds };
+        let variant = Variant::default();
+        let workload =
+            Workload { seed, agents, state, shape, variant, depots, depot_odds, sku_odds };
         (workload.depots.len() >= 2).then_some(workload)
+    }
+
+    pub fn vary(self, variant: Variant) -> Workload {
+        Workload { variant, depot_odds: Zipf::new(self.depots.len(), variant.skew), ..self }
+    }
+
+    pub fn variant(&self) -> Variant {
+        self.variant
+    }
+
+    pub fn skus_at(&self, depot: usize) -> u32 {
+        self.large_table_at(depot).unwrap_or(SKUS_PER_DEPOT)
     }
 
     pub fn depots(&self) -> &[String] {
@@ -117,11 +154,30 @@ impl Workload {
     }
 
     fn stop_after(&self, previous: usize, random: &mut Rng) -> Stop {
+        let depot = self.depot_after(previous, random);
+        let sku = match self.large_table_at(depot) {
+            Some(rows) => random.u32(..rows),
+            None => self.sku_odds.draw(random) as u32,
+        };
+        Stop { depot, sku, correction: random.i64(CORRECTIONS) }
+    }
+
+    fn depot_after(&self, previous: usize, random: &mut Rng) -> usize {
+        // Of two depots, each has half the hops whatever is asked for.
+        let hub = self.variant.hub.filter(|_| self.depots.len() > 2);
+        // Only the hops that leave the other depots can go to the hub, so their odds are higher.
+        if previous != 0 && hub.is_some_and(|share| random.f64() < share / (1.0 - share)) {
+            return 0;
+        }
         let mut depot = previous;
-        while depot == previous {
+        while depot == previous || (depot == 0 && hub.is_some()) {
             depot = self.depot_odds.draw(random);
         }
-        Stop { depot, sku: self.sku_odds.draw(random) as u32, correction: random.i64(CORRECTIONS) }
+        depot
+    }
+
+    fn large_table_at(&self, depot: usize) -> Option<u32> {
+        self.variant.rows.filter(|_| depot < LARGE_DEPOTS)
     }
 }
 
@@ -131,8 +187,7 @@ pub fn sku_key(sku: u32) -> String {
 
 /// The inverse of [`sku_key`]. `None` for a key that is not the night's.
 pub fn sku_of_key(key: &str) -> Option<u32> {
-    let sku = canonical_number(key.strip_prefix(SKU_PREFIX)?)?;
-    u32::try_from(sku).ok().filter(|sku| *sku < SKUS_PER_DEPOT)
+    u32::try_from(canonical_number(key.strip_prefix(SKU_PREFIX)?)?).ok()
 }
 
 pub fn launch_id(agent: u64) -> String {
@@ -165,6 +220,18 @@ mod tests {
         assert_eq!(arguments(1, 7), arguments(1, 7));
         assert_ne!(arguments(1, 7), arguments(1, 8));
         assert_ne!(arguments(1, 7), arguments(2, 7));
+    }
+
+    #[test]
+    fn a_hub_gets_its_share_and_visits_range_over_a_large_table() {
+        let variant = Variant { hub: Some(0.33), rows: Some(1_000_000), ..Variant::default() };
+        let workload = workload(1).vary(variant);
+        let stops: Vec<Stop> = (0..5000).flat_map(|agent| workload.plan(agent).route).collect();
+        let at_hub: Vec<u32> =
+            stops.iter().filter(|stop| stop.depot == 0).map(|stop| stop.sku).collect();
+        assert!((0.32..0.34).contains(&(at_hub.len() as f64 / stops.len() as f64)));
+        assert!(at_hub.iter().filter(|sku| **sku >= 500_000).count() > at_hub.len() * 4 / 10);
+        assert!(stops.iter().all(|stop| stop.sku < workload.skus_at(stop.depot)));
     }
 
     #[test]

@@ -48,6 +48,7 @@ pub async fn usage(call: Call) -> HttpResponse {
     let used = call.gateway.node.usage();
     json(&Usage {
         cpu_seconds: Duration::from_micros(used.cpu_micros).as_secs_f64(),
+        memory_bytes: used.memory_bytes,
         peak_memory_bytes: used.peak_memory_bytes,
         disk_bytes: used.disk_bytes,
         syncs: used.syncs,
