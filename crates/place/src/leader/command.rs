@@ -169,7 +169,7 @@ impl Leader {
         if context.directory.home_of(key) != at {
             return Err(Rejection::Invalid("the launch was sent to the wrong home".to_owned()));
         }
-        if home(state, at, &key.batch)?.progress(key).is_some() {
+        if home(state, at, &key.batch)?.has_record_of(key) {
             return Ok(Reply::Done);
         }
         if context.is_short_of_disk {
@@ -261,9 +261,8 @@ fn home<'a>(state: &'a State, at: PlaceId, batch: &Name) -> Result<&'a Home, Rej
 
 fn progress(state: &State, at: PlaceId, launch: &LaunchKey, from: u64) -> Obeyed {
     let (output, outcome) =
-        home(state, at, &launch.batch)?.progress(launch).ok_or(Rejection::NoSuchLaunch)?;
-    let output = output.get(from as usize..).unwrap_or_default().to_owned();
-    Ok(Reply::Progress { output, outcome: outcome.cloned() })
+        home(state, at, &launch.batch)?.progress(launch, from).ok_or(Rejection::NoSuchLaunch)?;
+    Ok(Reply::Progress { output, outcome })
 }
 
 /// For a command that may wait: its reply as things stand, and whether that is worth sending. Any

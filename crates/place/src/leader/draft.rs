@@ -150,6 +150,11 @@ impl Draft {
         let oldest = self.proposed.pop_front().filter(|(_, length)| *length == record.len());
         let (oldest, _) = oldest.expect("a leader commits only its own records, in order");
         oldest.changes.into_iter().for_each(|change| committed.apply(change, events));
+        for event in events {
+            if let Event::Sealed { home, batch } = event {
+                self.state.share_outcomes_of(committed, *home, batch);
+            }
+        }
         (oldest.held, oldest.counters)
     }
 }

@@ -223,7 +223,7 @@ impl Leader {
             match event {
                 Event::Runnable(id) => self.scheduler.wake(id),
                 Event::Queued { start } => self.dispatcher.notice(start),
-                Event::Outbound { .. } | Event::News => {}
+                Event::Outbound { .. } | Event::News | Event::Sealed { .. } => {}
             }
         }
     }

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use waypoint_machine::{ProgramHash, RefusalReason};
 
 use super::launch::{Effects, Launch};
+use super::outcomes::{Outcomes, outcome_bytes};
 use super::{Alarm, Event, Inbound, Item, State};
 use crate::command::{NewLaunch, Outcome, Rejection, Report, Results};
 use crate::ids::{Era, LaunchKey, Name, PlaceId};
@@ -42,12 +43,7 @@ enum Loss {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 struct Batch {
     running: BTreeMap<Name, Launch>,
-    /// In the order in which they ended.
-    outcomes: imbl::Vector<Arc<Outcome>>,
-    #[serde(deserialize_with = "crate::maps::read")]
-    positions: imbl::OrdMap<Name, u64>,
-    /// Kept up as they are filed, because there may be millions.
-    outcomes_bytes: u64,
+    outcomes: Outcomes,
 }
 
 impl Home {
@@ -90,7 +86,7 @@ impl Home {
     pub fn size_bytes(&self) -> u64 {
         let of_batch = |batch: &Batch| {
             let running = postcard::experimental::serialized_size(&batch.running);
-            batch.outcomes_bytes + running.expect("a launch can be encoded") as u64
+            batch.outcomes.size_bytes() + running.expect("a launch can be encoded") as u64
         };
         self.batches.values().map(of_batch).sum()
     }
@@ -99,14 +95,20 @@ impl Home {
         self.batches.get(batch).map_or(0, |batch| batch.running.len() as u64)
     }
 
-    /// A launch's output so far, and its outcome if it has one.
-    pub fn progress(&self, key: &LaunchKey) -> Option<(&str, Option<&Arc<Outcome>>)> {
+    pub fn has_record_of(&self, key: &LaunchKey) -> bool {
+        let batch = self.batches.get(&key.batch);
+        batch.is_some_and(|it| it.running.contains_key(&key.id) || it.outcomes.contains(&key.id))
+    }
+
+    /// A launch's output from this byte on, and its outcome if it has one.
+    pub fn progress(&self, key: &LaunchKey, from: u64) -> Option<(String, Option<Arc<Outcome>>)> {
+        let rest = |output: &str| output.get(from as usize..).unwrap_or_default().to_owned();
         let batch = self.batches.get(&key.batch)?;
         if let Some(launch) = batch.running.get(&key.id) {
-            return Some((launch.output(), None));
+            return Some((rest(launch.output()), None));
         }
-        let outcome = batch.outcomes.get(*batch.positions.get(&key.id)? as usize)?;
-        Some((&outcome.output, Some(outcome)))
+        let outcome = batch.outcomes.get(&key.id)?;
+        Some((rest(&outcome.output), Some(outcome)))
     }
 
     pub fn results(&self, batch: &str, from: u64) -> Results {
@@ -114,27 +116,17 @@ impl Home {
             return Results { outcomes: Vec::new(), ended: 0, running: 0 };
         };
         let mut bytes = 0;
-        let later = (from as usize..batch.outcomes.len()).map(|position| &batch.outcomes[position]);
-        let page = later.take_while(|outcome| {
+        let page = batch.outcomes.starting_at(from).take_while(|outcome| {
             let fits = bytes < RESULTS_BYTES_MAX;
             bytes += outcome_bytes(outcome);
             fits
         });
         Results {
-            outcomes: page.cloned().collect(),
-            ended: batch.outcomes.len() as u64,
+            outcomes: page.collect(),
+            ended: batch.outcomes.len(),
             running: batch.running.len() as u64,
         }
     }
-}
-
-fn outcome_bytes(outcome: &Outcome) -> usize {
-    let result = outcome.result.as_ref().map_or_else(|report| report.size_bytes(), String::len);
-    size_of::<Outcome>()
-        + outcome.id.len()
-        + result
-        + outcome.output.len()
-        + outcome.failures.iter().map(Report::size_bytes).sum::<usize>()
 }
 
 /// The launches that wait for room, by their first place and then oldest first.
@@ -212,10 +204,7 @@ impl State {
         let batch =
             self.homes.entry(home).or_default().batches.entry(key.batch.clone()).or_default();
         let earlier = batch.running.insert(key.id.clone(), Launch::new(launch.terms.limits));
-        assert!(
-            earlier.is_none() && !batch.positions.contains_key(&key.id),
-            "a launch is made twice"
-        );
+        assert!(earlier.is_none() && !batch.outcomes.contains(&key.id), "a launch is made twice");
         self.queue.admitted += 1;
         self.enqueue(Queued { home, order: self.queue.admitted, launch }, events);
     }
@@ -308,9 +297,18 @@ impl State {
         }
     }
 
+    /// So that a leader does not hold every outcome twice.
+    pub(crate) fn share_outcomes_of(&mut self, committed: &State, home: PlaceId, batch: &Name) {
+        let own = self.homes.get_mut(&home).and_then(|home| home.batches.get_mut(batch));
+        let other = committed.homes.get(&home).and_then(|home| home.batches.get(batch));
+        if let Some((own, other)) = own.zip(other) {
+            own.outcomes.share_blocks_of(&other.outcomes);
+        }
+    }
+
     pub(super) fn disown(&mut self, home: PlaceId) {
         if let Some(home) = self.homes.remove(&home) {
-            self.queue.remove_all(|key| home.progress(key).is_some());
+            self.queue.remove_all(|key| home.has_record_of(key));
         }
     }
 
@@ -343,10 +341,10 @@ impl State {
         act(launch, &mut effects);
         let has_ended = launch.has_ended();
         if has_ended && let Some(launch) = batch.running.remove(&key.id) {
-            batch.positions.insert(key.id.clone(), batch.outcomes.len() as u64);
             let outcome = launch.into_outcome(key.id.clone(), self.id);
-            batch.outcomes_bytes += (key.id.len() + outcome_bytes(&outcome)) as u64;
-            batch.outcomes.push_back(Arc::new(outcome));
+            if batch.outcomes.push(outcome) {
+                events.push(Event::Sealed { home, batch: key.batch.clone() });
+            }
         }
         if has_ended || effects.has_printed {
             events.push(Event::News);

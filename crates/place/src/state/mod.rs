@@ -13,6 +13,7 @@ mod inquest;
 mod launch;
 mod mailbox;
 mod outbox;
+mod outcomes;
 mod residents;
 mod retire;
 mod session;
@@ -82,6 +83,8 @@ pub enum Event {
     Queued { start: PlaceId },
     /// A launch has printed or ended.
     News,
+    /// A block of this batch's outcomes is full.
+    Sealed { home: PlaceId, batch: Name },
 }
 
 /// A place in numbers.

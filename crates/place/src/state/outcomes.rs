@@ -1,0 +1,208 @@
+//! The outcomes of one batch at one home, in the order in which its launches ended.
+//!
+//! They may wait here by the million until the batch is forgotten, and every checkpoint holds them
+//! all. So they are sealed in blocks, and the first checkpoint to meet a block compresses it, for
+//! good and for every copy of the state that shares it. That happens on the checkpoint's thread, and
+//! usually after the owner has read them, so a place's own thread pays for neither direction.
+//!
+//! Whether a block is compressed yet differs between replicas, and nothing can depend on it.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::command::{Outcome, Report};
+use crate::ids::Name;
+
+/// A block is sealed once it has reached this. Larger ones compress hardly any better.
+const BLOCK_BYTES_MIN: usize = 64 << 10;
+/// A larger block is left as it is, since to read it again would hold up the place.
+const COMPRESSED_BLOCK_BYTES_MAX: usize = 1 << 20;
+const COMPRESSION_LEVEL: i32 = 1;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Outcomes {
+    /// Each with the position of its first outcome.
+    sealed: Vec<(u64, Arc<Block>)>,
+    open: Vec<Arc<Outcome>>,
+    open_bytes: u64,
+    #[serde(deserialize_with = "crate::maps::read")]
+    positions: imbl::OrdMap<Name, u64>,
+    bytes: u64,
+}
+
+/// The lock is held only to copy or replace what is in it.
+#[derive(Debug)]
+struct Block(Mutex<Contents>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+enum Contents {
+    Plain(Vec<Arc<Outcome>>),
+    Compressed(Bytes),
+}
+
+impl Outcomes {
+    pub fn len(&self) -> u64 {
+        self.positions.len() as u64
+    }
+
+    /// About what they would come to if none were compressed.
+    pub fn size_bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    pub fn contains(&self, id: &str) -> bool {
+        self.positions.contains_key(id)
+    }
+
+    pub fn get(&self, id: &str) -> Option<Arc<Outcome>> {
+        self.starting_at(*self.positions.get(id)?).next()
+    }
+
+    pub fn starting_at(&self, position: u64) -> impl Iterator<Item = Arc<Outcome>> {
+        let open_start = self.len().saturating_sub(self.open.len() as u64);
+        let passed = match position < open_start {
+            true => self.sealed.partition_point(|(start, _)| *start <= position).saturating_sub(1),
+            false => self.sealed.len(),
+        };
+        let skipped = move |start| position.saturating_sub(start) as usize;
+        let of_block = move |(start, block): &(u64, Arc<Block>)| {
+            block.outcomes().into_iter().skip(skipped(*start))
+        };
+        let open = self.open.iter().skip(skipped(open_start)).cloned();
+        self.sealed[passed..].iter().flat_map(of_block).chain(open)
+    }
+
+    /// Says whether it has sealed a block.
+    pub fn push(&mut self, outcome: Outcome) -> bool {
+        let bytes = outcome_bytes(&outcome) as u64;
+        self.bytes += outcome.id.len() as u64 + bytes;
+        self.open_bytes += bytes;
+        self.positions.insert(outcome.id.clone(), self.len());
+        self.open.push(Arc::new(outcome));
+        let is_full = self.open_bytes >= BLOCK_BYTES_MIN as u64;
+        if is_full {
+            let start = self.len().saturating_sub(self.open.len() as u64);
+            let contents = Contents::Plain(std::mem::take(&mut self.open));
+            self.sealed.push((start, Arc::new(Block(Mutex::new(contents)))));
+            self.open_bytes = 0;
+        }
+        is_full
+    }
+
+    /// Gives up its own copies of the blocks that `earlier` has lately sealed, for that one's.
+    pub fn share_blocks_of(&mut self, earlier: &Outcomes) {
+        for (own, other) in self.sealed.iter_mut().zip(&earlier.sealed).rev() {
+            if Arc::ptr_eq(&own.1, &other.1) || own != other {
+                return;
+            }
+            *own = other.clone();
+        }
+    }
+}
+
+pub fn outcome_bytes(outcome: &Outcome) -> usize {
+    let result = outcome.result.as_ref().map_or_else(|report| report.size_bytes(), String::len);
+    size_of::<Outcome>()
+        + outcome.id.len()
+        + result
+        + outcome.output.len()
+        + outcome.failures.iter().map(Report::size_bytes).sum::<usize>()
+}
+
+impl Block {
+    fn contents(&self) -> Contents {
+        self.0.lock().clone()
+    }
+
+    /// None can be missing, for a block is decompressed once before it is believed.
+    fn outcomes(&self) -> Vec<Arc<Outcome>> {
+        match self.contents() {
+            Contents::Plain(outcomes) => outcomes,
+            Contents::Compressed(bytes) => decompress(&bytes).unwrap_or_default(),
+        }
+    }
+}
+
+fn compress(outcomes: &[Arc<Outcome>]) -> Option<Bytes> {
+    let is_small = |bytes: usize| bytes <= COMPRESSED_BLOCK_BYTES_MAX;
+    let size_bytes = postcard::experimental::serialized_size(outcomes).ok();
+    let room = Vec::with_capacity(size_bytes.filter(|bytes| is_small(*bytes))?);
+    let plain = postcard::to_io(outcomes, room).ok()?;
+    // The copy leaves behind the room that was set aside for the worst case.
+    Some(Bytes::copy_from_slice(&zstd::bulk::compress(&plain, COMPRESSION_LEVEL).ok()?))
+}
+
+fn decompress(bytes: &[u8]) -> Option<Vec<Arc<Outcome>>> {
+    postcard::from_bytes(&zstd::bulk::decompress(bytes, COMPRESSED_BLOCK_BYTES_MAX).ok()?).ok()
+}
+
+impl PartialEq for Block {
+    fn eq(&self, other: &Block) -> bool {
+        self.outcomes() == other.outcomes()
+    }
+}
+
+impl Serialize for Block {
+    fn serialize<S: Serializer>(&self, bytes: S) -> Result<S::Ok, S::Error> {
+        if let Contents::Plain(outcomes) = self.contents()
+            && let Some(compressed) = compress(&outcomes)
+        {
+            *self.0.lock() = Contents::Compressed(compressed);
+        }
+        self.contents().serialize(bytes)
+    }
+}
+
+impl<'de> Deserialize<'de> for Block {
+    fn deserialize<D: Deserializer<'de>>(bytes: D) -> Result<Block, D::Error> {
+        match Contents::deserialize(bytes)? {
+            Contents::Compressed(bytes) if decompress(&bytes).is_none() => {
+                Err(serde::de::Error::custom("a block of outcomes is garbled"))
+            }
+            contents => Ok(Block(Mutex::new(contents))),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn outcome(number: usize) -> Outcome {
+        let length = if number == 150 { COMPRESSED_BLOCK_BYTES_MAX } else { number * 17 % 3000 };
+        let (id, result) = (number.to_string().into(), Ok("7".repeat(length)));
+        Outcome { id, result, output: String::new(), failures: Vec::new(), dead_letters: 0 }
+    }
+
+    fn filled(count: usize) -> Outcomes {
+        let mut outcomes = Outcomes::default();
+        (0..count).for_each(|number| _ = outcomes.push(outcome(number)));
+        outcomes
+    }
+
+    #[test]
+    fn every_outcome_is_found_before_and_after_a_checkpoint() {
+        let (plain, compressed) = (filled(300), filled(300));
+        let checkpoint = postcard::to_stdvec(&compressed).unwrap();
+        assert!(checkpoint.len() < COMPRESSED_BLOCK_BYTES_MAX + 3 * BLOCK_BYTES_MIN);
+        for outcomes in [&plain, &compressed, &postcard::from_bytes(&checkpoint).unwrap()] {
+            assert_eq!(outcomes, &plain);
+            for number in 0..302 {
+                let expected = (number..300).map(outcome).map(Arc::new);
+                assert_eq!(outcomes.get(&number.to_string()), expected.clone().next());
+                assert!(outcomes.starting_at(number as u64).take(70).eq(expected.take(70)));
+            }
+        }
+    }
+
+    #[test]
+    fn a_state_that_is_ahead_shares_the_blocks_of_the_one_behind() {
+        let (behind, mut ahead) = (filled(200), filled(300));
+        ahead.share_blocks_of(&behind);
+        assert!(behind.sealed.iter().all(|(_, block)| Arc::strong_count(block) == 2));
+        assert_eq!(ahead, filled(300));
+    }
+}
