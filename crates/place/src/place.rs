@@ -94,6 +94,12 @@ impl Place {
         &self.committed
     }
 
+    /// The committed state, for a checkpoint. It also frees the rows that writes have replaced.
+    pub fn copy_state(&mut self) -> State {
+        self.committed.tables.catch_up();
+        self.committed.clone()
+    }
+
     pub fn is_leading(&self) -> bool {
         self.leader.is_some()
     }

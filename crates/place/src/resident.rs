@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 use waypoint_machine::{Answer, Budget, ProgramHash};
 
 use crate::ids::{AgentId, LaunchKey, Name, PlaceId, Timestamp};
@@ -41,8 +42,8 @@ impl Default for Limits {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Resident {
     pub terms: Arc<Terms>,
-    /// Outermost first, and never empty.
-    pub boundaries: Vec<Boundary>,
+    /// Outermost first, and never empty. The usual one is held inline.
+    pub boundaries: SmallVec<[Boundary; 1]>,
     /// How many letters this machine has sent to its launch's home.
     pub letters_sent: u64,
     pub form: Form,
@@ -174,6 +175,12 @@ impl Traveller {
             Form::Arguments(_) | Form::Task(_) => Wakeup::Start,
         };
         let Traveller { terms, boundary, letters_sent, form } = self;
-        Resident { terms, boundaries: vec![boundary], letters_sent, form, wait: Wait::Over(wakeup) }
+        Resident {
+            terms,
+            boundaries: [boundary].into(),
+            letters_sent,
+            form,
+            wait: Wait::Over(wakeup),
+        }
     }
 }

@@ -20,12 +20,19 @@ pub const QUICK_SCAN_BYTES_MAX: usize = 128 << 10;
 /// A client's transaction may not go on once its answers have passed this.
 const ANSWERS_BYTES_MAX: usize = 64 << 20;
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Tables {
     #[serde(deserialize_with = "crate::maps::read_nested")]
     tables: OrdMap<Name, Rows>,
-    /// Counts the changes.
+    /// Counts the changes to this copy and those that it came from. Replicas need not agree on it.
+    #[serde(skip)]
     version: u64,
+}
+
+impl PartialEq for Tables {
+    fn eq(&self, other: &Tables) -> bool {
+        self.tables == other.tables
+    }
 }
 
 /// Sets a row, or with `None` deletes it.

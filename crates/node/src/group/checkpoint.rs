@@ -117,7 +117,7 @@ impl Group {
     }
 
     fn set_state_aside(&mut self, ripe_at: Moment) {
-        let (position, state) = (self.applied, Box::new(self.place.state().clone()));
+        let (position, state) = (self.applied, Box::new(self.place.copy_state()));
         self.checkpoints.ripening = Some(Ripening { position, state, ripe_at });
         (self.checkpoints.log_bytes, self.checkpoints.is_wanted) = (0, false);
     }

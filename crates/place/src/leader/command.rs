@@ -203,12 +203,12 @@ impl Leader {
             Some(Recalled::Superseded) => return Err(Rejection::Superseded),
             Some(Recalled::Expired) => return Err(Rejection::SessionExpired),
         }
-        let mut transaction = Transaction::new(&state.tables);
+        let mut transaction = Transaction::new(self.draft.tables());
         let mut answers = perform_once(&mut transaction, &name, operations);
         let mut writes = transaction.into_writes();
         // A failure is remembered too, or a stray copy of the write could succeed later.
         let error = answers.iter().find(|answer| matches!(answer, Answer::Error(..))).cloned();
-        if !state.tables.exists(&name) {
+        if !self.draft.tables().exists(&name) {
             (answers, writes) = (
                 vec![Answer::Error(waypoint_machine::Problem::NoSuchResource, name.to_string())],
                 Vec::new(),

@@ -16,6 +16,7 @@ use crate::place::{Counters, Proposal};
 use crate::record::{Change, Revision};
 use crate::state::{Event, State};
 use crate::stored;
+use crate::tables::Tables;
 
 /// With this many records under way, changes gather in the next one. That is the place's own group
 /// commit: the busier it is, the larger its records.
@@ -23,6 +24,8 @@ const RECORDS_UNDER_WAY_MAX: usize = 4;
 /// No more work is taken on while the open record is over either of these.
 const OPEN_BYTES_MAX: usize = 2 << 20;
 const OPEN_CHANGES_MAX: usize = 4096;
+/// Room for a hop, and for the verdicts that ride along.
+const USUAL_CHANGES: usize = 6;
 /// How long a change that nobody waits for may wait for a record to ride on.
 const RIDE_WAIT: Duration = Duration::from_millis(100);
 
@@ -64,7 +67,8 @@ pub struct Draft {
 }
 
 impl Draft {
-    pub fn new(state: State) -> Draft {
+    pub fn new(mut state: State) -> Draft {
+        state.tables.catch_up();
         Draft {
             state,
             events: Vec::new(),
@@ -76,6 +80,10 @@ impl Draft {
 
     pub fn state(&self) -> &State {
         &self.state
+    }
+
+    pub fn tables(&self) -> &Tables {
+        self.state.tables.current()
     }
 
     pub fn counters(&mut self) -> &mut Counters {
@@ -115,7 +123,14 @@ impl Draft {
             self.open.revisions.insert(self.open.changes.len(), revise);
         }
         self.open.bytes += change.size_bytes();
-        self.state.apply(change.clone(), &mut self.events);
+        match &change {
+            // This is the one state whose tables are read, so it has no backlog.
+            Change::Write(write) => self.state.tables.catch_up().write(write.clone()),
+            change => self.state.apply(change.clone(), &mut self.events),
+        }
+        if self.open.changes.is_empty() {
+            self.open.changes.reserve(USUAL_CHANGES);
+        }
         self.open.changes.push(change);
     }
 

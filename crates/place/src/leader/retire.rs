@@ -20,7 +20,7 @@ impl Leader {
         Occupancy {
             agents: state.residents.agents(),
             servers: state.residents.servers(),
-            rows: state.tables.rows(),
+            rows: self.draft.tables().rows(),
             estate_bytes: state.estate_bytes(),
             launches: launches.into_iter().collect(),
         }

@@ -27,7 +27,7 @@ impl Leader {
         let state = self.draft.state();
         at == state.id
             && !state.lifecycle.is_sealed()
-            && state.tables.exists(name)
+            && self.draft.tables().exists(name)
             && !operations.iter().any(is_write)
     }
 
@@ -38,7 +38,7 @@ impl Leader {
         name: Name,
         operations: Vec<TableOperation>,
     ) -> Option<Obeyed> {
-        let tables = &self.draft.state().tables;
+        let tables = self.draft.tables();
         if let Some(answers) =
             Transaction::new(tables).perform_all(&name, &operations, QUICK_SCAN_BYTES_MAX)
         {
@@ -58,7 +58,7 @@ impl Leader {
     pub(super) fn put_off_long_scan(&mut self, offer: &Message) -> bool {
         let Body::Offer { cargo: Cargo::Letter(letter), .. } = &offer.body else { return false };
         let Letter::TableCall { reply_to, table, operation } = letter else { return false };
-        let tables = &self.draft.state().tables;
+        let tables = self.draft.tables();
         let is_long = matches!(operation, TableOperation::Scan { .. })
             && offer.to == self.draft.state().id
             && Transaction::new(tables)

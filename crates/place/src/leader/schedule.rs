@@ -182,7 +182,7 @@ impl Leader {
             id,
             program: program.expect("a replica has the code that its state names").clone(),
             directory: context.directory.clone(),
-            tables: state.tables.clone(),
+            tables: self.draft.tables().clone(),
             clock: self.clock.now(),
             seed: self.scheduler.next_seed(),
             doom: state.doom_of(&resident),
@@ -242,7 +242,7 @@ impl Leader {
         self.scheduler.running -= 1;
         self.scheduler.exclusive.take_if(|id| *id == stepped.id);
         let would_disturb = self.scheduler.is_exclusive() && !stepped.effects.writes.is_empty();
-        if would_disturb || !stepped.reads.still_hold(&self.draft.state().tables) {
+        if would_disturb || !stepped.reads.still_hold(self.draft.tables()) {
             return self.scheduler.contended.push_back(stepped.id);
         }
         self.draft.counters().long_steps += 1;

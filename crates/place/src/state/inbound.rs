@@ -53,7 +53,7 @@ impl Window {
 
 impl Inbound {
     pub fn known(&self, from: PlaceId, sequence: Sequence) -> Known {
-        let Some(window) = self.windows.get(from) else { return Known::New };
+        let window = self.windows.get(from);
         if sequence < window.floor {
             return Known::Settled;
         }
@@ -65,7 +65,7 @@ impl Inbound {
 
     /// The verdict on the highest number that has one.
     pub fn latest(&self, from: PlaceId) -> Option<(Sequence, Verdict)> {
-        let in_window = self.windows.get(from)?.latest().map(|latest| (latest, Verdict::Accepted));
+        let in_window = self.windows.get(from).latest().map(|latest| (latest, Verdict::Accepted));
         let mut others = self.others.range((from, Sequence(0))..=(from, Sequence(u64::MAX)));
         let other = others.next_back().map(|((_, sequence), verdict)| (*sequence, *verdict));
         in_window.into_iter().chain(other).max_by_key(|(sequence, _)| *sequence)
@@ -73,7 +73,7 @@ impl Inbound {
 
     pub fn decide(&mut self, from: PlaceId, sequence: Sequence, floor: Sequence, verdict: Verdict) {
         assert_eq!(self.known(from, sequence), Known::New, "an offer is decided twice");
-        let window = self.windows.get_or_default(from);
+        let window = self.windows.get_mut(from);
         if floor > window.floor {
             self.others.extract_if((from, window.floor)..(from, floor), |_, _| true).for_each(drop);
             window.raise(floor);

@@ -3,6 +3,7 @@
 //! Applying is deterministic and cannot fail. Besides changing the state it reports [`Event`]s,
 //! which only a leader has a use for.
 
+mod backlog;
 mod by_place;
 mod census;
 mod doom;
@@ -23,6 +24,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use waypoint_machine::ProgramHash;
 
+use backlog::Backlogged;
 use census::Census;
 pub use census::{CensusOrder, Phase, Sightings};
 use doom::Dooms;
@@ -37,7 +39,6 @@ use crate::command::Document;
 use crate::ids::{AgentId, LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId, Timestamp};
 use crate::letter::Letter;
 use crate::record::Change;
-use crate::tables::Tables;
 
 /// The first byte of an encoded state or record.
 pub const FORMAT_VERSION: u8 = 1;
@@ -51,7 +52,7 @@ pub struct State {
     /// The session in which it was last changed.
     pub(crate) capacity_session: SessionId,
     pub(crate) clock: Timestamp,
-    pub(crate) tables: Tables,
+    pub(crate) tables: Backlogged,
     pub(crate) residents: Residents,
     pub(crate) alarms: BTreeSet<(Timestamp, Alarm)>,
     pub(crate) outbox: Outbox,
@@ -126,7 +127,7 @@ impl State {
             capacity,
             capacity_session: SessionId(0),
             clock: Timestamp::default(),
-            tables: Tables::default(),
+            tables: Backlogged::default(),
             residents: Residents::default(),
             alarms: BTreeSet::new(),
             outbox: Outbox::default(),
@@ -139,7 +140,7 @@ impl State {
             sessions: Sessions::default(),
             document: Document::default(),
         };
-        tables.iter().for_each(|name| state.tables.create(name.clone()));
+        tables.iter().for_each(|name| state.tables.catch_up().create(name.clone()));
         state
     }
 
@@ -183,7 +184,7 @@ impl State {
             launches_running: launches().count() as u64,
             launches_waiting: self.queue.len() as u64,
             unsettled: self.outbox.len() as u64,
-            rows: self.tables.rows(),
+            rows: self.tables.to_tables().rows(),
             is_halted: self.is_halted,
         }
     }
@@ -225,7 +226,7 @@ impl State {
             Change::SetCapacity { capacity, session } => {
                 (self.capacity, self.capacity_session) = (capacity, session)
             }
-            Change::CreateTable(name) => self.tables.create(name),
+            Change::CreateTable(name) => self.tables.catch_up().create(name),
             Change::Publish(document) => self.document = document,
             Change::OpenSession => self.sessions.open(),
             Change::Remember { once, answers } => self.sessions.remember(once, answers),
@@ -252,12 +253,13 @@ impl State {
             }
             Letter::Wakeup { .. } => {}
             Letter::TableCall { reply_to, table, operation } => {
-                let mut transaction = crate::tables::Transaction::new(&self.tables);
+                let tables = self.tables.catch_up();
+                let mut transaction = crate::tables::Transaction::new(tables);
                 let answer = match at == self.id {
                     true => transaction.perform(&table, &operation),
                     false => crate::tables::no_such_table(&table),
                 };
-                transaction.into_writes().into_iter().for_each(|write| self.tables.write(write));
+                transaction.into_writes().into_iter().for_each(|write| tables.write(write));
                 self.outbox.answer(reply_to, crate::resident::Wakeup::Answer(answer), events);
             }
             Letter::Estate(estate) => self.inherit(*estate, events),

@@ -41,7 +41,7 @@ impl Item {
 
 impl Outbox {
     pub fn push(&mut self, to: PlaceId, item: Item, events: &mut Vec<Event>) {
-        let next = self.next.get_or_default(to);
+        let next = self.next.get_mut(to);
         let sequence = std::mem::replace(next, Sequence(next.0 + 1));
         if let Item::Letter(letter) = &item {
             *self.letter_bytes.entry(to).or_default() += letter.size_bytes();
@@ -76,12 +76,12 @@ impl Outbox {
 
     pub fn has_issued(&self, to: PlaceId, sequence: Sequence) -> bool {
         // Nearly always it is among the items, which the caller is about to look at anyway.
-        self.get(to, sequence).is_some() || self.next.get(to).is_some_and(|next| sequence < *next)
+        self.get(to, sequence).is_some() || sequence < self.next.get(to)
     }
 
     /// Gives what was unsettled.
     pub fn begin_again(&mut self, to: PlaceId, era: Era) -> Vec<Item> {
-        *self.next.get_or_default(to) = era.first_sequence();
+        *self.next.get_mut(to) = era.first_sequence();
         self.letter_bytes.remove(&to);
         let removed =
             self.items.extract_if((to, Sequence(0))..=(to, Sequence(u64::MAX)), |_, _| true);
@@ -120,7 +120,7 @@ impl Outbox {
     /// Everything below this has been settled.
     pub fn floor(&self, to: PlaceId) -> Sequence {
         let oldest = self.towards(to).next().map(|(sequence, _)| sequence);
-        oldest.or_else(|| self.next.get(to).copied()).unwrap_or_default()
+        oldest.unwrap_or_else(|| self.next.get(to))
     }
 
     pub fn programs(&self) -> impl Iterator<Item = ProgramHash> {

@@ -12,7 +12,8 @@ use crate::resident::{Resident, Wait, Wakeup};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Residents {
-    all: BTreeMap<ResidentId, Resident>,
+    /// Boxed, since the oldest is usually the one to leave, and the tree then moves all the others.
+    all: BTreeMap<ResidentId, Box<Resident>>,
     next_id: ResidentId,
     totals: Totals,
 }
@@ -42,11 +43,11 @@ impl Totals {
 
 impl Residents {
     pub fn get(&self, id: ResidentId) -> Option<&Resident> {
-        self.all.get(&id)
+        self.all.get(&id).map(Box::as_ref)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (ResidentId, &Resident)> {
-        self.all.iter().map(|(id, resident)| (*id, resident))
+        self.all.iter().map(|(id, resident)| (*id, resident.as_ref()))
     }
 
     /// The lowest id that no resident has ever had.
@@ -139,10 +140,10 @@ impl State {
         let residents = &mut self.residents;
         residents.next_id = residents.next_id.max(ResidentId(id.0 + 1));
         residents.totals.count(&resident, u64::saturating_add);
-        residents.all.insert(id, resident);
+        residents.all.insert(id, Box::new(resident));
     }
 
-    pub(super) fn take(&mut self, id: ResidentId) -> Option<Resident> {
+    pub(super) fn take(&mut self, id: ResidentId) -> Option<Box<Resident>> {
         let resident = self.residents.all.remove(&id)?;
         self.residents.totals.count(&resident, u64::saturating_sub);
         if let Wait::Sleep { until } = resident.wait {
@@ -153,7 +154,7 @@ impl State {
 
     pub(super) fn wake(&mut self, id: ResidentId, wakeup: Wakeup, events: &mut Vec<Event>) {
         if let Some(resident) = self.take(id) {
-            self.put(id, Resident { wait: Wait::Over(wakeup), ..resident }, events);
+            self.put(id, Resident { wait: Wait::Over(wakeup), ..*resident }, events);
         }
     }
 
@@ -189,6 +190,6 @@ impl State {
                 _ => return,
             },
         };
-        self.put(id, Resident { wait: Wait::Over(wakeup), ..resident }, events);
+        self.put(id, Resident { wait: Wait::Over(wakeup), ..*resident }, events);
     }
 }

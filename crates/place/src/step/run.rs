@@ -335,7 +335,7 @@ impl Run<'_> {
         self.posted_bytes += task.len();
         self.effects.spawned.push(Resident {
             terms: self.step.resident.terms.clone(),
-            boundaries: vec![Boundary::new(agent, is_server)],
+            boundaries: [Boundary::new(agent, is_server)].into(),
             letters_sent: 0,
             form: Form::Task(task),
             wait: Wait::Over(Wakeup::Start),

@@ -1,0 +1,98 @@
+//! A state's tables, and the writes that have yet to be made to them.
+//!
+//! A write is applied to four states, and only one of them is ever read: the leader's speculative
+//! one. To make a single write is to walk a tree that has left the cache. So the other three let
+//! writes gather, and make them in the order of their keys, each row once. A row is then usually in
+//! the same leaf as the last.
+//!
+//! How far behind a state is differs between replicas, and nothing can depend on it.
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+use crate::tables::{Tables, Write};
+
+/// A few hundred small writes, which take a fraction of a millisecond.
+const BACKLOG_BYTES_MAX: usize = 32 << 10;
+
+#[derive(Clone, Debug, Default)]
+pub struct Backlogged {
+    tables: Tables,
+    /// Oldest first.
+    writes: Vec<Write>,
+    bytes: usize,
+}
+
+impl Backlogged {
+    pub fn write(&mut self, write: Write) {
+        let value_bytes = write.value.as_deref().map_or(0, str::len);
+        self.bytes += size_of::<Write>() + write.key.len() + value_bytes;
+        self.writes.push(write);
+        if self.bytes >= BACKLOG_BYTES_MAX {
+            self.catch_up();
+        }
+    }
+
+    pub fn catch_up(&mut self) -> &mut Tables {
+        if !self.writes.is_empty() {
+            self.make_writes();
+        }
+        &mut self.tables
+    }
+
+    fn make_writes(&mut self) {
+        // The sort is stable, so the newest write to a row comes first, and is the one kept.
+        self.writes.reverse();
+        self.writes.sort_by(|a, b| (&a.key, &a.table).cmp(&(&b.key, &b.table)));
+        self.writes.dedup_by(|a, b| (&a.key, &a.table) == (&b.key, &b.table));
+        std::mem::take(&mut self.writes).into_iter().for_each(|write| self.tables.write(write));
+        self.bytes = 0;
+    }
+
+    /// For a state that is never left behind.
+    pub fn current(&self) -> &Tables {
+        assert!(self.writes.is_empty(), "tables are read that lack some writes");
+        &self.tables
+    }
+
+    pub fn to_tables(&self) -> Tables {
+        std::mem::take(self.clone().catch_up())
+    }
+}
+
+impl PartialEq for Backlogged {
+    fn eq(&self, other: &Backlogged) -> bool {
+        self.to_tables() == other.to_tables()
+    }
+}
+
+impl Serialize for Backlogged {
+    fn serialize<S: Serializer>(&self, bytes: S) -> Result<S::Ok, S::Error> {
+        self.to_tables().serialize(bytes)
+    }
+}
+
+impl<'de> Deserialize<'de> for Backlogged {
+    fn deserialize<D: Deserializer<'de>>(bytes: D) -> Result<Backlogged, D::Error> {
+        Ok(Backlogged { tables: Tables::deserialize(bytes)?, ..Backlogged::default() })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn late_writes_leave_the_same_rows_as_prompt_ones() {
+        let (mut late, mut random) = (Backlogged::default(), fastrand::Rng::with_seed(1));
+        ["0", "1"].into_iter().for_each(|name| late.catch_up().create(name.into()));
+        let mut prompt = late.to_tables();
+        for number in 0..2000 {
+            let [table, key] = [3, 40].map(|count| random.u8(..count).to_string().into());
+            let write =
+                Write { table, key, value: random.bool().then(|| number.to_string().into()) };
+            prompt.write(write.clone());
+            late.write(write);
+            assert_eq!(late.to_tables(), prompt);
+        }
+    }
+}
