@@ -23,8 +23,12 @@ pub struct BudgetOptions {
 }
 
 impl BudgetOptions {
-    pub fn budget(&self) -> Budget {
-        Budget { fuel: self.fuel, memory_bytes: self.max_memory.as_u64() }
+    /// A top level is no agent, so a small budget for agents must not stop a program from being
+    /// built. A large one is passed on, since there is no other way to give a top level more.
+    pub fn top_level_budget(&self) -> Budget {
+        let least = Budget::default();
+        let memory_bytes = self.max_memory.as_u64().max(least.memory_bytes);
+        Budget { fuel: self.fuel.max(least.fuel), memory_bytes }
     }
 
     pub fn limits(&self) -> api::Limits {

@@ -89,6 +89,13 @@ fn the_options_set_the_budget() {
 }
 
 #[test]
+fn a_small_budget_for_agents_does_not_limit_the_top_level() {
+    let source = "N = len([str(i) * 20 for i in range(100_000)])\ndef main(): return N";
+    let arguments = ["run", "job.py", "--fuel", "10000", "--max-memory", "1MiB"];
+    waypoint(source, &arguments).expect(0, "100000\n", "");
+}
+
+#[test]
 fn a_closed_pipe_ends_the_run_quietly() {
     let (reader, writer) = std::io::pipe().unwrap();
     drop(reader);

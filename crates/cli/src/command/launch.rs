@@ -31,7 +31,7 @@ struct Acknowledgement {
 
 impl Launch {
     pub fn run(self, named: &ClusterOption) -> Result<(), Error> {
-        let built = program::build(&self.file, self.budget.budget(), |printed| {
+        let built = program::build(&self.file, self.budget.top_level_budget(), |printed| {
             printed.lines().for_each(output::note);
             Ok(())
         })?;

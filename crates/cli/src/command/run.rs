@@ -71,7 +71,8 @@ impl Printer {
 impl Run {
     pub fn run(self, named: &ClusterOption) -> Result<(), Error> {
         let printer = Printer::default();
-        let built = program::build(&self.file, self.budget.budget(), |text| printer.print(text))?;
+        let built =
+            program::build(&self.file, self.budget.top_level_budget(), |text| printer.print(text))?;
         if !built.has_main {
             let is_complete = self.arguments.is_empty();
             return if is_complete { Ok(()) } else { Err(program::lacks_main(&self.file)) };
