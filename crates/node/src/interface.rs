@@ -41,6 +41,9 @@ pub enum Output {
     /// disk before any later output is carried out. By an older one the node has a group to itself, so
     /// with an empty or an old disk it would ask nobody, and begin a second history.
     StartFrom(Arc<ClusterMap>),
+    /// It has served as a group's only replica, from a disk and a map that had both forgotten that it
+    /// no longer was. It must be stopped, and its disk never used again.
+    Forked,
     /// The node has been removed from the cluster, and is to stop for good.
     Removed,
     Respond {

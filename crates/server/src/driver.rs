@@ -15,6 +15,7 @@ use crate::inbox::{Inbox, Input};
 use crate::log::LogWriter;
 use crate::memory;
 use crate::pool::Pool;
+use crate::process;
 use crate::transport::{Event, Transport};
 
 /// So that a flood of inputs cannot hold back the node's pings and acknowledgements.
@@ -71,11 +72,10 @@ impl Driver {
     /// The one wait for a disk on this thread. It comes only while a group grows from one seat.
     fn start_from(&mut self, map: &ClusterMap) {
         if let Err(error) = self.cluster.record_map(map.clone()) {
-            tracing::error!(
-                "{error}; before this node is started with an empty or an old disk, it must be \
-                 given a cluster.json with version {} of the map or a later one",
-                map.version
-            );
+            process::halt(format_args!(
+                "{error}; it must note in cluster.json that it is no longer a place's only replica, \
+                 or it could not survive the loss of its data. Let it write there, and start it again"
+            ));
         }
     }
 
@@ -131,6 +131,12 @@ impl Driver {
                 Output::Store { number, writes } => self.log.store(number, writes),
                 Output::Map(map) => self.adopt(map),
                 Output::StartFrom(map) => self.start_from(&map),
+                Output::Forked => process::halt(
+                    "it was started as a place's only replica, but the cluster has grown since its \
+                     data and its cluster.json were written. Nothing that it has confirmed since it \
+                     started is in the cluster. Move its data aside, give it another node's \
+                     cluster.json, and start it again",
+                ),
                 Output::Removed => self.removed.notify_one(),
                 Output::Job(job) => self.workers.run(job, Arc::clone(&self.inbox)),
                 Output::Respond { id, response } => {

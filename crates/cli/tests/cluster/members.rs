@@ -165,6 +165,25 @@ fn the_first_node_of_a_cluster_that_grew_can_lose_its_disk() {
 }
 
 #[test]
+fn a_founder_that_has_forgotten_all_growth_stops_before_its_history_reaches_the_others() {
+    let mut cluster = start_touring(1, 3);
+    let (directory, description) = (cluster.directory(), cluster.directory().join("cluster.json"));
+    let first = std::fs::read(&description).unwrap();
+    let _added = [add_node(&cluster, "n1"), add_node(&cluster, "n2")];
+    wait_until("all have recovered", || is_settled(&cluster.status()));
+    let latest = std::fs::read(&description).unwrap();
+    cluster.kill_nodes([0]);
+    std::fs::remove_dir_all(directory.join("n0")).unwrap();
+    std::fs::write(&description, first).unwrap();
+    run(&mut waypoint(&["serve", text(&directory), "n0"]), "").fails(1, "the cluster has grown");
+
+    std::fs::remove_dir_all(directory.join("n0")).unwrap();
+    std::fs::write(&description, latest).unwrap();
+    cluster.start_nodes([0]);
+    finish_touring(&cluster, &["n0", "n1", "n2"]);
+}
+
+#[test]
 fn a_cluster_of_two_outlives_one_of_them() {
     let cluster = start_touring(1, 3);
     drop(add_node(&cluster, "n1"));

@@ -75,6 +75,14 @@ impl ClusterMap {
         is_half_a_pair || self.is_beyond_repair(place, removed)
     }
 
+    /// Whether a group that was the node's alone has since taken in a newcomer. That needs the node's
+    /// answer or its replica, which it gives only once it has the map that seats the newcomer.
+    pub fn has_needed(&self, node: NodeId, place: PlaceId) -> bool {
+        let (replicas, arrival) = (self.replicas(place), self.seating(place).arrival);
+        let has_settled = arrival.is_none() && !replicas.is_empty() && replicas != [node];
+        (has_settled || replicas.len() > 2) && !self.removed().contains(&node)
+    }
+
     /// Gives the node the seat of `from`, or a new one.
     pub(super) fn seat(&mut self, place: PlaceId, arrival: Arrival) {
         let replicas = match place {

@@ -87,7 +87,7 @@ impl Node {
     pub(super) fn handle_introduction(&mut self, packet: Packet) {
         for item in packet.items {
             if let Item::Map(bytes) = item {
-                self.handle_map(&bytes);
+                self.handle_map_from_peer(&bytes);
             }
         }
     }

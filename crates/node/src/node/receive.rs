@@ -145,7 +145,7 @@ impl Node {
             Item::WantModules(hashes) => shared.handle_want_modules(from, hashes),
             Item::Module(bytes) => shared.handle_module(bytes),
             Item::WantMap => shared.peers.send(from, Item::Map(shared.map.encode())),
-            Item::Map(bytes) => self.handle_map(&bytes),
+            Item::Map(bytes) => self.handle_map_from_peer(&bytes),
             Item::WantReplica { group, epoch } => self.handle_want_replica(group, epoch),
             Item::Replica(parcel) => self.handle_replica(from, parcel),
             Item::WantReport => self.handle_want_report(from),

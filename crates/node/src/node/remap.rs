@@ -152,6 +152,25 @@ impl Node {
         }
     }
 
+    /// A group's only replica has nobody to ask, so it serves at once from whatever its disk holds.
+    /// If it then hears that it had shared the group, it has begun a second history, whose entries
+    /// Raft could not tell from the true ones. So it must never take its seat.
+    pub(super) fn handle_map_from_peer(&mut self, bytes: &Bytes) {
+        let (own, me) = (&self.shared.map, self.shared.me);
+        let Some(map) = ClusterMap::decode(bytes).filter(|map| map.version > own.version) else {
+            return;
+        };
+        let has_forked = |place| {
+            own.replicas(place) == [me]
+                && own.seating(place).founded == map.seating(place).founded
+                && map.has_needed(me, place)
+        };
+        if own.groups().any(has_forked) {
+            return self.shared.outputs.push_back(Output::Forked);
+        }
+        self.handle_map(bytes);
+    }
+
     pub(super) fn handle_map(&mut self, bytes: &Bytes) {
         let Some(map) =
             ClusterMap::decode(bytes).filter(|map| map.version > self.shared.map.version)

@@ -108,6 +108,7 @@ impl World {
             }
             Output::Map(map) => self.note_map(node, map)?,
             Output::StartFrom(map) => self.host(node).first_map = Some(map),
+            Output::Forked => return Err(format!("{node} takes itself to have forked")),
             Output::Removed => self.check_is_removed(node)?,
             Output::Job(job) => {
                 let time =
