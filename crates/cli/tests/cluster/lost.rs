@@ -75,6 +75,40 @@ fn two_places_are_lost_together_and_every_launch_is_accounted_for() {
     cluster.wait_until_serving();
 }
 
+/// A batch of one launch whose home is its first place leaves no trace anywhere else.
+#[test]
+fn a_launch_that_is_repeated_after_all_trace_of_it_was_lost_does_not_run_again() {
+    const ERRAND: &str = "
+from waypoint import rebind
+def main(number):
+    return rebind('inventory').add('runs', 1)
+";
+    let cluster = Cluster::start(3, 2);
+    let batches: Vec<String> = (0..8).map(|number| format!("b{number}")).collect();
+    let launch_each = || {
+        let launch = |batch: &String| {
+            cluster.launch(ERRAND, batch, &launches(1, "depot-1"));
+            cluster.run(&["results", batch, "--wait"], "")
+        };
+        batches.iter().map(launch).collect::<Vec<_>>()
+    };
+    let before: Vec<_> = launch_each().into_iter().map(|run| run.succeeds().lines()).collect();
+    cluster.run(&["place", "declare-lost", "depot-1"], "").succeeds();
+    let mut traceless = 0;
+    for (after, before) in launch_each().into_iter().zip(before) {
+        if after.lines() == before {
+            after.fails(1, "recorded at depot-1 are lost");
+            continue;
+        }
+        let [outcome] = &after.succeeds().lines()[..] else { panic!("there is one launch") };
+        assert_eq!(outcome["error"]["type"], "PlaceLost", "{outcome}");
+        assert!(outcome["error"]["message"].as_str().unwrap().contains("may have run"));
+        traceless += 1;
+    }
+    assert!(traceless > 0, "no batch had its home at depot-1");
+    assert_eq!(cluster.stock("depot-0", "runs"), Value::Null);
+}
+
 #[test]
 fn a_place_whose_disks_are_all_wiped_halts_until_it_is_declared_lost() {
     let mut cluster = Cluster::start(7, 2);

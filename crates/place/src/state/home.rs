@@ -19,6 +19,11 @@ use crate::resident::Wakeup;
 /// One reply holds outcomes up to about this size, and always at least one.
 const RESULTS_BYTES_MAX: usize = 1 << 20;
 
+/// A launch leaves its batch's name at its first place, so the only repeat of one that has run which
+/// a stand-in lets in is one whose first place is gone too. `Refused` would say that it never began.
+const MAY_HAVE_RUN: &str = "the launch's home and its first place were both declared lost, so it \
+                            was not run; if it had been launched before, it may have run then";
+
 /// All that other places and clients may want of a place even after it has retired.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Home {
@@ -233,6 +238,9 @@ impl State {
 
     pub(super) fn dispatch(&mut self, to: PlaceId, events: &mut Vec<Event>) {
         match self.queue.pop(to) {
+            Some(queued) if self.census.is_lost(to) && self.census.is_lost(queued.home) => {
+                self.abandon(&queued, ("PlaceLost", MAY_HAVE_RUN), events)
+            }
             Some(queued) if self.census.is_lost(to) => {
                 self.settle_launch(queued, Verdict::Refused(RefusalReason::Retired), events)
             }
