@@ -13,6 +13,8 @@ use crate::route::Route;
 use crate::{Client, Result};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(200);
+/// A roll call asks every node, which a short wait is not worth.
+const LOOKS_PER_ROLL_CALL: u32 = 10;
 
 /// What a removal could not put right.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -38,8 +40,24 @@ impl Client {
 
     /// Returns once a new node has its share of the replicas.
     pub async fn wait_until_joined(&self, node: NodeId) {
+        let mut looks = 0;
         while self.map().await.node(node).is_none_or(|it| it.membership == Membership::Joining) {
             sleep(LOOK_INTERVAL).await;
+            looks += 1;
+            if looks % LOOKS_PER_ROLL_CALL == 0 {
+                self.report_absent_nodes(node).await;
+            }
+        }
+    }
+
+    async fn report_absent_nodes(&self, newcomer: NodeId) {
+        let Ok(status) = self.status().await else { return };
+        let absent = status.nodes.into_iter().filter(|node| node.recovering.is_none());
+        let absent = absent.map(|node| node.name).collect::<Vec<_>>().join(", ");
+        if !absent.is_empty() {
+            self.report_waiting(&format!(
+                "{absent} to be up or removed, so that {newcomer} can take its share of the replicas"
+            ));
         }
     }
 

@@ -71,14 +71,17 @@ impl Drop for Added {
     }
 }
 
-fn add_node(cluster: &Cluster, name: &str) -> Added {
+fn free_port() -> String {
     // Below those that the system gives to outgoing connections, which could take one meanwhile.
     static PORTS_TRIED: AtomicU32 = AtomicU32::new(0);
     let is_free = |port| TcpListener::bind(("127.0.0.1", port)).is_ok();
     let next = || (std::process::id() * 8 + PORTS_TRIED.fetch_add(1, Ordering::Relaxed)) % 500;
     let mut ports = std::iter::repeat_with(next).map(|number| 26_000 + 2 * number as u16);
-    let port = ports.find(|port| is_free(*port) && is_free(port + 1)).unwrap();
-    let run = cluster.run(&["node", "add", "--port", &port.to_string()], "");
+    ports.find(|port| is_free(*port) && is_free(port + 1)).unwrap().to_string()
+}
+
+fn add_node(cluster: &Cluster, name: &str) -> Added {
+    let run = cluster.run(&["node", "add", "--port", &free_port()], "");
     let pid = std::fs::read_to_string(cluster.directory().join(format!("{name}.pid")));
     let added = pid.map(|pid| Added(pid.trim().parse().unwrap()));
     run.succeeds();
@@ -127,6 +130,20 @@ fn a_new_node_takes_its_share_a_new_place_has_the_tables_and_a_live_node_hands_o
     cluster.run(&["node", "remove", "n0"], "").succeeds();
     leaver.finish().fails(1, "has been removed");
     finish_touring(&cluster, &["n1", "n2", "n3"]);
+}
+
+#[test]
+fn adding_a_node_names_the_one_that_it_waits_for() {
+    let mut cluster = start_touring(3, 8);
+    cluster.kill_nodes([2]);
+    let adding = Running::start(&mut cluster.command(&["node", "add", "--port", &free_port()]));
+    wait_until("it has started n3", || adding.stderr().contains("started n3"));
+    let pid = std::fs::read_to_string(cluster.directory().join("n3.pid")).unwrap();
+    let _added = Added(pid.trim().parse().unwrap());
+    wait_until("it names n2", || adding.stderr().contains("waiting for n2 to be up or removed"));
+    cluster.start_nodes([2]);
+    adding.finish().succeeds();
+    finish_touring(&cluster, &["n0", "n1", "n2", "n3"]);
 }
 
 #[test]
