@@ -9,7 +9,7 @@ use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 use waypoint_node::NodeId;
 
-use crate::api::{Capacity, Session, Status, Usage};
+use crate::api::{Capacity, Condition, NodeStatus, Session, Status, Usage};
 use crate::request::{Request, Setback};
 use crate::route::Route;
 use crate::{Client, Result};
@@ -20,7 +20,9 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(4);
 const NODE_TIMEOUT: Duration = Duration::from_millis(2200);
 /// Each time this passes, as many nodes again are tried: 600 within a second.
 const HEDGE_INTERVAL: Duration = Duration::from_millis(100);
-const USAGE_REQUESTS_MAX: usize = 128;
+/// For the nodes that their peers could not reach.
+const CONDITION_TIMEOUT: Duration = Duration::from_millis(250);
+const REQUESTS_MAX: usize = 128;
 
 impl Client {
     /// Answers within 5 s, with `None` for what it cannot reach.
@@ -44,15 +46,29 @@ impl Client {
             }
         };
         let _ = timeout(STATUS_TIMEOUT, searching).await;
+        let _ = timeout(CONDITION_TIMEOUT, self.find_full_disks(&mut best)).await;
         // A stranger at one node's address must not hide what the others can tell.
         refusal.filter(|_| count_up(&best) == 0).map_or(Ok(best), Err)
+    }
+
+    /// A node whose disk is full is silent to its peers, but still answers clients.
+    async fn find_full_disks(&self, status: &mut Status) {
+        let silent = stream::iter(status.nodes.iter_mut().filter(|node| !node.up));
+        silent.for_each_concurrent(REQUESTS_MAX, |node| self.ask_if_full(node)).await;
+    }
+
+    async fn ask_if_full(&self, node: &mut NodeStatus) {
+        let Some(id) = self.nodes.chart().map.find_node(&node.name) else { return };
+        if let Ok(Some(Condition { disk_full: true })) = self.ask(id, "condition").await {
+            (node.up, node.disk_full) = (true, true);
+        }
     }
 
     /// By node, with `None` for one that does not answer.
     pub async fn usage(&self) -> Result<Vec<Option<Usage>>> {
         let asking =
             stream::iter(self.nodes.chart().map.node_ids()).map(|node| self.ask(node, "usage"));
-        asking.buffered(USAGE_REQUESTS_MAX).try_collect().await
+        asking.buffered(REQUESTS_MAX).try_collect().await
     }
 
     /// Returns once every place has shown that it can commit.

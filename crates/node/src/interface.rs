@@ -125,6 +125,8 @@ pub struct Status {
     /// The size of the log entries that it holds in memory.
     pub retained_bytes: u64,
     pub is_congested: bool,
+    /// Then it answers no peer, so only its own clients can learn of this.
+    pub is_disk_full: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -46,7 +46,7 @@ fn describe(mut status: api::Status, rows_max: usize) -> String {
         );
     }
     if status.nodes.len() > rows_max {
-        status.nodes.sort_by_key(|node| (node.up, node.recovering == Some(0)));
+        status.nodes.sort_by_key(|node| (node.up && !node.disk_full, node.recovering == Some(0)));
     }
     let nodes = status.nodes.iter().map(|node| node_row(node, &status.places));
     let nodes = table(["NODE", "STATE", "LEADS", "REPLICAS"], 2, nodes, rows_max);
@@ -80,6 +80,7 @@ fn summary(status: &api::Status) -> String {
 
 fn node_row(node: &NodeStatus, places: &[PlaceStatus]) -> [String; 4] {
     let state = match (node.up, node.recovering) {
+        _ if node.disk_full => "disk full".to_owned(),
         (false, _) => "down".to_owned(),
         (true, Some(replicas @ 1..)) => format!("recovering {replicas}"),
         (true, _) => "up".to_owned(),
@@ -141,7 +142,12 @@ mod tests {
 
     #[test]
     fn a_long_table_keeps_what_is_in_trouble() {
-        let node = |name: &str, up| NodeStatus { name: name.into(), up, recovering: Some(0) };
+        let node = |name: &str, up| NodeStatus {
+            name: name.into(),
+            up,
+            recovering: Some(0),
+            disk_full: false,
+        };
         let place = |name: &str, leader: Option<&str>| PlaceStatus {
             name: name.into(),
             leader: leader.map(str::to_owned),

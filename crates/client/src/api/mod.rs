@@ -21,7 +21,7 @@ pub use outcome::{
 };
 pub use problem::{Code, Problem, Refusal};
 pub use retire::{Retire, Retirement};
-pub use status::{Capacity, NodeStatus, PlaceStatus, Status, Totals, Usage};
+pub use status::{Capacity, Condition, NodeStatus, PlaceStatus, Status, Totals, Usage};
 pub use table::{Answer, Answers, Once, Operation, Row, Session, Transaction};
 pub use token::{Grant, ListedToken, Spread, Tokens, full_batch_name};
 

@@ -17,6 +17,8 @@ pub struct NodeStatus {
     pub up: bool,
     /// How many of its replicas may not vote yet.
     pub recovering: Option<u64>,
+    /// It runs, but takes no part in the cluster until its disk has room.
+    pub disk_full: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -53,6 +55,12 @@ pub struct Totals {
     pub records: Option<u64>,
     pub elections: Option<u64>,
     pub snapshots: Option<u64>,
+}
+
+/// What a node says of itself without asking any other.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Condition {
+    pub disk_full: bool,
 }
 
 /// What one node's process has used since it started.
@@ -99,7 +107,8 @@ impl Status {
                 continue;
             }
             let recovering = view.map(|view| view.recovering);
-            nodes.push(NodeStatus { name: node.name.clone(), up: view.is_some(), recovering });
+            let (up, disk_full) = (view.is_some(), view.is_some_and(|view| view.is_disk_full));
+            nodes.push(NodeStatus { name: node.name.clone(), up, recovering, disk_full });
         }
         let places = (map.places.iter().zip(leaders))
             .filter(|(place, _)| {

@@ -227,6 +227,7 @@ impl Node {
             programs: shared.code.programs().len() as u64,
             retained_bytes: shared.totals.retained_bytes as u64,
             is_congested: shared.is_congested(),
+            is_disk_full: shared.room == Room::Full,
         }
     }
 

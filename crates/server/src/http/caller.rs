@@ -15,8 +15,9 @@ use waypoint_place::{LaunchKey, Name, PlaceId, SessionId};
 use super::gateway::{Call, Gateway};
 
 /// Every route that is not here is the operator's alone, so a new one starts out closed.
-const OWNERS_ROUTES: [&str; 15] = [
+const OWNERS_ROUTES: [&str; 16] = [
     "/v1/health",
+    "/v1/condition",
     "/v1/map",
     "/v1/ready",
     "/v1/programs",

@@ -42,6 +42,7 @@ fn routes(gateway: Arc<Gateway>) -> Router {
     let row = get(tables::get).put(tables::put).delete(tables::delete);
     Router::new()
         .route("/v1/health", get(status::health))
+        .route("/v1/condition", get(status::condition))
         .route("/v1/status", get(status::status))
         .route("/v1/map", get(status::map))
         .route("/v1/ready", get(status::ready))

@@ -6,7 +6,7 @@ use axum::extract::Path;
 use axum::response::Response as HttpResponse;
 use futures_util::future::join_all;
 use tokio::time::timeout;
-use waypoint_client::api::{Capacity, Code, Problem, Status, Usage};
+use waypoint_client::api::{Capacity, Code, Condition, Problem, Status, Usage};
 use waypoint_node::{ClusterMap, NodeId, Request, Response};
 use waypoint_place::{Command, SessionId, Standing};
 
@@ -21,6 +21,12 @@ const PEER_TIMEOUT: Duration = Duration::from_millis(1500);
 /// Says only that this process is not frozen.
 pub async fn health() -> HttpResponse {
     done()
+}
+
+pub async fn condition(Call { gateway, .. }: Call) -> Answered {
+    let view = view_of(&gateway, gateway.me).await;
+    let view = view.ok_or_else(|| Problem::new(Code::Unavailable, "the node gave no status"))?;
+    Ok(json(&Condition { disk_full: view.is_disk_full }))
 }
 
 /// This node's copy, which needs no quorum. Who the owners are is for `/v1/tokens` to tell.
