@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use waypoint_node::{Room, Write, WriteNumber};
 
+use super::files::Files;
 use super::{Directory, Log, LogError};
 use crate::inbox::{Inbox, Input};
 use crate::memory;
@@ -30,9 +31,9 @@ const MEASURE_INTERVAL: Duration = Duration::from_millis(200);
 /// After this long without a write, the log shrinks to what is live.
 const IDLE_AFTER: Duration = Duration::from_secs(8);
 
-struct Batch {
-    number: WriteNumber,
-    writes: Vec<Write>,
+pub(super) struct Batch {
+    pub number: WriteNumber,
+    pub writes: Vec<Write>,
 }
 
 /// The way to the thread that writes. Its queue is bounded by the node, which takes on no new work
@@ -45,10 +46,7 @@ pub struct LogWriter {
 impl LogWriter {
     pub fn start(log: Log<Directory>, inbox: Arc<Inbox>, meters: Arc<Meters>) -> io::Result<Self> {
         let (batches, queue) = mpsc::channel();
-        let now = Instant::now();
-        let (room, measured_at, busy_at) = (Room::Plenty, now, now);
-        let writer = Writer { log, queue, inbox, meters, room, measured_at, busy_at };
-        let run = move || writer.run().unwrap_or_else(|error| fail(&error));
+        let run = move || write_or_halt(log, queue, inbox, meters);
         Ok(LogWriter { batches, thread: process::spawn_vital("log", run)? })
     }
 
@@ -65,8 +63,21 @@ impl LogWriter {
     }
 }
 
-struct Writer {
-    log: Log<Directory>,
+/// Returns when the queue is closed.
+pub(super) fn write_or_halt(
+    log: Log<impl Files>,
+    queue: Receiver<Batch>,
+    inbox: Arc<Inbox>,
+    meters: Arc<Meters>,
+) {
+    let now = Instant::now();
+    let (room, measured_at, busy_at) = (Room::Plenty, now, now);
+    let writer = Writer { log, queue, inbox, meters, room, measured_at, busy_at };
+    writer.run().unwrap_or_else(|error| fail(&error));
+}
+
+struct Writer<F> {
+    log: Log<F>,
     queue: Receiver<Batch>,
     inbox: Arc<Inbox>,
     meters: Arc<Meters>,
@@ -76,7 +87,7 @@ struct Writer {
     busy_at: Instant,
 }
 
-impl Writer {
+impl<F: Files> Writer<F> {
     fn run(mut self) -> Result<(), LogError> {
         self.measure_room()?;
         loop {

@@ -22,6 +22,8 @@ pub struct Contents {
     pub capacity_bytes: Option<usize>,
     /// After so many more changes, every one fails, as if the process had died.
     pub changes_left: Option<usize>,
+    /// The next sync fails in this way, and later ones succeed.
+    pub sync_failure: Option<ErrorKind>,
     synced_files: Vec<Vec<u8>>,
     synced_names: BTreeMap<String, usize>,
     unsynced: Vec<(usize, usize, Vec<u8>)>,
@@ -131,6 +133,9 @@ impl Files for Disk {
 
     fn sync(&mut self, name: &str) -> io::Result<()> {
         let disk = &mut *self.change()?;
+        if let Some(kind) = disk.sync_failure.take() {
+            return Err(kind.into());
+        }
         let file = disk.names[name];
         for (_, offset, bytes) in disk.unsynced.extract_if(.., |(written, ..)| *written == file) {
             put(&mut disk.synced_files[file], offset, &bytes);

@@ -2,6 +2,7 @@
 //! were altered, say so.
 
 mod disk;
+mod failed_sync;
 mod model;
 
 use std::ops::Range;

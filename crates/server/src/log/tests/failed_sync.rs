@@ -1,0 +1,48 @@
+//! A failed sync must end the process, though a second attempt would seem to succeed. So the writer
+//! is run in a process of its own: this test again, told by a variable how the sync is to fail.
+
+use std::io::ErrorKind;
+use std::process::Command;
+use std::sync::{Arc, mpsc};
+use std::{env, thread};
+
+use waypoint_node::WriteNumber;
+
+use super::disk::Disk;
+use super::model::Model;
+use super::open;
+use crate::log::writer::{Batch, write_or_halt};
+use crate::process;
+
+const FAILURE: &str = "WAYPOINT_TEST_SYNC_FAILURE";
+
+#[test]
+fn a_failed_sync_stops_the_node_even_if_it_blames_a_full_disk() {
+    if let Ok(failure) = env::var(FAILURE) {
+        return write_one_batch(match failure.as_str() {
+            "full" => Some(ErrorKind::StorageFull),
+            "broken" => Some(ErrorKind::Other),
+            _ => None,
+        });
+    }
+    for (failure, status) in [("none", 0), ("broken", 1), ("full", 1)] {
+        let mut child = Command::new(env::current_exe().unwrap());
+        child.args(["--exact", "--nocapture", thread::current().name().unwrap()]);
+        let output = child.env(FAILURE, failure).output().unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert_eq!(output.status.code(), Some(status), "{failure}: {said}");
+        assert_eq!(said.contains("a sync failed"), status == 1, "{failure}: {said}");
+    }
+}
+
+fn write_one_batch(failure: Option<ErrorKind>) {
+    process::start_logging();
+    let (disk, mut model) = (Disk::default(), Model::new(0));
+    let (mut log, _) = open(disk.clone(), &mut model).unwrap();
+    log.write_and_sync(&model.next_batch()).unwrap();
+    disk.contents().sync_failure = failure;
+    let (batches, queue) = mpsc::channel();
+    batches.send(Batch { number: WriteNumber(1), writes: model.next_batch() }).unwrap();
+    drop(batches);
+    write_or_halt(log, queue, Arc::default(), Arc::default());
+}
