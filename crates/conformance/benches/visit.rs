@@ -1,0 +1,119 @@
+//! What the steps of `examples/reconcile.py` cost the machine alone, on one core:
+//! `cargo bench --bench visit`, or for one case `cargo bench --bench visit -- records 4096`.
+//!
+//! Many agents take turns, so that each finds its image out of the caches, as at a real node.
+
+use std::error::Error;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use waypoint_compiler::{Sources, build};
+use waypoint_machine::{Answer, Budget, Machine, Program, Request, Stop, TableOperation};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const AGENT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/reconcile.py");
+const SIZES: [usize; 3] = [4 << 10, 128 << 10, 4 << 20];
+const CARGO_BYTES_IN_ALL: usize = 64 << 20;
+const STOPS: usize = 35;
+
+type Result<T> = std::result::Result<T, Box<dyn Error>>;
+
+#[derive(Default)]
+struct Figures {
+    first: Duration,
+    last: Duration,
+    /// Of all the steps between those.
+    visits: Vec<Duration>,
+    image_bytes: usize,
+}
+
+fn main() -> Result<()> {
+    let built = build(&Sources::at(AGENT), Budget::default())?;
+    let program = Arc::new(Program::link(&built.modules)?);
+    let wanted: Vec<String> = std::env::args().skip(1).filter(|it| !it.starts_with('-')).collect();
+    println!("| cargo | first step, µs | visit: mean | median | p99.9 | last step | image bytes |");
+    println!("|---|--:|--:|--:|--:|--:|--:|");
+    for size in SIZES {
+        for shape in ["blob", "records"] {
+            if wanted.iter().all(|word| word == shape || *word == size.to_string()) {
+                let agents = CARGO_BYTES_IN_ALL / size;
+                let row = measure(&program, shape, size, agents)?.row(agents);
+                println!("| {shape} {size} | {row} |");
+            }
+        }
+    }
+    Ok(())
+}
+
+fn measure(program: &Arc<Program>, shape: &str, size: usize, agents: usize) -> Result<Figures> {
+    let mut figures = Figures::default();
+    let mut images = Vec::new();
+    for seed in 0..agents {
+        let arguments = format!("[{}, \"{shape}\", {size}, {seed}]", route(seed));
+        let start = Instant::now();
+        let machine = Machine::launch(program.clone(), &arguments, &[0; 8], Budget::default());
+        images.extend(step(machine.map_err(|failure| format!("{failure:?}"))?)?);
+        figures.first += start.elapsed();
+    }
+    while !images.is_empty() {
+        for image in std::mem::take(&mut images) {
+            figures.image_bytes += image.len();
+            let start = Instant::now();
+            let mut machine = Machine::restore(program.clone(), image, Budget::default())?;
+            machine.resume(Answer::Arrived);
+            let next = step(machine)?;
+            match next {
+                Some(_) => figures.visits.push(start.elapsed()),
+                None => figures.last += start.elapsed(),
+            }
+            images.extend(next);
+        }
+    }
+    Ok(figures)
+}
+
+fn route(seed: usize) -> String {
+    let mut random = fastrand::Rng::with_seed(seed as u64);
+    let mut stop = || {
+        let (depot, sku) = (random.u32(..600), random.u32(..1000));
+        format!("[\"depot-{depot:03}\",\"sku-{sku:03}\",{}]", random.i32(-9..=9))
+    };
+    format!("[{}]", (0..STOPS).map(|_| stop()).collect::<Vec<_>>().join(","))
+}
+
+/// The image with which the agent leaves, unless it has ended.
+fn step(mut machine: Machine) -> Result<Option<Bytes>> {
+    loop {
+        let answer = match machine.run() {
+            Stop::Request(Request::Go { .. }) => return Ok(Some(machine.save()?)),
+            Stop::Ended(_) => return Ok(None),
+            Stop::Request(Request::Here) => Answer::Text("depot-123".to_owned()),
+            Stop::Request(Request::Now) => Answer::Number(1.8e9),
+            Stop::Request(Request::Table { operation: TableOperation::Get { .. }, .. }) => {
+                Answer::Json(r#"{"qty":1234,"rev":56}"#.to_owned())
+            }
+            Stop::Request(Request::Table { .. }) => Answer::Done,
+            other => return Err(format!("the agent stopped with {other:?}").into()),
+        };
+        machine.resume(answer);
+    }
+}
+
+impl Figures {
+    fn row(mut self, agents: usize) -> String {
+        self.visits.sort_unstable();
+        let count = self.visits.len();
+        let times = [
+            self.first / agents as u32,
+            self.visits.iter().sum::<Duration>() / count as u32,
+            self.visits[count / 2],
+            self.visits[count * 999 / 1000],
+            self.last / agents as u32,
+        ];
+        let times = times.map(|time| format!("{:.1}", time.as_secs_f64() * 1e6)).join(" | ");
+        format!("{times} | {}", self.image_bytes / (agents * STOPS))
+    }
+}
