@@ -1,6 +1,8 @@
 //! A linked program: the code and frozen values of all its modules, ready to run and shared by all
 //! its agents.
 
+use std::sync::atomic::{AtomicU64, Ordering};
+
 use foldhash::HashMap;
 
 use crate::bytecode::{Code, Constant, Op, Unit, verify};
@@ -27,6 +29,18 @@ pub struct Program {
     /// Long string constants are shared, so that equal names usually have equal bits.
     interned: HashMap<String, Value>,
     pub(crate) provenance: Provenance,
+    pub(crate) serial: Serial,
+}
+
+/// Tells one program in this process from every other, for the sake of caches.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct Serial(u64);
+
+impl Default for Serial {
+    fn default() -> Serial {
+        static NEXT: AtomicU64 = AtomicU64::new(0);
+        Serial(NEXT.fetch_add(1, Ordering::Relaxed))
+    }
 }
 
 pub struct LinkedModule {

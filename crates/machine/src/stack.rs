@@ -11,7 +11,7 @@ pub const FRAMES_MAX: usize = 10_000 + 50;
 /// Setting up so many slots of a frame costs one unit of fuel.
 pub const SLOTS_PER_FUEL: usize = 8;
 /// Room for a few calls, so that a shallow stack does not grow at each.
-const SPARE_SLOTS_MIN: usize = 32;
+pub const SPARE_SLOTS_MIN: usize = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Frame {
@@ -51,6 +51,13 @@ pub struct Stack {
 }
 
 impl Stack {
+    /// These values, with the vector's spare capacity for room.
+    pub fn with_room(mut values: Vec<Value>) -> Stack {
+        let len = values.len();
+        values.resize(values.capacity(), Value::UNBOUND);
+        Stack { room: values, len }
+    }
+
     /// All the room, and how much of it is in use.
     #[inline]
     pub fn parts(&mut self) -> (&mut [Value], &mut usize) {
@@ -109,12 +116,6 @@ impl Stack {
     #[cold]
     fn grow(&mut self) {
         self.room.resize(self.len + self.len / 2 + SPARE_SLOTS_MIN, Value::UNBOUND);
-    }
-}
-
-impl From<Vec<Value>> for Stack {
-    fn from(values: Vec<Value>) -> Stack {
-        Stack { len: values.len(), room: values }
     }
 }
 

@@ -3,23 +3,35 @@
 //! Most operations on an instance ask its class for a name that is not there, such as `__setattr__`,
 //! and a miss walks the whole chain of bases. The cache makes that one comparison. It costs no fuel
 //! and is in no image, so a program cannot tell whether it is warm.
+//!
+//! A step is often too short to warm it. But what is known of frozen classes is true for every agent
+//! of the program, so a heap leaves its cache to the next one on its thread.
 
 use std::cell::{Cell, OnceCell};
 
-use super::{Heap, INHERITANCE_DEPTH_MAX, Id};
+use super::{Heap, INHERITANCE_DEPTH_MAX, Id, Region};
 use crate::error::{Result, fault};
-use crate::program::ModuleId;
+use crate::program::{ModuleId, Program, Serial};
 use crate::types::Type;
 use crate::value::Value;
 
 /// The cache has two to this power entries, which take 6 KiB once an agent uses a class.
 const ENTRY_BITS: u32 = 7;
 
-#[derive(Default)]
+type Entries = Box<[Cell<Entry>; 1 << ENTRY_BITS]>;
+
 pub(super) struct ClassCache {
-    entries: OnceCell<Box<[Cell<Entry>; 1 << ENTRY_BITS]>>,
+    entries: OnceCell<Entries>,
     /// Entries of earlier epochs are void.
     epoch: u32,
+    program: Serial,
+    /// Whether an entry of this epoch names something that is not frozen.
+    is_private: Cell<bool>,
+}
+
+thread_local! {
+    /// The entries of the last heap to have any, their epoch and their program.
+    static BEQUEST: Cell<Option<(Entries, u32, Serial)>> = const { Cell::new(None) };
 }
 
 #[derive(Clone, Copy)]
@@ -39,10 +51,41 @@ pub enum Access {
     Write,
 }
 
+impl Drop for ClassCache {
+    fn drop(&mut self) {
+        self.forget();
+        if let Some(entries) = self.entries.take() {
+            _ = BEQUEST.try_with(|bequest| bequest.set(Some((entries, self.epoch, self.program))));
+        }
+    }
+}
+
 impl ClassCache {
+    pub(super) fn for_program(program: &Program) -> ClassCache {
+        let mut cache = ClassCache {
+            entries: OnceCell::new(),
+            epoch: 0,
+            program: program.serial,
+            is_private: Cell::new(false),
+        };
+        if let Ok(Some((entries, epoch, earlier))) = BEQUEST.try_with(Cell::take) {
+            (cache.entries, cache.epoch) = (entries.into(), epoch);
+            if earlier != program.serial {
+                cache.begin_epoch();
+            }
+        }
+        cache
+    }
+
     /// Call this when any class changes, and when an address may come to mean another object.
     #[inline]
     pub(super) fn forget(&mut self) {
+        if self.is_private.take() {
+            self.begin_epoch();
+        }
+    }
+
+    fn begin_epoch(&mut self) {
         self.epoch = self.epoch.wrapping_add(1);
         if self.epoch == 0 {
             self.entries.take();
@@ -65,6 +108,11 @@ impl ClassCache {
     /// The entry that it displaces moves next door. With one place each, two names of a hot loop
     /// would often take turns to evict one another.
     fn put(&self, class: Id, entry: Entry) {
+        // All that a frozen class inherits is frozen too.
+        let is_frozen = |id: Id| id.region() == Region::Frozen;
+        if !is_frozen(class) || !entry.name.as_object().is_none_or(is_frozen) {
+            self.is_private.set(true);
+        }
         // Copies of a true entry are true wherever they lie, so it serves to fill a new cache.
         let fill = || Box::new(std::array::from_fn(|_| Cell::new(entry)));
         let (entries, first) = (self.entries.get_or_init(fill), position(class, entry.name));

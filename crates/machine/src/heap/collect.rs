@@ -136,7 +136,7 @@ impl Heap {
         roots.iter().copied().flatten().for_each(|root| marks.reach(*root));
         while let Some(id) = marks.pending.pop() {
             let size_bytes = match self.stored(id)? {
-                Stored::Leaf { size_bytes, .. } => size_bytes,
+                Stored::Leaf(leaf) => leaf.size_bytes,
                 Stored::Object(object) => {
                     marks.scan(&object);
                     object.size_bytes()

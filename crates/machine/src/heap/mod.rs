@@ -34,6 +34,9 @@ use crate::value::Value;
 /// Copying, scanning or hashing this many bytes costs one unit of fuel, as one instruction does.
 pub const BYTES_PER_FUEL: usize = 32;
 
+/// Enough for a short step.
+const YOUNG_OBJECTS_AT_FIRST: usize = 16;
+
 /// The address of an object: its region in the top two bits, and its index there in the rest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Id(u32);
@@ -114,12 +117,13 @@ pub struct Heap {
 impl Heap {
     pub fn new(program: Arc<Program>, limit_bytes: usize) -> Heap {
         let threshold_bytes = collect::threshold_bytes(0, 0, limit_bytes);
+        let class_cache = attributes::ClassCache::for_program(&program);
         Heap {
             program,
-            young: Vec::new(),
+            young: Vec::with_capacity(YOUNG_OBJECTS_AT_FIRST),
             free: Vec::new(),
             restored: Restored::default(),
-            class_cache: Default::default(),
+            class_cache,
             marked_to_move: Default::default(),
             used_bytes: 0,
             threshold_bytes,

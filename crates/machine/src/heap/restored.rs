@@ -7,20 +7,22 @@
 use std::borrow::Cow;
 use std::cell::{Cell, OnceCell};
 
+use smallvec::SmallVec;
+
 use super::{Heap, Id, Object, Region};
 use crate::error::{Result, fault};
-use crate::image::{Arena, Context, History, Locals};
+use crate::image::{Arena, Context, History, Leaf, Locals};
 use crate::program::Program;
 use crate::value::Value;
 
 /// Slots are allocated this many at a time, so untouched objects cost nothing one by one.
-const PAGE_OBJECTS: usize = u32::BITS as usize;
+const PAGE_OBJECTS: usize = u16::BITS as usize;
 
 #[derive(Default)]
 pub struct Restored {
     arena: Arena,
-    pages: Vec<OnceCell<Box<Page>>>,
-    dirty: Vec<Id>,
+    pages: SmallVec<[OnceCell<Box<Page>>; 4]>,
+    dirty: SmallVec<[Id; 8]>,
     /// What the clean objects count for, less those that the collector has found dead.
     clean_bytes: usize,
     /// What is left of the size that the image declared. Decoding can never allocate more.
@@ -33,16 +35,12 @@ pub struct Restored {
 struct Page {
     slots: [OnceCell<Object>; PAGE_OBJECTS],
     /// A bit for each slot.
-    dirty: u32,
+    dirty: u16,
 }
 
 /// An object for someone who is passing by, and should not make the heap keep it decoded.
 pub enum Stored<'a> {
-    /// It refers to nothing.
-    Leaf {
-        encoding: &'a [u8],
-        size_bytes: usize,
-    },
+    Leaf(Leaf),
     Object(Cow<'a, Object>),
 }
 
@@ -146,7 +144,7 @@ impl Heap {
         self.class_cache.forget();
         self.restored = Restored {
             pages: (0..arena.count().div_ceil(PAGE_OBJECTS)).map(|_| OnceCell::new()).collect(),
-            dirty: Vec::new(),
+            dirty: SmallVec::new(),
             clean_bytes: size_bytes,
             undecoded_bytes: Cell::new(size_bytes),
             history: Some(history),
@@ -175,8 +173,8 @@ impl Heap {
             return Ok(Stored::Object(Cow::Borrowed(self.get_or_tombstone(id)?)));
         }
         let arena = &self.restored.arena;
-        if let Some((encoding, size_bytes)) = arena.leaf(id.index())? {
-            return Ok(Stored::Leaf { encoding, size_bytes });
+        if let Some(leaf) = arena.leaf(id.index())? {
+            return Ok(Stored::Leaf(leaf));
         }
         let mut room_bytes = self.restored.undecoded_bytes.get();
         let object = arena.decode(id.index(), self.restored_context(), &mut room_bytes)?;

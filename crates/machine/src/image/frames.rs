@@ -14,6 +14,9 @@ use crate::stack::{FRAMES_MAX, Frame, Role};
 const ROLES: [Role; 5] =
     [Role::Call, Role::Answer, Role::Initializer, Role::Generator, Role::Boundary];
 
+/// Room for the first few calls after a restore.
+const SPARE_FRAMES: usize = 4;
+
 /// `stack_start` is the index of the first stack slot that goes with them.
 pub fn write(encoder: &mut Encoder, frames: &[Frame], stack_start: u32) {
     encoder.output.count(frames.len());
@@ -33,7 +36,7 @@ pub fn read(decoder: &mut Decoder) -> Result<Vec<Frame>> {
     if count > FRAMES_MAX {
         return Err(fault("there are too many frames"));
     }
-    let mut frames = Vec::with_capacity(count);
+    let mut frames = Vec::with_capacity(count + SPARE_FRAMES);
     let mut base = 0u32;
     for _ in 0..count {
         let (routine, pc) = (decoder.routine()?, decoder.input.index()?);

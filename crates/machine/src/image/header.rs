@@ -10,7 +10,7 @@ use crate::module::ProgramHash;
 use crate::program::Program;
 
 /// It changes with the encoding, and with how objects are counted against the memory budget.
-const VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 const VERSION_AT: usize = 3;
 const CHECKSUM_AT: usize = 4;
@@ -73,6 +73,15 @@ pub fn open(magic: Magic, program: &Program, bytes: &Bytes) -> Result<Arena, Ima
     Ok(Arena::open(bytes.slice(HEADER_BYTES..))?)
 }
 
+/// Of all that follows it, except for objects that have checksums of their own.
 fn checksum(bytes: &[u8]) -> [u8; 8] {
-    XxHash3_64::oneshot(&bytes[PROGRAM_AT..]).to_le_bytes()
+    let (header, arena) = bytes.split_at(HEADER_BYTES);
+    let checksum = match Arena::parted_bytes(arena) {
+        0 => XxHash3_64::oneshot(&bytes[PROGRAM_AT..]),
+        parted_bytes => {
+            let seed = XxHash3_64::oneshot(&header[PROGRAM_AT..]);
+            XxHash3_64::oneshot_with_seed(seed, &arena[parted_bytes..])
+        }
+    };
+    checksum.to_le_bytes()
 }

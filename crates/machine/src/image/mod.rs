@@ -4,7 +4,7 @@
 //! A *parcel* is the same with one value for its root. Restoring reads only the roots; the objects
 //! become the heap's restored region, and are decoded and checked one by one as they are touched.
 //! Saving again copies those that have not changed as they are. So a hop that touches a few of many
-//! records costs about one copy and two checksums of the image.
+//! records costs about one copy of the image.
 //!
 //! - `codec` is the encoding of values and objects, which modules use too.
 //! - `save` and `restore` handle whole machines, and `capture` parts of them.
@@ -19,7 +19,7 @@ mod save;
 #[cfg(test)]
 mod tests;
 
-pub use codec::{Arena, Context, Encoder, Externals, Locals, Names};
+pub use codec::{Arena, Context, Encoder, Externals, Leaf, Locals, Names};
 pub use save::History;
 
 use crate::error::{Cause, Interrupt};

@@ -13,6 +13,7 @@ use crate::heap::Id;
 use crate::machine::{Budget, Machine};
 use crate::module::ProgramHash;
 use crate::program::Program;
+use crate::stack::{SPARE_SLOTS_MIN, Stack};
 
 impl Machine {
     pub fn program(&self) -> &Arc<Program> {
@@ -37,7 +38,7 @@ impl Machine {
         let mut roots = arena.roots(machine.heap.restored_context(), room_bytes);
         machine.is_waiting = roots.input.flag()?;
         machine.frames = frames::read(&mut roots)?;
-        machine.stack = roots.sequence()?.into();
+        machine.stack = Stack::with_room(roots.sequence_with_room(SPARE_SLOTS_MIN)?);
         machine.unfrozen_globals = roots.sequence()?;
         let marks = read_marks(&mut roots)?;
         let history = History { traced_bytes: roots.input.size()?, credit: roots.input.size()? };

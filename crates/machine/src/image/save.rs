@@ -12,7 +12,7 @@ use bytes::Bytes;
 use super::header::{self, Magic};
 use super::{Encoder, ImageError, frames};
 use crate::error::{Cause, Result};
-use crate::heap::VALUE_BYTES;
+use crate::heap::{Heap, VALUE_BYTES};
 use crate::machine::Machine;
 use crate::stack::Frame;
 use crate::value::Value;
@@ -46,7 +46,9 @@ pub(super) struct Continuation<'a> {
 impl Machine {
     /// The machine as bytes. It may only be between instructions, and its output is not included.
     pub fn save(&self) -> std::result::Result<Bytes, ImageError> {
-        let Some(history) = self.history_if_incremental() else { return self.save_exact() };
+        let Some(history) = self.history_if_incremental() else {
+            return self.save_traced(Encoder::compacting);
+        };
         let encoded_bytes = self.heap.restored().arena().encoded_bytes();
         let room_bytes = encoded_bytes + encoded_bytes / 16 + ARENA_BYTES_GUESS_MIN;
         let header = header::begin(Magic::Image, self.program(), room_bytes);
@@ -60,13 +62,20 @@ impl Machine {
 
     /// The smallest image: one with no garbage. It costs a trace of every live object.
     pub fn save_exact(&self) -> std::result::Result<Bytes, ImageError> {
+        self.save_traced(Encoder::exact)
+    }
+
+    fn save_traced<'a>(
+        &'a self,
+        encoder: fn(&'a Heap, Vec<u8>) -> Encoder<'a>,
+    ) -> std::result::Result<Bytes, ImageError> {
         let restored = self.heap.restored();
         let changed_bytes = self.heap.used_bytes().saturating_sub(restored.clean_bytes());
         let guess_bytes = restored.arena().encoded_bytes()
             + changed_bytes / SIZE_PER_ENCODED_BYTE
             + ARENA_BYTES_GUESS_MIN;
         let header = header::begin(Magic::Image, self.program(), guess_bytes);
-        let mut encoder = Encoder::exact(&self.heap, header);
+        let mut encoder = encoder(&self.heap, header);
         self.write_image(&mut encoder, &self.whole(), None)?;
         Ok(header::seal(encoder.finish().0))
     }

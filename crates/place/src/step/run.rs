@@ -63,15 +63,17 @@ pub(super) fn run(step: &AgentStep, allowance: u64) -> Result<(Effects, Reads), 
     let fuel = allowance.min(step.resident.terms.limits.fuel);
     let mut effects = step.no_effects();
     let machine = start(step, &mut effects.resident, step.budget(fuel))?;
+    let is_trial = allowance < u64::MAX;
     let mut run = Run {
         step,
         machine,
         fuel,
-        is_trial: allowance < u64::MAX,
+        is_trial,
         first_depth: effects.resident.boundaries.len(),
         effects,
         transaction: Transaction::new(&step.tables),
-        reads: Reads { version: step.tables.version(), calls: Some(Vec::new()) },
+        // Nothing comes between a trial and its commit, so its reads need not be kept.
+        reads: Reads { version: step.tables.version(), calls: (!is_trial).then(Vec::new) },
         read_bytes: 0,
         posted_bytes: 0,
         random: None,
@@ -383,10 +385,11 @@ impl Run<'_> {
         if image.len() > HOP_BYTES_MAX {
             return refused(RefusalReason::TooLarge);
         }
-        if !has_caller {
-            self.effects.resident.form = Form::Image(image.clone());
+        if has_caller {
+            return Ok(Next::Wait(Wait::Hop { to, traveller: Some(image) }));
         }
-        Ok(Next::Wait(Wait::Hop { to, traveller: has_caller.then_some(image) }))
+        self.effects.resident.form = Form::Image(image);
+        Ok(Next::Wait(Wait::Hop { to, traveller: None }))
     }
 
     /// Garbage must never be why a hop is refused.

@@ -1,55 +1,89 @@
 //! Encoded objects, any of which can be read alone.
 //!
-//! Opening an arena reads only the directory at its end. Everything else is checked when it is
-//! used, so what is never used costs nothing.
+//! Opening an arena reads only the directory at its end and the tables of lengths and parts.
+//! Everything else is checked when it is used, so what is never used costs nothing.
 
 use std::cell::OnceCell;
 use std::ops::Range;
 
 use bytes::Bytes;
 
+use super::lengths::{Excess, Lengths, Starts};
+use super::parts::{Entry, Parts};
 use super::shapes::Shape;
 use super::wire::{Reader, cut_short};
 use super::{Context, Decoder, kind};
 use crate::error::{Result, fault};
-use crate::heap::{Id, OBJECT_BYTES, Object};
+use crate::heap::{Id, OBJECT_BYTES, Object, VALUE_BYTES};
 
-/// Where an object ends: a little-endian offset from the start of the first.
-pub type End = [u8; 4];
-
-/// Its sections are, in order: objects, their ends, shapes, roots.
 #[derive(Default)]
 pub struct Arena {
     bytes: Bytes,
-    ends_start: usize,
-    shapes_start: usize,
-    roots: Range<usize>,
-    /// What its objects count for against the memory budget, by its own account.
-    size_bytes: usize,
+    directory: Directory,
+    starts: Starts,
+    parts: Parts,
     shapes: OnceCell<Vec<Shape>>,
+}
+
+/// Where the sections are. The objects come first, and these follow in order.
+#[derive(Default)]
+struct Directory {
+    lengths: Range<usize>,
+    excesses: Range<usize>,
+    parts: Range<usize>,
+    shapes: Range<usize>,
+    roots: Range<usize>,
+    /// What the objects count for against the memory budget, by the arena's own account.
+    size_bytes: usize,
+}
+
+/// An object that refers to nothing, and so needs no decoding to be traced or copied.
+pub struct Leaf {
+    /// Among the arena's objects.
+    pub(super) bytes: Range<usize>,
+    pub size_bytes: usize,
+}
+
+impl Directory {
+    fn read(bytes: &[u8]) -> Result<Directory> {
+        let (directory_bytes, rest) = bytes.split_last().ok_or_else(cut_short)?;
+        let end = rest.len().checked_sub(usize::from(*directory_bytes)).ok_or_else(cut_short)?;
+        let mut fields = Reader { rest: &rest[end..] };
+        let mut at = fields.size()?;
+        let mut section = |unit_bytes: usize| -> Result<Range<usize>> {
+            let start = at;
+            at = at.saturating_add(fields.size()?.saturating_mul(unit_bytes));
+            Ok(start..at)
+        };
+        let (lengths, excesses) = (section(1)?, section(size_of::<Excess>())?);
+        let (parts, shapes) = (section(size_of::<Entry>())?, section(1)?);
+        let (roots, size_bytes) = (at..end, fields.size()?);
+        fields.finish()?;
+        if at > end || lengths.len() > Id::INDEX_MAX.min(size_bytes / OBJECT_BYTES) {
+            return Err(fault("the directory does not match the bytes"));
+        }
+        Ok(Directory { lengths, excesses, parts, shapes, roots, size_bytes })
+    }
 }
 
 impl Arena {
     pub fn open(bytes: Bytes) -> Result<Arena> {
-        let (directory_bytes, rest) = bytes.split_last().ok_or_else(cut_short)?;
-        let end = rest.len().checked_sub(usize::from(*directory_bytes)).ok_or_else(cut_short)?;
-        let mut directory = Reader { rest: &rest[end..] };
-        let ends_start = directory.size()?;
-        let count = directory.size()?;
-        let shapes_start = ends_start.saturating_add(count.saturating_mul(size_of::<End>()));
-        let roots = shapes_start.saturating_add(directory.size()?)..end;
-        let size_bytes = directory.size()?;
-        directory.finish()?;
-        if roots.start > end || count > Id::INDEX_MAX || count > size_bytes / OBJECT_BYTES {
-            return Err(fault("the directory does not match the bytes"));
-        }
-        Ok(Arena { bytes, ends_start, shapes_start, roots, size_bytes, shapes: OnceCell::new() })
+        let mut arena = Arena { directory: Directory::read(&bytes)?, bytes, ..Arena::default() };
+        arena.starts = arena.lengths().add_up(arena.objects().len())?;
+        arena.parts = Parts::open(arena.part_entries(), arena.objects().len())?;
+        Ok(arena)
+    }
+
+    /// How many of an arena's first bytes are under the checksums of its parts.
+    pub fn parted_bytes(bytes: &[u8]) -> usize {
+        let parted = Directory::read(bytes).ok().filter(|directory| !directory.parts.is_empty());
+        parted.map_or(0, |directory| directory.lengths.start)
     }
 
     /// How many objects it has.
     #[inline]
     pub fn count(&self) -> usize {
-        (self.shapes_start - self.ends_start) / size_of::<End>()
+        self.directory.lengths.len()
     }
 
     pub fn encoded_bytes(&self) -> usize {
@@ -57,18 +91,18 @@ impl Arena {
     }
 
     pub fn size_bytes(&self) -> usize {
-        self.size_bytes
+        self.directory.size_bytes
     }
 
     /// A decoder at the start of the roots, whose meaning is up to the arena's owner.
     pub fn roots<'a>(&'a self, context: Context<'a>, room_bytes: usize) -> Decoder<'a> {
-        Decoder::new(self, &self.bytes[self.roots.clone()], context, room_bytes)
+        Decoder::new(self, &self.bytes[self.directory.roots.clone()], context, room_bytes)
     }
 
     /// Decodes and checks one object, and takes its size from `room_bytes`, which it must fit.
     #[inline]
     pub fn decode(&self, index: usize, context: Context, room_bytes: &mut usize) -> Result<Object> {
-        let mut decoder = Decoder::new(self, self.encoding(index)?, context, *room_bytes);
+        let mut decoder = Decoder::new(self, self.read(self.extent(index)?)?, context, *room_bytes);
         let object = decoder.object()?;
         decoder.input.finish()?;
         *room_bytes = room_bytes.checked_sub(object.size_bytes()).ok_or_else(oversized)?;
@@ -77,7 +111,7 @@ impl Arena {
 
     /// Decodes and checks every object, and that together they are as large as it says.
     pub fn decode_all(&self, context: Context, mut take: impl FnMut(Object)) -> Result<()> {
-        let mut room_bytes = self.size_bytes;
+        let mut room_bytes = self.size_bytes();
         self.shapes(context)?;
         for index in 0..self.count() {
             take(self.decode(index, context, &mut room_bytes)?);
@@ -85,29 +119,63 @@ impl Arena {
         if room_bytes == 0 { Ok(()) } else { Err(fault("the objects are smaller than declared")) }
     }
 
-    /// The encoding and the size of an object that refers to nothing, and so needs no decoding to
-    /// be traced or copied.
     #[inline]
-    pub fn leaf(&self, index: usize) -> Result<Option<(&[u8], usize)>> {
-        let encoding = self.encoding(index)?;
-        let is_leaf = encoding.first().is_some_and(|kind| *kind <= kind::LAST_LEAF);
-        Ok(is_leaf.then(|| (encoding, OBJECT_BYTES + encoding.len() - 1)))
+    pub fn leaf(&self, index: usize) -> Result<Option<Leaf>> {
+        let bytes = self.extent(index)?;
+        let contents_bytes = match *self.read(bytes.start..bytes.end.min(bytes.start + 1))? {
+            [..=kind::LAST_LEAF] => bytes.len() - 1,
+            [flat @ kind::FLAT_LIST..=u8::MAX] => {
+                usize::from(flat & kind::FLAT_ITEMS_MAX) * VALUE_BYTES
+            }
+            _ => return Ok(None),
+        };
+        Ok(Some(Leaf { bytes, size_bytes: OBJECT_BYTES + contents_bytes }))
     }
 
     #[inline]
-    fn encoding(&self, index: usize) -> Result<&[u8]> {
-        Ok(self.run(index..index + 1)?.bytes)
+    fn extent(&self, index: usize) -> Result<Range<usize>> {
+        let lengths = self.lengths();
+        let start = lengths.start(&self.starts, index).ok_or_else(no_such_object)?;
+        let end = lengths.lengths.get(index).and_then(|length| lengths.after(start, &[*length]));
+        Ok(start.bytes..end.ok_or_else(no_such_object)?.bytes)
     }
 
-    /// Consecutive objects as they are. Only the run's two ends are checked.
+    /// The lengths of consecutive objects, and where their bytes are.
+    pub(super) fn run(&self, indices: Range<usize>) -> Result<(Lengths<'_>, Range<usize>)> {
+        let all = self.lengths();
+        let start = |index| all.start(&self.starts, index).ok_or_else(no_such_object);
+        let (start, end) = (start(indices.start)?, start(indices.end)?);
+        let excesses = &all.excesses[start.excesses..end.excesses];
+        Ok((Lengths { lengths: &all.lengths[indices], excesses }, start.bytes..end.bytes))
+    }
+
+    /// Some of the objects' bytes, checked against accidents.
     #[inline]
-    pub(super) fn run(&self, indices: Range<usize>) -> Result<Run<'_>> {
-        let (all_ends, _) = self.bytes[self.ends_start..self.shapes_start].as_chunks();
-        let ends = all_ends.get(indices.clone()).ok_or_else(|| fault("there is no such object"))?;
-        let start = all_ends[..indices.start].last().map_or(0, |end| u32::from_le_bytes(*end));
-        let end = ends.last().map_or(start, |end| u32::from_le_bytes(*end));
-        let bytes = self.bytes[..self.ends_start].get(start as usize..end as usize);
-        Ok(Run { start, ends, bytes: bytes.ok_or_else(|| fault("an object is out of place"))? })
+    pub(super) fn read(&self, bytes: Range<usize>) -> Result<&[u8]> {
+        self.parts.check(self.objects(), bytes.clone())?;
+        Ok(&self.objects()[bytes])
+    }
+
+    /// The whole parts within some of the objects' bytes, if there are any.
+    pub(super) fn sealed(&self, bytes: Range<usize>) -> Option<Sealed<'_>> {
+        let (parts, extent) = self.parts.within(bytes)?;
+        let (entries, bytes) = (&self.part_entries()[parts], &self.objects()[extent.clone()]);
+        Some(Sealed { extent, entries, bytes })
+    }
+
+    #[inline]
+    fn objects(&self) -> &[u8] {
+        &self.bytes[..self.directory.lengths.start]
+    }
+
+    #[inline]
+    fn lengths(&self) -> Lengths<'_> {
+        let excesses = self.bytes[self.directory.excesses.clone()].as_chunks().0;
+        Lengths { lengths: &self.bytes[self.directory.lengths.clone()], excesses }
+    }
+
+    fn part_entries(&self) -> &[Entry] {
+        self.bytes[self.directory.parts.clone()].as_chunks().0
     }
 
     /// A part of the arena that shares its buffer.
@@ -120,16 +188,22 @@ impl Arena {
         if let Some(shapes) = self.shapes.get() {
             return Ok(shapes);
         }
-        let encoded = &self.bytes[self.shapes_start..self.roots.start];
+        let encoded = &self.bytes[self.directory.shapes.clone()];
         let shapes = Decoder::new(self, encoded, context, 0).shapes()?;
         Ok(self.shapes.get_or_init(|| shapes))
     }
 }
 
-pub(super) struct Run<'a> {
-    pub start: u32,
-    pub ends: &'a [End],
+/// Bytes that have not been checked, and so may only be passed on with their checksums.
+pub(super) struct Sealed<'a> {
+    pub extent: Range<usize>,
+    pub entries: &'a [Entry],
     pub bytes: &'a [u8],
+}
+
+#[cold]
+fn no_such_object() -> crate::error::Interrupt {
+    fault("there is no such object")
 }
 
 #[cold]

@@ -48,14 +48,9 @@ impl<'a> Decoder<'a> {
 
     #[inline]
     pub fn value(&mut self) -> Result<Value> {
-        Ok(match self.input.byte()? {
-            tag @ tag::SMALL_INT.. => Value::int(i64::from(tag - tag::SMALL_INT)),
-            tag @ tag::SHORT_STR.. => self.short_str(usize::from(tag - tag::SHORT_STR))?,
-            tag::LOCAL => Value::object(self.local()?),
-            tag::INT => Value::int(self.input.signed()?),
-            tag::FLOAT => Value::float(f64::from_le_bytes(self.input.array()?)),
-            tag => self.rare_value(tag)?,
-        })
+        let mut given = Value::NONE;
+        self.give_value(|value| given = value)?;
+        Ok(given)
     }
 
     fn rare_value(&mut self, tag: u8) -> Result<Value> {
@@ -68,6 +63,7 @@ impl<'a> Decoder<'a> {
             tag::ELLIPSIS => Value::ELLIPSIS,
             tag::FALSE => Value::FALSE,
             tag::TRUE => Value::TRUE,
+            tag::FLOAT => Value::float(f64::from_le_bytes(self.input.array()?)),
             tag::TYPE => Value::builtin_type(self.input.choice(Type::ALL)?),
             tag::NATIVE => {
                 let native = native_with(u32::from_le_bytes(self.input.array()?));
@@ -84,12 +80,13 @@ impl<'a> Decoder<'a> {
         })
     }
 
-    #[inline]
+    #[inline(always)]
     fn short_str(&mut self, length: usize) -> Result<Value> {
-        let ascii = self.input.rest.first_chunk().and_then(|it| Value::short_ascii(*it, length));
         let bytes = self.input.slice(length)?;
-        let any = || Value::short_str(str::from_utf8(bytes).ok()?);
-        ascii.or_else(any).ok_or_else(|| fault("a string is not UTF-8"))
+        match Value::short_if_ascii(bytes) {
+            Some(ascii) => Ok(ascii),
+            None => other_short_str(bytes).map(Value::by_words),
+        }
     }
 
     /// A reference to another object of the arena, without a tag.
@@ -117,22 +114,65 @@ impl<'a> Decoder<'a> {
     }
 
     pub fn sequence(&mut self) -> Result<Vec<Value>> {
+        self.sequence_with_room(0)
+    }
+
+    pub fn sequence_with_room(&mut self, spare: usize) -> Result<Vec<Value>> {
         let count = self.input.index()? as usize;
         let size_bytes = count.saturating_mul(VALUE_BYTES);
         self.room_bytes = self.room_bytes.checked_sub(size_bytes).ok_or_else(oversized)?;
-        // With a little to spare, the first append to a long list does not copy it.
-        let mut values = Vec::with_capacity(count + count / 16);
+        // With a little to spare, the first append to a list does not copy it.
+        let mut values = Vec::with_capacity(count + count / 16 + spare);
         while values.len() < count {
             if self.input.rest.first() == Some(&tag::RUN) {
-                self.run(count - values.len(), &mut values)?;
+                values.extend(self.run(count - values.len())?);
             } else {
-                values.push(self.value()?);
+                self.give_value(|value| values.push(value))?;
             }
         }
         Ok(values)
     }
 
-    fn run(&mut self, length_max: usize, values: &mut Vec<Value>) -> Result<()> {
+    /// Hands over so many values, each with its position. They may be in runs.
+    #[inline(always)]
+    pub(super) fn values(
+        &mut self,
+        count: usize,
+        mut take: impl FnMut(usize, Value),
+    ) -> Result<()> {
+        let mut index = 0;
+        while index < count {
+            let is_run = self.input.rest.first() == Some(&tag::RUN);
+            let length_max = count - index;
+            let mut take_next = |value| {
+                take(index, value);
+                index += 1;
+            };
+            if is_run {
+                self.run(length_max)?.for_each(take_next);
+            } else {
+                self.give_value(&mut take_next)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// [`Decoder::value`] for loops. The commonest values go straight from registers to their
+    /// place: read back whole from a `Result` that was written in halves, they stall the processor.
+    #[inline(always)]
+    fn give_value(&mut self, mut take: impl FnMut(Value)) -> Result<()> {
+        match self.input.byte()? {
+            tag @ tag::SMALL_INT.. => take(Value::int(i64::from(tag - tag::SMALL_INT))),
+            tag::INT => take(Value::int(self.input.signed()?)),
+            tag::LOCAL => take(Value::object(self.local()?)),
+            tag @ tag::SHORT_STR.. => take(self.short_str(usize::from(tag - tag::SHORT_STR))?),
+            tag => take(self.rare_value(tag)?.by_words()),
+        }
+        Ok(())
+    }
+
+    #[inline]
+    fn run(&mut self, length_max: usize) -> Result<impl Iterator<Item = Value> + use<'a>> {
         self.input.byte()?;
         let (first, length) = (self.input.index()?, self.input.index()?);
         let end = first.saturating_add(length);
@@ -140,8 +180,7 @@ impl<'a> Decoder<'a> {
             return Err(dangling());
         }
         let locals = self.context.locals;
-        values.extend((first..end).map(|number| Value::object(locals.id(number))));
-        Ok(())
+        Ok((first..end).map(move |number| Value::object(locals.id(number))))
     }
 
     #[cold]
@@ -171,6 +210,11 @@ impl Locals<'_> {
             Locals::Listed(ids) => ids[number as usize],
         }
     }
+}
+
+fn other_short_str(bytes: &[u8]) -> Result<Value> {
+    let text = str::from_utf8(bytes).ok().and_then(Value::short_str);
+    text.ok_or_else(|| fault("a string is not UTF-8"))
 }
 
 #[cold]

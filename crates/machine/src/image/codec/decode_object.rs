@@ -35,7 +35,7 @@ impl<'a> Decoder<'a> {
             kind::POSITIVE_INT => self.big_int(Sign::Plus)?,
             kind::NEGATIVE_INT => self.big_int(Sign::Minus)?,
             kind::MOVED => Object::Moved,
-            kind::LIST => Object::List(self.sequence()?),
+            kind::LIST => Object::List(self.sequence_with_room(1)?),
             kind::TUPLE => Object::Tuple(self.sequence()?.into()),
             kind::DICT => Object::Dict(self.dict()?),
             kind::SET => Object::Set(self.set()?),
@@ -63,12 +63,25 @@ impl<'a> Decoder<'a> {
             kind::STATIC_METHOD => Object::StaticMethod(self.value()?),
             kind::CLASS_METHOD => Object::ClassMethod(self.value()?),
             kind::SUPER => Object::Super { class: self.value()?, receiver: self.value()? },
+            flat @ kind::FLAT_TUPLE.. => {
+                Object::Tuple(self.flat(flat - kind::FLAT_TUPLE, 0)?.into())
+            }
+            flat @ kind::FLAT_LIST.. => Object::List(self.flat(flat - kind::FLAT_LIST, 1)?),
             _ => return Err(fault("an object is of an unknown kind")),
         })
     }
 
     fn contents(&mut self) -> &'a [u8] {
         std::mem::take(&mut self.input.rest)
+    }
+
+    fn flat(&mut self, count: u8, spare: usize) -> Result<Vec<Value>> {
+        let mut items = Vec::with_capacity(usize::from(count) + spare);
+        self.values(count.into(), |_, item| items.push(item))?;
+        if !items.iter().all(|item| item.is_immediate_data()) {
+            return Err(fault("a flat sequence refers to something"));
+        }
+        Ok(items)
     }
 
     fn long_str(&mut self) -> Result<Object> {
@@ -102,9 +115,7 @@ impl<'a> Decoder<'a> {
         let keys = self.arena.shapes(self.context)?.get(shape as usize);
         let keys = keys.ok_or_else(|| fault("a dict has an unknown shape"))?;
         let mut entries = Vec::with_capacity(keys.len());
-        for key in keys {
-            entries.push((*key, self.value()?));
-        }
+        self.values(keys.len(), |index, value| entries.push((keys[index], value)))?;
         Ok(Dict::from_entries(entries))
     }
 

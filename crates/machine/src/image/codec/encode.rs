@@ -5,8 +5,11 @@
 
 use std::ops::Range;
 
-use super::arena::End;
+use smallvec::SmallVec;
+
 use super::externals::stable_id;
+use super::lengths::LengthTables;
+use super::parts::{PART_BYTES, PartTable};
 use super::shapes::ShapeTable;
 use super::wire::Writer;
 use super::{Externals, Names, Numbering, tag};
@@ -17,6 +20,8 @@ use crate::value::{Unpacked, Value};
 
 /// A shorter run saves too little to be worth its tag.
 const RUN_LENGTH_MIN: usize = 3;
+/// Room for the roots of a shallow stack, and for the lengths of a few new objects.
+const SMALL_BUFFER_BYTES: usize = 128;
 
 pub struct Encoder<'a> {
     /// The roots, except while [`Encoder::trace`] is writing objects.
@@ -31,16 +36,18 @@ pub struct Encoder<'a> {
     /// The caller's header, then the objects.
     objects: Writer,
     header_bytes: usize,
-    ends: Vec<End>,
+    lengths: LengthTables,
+    parts: PartTable,
     size_bytes: usize,
     keeps_restored: bool,
+    keeps_parts: bool,
 }
 
 impl<'a> Encoder<'a> {
     /// Writes exactly what the roots reach, after whatever `header` holds.
     pub fn exact(heap: &'a Heap, header: Vec<u8>) -> Encoder<'a> {
         Encoder {
-            output: Writer::default(),
+            output: Writer { bytes: Vec::with_capacity(SMALL_BUFFER_BYTES) },
             numbering: Numbering::default(),
             externals: None,
             generators: Vec::new(),
@@ -48,23 +55,32 @@ impl<'a> Encoder<'a> {
             shapes: ShapeTable::default(),
             header_bytes: header.len(),
             objects: Writer { bytes: header },
-            ends: Vec::new(),
+            lengths: LengthTables::default(),
+            parts: PartTable::default(),
             size_bytes: 0,
             keeps_restored: false,
+            keeps_parts: false,
         }
+    }
+
+    /// The same objects, but large restored ones keep their checksums, so that the bytes also
+    /// depend on where the machine has been.
+    pub fn compacting(heap: &'a Heap, header: Vec<u8>) -> Encoder<'a> {
+        let mut encoder = Encoder::exact(heap, header);
+        encoder.keeps_parts = true;
+        encoder.lengths.lengths.reserve(heap.restored().arena().count() + SMALL_BUFFER_BYTES);
+        encoder
     }
 
     /// Keeps every restored object, reachable or not, under its old number, so that those that have
     /// not changed can be copied without a look.
     pub fn incremental(heap: &'a Heap, header: Vec<u8>) -> Result<Encoder<'a>> {
         let arena = heap.restored().arena();
-        Ok(Encoder {
-            numbering: Numbering::keeping(arena.count()),
-            shapes: ShapeTable::inheriting(arena.shapes(heap.restored_context())?),
-            ends: Vec::with_capacity(arena.count() + arena.count() / 16 + 16),
-            keeps_restored: true,
-            ..Encoder::exact(heap, header)
-        })
+        let mut encoder = Encoder::compacting(heap, header);
+        encoder.numbering = Numbering::keeping(arena.count());
+        encoder.shapes = ShapeTable::inheriting(arena.shapes(heap.restored_context())?);
+        encoder.keeps_restored = true;
+        Ok(encoder)
     }
 
     /// What the objects written so far count for against the memory budget.
@@ -90,7 +106,7 @@ impl<'a> Encoder<'a> {
     fn keep_restored(&mut self) -> Result<()> {
         let restored = self.heap.restored();
         self.size_bytes = restored.clean_bytes();
-        let mut dirty: Vec<Id> = restored.dirty().collect();
+        let mut dirty: SmallVec<[Id; 16]> = restored.dirty().collect();
         dirty.sort_unstable();
         let mut next = 0;
         for id in dirty {
@@ -102,28 +118,47 @@ impl<'a> Encoder<'a> {
     }
 
     fn copy(&mut self, indices: Range<usize>) -> Result<()> {
-        let run = self.heap.restored().arena().run(indices)?;
-        let shift = self.offset()?.wrapping_sub(run.start);
-        let shifted = |end: &End| u32::from_le_bytes(*end).wrapping_add(shift).to_le_bytes();
-        self.ends.extend(run.ends.iter().map(shifted));
-        self.output.slice(run.bytes);
-        self.offset().map(drop)
+        if indices.is_empty() {
+            return Ok(());
+        }
+        let (lengths, bytes) = self.heap.restored().arena().run(indices)?;
+        self.lengths.extend(lengths);
+        self.copy_bytes(bytes)
+    }
+
+    /// Copies from among the restored objects.
+    #[inline]
+    fn copy_bytes(&mut self, mut bytes: Range<usize>) -> Result<()> {
+        let arena = self.heap.restored().arena();
+        if self.keeps_parts
+            && bytes.len() > PART_BYTES
+            && let Some(sealed) = arena.sealed(bytes.clone())
+        {
+            self.output.slice(arena.read(bytes.start..sealed.extent.start)?);
+            let objects = &self.output.bytes[self.header_bytes..];
+            self.parts.carry(objects, sealed.entries, sealed.bytes.len());
+            self.output.slice(sealed.bytes);
+            bytes.start = sealed.extent.end;
+        }
+        self.output.slice(arena.read(bytes)?);
+        Ok(())
     }
 
     #[inline]
     fn stored(&mut self, id: Id) -> Result<()> {
+        let start = self.output.bytes.len();
         match self.heap.stored(id)? {
-            Stored::Leaf { encoding, size_bytes } => {
-                self.account(size_bytes)?;
-                self.output.slice(encoding);
+            Stored::Leaf(leaf) => {
+                self.account(leaf.size_bytes)?;
+                self.copy_bytes(leaf.bytes)?;
             }
             Stored::Object(object) => {
                 self.account(object.size_bytes())?;
                 self.object(id, &object)?;
             }
         }
-        let end = self.offset()?;
-        self.ends.push(end.to_le_bytes());
+        let length = u32::try_from(self.output.bytes.len() - start);
+        self.lengths.push(length.map_err(|_| Cause::Exhausted(Resource::Memory))? as usize);
         Ok(())
     }
 
@@ -134,17 +169,15 @@ impl<'a> Encoder<'a> {
         self.heap.check_live(self.size_bytes)
     }
 
-    #[inline]
-    fn offset(&self) -> Result<u32> {
-        u32::try_from(self.output.bytes.len() - self.header_bytes)
-            .map_err(|_| Cause::Exhausted(Resource::Memory).into())
-    }
-
     /// The header and the whole arena, and the outside things that a module mentions.
     pub fn finish(mut self) -> (Vec<u8>, Option<Externals>) {
         let roots = std::mem::replace(&mut self.output, std::mem::take(&mut self.objects));
         let objects_bytes = self.output.bytes.len() - self.header_bytes;
-        self.output.slice(self.ends.as_flattened());
+        let parts = std::mem::take(&mut self.parts).finish(&self.output.bytes[self.header_bytes..]);
+        let LengthTables { lengths, excesses } = std::mem::take(&mut self.lengths);
+        for table in [&lengths, excesses.as_flattened(), parts.as_flattened()] {
+            self.output.slice(table);
+        }
         let shapes_start = self.output.bytes.len();
         for shape in std::mem::take(&mut self.shapes).into_shapes() {
             self.output.count(shape.len());
@@ -153,7 +186,10 @@ impl<'a> Encoder<'a> {
         let shapes_bytes = self.output.bytes.len() - shapes_start;
         self.output.slice(&roots.bytes);
         let directory_start = self.output.bytes.len();
-        for field in [objects_bytes, self.ends.len(), shapes_bytes, self.size_bytes] {
+        let counts = [lengths.len(), excesses.len(), parts.len()];
+        for field in
+            [objects_bytes].into_iter().chain(counts).chain([shapes_bytes, self.size_bytes])
+        {
             self.output.count(field);
         }
         self.output.byte((self.output.bytes.len() - directory_start) as u8);
@@ -239,9 +275,14 @@ impl<'a> Encoder<'a> {
         values.iter().for_each(|value| self.value(*value));
     }
 
-    /// A count, then the values. A module has no runs, so that its bytes bound its size.
-    pub fn sequence(&mut self, mut values: &[Value]) {
+    /// A count, then the values.
+    pub fn sequence(&mut self, values: &[Value]) {
         self.output.count(values.len());
+        self.values_in_runs(values);
+    }
+
+    /// A module has no runs, so that its bytes bound its size.
+    pub(super) fn values_in_runs(&mut self, mut values: &[Value]) {
         if self.externals.is_some() {
             return self.values(values);
         }

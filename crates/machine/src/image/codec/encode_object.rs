@@ -1,6 +1,7 @@
 //! Writing objects. Each is the mirror of its reader in `decode_object`.
 
 use num_bigint::{BigInt, Sign};
+use smallvec::SmallVec;
 
 use super::decode_object::{DICT_PARTS, GENERATOR_STATES};
 use super::{Encoder, kind};
@@ -20,8 +21,8 @@ impl Encoder<'_> {
                 self.leaf(kind::STR, heap.str(&string)?.as_bytes());
             }
             Object::Bytes(bytes) => self.leaf(kind::BYTES, bytes),
-            Object::List(items) => self.kind(kind::LIST).sequence(items),
-            Object::Tuple(items) => self.kind(kind::TUPLE).sequence(items),
+            Object::List(items) => self.items(kind::LIST, kind::FLAT_LIST, items),
+            Object::Tuple(items) => self.items(kind::TUPLE, kind::FLAT_TUPLE, items),
             Object::Dict(dict) => self.kind(kind::DICT).dict(dict),
             Object::Set(members) => self.kind(kind::SET).set(members),
             Object::FrozenSet(members) => self.kind(kind::FROZEN_SET).set(members),
@@ -72,6 +73,16 @@ impl Encoder<'_> {
         self.kind(kind).output.slice(contents);
     }
 
+    #[inline]
+    fn items(&mut self, kind: u8, flat_kind: u8, items: &[Value]) {
+        let is_short = items.len() <= kind::FLAT_ITEMS_MAX.into();
+        if is_short && items.iter().all(|item| item.is_immediate_data()) {
+            self.kind(flat_kind + items.len() as u8).values(items);
+        } else {
+            self.kind(kind).sequence(items);
+        }
+    }
+
     /// One of a few things, by its position among them.
     pub fn choice<T: PartialEq>(&mut self, choices: &[T], chosen: T) {
         self.output.count(choices.iter().take_while(|choice| **choice != chosen).count());
@@ -88,7 +99,8 @@ impl Encoder<'_> {
         let entries = dict.entries();
         if let Some(shape) = self.shapes.shape_of(entries) {
             self.output.count(1 + shape);
-            return entries.iter().for_each(|(_, value)| self.value(*value));
+            let values: SmallVec<[Value; 16]> = entries.iter().map(|(_, value)| *value).collect();
+            return self.values_in_runs(&values);
         }
         self.output.count(0);
         self.output.count(entries.len());

@@ -1,7 +1,7 @@
 //! The one encoding of values and objects, which images, parcels and modules share.
 //!
 //! Objects are numbered, and refer to each other by number. An [`Arena`] is their encodings end to
-//! end, with a table of where each ends, so any one of them can be read, or copied, without looking
+//! end, with a table of their lengths, so any one of them can be read, or copied, without looking
 //! at another. `docs/images.md` describes the bytes.
 
 mod arena;
@@ -10,11 +10,13 @@ mod decode_object;
 mod encode;
 mod encode_object;
 mod externals;
+mod lengths;
 mod numbering;
+mod parts;
 mod shapes;
 mod wire;
 
-pub use arena::Arena;
+pub use arena::{Arena, Leaf};
 pub use decode::{Context, Decoder, Locals};
 pub use encode::Encoder;
 pub use externals::{Externals, Names};
@@ -36,7 +38,7 @@ mod tag {
     pub const MODULE: u8 = 11;
     pub const LOCAL: u8 = 12;
     pub const FROZEN: u8 = 13;
-    /// Only in a sequence: objects with consecutive numbers, as the records of a list usually are.
+    /// Only in a sequence or a record: objects with consecutive numbers, as the records of a list usually are.
     pub const RUN: u8 = 14;
     /// Plus the string's length.
     pub const SHORT_STR: u8 = 16;
@@ -76,4 +78,10 @@ mod kind {
     pub const SUPER: u8 = 24;
     pub const WIDE_RANGE: u8 = 25;
     pub const NAN: u8 = 26;
+
+    // A *flat* list or tuple is short, and holds only immediate data, so it is a leaf too. Its
+    // count is added to its kind.
+    pub const FLAT_ITEMS_MAX: u8 = 63;
+    pub const FLAT_LIST: u8 = 128;
+    pub const FLAT_TUPLE: u8 = FLAT_LIST + FLAT_ITEMS_MAX + 1;
 }

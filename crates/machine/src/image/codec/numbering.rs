@@ -1,20 +1,22 @@
 //! Gives objects their numbers in a new arena, in the order in which they are first referred to.
 //! That order is also the queue of what remains to be written, so tracing needs nothing else.
 
+use smallvec::SmallVec;
+
 use crate::heap::{Id, Region};
 use crate::value::Value;
 
-const PAGE_IDS: usize = 256;
+const PAGE_IDS: usize = 64;
 
 #[derive(Default)]
 pub struct Numbering {
     /// Restored objects below this index keep it as their number.
     kept: u32,
     /// The object that has each number from `kept` up.
-    queue: Vec<Id>,
+    queue: SmallVec<[Id; 64]>,
     /// By region, then by index: one more than the number, or zero. It is in pages so that a small
     /// parcel from a large heap costs little.
-    pages: [Vec<Option<Box<[u32; PAGE_IDS]>>>; 2],
+    pages: [SmallVec<[Option<Box<[u32; PAGE_IDS]>>; 2]>; 2],
 }
 
 impl Numbering {

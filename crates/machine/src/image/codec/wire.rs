@@ -2,7 +2,8 @@
 
 use crate::error::{Interrupt, Result, fault};
 
-/// A large slice leaves this much room behind it, so that what follows does not copy it again.
+/// A large slice that outgrows the buffer leaves this much room behind it, so that what follows
+/// does not copy it again.
 const TAIL_ROOM_BYTES: usize = 4096;
 
 #[derive(Default)]
@@ -18,7 +19,7 @@ impl Writer {
 
     #[inline]
     pub fn slice(&mut self, slice: &[u8]) {
-        if slice.len() > TAIL_ROOM_BYTES {
+        if slice.len() > TAIL_ROOM_BYTES.max(self.bytes.capacity() - self.bytes.len()) {
             self.bytes.reserve(slice.len() + TAIL_ROOM_BYTES);
         }
         self.bytes.extend_from_slice(slice);
@@ -67,7 +68,7 @@ impl<'a> Reader<'a> {
         Ok(*array)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn unsigned(&mut self) -> Result<u64> {
         let mut number = 0;
         for shift in (0..u64::BITS).step_by(7) {

@@ -6,6 +6,7 @@ mod hostile;
 mod memory;
 mod model;
 mod modules;
+mod parts;
 
 use std::sync::Arc;
 

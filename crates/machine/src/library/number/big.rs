@@ -21,6 +21,14 @@ pub fn words(number: &BigInt) -> u64 {
     number.bits() / 64 + 1
 }
 
+/// The least significant first. The crate's own conversion takes a step for each byte.
+pub fn magnitude_bytes(number: &BigInt) -> Vec<u8> {
+    let words: Vec<[u8; 8]> = number.iter_u64_digits().map(u64::to_le_bytes).collect();
+    let mut bytes = words.into_flattened();
+    bytes.truncate(number.bits().div_ceil(8) as usize);
+    bytes
+}
+
 pub fn charge(heap: &Heap, word_operations: u64) -> Result<()> {
     let fuel = word_operations.saturating_add(TEMPORARY_OPERATIONS) / WORD_OPERATIONS_PER_FUEL;
     heap.charge(usize::try_from(fuel).unwrap_or(usize::MAX))

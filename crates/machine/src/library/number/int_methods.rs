@@ -134,7 +134,7 @@ fn fewest_bytes(number: &BigInt, is_signed: bool) -> Result<Vec<u8>> {
         _ if number.is_zero() => Ok(Vec::new()),
         true => Ok(number.to_signed_bytes_le()),
         false if number.is_negative() => Err(overflow("can't convert negative int to unsigned")),
-        false => Ok(number.magnitude().to_bytes_le()),
+        false => Ok(big::magnitude_bytes(number)),
     }
 }
 

@@ -83,16 +83,18 @@ fn hex(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let bytes = <[u8]>::of(heap, &bytes)?;
     charge_units(heap, bytes.len())?;
     let mut out = buffer(heap, bytes.len().saturating_mul(2 + usize::from(separator.is_some())))?;
+    let digits = |byte: &u8| [DIGITS[usize::from(byte >> 4)], DIGITS[usize::from(byte & 15)]];
+    let Some(separator) = separator else {
+        out.extend(bytes.iter().flat_map(digits));
+        return str::build(heap, out);
+    };
     for (position, byte) in bytes.iter().enumerate() {
         // A positive size counts its groups from the right.
         let distance = if group > 0 { bytes.len() - position } else { position };
-        if separator.is_some()
-            && position > 0
-            && (distance as u64).is_multiple_of(group.unsigned_abs())
-        {
-            out.extend(separator);
+        if position > 0 && (distance as u64).is_multiple_of(group.unsigned_abs()) {
+            out.push(separator);
         }
-        out.extend([DIGITS[usize::from(byte >> 4)], DIGITS[usize::from(byte & 15)]]);
+        out.extend(digits(byte));
     }
     str::build(heap, out)
 }

@@ -7,6 +7,7 @@ use std::borrow::Cow;
 
 use foldhash::HashMap;
 use num_bigint::BigInt;
+use smallvec::SmallVec;
 
 use super::check_nesting;
 use super::scan::{Number, Scanned, Scanner};
@@ -26,9 +27,9 @@ const PAIRWISE_KEYS_MAX: usize = 24;
 pub struct Reader<'h, 't> {
     heap: &'h mut Heap,
     scanner: Scanner<'t>,
-    open: Vec<Open>,
+    open: SmallVec<[Open; 4]>,
     /// The items, or the keys and values in turn, of every open container.
-    waiting: Vec<Value>,
+    waiting: SmallVec<[Value; 16]>,
     /// Records repeat their keys. Sharing them also makes equal keys equal in their bits.
     long_keys: HashMap<Cow<'t, str>, Value>,
     /// For a program with hooks, a list to fill instead of building containers: a step's name and

@@ -2,6 +2,8 @@
 
 use std::fmt::Write;
 
+use smallvec::SmallVec;
+
 use super::{check_nesting, verbatim_length};
 use crate::error::{Result, type_error, value_error};
 use crate::heap::{Dict, Heap, View};
@@ -57,7 +59,7 @@ pub struct Writer<'a> {
     style: Style<'a>,
     /// How many containers the caller has opened around this value.
     outer_depth: usize,
-    open: Vec<Open<'a>>,
+    open: SmallVec<[Open<'a>; 4]>,
     text: String,
 }
 
@@ -83,7 +85,7 @@ enum Progress {
 impl<'a> Writer<'a> {
     pub fn new(machine: &'a Machine, style: Style<'a>, outer_depth: usize) -> Writer<'a> {
         let text = String::with_capacity(128);
-        Writer { machine, heap: &machine.heap, style, outer_depth, open: Vec::new(), text }
+        Writer { machine, heap: &machine.heap, style, outer_depth, open: SmallVec::new(), text }
     }
 
     /// `None` if the program must help.

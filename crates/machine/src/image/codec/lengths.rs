@@ -1,0 +1,108 @@
+//! Where each of an arena's objects lies.
+//!
+//! An arena stores lengths, not offsets. Nearly all fit a byte, and they stay the same when an
+//! earlier object grows, so a save copies them as it does the objects. Opening an arena adds them
+//! up a block at a time, and finding an object adds up a part of one block.
+
+use smallvec::SmallVec;
+
+use crate::error::{Result, fault};
+
+const BLOCK_OBJECTS: usize = 32;
+/// A length of this much or more has the rest of it in the table of excesses.
+const LONG: u8 = u8::MAX;
+
+/// Little-endian.
+pub type Excess = [u8; 4];
+
+/// The two tables of an arena that is being written.
+#[derive(Default)]
+pub struct LengthTables {
+    pub lengths: Vec<u8>,
+    pub excesses: Vec<Excess>,
+}
+
+/// The same, as an arena holds them.
+#[derive(Clone, Copy)]
+pub struct Lengths<'a> {
+    pub lengths: &'a [u8],
+    pub excesses: &'a [Excess],
+}
+
+/// How much comes before some object.
+#[derive(Clone, Copy, Default)]
+pub struct Start {
+    pub bytes: usize,
+    pub excesses: usize,
+}
+
+/// The start of each block, and the end of the last.
+#[derive(Default)]
+pub struct Starts(SmallVec<[Start; 4]>);
+
+impl LengthTables {
+    /// The length must fit 32 bits.
+    #[inline]
+    pub fn push(&mut self, length: usize) {
+        self.lengths.push(length.min(LONG.into()) as u8);
+        if let Some(excess) = length.checked_sub(LONG.into()) {
+            self.excesses.push((excess as u32).to_le_bytes());
+        }
+    }
+
+    pub fn extend(&mut self, more: Lengths) {
+        self.lengths.extend_from_slice(more.lengths);
+        self.excesses.extend_from_slice(more.excesses);
+    }
+}
+
+impl Lengths<'_> {
+    /// Checks that the tables agree with each other, and come to so many bytes.
+    pub fn add_up(self, objects_bytes: usize) -> Result<Starts> {
+        let mismatch = || fault("the lengths do not match the objects");
+        let mut starts = SmallVec::with_capacity(self.lengths.len() / BLOCK_OBJECTS + 2);
+        let mut start = Start::default();
+        let (blocks, last) = self.lengths.as_chunks::<BLOCK_OBJECTS>();
+        for block in blocks {
+            starts.push(start);
+            start = self.after(start, block).ok_or_else(mismatch)?;
+        }
+        starts.push(start);
+        start = self.after(start, last).ok_or_else(mismatch)?;
+        starts.push(start);
+        if (start.bytes, start.excesses) != (objects_bytes, self.excesses.len()) {
+            return Err(mismatch());
+        }
+        Ok(Starts(starts))
+    }
+
+    /// Where an object begins, or with the count of objects for an index, where the last ends.
+    #[inline]
+    pub fn start(self, starts: &Starts, index: usize) -> Option<Start> {
+        let block = index / BLOCK_OBJECTS;
+        let (start, end) = (*starts.0.get(block)?, *starts.0.get(block + 1)?);
+        let before = self.lengths.get(block * BLOCK_OBJECTS..index)?;
+        if start.excesses == end.excesses {
+            return Some(Start { bytes: start.bytes + sum(before), ..start });
+        }
+        self.after(start, before)
+    }
+
+    /// The start of what follows a few objects, which have these lengths.
+    #[inline(always)]
+    pub fn after(self, start: Start, lengths: &[u8]) -> Option<Start> {
+        let long_count = lengths.iter().map(|length| u8::from(*length == LONG)).sum::<u8>();
+        let excesses = start.excesses + usize::from(long_count);
+        let mut bytes = start.bytes.checked_add(sum(lengths))?;
+        for excess in self.excesses.get(start.excesses..excesses)? {
+            bytes = bytes.checked_add(u32::from_le_bytes(*excess) as usize)?;
+        }
+        Some(Start { bytes, excesses })
+    }
+}
+
+/// Of at most a block's lengths.
+#[inline(always)]
+fn sum(lengths: &[u8]) -> usize {
+    lengths.iter().map(|length| u16::from(*length)).sum::<u16>().into()
+}
