@@ -17,7 +17,7 @@ use std::process::ExitCode;
 use clap::Parser;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: waypoint_server::Allocator = waypoint_server::Allocator;
 
 #[derive(Parser)]
 #[command(version, about)]
@@ -29,6 +29,7 @@ struct Options {
 }
 
 fn main() -> ExitCode {
+    waypoint_server::allow_huge_pages(false);
     let options = Options::parse();
     match options.command.run(&options.cluster) {
         Ok(()) => ExitCode::SUCCESS,

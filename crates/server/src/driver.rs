@@ -86,7 +86,7 @@ impl Driver {
             self.node.advance(self.clock.now());
             self.dispatch_outputs();
 
-            memory::release_now_and_then();
+            memory::tend();
             let deadline = self.node.next_deadline().and_then(|moment| self.clock.instant(moment));
             self.inbox.take(&mut batch, INPUTS_PER_ADVANCE_MAX, deadline);
             if batch.iter().any(|input| matches!(input, Input::Stop)) {

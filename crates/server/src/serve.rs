@@ -142,14 +142,13 @@ fn share_of_cores(map: &ClusterMap, id: NodeId) -> usize {
 /// With a core or two to itself, a node does its networking on the thread that called `serve`.
 fn network_runtime(cores: usize) -> io::Result<Runtime> {
     match cores.div_ceil(2).min(NETWORK_THREADS_MAX) {
-        1 => runtime::Builder::new_current_thread()
-            .on_thread_park(memory::release_now_and_then)
-            .enable_all()
-            .build(),
+        1 => {
+            runtime::Builder::new_current_thread().on_thread_park(memory::tend).enable_all().build()
+        }
         threads => runtime::Builder::new_multi_thread()
             .worker_threads(threads)
             .thread_name("network")
-            .on_thread_park(memory::release_now_and_then)
+            .on_thread_park(memory::tend)
             .enable_all()
             .build(),
     }

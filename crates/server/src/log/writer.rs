@@ -71,8 +71,9 @@ pub(super) fn write_or_halt(
     meters: Arc<Meters>,
 ) {
     let now = Instant::now();
+    let gauge = memory::Gauge::start();
     let (room, measured_at, busy_at) = (Room::Plenty, now, now);
-    let writer = Writer { log, queue, inbox, meters, room, measured_at, busy_at };
+    let writer = Writer { log, queue, inbox, meters, gauge, room, measured_at, busy_at };
     writer.run().unwrap_or_else(|error| fail(&error));
 }
 
@@ -81,6 +82,7 @@ struct Writer<F> {
     queue: Receiver<Batch>,
     inbox: Arc<Inbox>,
     meters: Arc<Meters>,
+    gauge: memory::Gauge,
     /// As the node was last told.
     room: Room,
     measured_at: Instant,
@@ -91,7 +93,7 @@ impl<F: Files> Writer<F> {
     fn run(mut self) -> Result<(), LogError> {
         self.measure_room()?;
         loop {
-            memory::release_now_and_then();
+            memory::tend();
             let next = match self.queue.recv_timeout(self.patience()) {
                 Ok(batch) => Some(batch),
                 Err(RecvTimeoutError::Timeout) => self.tidy()?,
@@ -157,7 +159,9 @@ impl<F: Files> Writer<F> {
 
     fn report_synced(&mut self, number: WriteNumber) {
         self.inbox.push(Input::Synced(number));
-        self.meters.count_sync(self.log.take_written_bytes());
+        let written_bytes = self.log.take_written_bytes();
+        self.meters.count_sync(written_bytes);
+        self.gauge.count(written_bytes);
         self.busy_at = Instant::now();
     }
 

@@ -1,0 +1,91 @@
+//! A busy node spends memory for speed, and a quiet one gives it back.
+//!
+//! A busy node's time goes in cache and TLB misses, so it asks for huge pages, and keeps what it has
+//! freed. A quiet one may be among hundreds on its machine, so it does neither.
+//!
+//! Giving back takes some doing. Many of a node's buffers are made on one thread and freed on another.
+//! The allocator takes such a block back only when the thread that made it next runs short, which an
+//! idle thread never does. So left alone, a node keeps a sample of every burst that it has seen.
+
+mod allocator;
+
+use std::cell::Cell;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+pub use allocator::Allocator;
+
+/// Memory that was given back costs a page fault when it is next used, so not too often.
+const RELEASE_INTERVAL: Duration = Duration::from_secs(2);
+/// A node is busy while it logs this much in each such interval.
+const BUSY_BYTES_MIN: usize = 8 << 20;
+
+/// `None` while the node is quiet.
+static BUSY_UNTIL: Mutex<Option<Instant>> = Mutex::new(None);
+
+thread_local! {
+    static WAS_BUSY: Cell<bool> = const { Cell::new(false) };
+    static RELEASED_AT: Cell<Instant> = Cell::new(Instant::now());
+}
+
+/// Tells from what a node logs whether it is busy.
+pub struct Gauge {
+    since: Instant,
+    bytes: usize,
+}
+
+impl Gauge {
+    pub fn start() -> Gauge {
+        Gauge { since: Instant::now(), bytes: 0 }
+    }
+
+    pub fn count(&mut self, logged_bytes: usize) {
+        let now = Instant::now();
+        if now > self.since + RELEASE_INTERVAL {
+            *self = Gauge::start();
+        }
+        self.bytes += logged_bytes;
+        if self.bytes >= BUSY_BYTES_MIN {
+            *self = Gauge::start();
+            if BUSY_UNTIL.lock().replace(now + RELEASE_INTERVAL).is_none() {
+                allow_huge_pages(true);
+            }
+        }
+    }
+}
+
+/// A process should begin by forbidding them, since the allocator asks for them everywhere.
+pub fn allow_huge_pages(is_allowed: bool) {
+    #[cfg(target_os = "linux")]
+    let _ = rustix::thread::disable_transparent_huge_pages(!is_allowed);
+    #[cfg(not(target_os = "linux"))]
+    let _ = is_allowed;
+}
+
+/// For a long-lived thread to call whenever it is about to wait.
+pub fn tend() {
+    let now = Instant::now();
+    let is_busy = is_busy(now);
+    if WAS_BUSY.replace(is_busy) != is_busy {
+        allocator::keep_blocks(is_busy);
+    }
+    if is_busy || now < RELEASED_AT.get() + RELEASE_INTERVAL {
+        return;
+    }
+    // SAFETY: it takes no pointer, may be called on any thread at any time, and touches only blocks
+    // that are already free. Under another global allocator it finds none.
+    #[allow(unsafe_code)]
+    unsafe {
+        libmimalloc_sys::mi_collect(true);
+    }
+    RELEASED_AT.set(Instant::now());
+}
+
+fn is_busy(now: Instant) -> bool {
+    let mut busy_until = BUSY_UNTIL.lock();
+    if busy_until.take_if(|until| *until <= now).is_some() {
+        allow_huge_pages(false);
+    }
+    busy_until.is_some()
+}
