@@ -23,6 +23,7 @@
 
 mod code;
 mod disk;
+mod encoded;
 mod group;
 mod interface;
 mod job;
@@ -42,6 +43,7 @@ mod writer;
 pub use disk::{
     BlobKey, Checkpoint, Entry, GroupId, Room, Stored, StoredGroup, Write, WriteNumber,
 };
+pub use encoded::Encoded;
 pub use interface::{
     Counters, LedPlace, Now, Output, Request, RequestId, Response, StartError, Status,
 };

@@ -184,7 +184,13 @@ pub struct Parcel {
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("a peer's packet cannot be read: {0}")]
-pub struct MalformedPacket(String);
+pub struct MalformedPacket(pub(crate) String);
+
+impl From<postcard::Error> for MalformedPacket {
+    fn from(error: postcard::Error) -> MalformedPacket {
+        MalformedPacket(error.to_string())
+    }
+}
 
 impl Packet {
     /// For a simulated network that cuts off some places, and spares their nodes' others.
@@ -206,11 +212,9 @@ impl Packet {
         postcard::to_io(self, buffer).expect("writing to a vector cannot fail");
     }
 
-    pub fn decode(bytes: Bytes) -> Result<Packet, MalformedPacket> {
+    pub fn decode(bytes: &[u8]) -> Result<Packet, MalformedPacket> {
         match bytes.split_first() {
-            Some((&PROTOCOL_VERSION, rest)) => {
-                postcard::from_bytes(rest).map_err(|error| MalformedPacket(error.to_string()))
-            }
+            Some((&PROTOCOL_VERSION, rest)) => Ok(postcard::from_bytes(rest)?),
             _ => Err(MalformedPacket("another version of Waypoint sent it".to_owned())),
         }
     }

@@ -125,6 +125,11 @@ impl Form {
         let (Form::Arguments(bytes) | Form::Task(bytes) | Form::Image(bytes)) = self;
         bytes
     }
+
+    pub fn bytes_mut(&mut self) -> &mut Bytes {
+        let (Form::Arguments(bytes) | Form::Task(bytes) | Form::Image(bytes)) = self;
+        bytes
+    }
 }
 
 impl Resident {

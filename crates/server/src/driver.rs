@@ -8,7 +8,7 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use tokio::sync::{Notify, oneshot, watch};
 use waypoint_config::Cluster;
-use waypoint_node::{ClusterMap, Job, Node, Now, Output, RequestId, Response};
+use waypoint_node::{ClusterMap, Encoded, Job, Node, NodeId, Now, Output, RequestId, Response};
 
 use crate::clock::Clock;
 use crate::inbox::{Inbox, Input};
@@ -103,7 +103,7 @@ impl Driver {
         match input {
             Input::Transport(Event::Packets { from, packets, receipt }) => {
                 for packet in packets {
-                    self.node.handle_packet(now, from, packet);
+                    self.handle_packet(now, from, packet);
                 }
                 drop(receipt);
             }
@@ -124,10 +124,22 @@ impl Driver {
         }
     }
 
+    fn handle_packet(&mut self, now: Now, from: NodeId, packet: Encoded) {
+        match packet.decode() {
+            Ok(packet) => self.node.handle_packet(now, from, packet),
+            Err(error) => {
+                tracing::warn!("{from} sent what cannot be read: {error}");
+                self.node.handle_unreachable(now, from);
+            }
+        }
+    }
+
     fn dispatch_outputs(&mut self) {
         while let Some(output) = self.node.poll_output() {
             match output {
-                Output::Send { to, lane, packet } => self.transport.send(to, lane, packet),
+                Output::Send { to, lane, packet } => {
+                    self.transport.send(to, lane, Encoded::of(packet))
+                }
                 Output::Store { number, writes } => self.log.store(number, writes),
                 Output::Map(map) => self.adopt(map),
                 Output::StartFrom(map) => self.start_from(&map),

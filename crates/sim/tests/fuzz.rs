@@ -13,7 +13,7 @@ const SEEDS_THAT_FAILED: [u64; 4] = [1211, 3113, 3298, 3538];
 
 fn decode_within_bounds(bytes: Bytes) {
     let allowed = RESERVED_BYTES_MAX + MEMORY_PER_BYTE_MAX * bytes.len() as u64;
-    let used = allocation_counter::measure(|| drop(Packet::decode(bytes.clone()))).bytes_max;
+    let used = allocation_counter::measure(|| drop(Packet::decode(&bytes))).bytes_max;
     assert!(used <= allowed, "{used} bytes were allocated for {bytes:?}");
 }
 

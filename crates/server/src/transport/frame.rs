@@ -1,6 +1,6 @@
-//! Frames: a packet's length in four little-endian bytes, and then the packet.
+//! Frames: a length in four little-endian bytes, and then that many bytes. A packet is one or more.
 
-use std::io;
+use std::io::{self, IoSlice};
 use std::mem;
 
 use bytes::Bytes;
@@ -8,33 +8,48 @@ use bytes::Bytes;
 use super::Payload;
 
 const HEADER_BYTES: usize = 4;
-/// All that a header alone can make us allocate.
-const FIRST_ALLOCATION_BYTES: usize = 256 << 10;
+/// All that a header alone can make us allocate. Its pages cost nothing until they are written.
+const FIRST_ALLOCATION_BYTES: usize = 8 << 20;
 /// After that, room is made for this many times what has really arrived.
 const GROWTH_FACTOR: usize = 4;
 
-/// Appends the packet's frame, unless it is too long: then it returns false.
-pub(super) fn append(buffer: &mut Vec<u8>, packet: &impl Payload, max_bytes: usize) -> bool {
-    let start = buffer.len();
-    buffer.extend_from_slice(&[0; HEADER_BYTES]);
-    packet.encode_into(buffer);
-    let length = buffer.len() - start - HEADER_BYTES;
-    if length > max_bytes {
-        buffer.truncate(start);
-        return false;
+type Header = [u8; HEADER_BYTES];
+
+/// What the packet takes on the wire.
+pub(super) fn size_bytes(packet: &impl Payload) -> usize {
+    packet.frames().map(|frame| HEADER_BYTES + frame.len()).sum()
+}
+
+pub(super) fn headers(packets: &[impl Payload]) -> Vec<Header> {
+    let frames = packets.iter().flat_map(Payload::frames);
+    frames.map(|frame| (frame.len() as u32).to_le_bytes()).collect()
+}
+
+/// The stream for these packets, in slices of at most `bytes_max`. Nothing is copied.
+pub(super) fn slices<'a>(
+    packets: &'a [impl Payload],
+    headers: &'a [Header],
+    bytes_max: usize,
+) -> Vec<IoSlice<'a>> {
+    let mut slices = Vec::with_capacity(2 * headers.len());
+    for (header, frame) in headers.iter().zip(packets.iter().flat_map(Payload::frames)) {
+        slices.push(IoSlice::new(header));
+        slices.extend(frame.chunks(bytes_max).map(IoSlice::new));
     }
-    buffer[start..][..HEADER_BYTES].copy_from_slice(&(length as u32).to_le_bytes());
-    true
+    slices
 }
 
 /// Turns a stream, cut anywhere, back into packets.
 ///
-/// Each frame gets an allocation of its own, and of its own size. A packet's fields are slices of
-/// its frame and may be kept for hours, so a shared buffer would be pinned by its smallest part.
+/// Each frame gets an allocation of its own, and of its own size. It may be kept for hours, so a
+/// shared buffer would be pinned by its smallest part.
 pub(super) struct Assembler<P> {
     max_bytes: usize,
     header: Vec<u8>,
     body: Vec<u8>,
+    /// The frames of a packet that has more to come.
+    frames: Vec<Bytes>,
+    frames_bytes: usize,
     batch: Batch<P>,
 }
 
@@ -46,7 +61,8 @@ pub(super) struct Batch<P> {
 impl<P: Payload> Assembler<P> {
     pub fn new(max_bytes: usize) -> Assembler<P> {
         let batch = Batch { packets: Vec::new(), bytes: 0 };
-        Assembler { max_bytes, header: Vec::new(), body: Vec::new(), batch }
+        let (header, body, frames) = Default::default();
+        Assembler { max_bytes, header, body, frames, frames_bytes: 0, batch }
     }
 
     pub fn feed(&mut self, mut input: &[u8]) -> io::Result<()> {
@@ -54,15 +70,26 @@ impl<P: Payload> Assembler<P> {
             fill(&mut self.header, HEADER_BYTES, &mut input);
             let Some(header) = self.header.first_chunk() else { break };
             let length = u32::from_le_bytes(*header) as usize;
-            if length > self.max_bytes {
-                return Err(io::Error::other(format!("a frame of {length} bytes is too long")));
+            let packet_bytes = self.frames_bytes + HEADER_BYTES + length;
+            if packet_bytes > self.max_bytes {
+                let complaint = format!("a packet of {packet_bytes} bytes is too long");
+                return Err(io::Error::other(complaint));
             }
             fill(&mut self.body, length, &mut input);
             if self.body.len() == length {
-                self.header.clear();
-                self.batch.packets.push(P::decode(Bytes::from(mem::take(&mut self.body)))?);
-                self.batch.bytes += HEADER_BYTES + length;
+                self.frames_bytes = packet_bytes;
+                self.finish_frame()?;
             }
+        }
+        Ok(())
+    }
+
+    fn finish_frame(&mut self) -> io::Result<()> {
+        self.header.clear();
+        self.frames.push(mem::take(&mut self.body).into());
+        if let Some(packet) = P::assemble(&mut self.frames)? {
+            self.batch.packets.push(packet);
+            self.batch.bytes += mem::take(&mut self.frames_bytes);
         }
         Ok(())
     }
@@ -93,12 +120,11 @@ mod tests {
     #[test]
     fn frames_survive_being_cut_anywhere() {
         let packets = [0, 1, 300, 0, 7, 0].map(|length| Bytes::from(vec![length as u8; length]));
-        let mut stream = Vec::new();
-        for packet in &packets {
-            assert!(append(&mut stream, packet, 300));
-        }
+        let headers = headers(&packets);
+        let stream: Vec<u8> =
+            slices(&packets, &headers, 64).iter().flat_map(|slice| slice.to_vec()).collect();
         for piece_bytes in 1..=stream.len() {
-            let mut assembler = Assembler::<Bytes>::new(300);
+            let mut assembler = Assembler::<Bytes>::new(HEADER_BYTES + 300);
             stream.chunks(piece_bytes).for_each(|piece| assembler.feed(piece).unwrap());
             let batch = assembler.take_batch().unwrap();
             assert_eq!((batch.packets, batch.bytes), (packets.to_vec(), stream.len()));
@@ -107,7 +133,7 @@ mod tests {
 
     #[test]
     fn a_header_alone_allocates_little() {
-        let mut assembler = Assembler::<Bytes>::new(1 << 30);
+        let mut assembler = Assembler::<Bytes>::new(1 << 31);
         assembler.feed(&[0, 0, 0, 0x40, 1, 2, 3]).unwrap();
         assert!(assembler.body.capacity() <= FIRST_ALLOCATION_BYTES);
     }

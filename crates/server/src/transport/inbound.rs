@@ -152,7 +152,7 @@ impl<P: Payload> Connection<P> {
     }
 
     async fn receive_all(&mut self) -> io::Result<()> {
-        let mut assembler = Assembler::new(self.shared.limits.frame_bytes);
+        let mut assembler = Assembler::new(self.shared.limits.packet_bytes);
         let longest_silence = self.shared.limits.idle_period * SILENT_PERIODS;
         let mut period = pin!(sleep(longest_silence));
         let mut was_used = false;

@@ -9,8 +9,8 @@ const MIB: usize = 1 << 20;
 type ByLane = [usize; Lane::ALL.len()];
 
 pub(super) struct Limits {
-    /// The longest frame: nearly all that its header can say, for a snapshot is one frame.
-    pub frame_bytes: usize,
+    /// The longest packet: nearly all that a frame's header can say, for a snapshot is one frame.
+    pub packet_bytes: usize,
     /// What may wait for one connection, beside the largest packet there. As much again may be in
     /// the middle of being written.
     pub queued_bytes: ByLane,
@@ -40,7 +40,7 @@ pub(super) struct Limits {
 impl Default for Limits {
     fn default() -> Limits {
         Limits {
-            frame_bytes: 4000 * MIB,
+            packet_bytes: 4000 * MIB,
             queued_bytes: [8 * MIB, 64 * MIB, 128 * MIB],
             unhandled_bytes: [16 * MIB, 32 * MIB, 64 * MIB],
             dials: 64,

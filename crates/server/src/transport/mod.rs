@@ -9,8 +9,8 @@
 //! [`Event::Unreachable`]. Nothing is sent again from here, since only the node knows what is
 //! still worth sending.
 //!
-//! The node's thread only queues packets and takes batches of them. Encoding, encryption and
-//! system calls happen on the runtime's threads, where whatever has piled up goes in one write.
+//! The node's thread only queues encoded packets and takes batches of them. Encryption and system
+//! calls happen on the runtime's threads, where whatever has piled up goes in one write.
 
 mod backoff;
 mod frame;
@@ -34,35 +34,35 @@ use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::JoinHandle;
 use waypoint_config::{Cluster, ClusterId, PeerTls};
-use waypoint_node::{ClusterMap, Lane, NodeId, Packet};
+use waypoint_node::{ClusterMap, Encoded, Lane, NodeId};
 
 use limits::Limits;
 use peers::Peers;
 
 /// What the transport needs of a packet. The tests use plain bytes, of any size they like.
-pub trait Payload: Sized + Send + 'static {
-    /// Roughly its encoded size.
-    fn size_bytes(&self) -> usize;
-    fn encode_into(&self, buffer: &mut Vec<u8>);
-    fn decode(bytes: Bytes) -> io::Result<Self>;
+pub trait Payload: Sized + Send + Sync + 'static {
+    fn frames(&self) -> impl Iterator<Item = &[u8]>;
+    /// Takes the frames if they are a whole packet. It is asked after each one.
+    fn assemble(frames: &mut Vec<Bytes>) -> io::Result<Option<Self>>;
 }
 
-impl Payload for Packet {
-    fn size_bytes(&self) -> usize {
-        Packet::size_bytes(self)
+impl Payload for Encoded {
+    fn frames(&self) -> impl Iterator<Item = &[u8]> {
+        std::iter::once(&self.head).chain(&self.bodies).map(|frame| &frame[..])
     }
 
-    fn encode_into(&self, buffer: &mut Vec<u8>) {
-        Packet::encode_into(self, buffer);
-    }
-
-    fn decode(bytes: Bytes) -> io::Result<Packet> {
-        Packet::decode(bytes).map_err(io::Error::other)
+    fn assemble(frames: &mut Vec<Bytes>) -> io::Result<Option<Encoded>> {
+        let Some((head, bodies)) = frames.split_first() else { return Ok(None) };
+        if bodies.len() < Encoded::bodies_after(head).map_err(io::Error::other)? {
+            return Ok(None);
+        }
+        let head = frames.remove(0);
+        Ok(Some(Encoded { head, bodies: std::mem::take(frames) }))
     }
 }
 
 #[derive(Debug)]
-pub enum Event<P = Packet> {
+pub enum Event<P = Encoded> {
     /// Keep the receipt until the packets have been handled.
     Packets { from: NodeId, packets: Vec<P>, receipt: Receipt },
     /// Packets to or from this peer may have been lost.
@@ -104,7 +104,7 @@ pub enum TransportError {
 }
 
 /// Dropping it closes the port and every connection.
-pub struct Transport<P: Payload = Packet> {
+pub struct Transport<P: Payload = Encoded> {
     shared: Arc<Shared<P>>,
     listener: JoinHandle<()>,
 }

@@ -1,14 +1,13 @@
 //! The task that dials one lane of one peer, and writes what is in its outbox.
 
-use std::io;
+use std::io::{self, IoSlice};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
-use std::vec;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::task::{spawn_blocking, yield_now};
+use tokio::task::yield_now;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
@@ -22,10 +21,8 @@ use super::peers::Peer;
 use super::socket::{self, within};
 use super::{Event, Payload, Shared, count, frame};
 
-/// About this much is encoded, encrypted and written at a time, and then other tasks get a turn.
+/// About this much is encrypted and written at a time, and then other tasks get a turn.
 const PIECE_BYTES: usize = 256 << 10;
-/// A larger packet is encoded on a thread of its own, where it delays no other connection.
-const MAX_INLINE_PACKET_BYTES: usize = 8 << 20;
 /// A connection that lasted this long was sound, so its end starts the backoff afresh.
 const SOUND_AFTER: Duration = Duration::from_secs(1);
 
@@ -140,56 +137,46 @@ impl<P: Payload> Link<P> {
             // Told now rather than at each drop: this is when there is room to send again.
             self.report_unreachable();
         }
-        let mut packets = queue.packets.into_iter();
-        while packets.len() > 0 {
-            let frames = self.encode_piece(&mut packets, queue.bytes.min(PIECE_BYTES)).await?;
-            self.write(stream, &frames).await?;
-        }
-        Ok(())
-    }
-
-    async fn encode_piece(
-        &self,
-        packets: &mut vec::IntoIter<P>,
-        capacity: usize,
-    ) -> io::Result<Vec<u8>> {
-        let (counters, max_bytes) = (&self.shared.counters, self.shared.limits.frame_bytes);
-        let mut frames = Vec::with_capacity(capacity);
-        let mut encoded = 0;
-        while frames.len() < PIECE_BYTES
-            && let Some(packet) = packets.next()
-        {
-            let size = packet.size_bytes();
-            let is_large = size > MAX_INLINE_PACKET_BYTES;
-            let append = move || (frame::append(&mut frames, &packet, max_bytes), frames);
-            let fits;
-            (fits, frames) = if is_large { spawn_blocking(append).await? } else { append() };
+        let (mut packets, mut bytes) = (queue.packets, 0);
+        packets.retain(|packet| {
+            let size = frame::size_bytes(packet);
+            let fits = size <= self.shared.limits.packet_bytes;
             if fits {
-                encoded += 1;
+                bytes += size
             } else {
-                tracing::error!(peer = %self.peer.id, size, "dropped a packet too large to send");
-                count(&counters.packets_dropped, 1);
-                self.report_unreachable();
+                self.report_too_large(size)
             }
-        }
-        count(&counters.packets_sent, encoded);
-        count(&counters.bytes_sent, frames.len());
-        Ok(frames)
+            fits
+        });
+        count(&self.shared.counters.packets_sent, packets.len());
+        count(&self.shared.counters.bytes_sent, bytes);
+        let headers = frame::headers(&packets);
+        self.write(stream, &mut frame::slices(&packets, &headers, PIECE_BYTES)).await
     }
 
-    async fn write(&self, stream: &mut Stream, frames: &[u8]) -> io::Result<()> {
-        // Twice a piece, because the last packet of a piece overshoots it.
-        for chunk in frames.chunks(2 * PIECE_BYTES) {
+    /// TLS gathers the slices straight into its records.
+    async fn write(&self, stream: &mut Stream, mut slices: &mut [IoSlice<'_>]) -> io::Result<()> {
+        while !slices.is_empty() {
+            let piece = first_piece(slices);
             let write = async {
-                stream.write_all(chunk).await?;
-                stream.flush().await
+                let written = stream.write_vectored(piece).await?;
+                stream.flush().await.map(|()| written)
             };
-            within(self.shared.limits.write_timeout, write).await?;
-            if chunk.len() >= PIECE_BYTES {
+            match within(self.shared.limits.write_timeout, write).await? {
+                0 => return Err(io::ErrorKind::WriteZero.into()),
+                written => IoSlice::advance_slices(&mut slices, written),
+            }
+            if !slices.is_empty() {
                 yield_now().await;
             }
         }
         Ok(())
+    }
+
+    fn report_too_large(&self, size: usize) {
+        tracing::error!(peer = %self.peer.id, size, "dropped a packet too large to send");
+        count(&self.shared.counters.packets_dropped, 1);
+        self.report_unreachable();
     }
 
     fn report_unreachable(&self) {
@@ -205,6 +192,15 @@ impl<P: Payload> Link<P> {
             tracing::debug!(lane = ?self.lane, "cannot reach {id} at {address}: {error}");
         }
     }
+}
+
+fn first_piece<'a, 'b>(slices: &'a [IoSlice<'b>]) -> &'a [IoSlice<'b>] {
+    let mut bytes = 0;
+    let fills_piece = |slice: &IoSlice<'_>| {
+        bytes += slice.len();
+        bytes >= PIECE_BYTES
+    };
+    slices.iter().position(fills_piece).map_or(slices, |last| &slices[..=last])
 }
 
 /// The peer answers a close when it has read all that came before, so the next connection cannot

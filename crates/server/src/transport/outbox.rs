@@ -5,7 +5,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use tokio::sync::Notify;
 
-use super::Payload;
+use super::{Payload, frame};
 
 pub(super) struct Outbox<P> {
     queue: Mutex<Queue<P>>,
@@ -34,7 +34,7 @@ impl<P: Payload> Outbox<P> {
     /// Returns false if there was no room. The largest packet does not count against the bound, so
     /// one of any size can be sent, and does not crowd out the small ones behind it.
     pub fn push(&self, packet: P, max_bytes: usize) -> bool {
-        let size = packet.size_bytes() + size_of::<P>();
+        let size = frame::size_bytes(&packet) + size_of::<P>();
         let mut queue = self.lock();
         let largest_bytes = queue.largest_bytes.max(size);
         if queue.bytes + size - largest_bytes > max_bytes {

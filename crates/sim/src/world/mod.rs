@@ -194,7 +194,7 @@ impl World {
 
     fn deliver_forgery(&mut self, from: NodeId, to: NodeId, real: &[u8]) {
         let Some(forgery) = self.forger.as_mut().and_then(|it| it.forge(real)) else { return };
-        if waypoint_node::Packet::decode(forgery.clone()).is_err() {
+        if waypoint_node::Packet::decode(&forgery).is_err() {
             return self.log.count("forgery: unreadable", 1);
         }
         self.log.count("forgery: given to a node", 1);

@@ -67,7 +67,7 @@ impl World {
         for input in process.inbox.drain(..) {
             match input {
                 Input::Packet(from, bytes) => {
-                    let packet = Packet::decode(bytes).map_err(|error| error.to_string())?;
+                    let packet = Packet::decode(&bytes).map_err(|error| error.to_string())?;
                     self.log.note(Everything, format_args!("{id} <- {from} {packet:?}"));
                     node.handle_packet(now, from, packet);
                 }

@@ -24,16 +24,15 @@ const N2: NodeId = NodeId(2);
 const PATIENCE: Duration = Duration::from_secs(20);
 
 impl Payload for Bytes {
-    fn size_bytes(&self) -> usize {
-        self.len()
+    fn frames(&self) -> impl Iterator<Item = &[u8]> {
+        std::iter::once(&self[..])
     }
 
-    fn encode_into(&self, buffer: &mut Vec<u8>) {
-        buffer.extend_from_slice(self);
-    }
-
-    fn decode(bytes: Bytes) -> io::Result<Bytes> {
-        if bytes == "malformed" { Err(io::Error::other("malformed")) } else { Ok(bytes) }
+    fn assemble(frames: &mut Vec<Bytes>) -> io::Result<Option<Bytes>> {
+        match frames.pop() {
+            Some(frame) if frame == "malformed" => Err(io::Error::other("malformed")),
+            frame => Ok(frame),
+        }
     }
 }
 

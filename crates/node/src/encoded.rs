@@ -1,0 +1,119 @@
+//! A packet as it crosses threads and the wire: one small head, and its large byte strings apart.
+//!
+//! A packet is a tree of many small allocations. To hand that tree to another thread costs a cache
+//! miss for each of them there, and another when the memory is next used here, which is more than
+//! encoding it does. So the node's own thread encodes and decodes the head, and the *bodies* (entries,
+//! images, snapshots) are never copied by it. Each body arrives in an allocation of its own, so one that
+//! is kept for hours pins nothing else.
+//!
+//! ```text
+//! head    for each body, which of the packet's byte strings it is | the packet, with those left empty
+//! ```
+
+use bytes::Bytes;
+use waypoint_place::{Body, Cargo, Command, Message};
+
+use crate::packet::{Item, MalformedPacket, Packet, RaftMessage};
+
+/// A shorter string is cheaper to copy than to keep apart.
+const BODY_BYTES_MIN: usize = 1 << 10;
+/// A guess at what an item adds to the head.
+const ITEM_BYTES: usize = 128;
+
+#[derive(Debug)]
+pub struct Encoded {
+    pub head: Bytes,
+    pub bodies: Vec<Bytes>,
+}
+
+impl Encoded {
+    pub fn of(mut packet: Packet) -> Encoded {
+        let (mut slots, mut bodies, mut slot) = (Vec::new(), Vec::new(), 0u32);
+        visit_strings(&mut packet, |string| {
+            if string.len() >= BODY_BYTES_MIN {
+                slots.push(slot);
+                bodies.push(std::mem::take(string));
+            }
+            slot += 1;
+        });
+        let head = Vec::with_capacity((1 + packet.items.len()) * ITEM_BYTES);
+        let mut head = postcard::to_extend(&slots, head).expect("writing to a vector cannot fail");
+        packet.encode_into(&mut head);
+        Encoded { head: head.into(), bodies }
+    }
+
+    /// How many bodies follow this head.
+    pub fn bodies_after(head: &[u8]) -> Result<usize, MalformedPacket> {
+        Ok(postcard::from_bytes(head)?)
+    }
+
+    pub fn decode(self) -> Result<Packet, MalformedPacket> {
+        let (slots, rest): (Vec<u32>, _) = postcard::take_from_bytes(&self.head)?;
+        let mut packet = Packet::decode(rest)?;
+        let (mut bodies, mut slot) = (slots.into_iter().zip(self.bodies).peekable(), 0);
+        visit_strings(&mut packet, |string| {
+            if let Some((_, body)) = bodies.next_if(|(wanted, _)| *wanted == slot) {
+                *string = body;
+            }
+            slot += 1;
+        });
+        match bodies.next() {
+            None => Ok(packet),
+            Some(_) => Err(MalformedPacket("it has a body that belongs nowhere".to_owned())),
+        }
+    }
+}
+
+/// Visits those that are often large. Any other just stays in the head.
+fn visit_strings(packet: &mut Packet, mut visit: impl FnMut(&mut Bytes)) {
+    for item in &mut packet.items {
+        match item {
+            Item::Raft { message: RaftMessage::Append { entries, .. }, .. } => {
+                entries.iter_mut().for_each(|entry| visit(&mut entry.data));
+            }
+            Item::Raft { message: RaftMessage::Snapshot(snapshot), .. } => {
+                visit(&mut snapshot.data)
+            }
+            Item::Place {
+                message: Message { body: Body::Offer { cargo: Cargo::Agent(traveller), .. }, .. },
+                ..
+            } => visit(traveller.form.bytes_mut()),
+            Item::Command { command: Command::Launch(launch), .. } => {
+                visit(&mut launch.arguments);
+            }
+            Item::Replica(parcel) => {
+                parcel.stored.checkpoint.iter_mut().for_each(|it| visit(&mut it.data));
+                parcel.stored.entries.iter_mut().for_each(|entry| visit(&mut entry.data));
+            }
+            Item::Module(bytes) => visit(bytes),
+            _ => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn modules(lengths: &[usize]) -> Packet {
+        let module = |length: &usize| Item::Module(vec![*length as u8; *length].into());
+        let items = lengths.iter().map(module).collect();
+        Packet { envelope: None, map_version: 1, removed: Vec::new(), items }
+    }
+
+    #[test]
+    fn large_strings_travel_apart_and_return_to_their_places() {
+        let packet = modules(&[0, 5000, 7, 0, 1024, 1023]);
+        let encoded = Encoded::of(packet.clone());
+        assert_eq!(encoded.bodies.iter().map(Bytes::len).collect::<Vec<_>>(), [5000, 1024]);
+        assert_eq!(Encoded::bodies_after(&encoded.head), Ok(2));
+        assert_eq!(encoded.decode(), Ok(packet));
+    }
+
+    #[test]
+    fn a_body_without_a_place_is_malformed() {
+        let Encoded { head, bodies } = Encoded::of(modules(&[5000]));
+        let head = [&[1, 9], &head[2..]].concat().into();
+        assert!(Encoded { head, bodies }.decode().is_err());
+    }
+}
