@@ -242,6 +242,15 @@ impl Item {
         matches!(self, Item::Raft { message: RaftMessage::Append { .. }, .. })
     }
 
+    /// What every hop causes, and no failover waits for.
+    pub fn is_routine_answer(&self) -> bool {
+        matches!(
+            self,
+            Item::Raft { message: RaftMessage::Appended { .. }, .. }
+                | Item::Place { message: Message { body: Body::Verdict { .. }, .. }, .. }
+        )
+    }
+
     pub fn lane(&self, size_bytes: usize, bulk_bytes_min: usize) -> Lane {
         let by_size = |bytes| if bytes >= bulk_bytes_min { Lane::Bulk } else { Lane::Normal };
         match self {

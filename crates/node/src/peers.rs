@@ -19,6 +19,8 @@ use crate::settings::Settings;
 
 /// A packet takes no more items once it is this large.
 const PACKET_BYTES_FULL: usize = 2 << 20;
+/// Answers leave their own lane only if no more than this is ahead of them in the other.
+const RIDE_FLIGHT_BYTES_MAX: u64 = 512 << 10;
 /// Appends that wait for room in a neighbour's window beyond this are dropped, and Raft sends again.
 const WAITING_APPENDS_MAX: usize = 16_384;
 
@@ -255,6 +257,7 @@ impl Peers {
     /// Turns all that may go into packets, and says how many.
     pub fn flush(&mut self, now: Moment, outputs: &mut VecDeque<Output>) -> u64 {
         self.open_windows();
+        self.share_rides(now);
         if self.room == Room::Full {
             self.outgoing.clear();
         }
@@ -272,6 +275,25 @@ impl Peers {
             outputs.push_back(self.seal(now, to, lane, items));
         }
         (outputs.len() - before) as u64
+    }
+
+    /// A packet costs far more than the items in it. So acknowledgements and verdicts go with the
+    /// appends for the same neighbour, unless so many are on their way that they would be held up.
+    fn share_rides(&mut self, now: Moment) {
+        for (&id, Neighbour { window, control_sent_at, .. }) in &self.neighbours {
+            let may_ride = |items: &Vec<(Item, usize)>| {
+                !items.is_empty() && items.iter().all(|(item, _)| item.is_routine_answer())
+            };
+            if window.sent - window.passed <= RIDE_FLIGHT_BYTES_MAX
+                && self.outgoing.contains_key(&(id, Lane::Normal))
+                && self.outgoing.get(&(id, Lane::Control)).is_some_and(may_ride)
+                // A ping keeps to its own lane.
+                && now.since(*control_sent_at) < self.settings.ping_interval / 2
+                && let Some(answers) = self.outgoing.remove(&(id, Lane::Control))
+            {
+                self.outgoing.entry((id, Lane::Normal)).or_default().extend(answers);
+            }
+        }
     }
 
     fn open_windows(&mut self) {
