@@ -14,6 +14,7 @@
 //! | `writer` | what waits for the disk |
 //! | `code` | which programs the node holds, and how it gets those that it lacks |
 //! | `router` | which node leads each place |
+//! | `balance` | which places a busy node hands the lead of to others |
 //! | `steward` | how what the cluster map calls for gets done: retirements, a census |
 //! | `map` | which node sits in which group's seats, and which seat changes hands next |
 //! | `requests` | how clients' commands outlast failovers |
@@ -21,6 +22,7 @@
 //! Raft is never ticked. An idle group has no timer and sends nothing: it is woken by a message, or
 //! by a change in the liveness of one of its nodes.
 
+mod balance;
 mod code;
 mod disk;
 mod encoded;

@@ -52,6 +52,8 @@ pub struct Envelope {
     pub is_hearing: bool,
     /// Whether the sender would rather not lead.
     pub is_short_of_disk: bool,
+    /// How busy the sender is, as `balance` counts it.
+    pub load: u32,
     /// The bytes of appends sent to the receiver so far, or 0 in a lane that could overtake them.
     pub appends_sent: u64,
     /// The highest such count that the sender has seen from the receiver.

@@ -11,6 +11,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use waypoint_place::Moment;
 
+use crate::balance::Load;
 use crate::disk::Room;
 use crate::interface::Output;
 use crate::map::NodeId;
@@ -32,6 +33,7 @@ pub struct Peers {
     /// Removals that the map does not show yet.
     removed: Vec<NodeId>,
     room: Room,
+    load: u32,
     neighbours: BTreeMap<NodeId, Neighbour>,
     next_tick: Moment,
     outgoing: BTreeMap<(NodeId, Lane), Vec<(Item, usize)>>,
@@ -49,6 +51,7 @@ struct Neighbour {
     alive_since: Moment,
     control_sent_at: Moment,
     is_short_of_disk: bool,
+    load: u32,
     window: Window,
 }
 
@@ -70,7 +73,6 @@ pub struct News {
     /// It is not the incarnation that we knew, or we knew none.
     pub has_restarted: bool,
     pub has_revived: bool,
-    pub has_room_changed: bool,
     /// The packet is for this very incarnation of ours.
     pub is_for_me: bool,
 }
@@ -86,6 +88,7 @@ impl Peers {
             map_version: 0,
             removed: Vec::new(),
             room: Room::Plenty,
+            load: 0,
             neighbours,
             next_tick,
             outgoing,
@@ -134,6 +137,16 @@ impl Peers {
         self.room = room;
     }
 
+    pub fn set_load(&mut self, load: Load) {
+        self.load = u32::try_from(load).unwrap_or(u32::MAX);
+    }
+
+    /// Those of the living neighbours.
+    pub fn loads(&self) -> BTreeMap<NodeId, Load> {
+        let living = self.neighbours.iter().filter(|(_, neighbour)| neighbour.alive_ticks > 0);
+        living.map(|(id, neighbour)| (*id, Load::from(neighbour.load))).collect()
+    }
+
     pub fn is_short_of_disk(&self, node: NodeId) -> bool {
         match self.neighbours.get(&node) {
             Some(neighbour) => neighbour.is_short_of_disk,
@@ -160,7 +173,7 @@ impl Peers {
             *neighbour = Neighbour { incarnation, window, ..Neighbour::default() };
         }
         neighbour.hearing_ticks = grace;
-        let has_room_changed = neighbour.is_short_of_disk != envelope.is_short_of_disk;
+        neighbour.load = envelope.load;
         neighbour.is_short_of_disk = envelope.is_short_of_disk;
         let is_for_me = envelope.receiver == Some(self.incarnation);
         let has_revived = is_for_me && envelope.is_hearing && neighbour.alive_ticks == 0;
@@ -184,7 +197,7 @@ impl Peers {
         if is_new_to_us {
             self.outgoing.entry((from, Lane::Control)).or_default();
         }
-        News { has_restarted, has_revived, has_room_changed, is_for_me }
+        News { has_restarted, has_revived, is_for_me }
     }
 
     /// Says whether it was alive.
@@ -318,6 +331,7 @@ impl Peers {
                 receiver: neighbour.incarnation,
                 is_hearing: neighbour.hearing_ticks > 0,
                 is_short_of_disk: self.room != Room::Plenty,
+                load: self.load,
                 appends_sent: if lane == Lane::Normal { neighbour.window.sent } else { 0 },
                 appends_seen: neighbour.window.seen,
             }

@@ -32,6 +32,7 @@ struct Route {
     /// Zero while the leader is merely the place's first replica.
     term: u64,
     used_at: Option<Moment>,
+    heard_at: Option<Moment>,
     /// Something that was sent has probably not arrived.
     has_lost: bool,
     /// How often the replicas have been asked in this search, if there is one.
@@ -88,6 +89,21 @@ impl Router {
             route.search = Some(0);
             self.searches.set(place, now.max(route.next_search_at));
         }
+    }
+
+    /// The place has sent something to one of this node's.
+    pub fn hear(&mut self, now: Moment, from: NodeId, place: PlaceId, term: u64) {
+        self.learn(from, place, from, term);
+        if let Some(route) = self.routes.get_mut(slot(place)) {
+            route.heard_at = Some(now);
+        }
+    }
+
+    /// The nodes whose places have lately sent anything here.
+    pub fn correspondents(&self, now: Moment) -> BTreeSet<NodeId> {
+        let is_recent = |moment: Moment| now.since(moment) < DEMAND_LASTS;
+        let heard = self.routes.iter().filter(|route| route.heard_at.is_some_and(is_recent));
+        heard.map(|route| route.leader).collect()
     }
 
     /// `from` says that `leader` leads the place.

@@ -20,10 +20,12 @@ pub struct Settings {
     pub election_retry_max: Duration,
     /// How often a leader prods a follower that is behind and making no progress.
     pub heartbeat_interval: Duration,
-    /// How long a place's first replica must have been alive before it is given the lead back.
+    /// How long a replica must have been alive before it is handed the lead.
     pub stable_after: Duration,
     pub transfer_timeout: Duration,
     pub transfers_max: usize,
+    /// With less work than this, in microseconds a second, a node keeps the lead of all its own places.
+    pub busy_load: u64,
     /// Until it is answered, a rejoin question, a request for code or for status is repeated so often.
     pub ask_again_after: Duration,
     /// A place's replicas are asked who leads it no more often than this.
@@ -102,6 +104,7 @@ impl Default for Settings {
             stable_after: Duration::from_secs(3),
             transfer_timeout: Duration::from_secs(1),
             transfers_max: 8,
+            busy_load: 200_000,
             ask_again_after: Duration::from_millis(300),
             search_interval: Duration::from_millis(100),
             request_retry: Duration::from_millis(1200),

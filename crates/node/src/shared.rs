@@ -1,11 +1,12 @@
 //! All of a node but its groups, so that a group can use it while the node holds the group.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use waypoint_place::{Context, Directory, Moment};
 
+use crate::balance::Balancer;
 use crate::code::Code;
 use crate::disk::{GroupId, Room, WriteNumber};
 use crate::group::Promptness;
@@ -31,6 +32,8 @@ pub struct Shared {
     pub is_keeper_lost: bool,
     pub needs_arranging: bool,
     pub directory: Arc<Directory>,
+    /// How many places each node is the first replica of.
+    pub first_seats: BTreeMap<NodeId, usize>,
     pub now: Now,
     pub random: Random,
     pub peers: Peers,
@@ -38,6 +41,7 @@ pub struct Shared {
     pub room: Room,
     pub code: Code,
     pub router: Router,
+    pub balancer: Balancer,
     pub outputs: VecDeque<Output>,
     /// To the node's own requests.
     pub own_responses: VecDeque<(RequestId, Response)>,
@@ -86,6 +90,7 @@ impl Shared {
         self.directory = Arc::new(map.directory());
         self.has_steward_work = Steward::has_work(&map);
         self.router.adopt(&map);
+        self.first_seats = map.first_seats();
         let shown = map.removed();
         self.removed.extend(&shown);
         let news: Vec<NodeId> = self.removed.difference(&shown).copied().collect();

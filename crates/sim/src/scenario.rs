@@ -211,5 +211,9 @@ fn draw_settings(random: &mut Random) -> Settings {
     if random.percent(85) {
         settings.code_kept_for = random.millis(1000..=8000);
     }
+    // A node that is soon congested is soon busy too, and sheds leads under a run's small load.
+    if settings.agents_under_way_max < Settings::default().agents_under_way_max {
+        settings.busy_load = 10 * settings.agents_under_way_max as u64;
+    }
     settings
 }

@@ -2,10 +2,10 @@
 //!
 //! A replica that has no living leader holds a trial election, Raft's pre-vote. One that has ignores
 //! such trials, so a replica with a bad link cannot unseat a leader that has a quorum. A leader
-//! without a quorum steps down, and one that is not its place's first replica hands over when it can.
+//! without a quorum steps down. One that has a quorum gives up the lead only by a `transfer`.
 
+use raft::INVALID_ID;
 use raft::eraftpb::MessageType;
-use raft::{INVALID_ID, ProgressState};
 use waypoint_place::Moment;
 
 use super::{Group, wire};
@@ -15,8 +15,6 @@ use crate::rejoin::Position;
 use crate::schedule::backoff;
 use crate::shared::Shared;
 
-/// A replica that lacks no more entries than this is near enough to be handed the lead.
-const TRANSFER_LAG_MAX: u64 = 8;
 /// In a new cluster the first replica is usually just slower to connect. Whoever won in its stead
 /// would only have to hand over, so the others wait this many times as long as after a failure.
 const FIRST_ELECTION_PATIENCE: u32 = 10;
@@ -26,9 +24,6 @@ pub struct Election {
     stand_at: Option<Moment>,
     failures: u32,
     step_down_at: Option<Moment>,
-    /// When the transfer under way is given up. While there is one, it holds a slot.
-    transfer_ends_at: Option<Moment>,
-    no_transfer_before: Moment,
 }
 
 impl Group {
@@ -129,56 +124,5 @@ impl Group {
         if said.is_some_and(|said| kinds.contains(&said.msg_type) && !said.reject) {
             self.postpone_standing(shared);
         }
-    }
-
-    pub(super) fn is_transferring(&self) -> bool {
-        self.raw.raft.lead_transferee.is_some()
-    }
-
-    pub(super) fn release_transfer(&mut self, shared: &mut Shared) {
-        if self.election.transfer_ends_at.take().is_some() {
-            shared.transfer_slots.give_back();
-        }
-    }
-
-    pub(super) fn tend_transfer(&mut self, shared: &mut Shared) -> Option<Moment> {
-        let now = shared.now.moment;
-        if let Some(ends_at) = self.election.transfer_ends_at {
-            if self.is_transferring() && now < ends_at {
-                return Some(ends_at);
-            }
-            self.raw.raft.abort_leader_transfer();
-            self.release_transfer(shared);
-            self.election.no_transfer_before = now + shared.settings.stable_after;
-            self.handle_place_input(shared);
-        }
-        let first = self.preferred_leader(shared);
-        if first == shared.me || self.tenure.is_none() || !self.is_raft_leader() {
-            return None;
-        }
-        let stable_at = shared.peers.alive_since(first)? + shared.settings.stable_after;
-        let due = stable_at.max(self.election.no_transfer_before);
-        if now < due {
-            return Some(due);
-        }
-        if self.is_nearly_caught_up(first) && shared.transfer_slots.take(self.id) {
-            self.raw.transfer_leader(wire::raft_id(first));
-            self.election.transfer_ends_at = Some(now + shared.settings.transfer_timeout);
-        }
-        self.election.transfer_ends_at
-    }
-
-    /// The first replica. But one that is short of disk refuses arrivals, so it is passed over.
-    fn preferred_leader(&self, shared: &Shared) -> NodeId {
-        let peers = &shared.peers;
-        let choices = if peers.is_short_of_disk(shared.me) { self.replicas.len() } else { 1 };
-        let is_fit = |node: &NodeId| peers.is_alive(*node) && !peers.is_short_of_disk(*node);
-        self.replicas.iter().copied().take(choices).find(is_fit).unwrap_or(shared.me)
-    }
-
-    fn is_nearly_caught_up(&self, node: NodeId) -> bool {
-        let progress = self.progress(node);
-        let lag = self.raw.raft.raft_log.last_index() - progress.matched;
-        lag == 0 || (progress.state == ProgressState::Replicate && lag <= TRANSFER_LAG_MAX)
     }
 }

@@ -33,6 +33,9 @@ impl Group {
         self.tenure = Some(Tenure { term: self.raw.raft.term, ..Tenure::default() });
         shared.led.insert(self.id);
         shared.counters.elections += 1;
+        self.transfer.begin_tenure();
+        // Whoever is sending to a leader that froze gets no redirect, and would be slow to ask.
+        self.askers.extend(shared.router.correspondents(shared.now.moment));
     }
 
     /// The term, if the place leads and Raft still agrees.
@@ -47,8 +50,10 @@ impl Group {
         {
             self.place.depose();
             shared.led.remove(&self.id);
-            let callers: BTreeSet<NodeId> = tenure.calls.iter().map(|(node, _)| *node).collect();
-            callers.into_iter().for_each(|node| self.tell_leader(shared, node, true));
+            // The place has just dropped their offers and commands. Told so, they need not time out.
+            let mut senders = shared.router.correspondents(shared.now.moment);
+            senders.extend(tenure.calls.iter().map(|(node, _)| *node));
+            senders.into_iter().for_each(|node| self.tell_leader(shared, node, true));
         }
     }
 

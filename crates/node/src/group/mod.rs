@@ -14,6 +14,7 @@ mod replicate;
 mod seats;
 mod snapshot;
 mod trail;
+mod transfer;
 mod wire;
 
 use std::collections::BTreeSet;
@@ -30,6 +31,7 @@ use self::log::Log;
 use self::replicate::Follower;
 pub use self::trail::Promptness;
 use self::trail::Trail;
+use self::transfer::Transfer;
 use crate::disk::{GroupId, StoredGroup, WriteNumber};
 use crate::job::Decoded;
 use crate::map::{NodeId, Seating};
@@ -53,6 +55,7 @@ pub struct Group {
     /// The write with which it was done rejoining.
     rejoined_by: Option<WriteNumber>,
     election: Election,
+    transfer: Transfer,
     /// The other replicas, as a leader sees them.
     followers: Vec<Follower>,
     trail: Trail,
@@ -125,6 +128,7 @@ impl Group {
             witnesses,
             seating: shared.map.seating(id.place()),
             election: Election::default(),
+            transfer: Transfer::default(),
             followers: peers().map(Follower::new).collect(),
             trail: Trail::default(),
             appends_in_flight_max: shared.settings.appends_in_flight_max(),

@@ -86,7 +86,7 @@ impl Group {
         self.checkpoints.note_applied(shared.now.moment, size_of::<Entry>() + entry.data.len());
         if !entry.data.is_empty() {
             match self.place.handle_committed(shared.context(), &entry.data) {
-                Ok(counters) => shared.counters.add_place(counters),
+                Ok(counters) => self.count_record(shared, entry.data.len(), counters),
                 // To skip it would be to differ from the other replicas for ever.
                 Err(error) => {
                     panic!("entry {} of {:?} is committed, but {error}", entry.index, self.id)

@@ -103,7 +103,7 @@ impl Membership {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PlaceEntry {
     pub listing: Listing,
-    /// The first leads whenever it can.
+    /// The first leads whenever it can, unless it is too busy.
     pub replicas: Vec<NodeId>,
     /// Whether it may retire with rows in its tables.
     pub drops_tables: bool,
@@ -172,6 +172,15 @@ impl ClusterMap {
     pub fn neighbours_of(&self, node: NodeId) -> BTreeSet<NodeId> {
         let replicas = self.groups_at(node).flat_map(|place| self.replicas(place));
         replicas.copied().filter(|other| *other != node).collect()
+    }
+
+    /// How many places each node is the first replica of.
+    pub(crate) fn first_seats(&self) -> BTreeMap<NodeId, usize> {
+        let mut counts = BTreeMap::new();
+        for node in self.places.iter().filter_map(|place| place.replicas.first()) {
+            *counts.entry(*node).or_default() += 1;
+        }
+        counts
     }
 
     pub fn directory(&self) -> Directory {

@@ -3,7 +3,8 @@
 use waypoint_place::Moment;
 
 use super::Node;
-use crate::disk::GroupId;
+use crate::balance::Lead;
+use crate::disk::{GroupId, Room};
 use crate::interface::Now;
 use crate::map::NodeId;
 
@@ -12,6 +13,7 @@ impl Node {
         self.shared.now = now;
         self.has_input = false;
         self.fire_timers();
+        self.balance();
         self.hand_out_slots();
         // Commits come first, so that what they send to places on this node is in time for its turn.
         self.deliver_locally();
@@ -80,6 +82,24 @@ impl Node {
         self.requests.advance(&mut self.shared);
         self.shared.retry_fetches();
         self.shared.router.advance(now, &self.shared.map, &mut self.shared.peers);
+    }
+
+    fn balance(&mut self) {
+        let shared = &mut self.shared;
+        let Some(length) = shared.balancer.end_round(shared.now.moment) else { return };
+        let end_round = |id| self.groups.get_mut(id)?.end_round(shared, length);
+        let leads: Vec<Lead> = shared.led.iter().filter_map(end_round).collect();
+        // A node that is short of disk refuses arrivals, so it gives up all that it can.
+        let moves = match shared.room {
+            Room::Plenty => {
+                shared.balancer.plan(leads, shared.peers.loads(), shared.settings.busy_load)
+            }
+            _ => leads.iter().filter_map(|lead| Some((lead.group, *lead.heirs.first()?))).collect(),
+        };
+        shared.peers.set_load(shared.balancer.load());
+        for (id, heir) in moves {
+            self.with_group(id, |group, _| group.name_heir(heir));
+        }
     }
 
     /// Before any other group is tended, so that those that have waited get the slots.

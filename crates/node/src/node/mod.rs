@@ -15,6 +15,7 @@ use self::members::Members;
 use self::moves::Moves;
 use self::receive::Question;
 use self::remap::Chores;
+use crate::balance::Balancer;
 use crate::code::Code;
 use crate::disk::{BlobKey, GroupId, Room, Stored, Write, WriteNumber};
 use crate::group::Group;
@@ -247,6 +248,7 @@ fn share(settings: Settings, me: NodeId, map: Arc<ClusterMap>, seed: [u8; 32], n
         is_keeper_lost: false,
         needs_arranging: false,
         directory: Arc::new(map.directory()),
+        first_seats: BTreeMap::new(),
         now,
         random,
         peers: Peers::new(me, incarnation, settings.clone(), now.moment),
@@ -254,6 +256,7 @@ fn share(settings: Settings, me: NodeId, map: Arc<ClusterMap>, seed: [u8; 32], n
         room: Room::Plenty,
         code: Code::default(),
         router: Router::new(settings.search_interval),
+        balancer: Balancer::default(),
         outputs: VecDeque::new(),
         own_responses: VecDeque::new(),
         has_steward_work: false,

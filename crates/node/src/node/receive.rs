@@ -51,9 +51,6 @@ impl Node {
             self.with_groups_of(from, |group, _| group.expect_progress(from));
             self.ask(from);
         }
-        if news.has_room_changed {
-            self.with_groups_of(from, |_, _| {});
-        }
         for item in packet.items {
             if !knows_keeper && matches!(item, Item::Command { at: KEEPER, .. }) {
                 continue;
@@ -116,7 +113,8 @@ impl Node {
             }
             Item::Place { message, .. } if shared.directory.listing(message.from).is_none() => {}
             Item::Place { term, message } => {
-                shared.router.learn(from, shared.directory.resolve(message.from), from, term);
+                let source = shared.directory.resolve(message.from);
+                shared.router.hear(shared.now.moment, from, source, term);
                 self.with_place(from, message.to, |group, shared| {
                     group.handle_message(shared, from, term, message);
                 });

@@ -1,0 +1,243 @@
+//! Which places a node should hand the lead of to others, so that no one thread limits the cluster.
+//!
+//! Nobody decides for all. A node counts its own work, tells its neighbours in every envelope, and a
+//! few times a second looks at the places that it leads:
+//!
+//! - A place goes *home*, to its first replica, if that node would still be calm, or less busy than
+//!   this one is now. So an idle cluster is led as its map says.
+//! - A busy node that is clearly above the mean of its neighbourhood *sheds* places, down to that
+//!   mean, each to a replica that would still be clearly less busy than it was itself.
+//!
+//! The gap between the two rules keeps a place from going back and forth. Shedding no more than its
+//! own excess keeps many nodes from swamping one that has just come back.
+//!
+//! Work is counted, not timed. A thread that batches looks busy at any load, and on a crowded machine
+//! its time says more about the scheduler. The price is that all nodes are taken to be equally fast.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use waypoint_place::{Counters, Moment};
+
+use crate::disk::GroupId;
+use crate::map::NodeId;
+
+/// Roughly the microseconds of its node's thread that something takes in each second.
+pub type Load = u64;
+
+const ROUND: Duration = Duration::from_millis(250);
+/// One load is clearly above another if they differ by this fraction of it.
+const MARGIN_DIVISOR: u64 = 16;
+/// A reason to move must hold for this many rounds on end. Nodes measure at different moments, so a
+/// surge or a stall of the whole cluster looks at first like a difference between them.
+const ROUNDS_BEFORE_SHEDDING: u32 = 3;
+const ROUNDS_BEFORE_GOING_HOME: u32 = 8;
+/// A place with less than this fraction of its node's load is not worth an election.
+const TRIFLE_DIVISOR: u64 = 500;
+
+/// What things cost, in microseconds. Only their proportions matter, and those only roughly.
+const RECORD_COST: u64 = 6;
+const LEADING_RECORD_COST: u64 = 12;
+const STEP_COST: u64 = 30;
+const VERDICT_COST: u64 = 10;
+const BYTES_PER_MICROSECOND: u64 = 1024;
+
+/// What a record costs every replica.
+pub fn replica_cost(record_bytes: usize) -> u64 {
+    RECORD_COST + record_bytes as u64 / BYTES_PER_MICROSECOND
+}
+
+/// What it costs the leader besides, which is the part that moves with the lead.
+pub fn leader_cost(record_bytes: usize, counters: Counters) -> u64 {
+    let verdicts = counters.hops + counters.refusals + counters.letters;
+    let bytes_cost = record_bytes as u64 / BYTES_PER_MICROSECOND;
+    LEADING_RECORD_COST + counters.steps * STEP_COST + verdicts * VERDICT_COST + bytes_cost
+}
+
+/// A rate of work, in which each round counts half as much as the next.
+#[derive(Clone, Copy, Default)]
+pub struct Meter {
+    cost: u64,
+    load: Load,
+}
+
+impl Meter {
+    pub fn add(&mut self, cost: u64) {
+        self.cost += cost;
+    }
+
+    pub fn end_round(&mut self, length: Duration) -> Load {
+        let latest = std::mem::take(&mut self.cost) * 1000 / (length.as_millis() as u64).max(1);
+        self.load = (self.load + latest) / 2;
+        self.load
+    }
+}
+
+/// A place that this node leads, and is free to hand over.
+pub struct Lead {
+    pub group: GroupId,
+    pub load: Load,
+    /// The other replicas that could take over now.
+    pub heirs: Vec<NodeId>,
+    pub home: NodeId,
+    /// It belongs at home whatever the load.
+    pub is_tied: bool,
+}
+
+#[derive(Default)]
+pub struct Balancer {
+    pub meter: Meter,
+    round_began_at: Moment,
+    /// Load that has been handed to each neighbour, and that its own word does not show yet.
+    handed: BTreeMap<NodeId, Load>,
+    rounds_overloaded: u32,
+    /// For how many rounds each place could have gone home.
+    homesick: BTreeMap<GroupId, u32>,
+}
+
+impl Balancer {
+    /// Ends the round if that is due, and says how long it was. There is no timer for it, since the
+    /// node wakes often enough to ping.
+    pub fn end_round(&mut self, now: Moment) -> Option<Duration> {
+        let length = now.since(self.round_began_at);
+        if length < ROUND {
+            return None;
+        }
+        self.round_began_at = now;
+        self.meter.end_round(length);
+        Some(length)
+    }
+
+    pub fn load(&self) -> Load {
+        self.meter.load
+    }
+
+    /// `loads` are those of the living neighbours. Below `busy`, a node sheds nothing.
+    pub fn plan(
+        &mut self,
+        mut leads: Vec<Lead>,
+        mut loads: BTreeMap<NodeId, Load>,
+        busy: Load,
+    ) -> Vec<(GroupId, NodeId)> {
+        for (node, load) in &mut loads {
+            *load += self.handed.get(node).copied().unwrap_or(0);
+        }
+        self.handed.values_mut().for_each(|load| *load /= 2);
+        self.handed.retain(|_, load| *load > 0);
+        let mean = (self.load() + loads.values().sum::<Load>()) / (loads.len() as u64 + 1);
+        let is_overloaded = self.load() > busy.max(mean + mean / MARGIN_DIVISOR);
+        self.rounds_overloaded =
+            if is_overloaded { self.rounds_overloaded.saturating_add(1) } else { 0 };
+        let may_shed = self.rounds_overloaded >= ROUNDS_BEFORE_SHEDDING;
+        let was_homesick = std::mem::take(&mut self.homesick);
+
+        // The heaviest first, so that it takes few elections.
+        leads.sort_by_key(|lead| Reverse(lead.load));
+        let mut moves = Vec::new();
+        for lead in leads {
+            let goes_home = self.may_go_home(&lead, &loads, busy / 2) && {
+                let rounds = was_homesick.get(&lead.group).map_or(1, |rounds| rounds + 1);
+                self.homesick.insert(lead.group, rounds);
+                rounds >= ROUNDS_BEFORE_GOING_HOME || lead.is_tied || lead.load == 0
+            };
+            let heir = match goes_home {
+                true => Some(lead.home),
+                false => self.shed_to(&lead, &loads, mean).filter(|_| may_shed),
+            };
+            let Some(heir) = heir else { continue };
+            self.meter.load = self.meter.load.saturating_sub(lead.load);
+            *self.handed.entry(heir).or_default() += lead.load;
+            *loads.entry(heir).or_default() += lead.load;
+            moves.push((lead.group, heir));
+        }
+        moves
+    }
+
+    fn may_go_home(&self, lead: &Lead, loads: &BTreeMap<NodeId, Load>, calm: Load) -> bool {
+        let own = self.load() - self.load() / MARGIN_DIVISOR;
+        let has_room = |load: &Load| load + lead.load <= calm.max(own);
+        lead.heirs.contains(&lead.home)
+            && (lead.is_tied || loads.get(&lead.home).is_some_and(has_room))
+    }
+
+    fn shed_to(&self, lead: &Lead, loads: &BTreeMap<NodeId, Load>, mean: Load) -> Option<NodeId> {
+        let own = self.load();
+        if lead.is_tied || lead.load <= own / TRIFLE_DIVISOR || own < mean + lead.load / 2 {
+            return None;
+        }
+        let heirs = lead.heirs.iter().filter_map(|node| Some((*loads.get(node)?, *node)));
+        let has_room = |(load, _): &(Load, NodeId)| load + lead.load + own / MARGIN_DIVISOR <= own;
+        let best = heirs.filter(has_room).min_by_key(|(load, node)| (*node != lead.home, *load));
+        best.map(|(_, node)| node)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use waypoint_place::PlaceId;
+
+    use super::*;
+
+    const BUSY: Load = 100;
+    const ME: NodeId = NodeId(0);
+    const A: NodeId = NodeId(1);
+    const B: NodeId = NodeId(2);
+
+    /// Each place is its load and its home. Gives the number of each that moves, and where to.
+    fn plan(loads: [Load; 3], places: &[(Load, NodeId)], is_tied: bool) -> Vec<(u32, NodeId)> {
+        let meter = Meter { cost: 0, load: loads[0] };
+        let rounds_overloaded = ROUNDS_BEFORE_SHEDDING;
+        let mut balancer = Balancer { meter, rounds_overloaded, ..Balancer::default() };
+        let leads = places.iter().zip(0..).map(|(&(load, home), number)| Lead {
+            group: PlaceId(number).into(),
+            load,
+            heirs: vec![A, B],
+            home,
+            is_tied,
+        });
+        let loads = BTreeMap::from([(A, loads[1]), (B, loads[2])]);
+        let moves = balancer.plan(leads.collect(), loads, BUSY);
+        moves.into_iter().map(|(group, heir)| (group.place().0, heir)).collect()
+    }
+
+    #[test]
+    fn a_busy_node_sheds_its_excess_and_no_more() {
+        assert_eq!(plan([600, 310, 290], &[(100, ME); 6], false), [(0, B), (1, A)]);
+    }
+
+    #[test]
+    fn a_passing_surge_moves_nothing() {
+        let mut balancer = Balancer::default();
+        for load in [600, 600, 300, 600, 600] {
+            balancer.meter.load = load;
+            let group = PlaceId(0).into();
+            let lead = Lead { group, load: 100, heirs: vec![A], home: ME, is_tied: false };
+            assert_eq!(balancer.plan(vec![lead], BTreeMap::from([(A, 300)]), BUSY), []);
+        }
+    }
+
+    #[test]
+    fn a_hub_stays_and_the_others_leave() {
+        let places = [(50, ME), (900, ME), (50, ME)];
+        assert_eq!(plan([1000, 200, 210], &places, false), [(0, A), (2, B)]);
+    }
+
+    #[test]
+    fn a_calm_node_and_a_small_difference_move_nothing() {
+        assert_eq!(plan([90, 0, 0], &[(10, ME); 9], false), []);
+        assert_eq!(plan([1040, 980, 980], &[(10, ME), (10, A)], false), []);
+    }
+
+    #[test]
+    fn a_place_goes_home_once_there_is_room() {
+        assert_eq!(plan([400, 400, 400], &[(50, A)], false), []);
+        assert_eq!(plan([0, 0, 0], &[(0, A), (0, ME)], false), [(0, A)]);
+    }
+
+    #[test]
+    fn a_tied_place_is_led_at_home_whatever_the_load() {
+        assert_eq!(plan([900, 0, 0], &[(100, ME)], true), []);
+        assert_eq!(plan([100, 900, 0], &[(100, A)], true), [(0, A)]);
+    }
+}

@@ -1,0 +1,119 @@
+//! Handing over the lead to the heir that `balance` names.
+//!
+//! The place proposes nothing while Raft brings the heir level and has it stand, so a transfer stops
+//! it for about three syncs. What was offered to it meanwhile is dropped, and offered again as soon as
+//! the heir serves: see `lead`.
+
+use std::time::Duration;
+
+use raft::ProgressState;
+use waypoint_place::{Counters, Moment};
+
+use super::{Group, wire};
+use crate::balance::{self, Lead, Meter};
+use crate::disk::Room;
+use crate::map::{KEEPER, NodeId};
+use crate::shared::Shared;
+
+/// A place stays for this many rounds, by when its load is known and shows in its node's.
+const ROUNDS_LED_MIN: u32 = 4;
+
+#[derive(Default)]
+pub struct Transfer {
+    /// Of the work that would go with the lead.
+    meter: Meter,
+    rounds_led: u32,
+    heir: Option<NodeId>,
+    /// When the transfer under way is given up. While there is one, it holds a slot.
+    ends_at: Option<Moment>,
+    not_before: Moment,
+}
+
+impl Transfer {
+    pub fn begin_tenure(&mut self) {
+        (self.meter, self.rounds_led, self.heir) = (Meter::default(), 0, None);
+    }
+}
+
+impl Group {
+    pub(super) fn count_record(&mut self, shared: &mut Shared, bytes: usize, counters: Counters) {
+        shared.counters.add_place(counters);
+        shared.balancer.meter.add(balance::replica_cost(bytes));
+        if self.tenure.is_some() {
+            let cost = balance::leader_cost(bytes, counters);
+            shared.balancer.meter.add(cost);
+            self.transfer.meter.add(cost);
+        }
+    }
+
+    /// For a place that this node leads. Describes it, if it is free to move.
+    pub fn end_round(&mut self, shared: &Shared, length: Duration) -> Option<Lead> {
+        let transfer = &mut self.transfer;
+        let load = transfer.meter.end_round(length);
+        transfer.rounds_led = transfer.rounds_led.saturating_add(1);
+        let home = *self.replicas.first()?;
+        let is_settled = load == 0 && home == shared.me && shared.room == Room::Plenty;
+        let is_leaving = transfer.heir.is_some() || transfer.ends_at.is_some();
+        let is_too_soon = transfer.rounds_led < ROUNDS_LED_MIN && load > 0;
+        if is_settled || is_leaving || is_too_soon || shared.now.moment < transfer.not_before {
+            return None;
+        }
+        // A node that is first for one place only is that depot's own machine.
+        let is_tied = self.id.place() == KEEPER || shared.first_seats.get(&home) == Some(&1);
+        Some(Lead { group: self.id, load, heirs: self.heirs(shared).collect(), home, is_tied })
+    }
+
+    pub fn name_heir(&mut self, heir: NodeId) {
+        self.transfer.heir = Some(heir);
+    }
+
+    fn heirs(&self, shared: &Shared) -> impl Iterator<Item = NodeId> {
+        self.replicas.iter().copied().filter(|node| self.is_fit_to_lead(shared, *node))
+    }
+
+    /// One that is short of disk would refuse arrivals.
+    fn is_fit_to_lead(&self, shared: &Shared, node: NodeId) -> bool {
+        let Some(alive_since) = shared.peers.alive_since(node) else { return false };
+        let progress = self.progress(node);
+        let is_keeping_up = progress.state == ProgressState::Replicate
+            || progress.matched == self.raw.raft.raft_log.last_index();
+        alive_since + shared.settings.stable_after <= shared.now.moment
+            && !shared.peers.is_short_of_disk(node)
+            && is_keeping_up
+    }
+
+    pub(super) fn is_transferring(&self) -> bool {
+        self.raw.raft.lead_transferee.is_some()
+    }
+
+    pub(super) fn release_transfer(&mut self, shared: &mut Shared) {
+        if self.transfer.ends_at.take().is_some() {
+            shared.transfer_slots.give_back();
+        }
+    }
+
+    pub(super) fn tend_transfer(&mut self, shared: &mut Shared) -> Option<Moment> {
+        let now = shared.now.moment;
+        if let Some(ends_at) = self.transfer.ends_at {
+            let heir = self.raw.raft.lead_transferee.and_then(wire::node_id);
+            if heir.is_some_and(|heir| shared.peers.is_alive(heir)) && now < ends_at {
+                return Some(ends_at);
+            }
+            self.raw.raft.abort_leader_transfer();
+            self.release_transfer(shared);
+            self.transfer.not_before = now + shared.settings.stable_after;
+            self.handle_place_input(shared);
+        }
+        let heir = self.transfer.heir.take()?;
+        if self.tenure.is_none() || !self.is_raft_leader() || !self.is_fit_to_lead(shared, heir) {
+            return None;
+        }
+        if shared.transfer_slots.take(self.id) {
+            self.raw.transfer_leader(wire::raft_id(heir));
+            self.transfer.ends_at = Some(now + shared.settings.transfer_timeout);
+        } else {
+            self.transfer.heir = Some(heir);
+        }
+        self.transfer.ends_at
+    }
+}
