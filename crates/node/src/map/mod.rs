@@ -18,6 +18,9 @@ pub use edit::{Edit, EditError};
 pub use seats::{Arrival, Seating};
 
 const REPLICAS_MAX: usize = 3;
+/// How far round the ring the replicas of half the places are. With near neighbours only, load could
+/// not leave a busy stretch of the ring. The gaps are uneven, and so are never those of the keepers.
+const FAR_STEPS: [usize; REPLICAS_MAX] = [0, 5, 7];
 
 /// The place that holds the map itself. No directory lists it, so no agent can go there.
 pub const KEEPER: PlaceId = PlaceId(u32::MAX);
@@ -227,12 +230,14 @@ impl ClusterMap {
     }
 }
 
-/// A place's copies go to the nodes that follow its own, so that a node shares groups with its four
-/// nearest neighbours and no others, however large the cluster. With each lap of the nodes the two
-/// followers swap ranks, so that a dead node's places are shared between them.
+/// A place's copies go to the two nodes that follow its own in the ring, or to two further on, so
+/// that a node shares groups with eight others at most, however large the cluster. With each lap of
+/// the nodes another of the four is second in rank, so that a dead node's places are shared by all.
 fn deal_replicas(nodes: &[NodeEntry], place: usize) -> Vec<NodeId> {
     let wanted = nodes.len().min(REPLICAS_MAX);
-    let ring = || (0..nodes.len()).map(|step| (place + step) % nodes.len());
+    let is_far = (place / nodes.len()) % 4 >= 2 && nodes.len() > FAR_STEPS[2];
+    let steps = || FAR_STEPS.into_iter().filter(|_| is_far).chain(0..nodes.len());
+    let ring = || steps().map(|step| (place + step) % nodes.len());
     let mut hosts = BTreeSet::new();
     let mut chosen: Vec<usize> =
         ring().filter(|node| hosts.insert(&nodes[*node].host)).take(wanted).collect();
