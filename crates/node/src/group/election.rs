@@ -4,8 +4,8 @@
 //! such trials, so a replica with a bad link cannot unseat a leader that has a quorum. A leader
 //! without a quorum steps down. One that has a quorum gives up the lead only by a `transfer`.
 
-use raft::INVALID_ID;
 use raft::eraftpb::MessageType;
+use raft::{INVALID_ID, StateRole};
 use waypoint_place::Moment;
 
 use super::{Group, wire};
@@ -24,6 +24,8 @@ pub struct Election {
     stand_at: Option<Moment>,
     failures: u32,
     step_down_at: Option<Moment>,
+    /// When another replica's trial was last ignored, because the leader still seemed alive here.
+    ignored_at: Option<Moment>,
 }
 
 impl Group {
@@ -63,6 +65,11 @@ impl Group {
 
     /// The living replicas stand in the order of the map, so that they seldom split the vote.
     fn first_stand_at(&self, shared: &mut Shared) -> Moment {
+        // One that has stood already, and in vain, will not try again for a while.
+        let is_recent = |moment| shared.now.moment.since(moment) < shared.settings.election_retry;
+        if self.election.ignored_at.is_some_and(is_recent) {
+            return shared.now.moment;
+        }
         let before_me = self.replicas.iter().take_while(|node| **node != shared.me);
         let newcomer = self.seating.arrival.map(|arrival| arrival.node);
         let may_stand = |node: &&NodeId| shared.peers.is_alive(**node) && Some(**node) != newcomer;
@@ -110,7 +117,10 @@ impl Group {
             self.forget_leader_if(from);
         }
         let is_content = is_trial && self.living_leader(shared).is_some_and(|node| node != from);
-        if !is_content && last < self.last_position() && self.election.failures == 0 {
+        let is_candidate = self.raw.raft.state == StateRole::Candidate;
+        if is_content {
+            self.election.ignored_at = Some(shared.now.moment);
+        } else if last < self.last_position() && !is_candidate {
             // It trailed, and cannot win. There is no reason to wait for it.
             self.election.stand_at = Some(shared.now.moment);
         }
