@@ -1,5 +1,12 @@
-# The part of sorting that calls the program: its key functions, and its own `__lt__`. The method is
-# that of `sort.rs`. What is moved about here is the positions of the keys.
+# The part of sorting that calls the program: its key functions, and its own `__lt__`. What is moved
+# about here is the positions of the keys.
+#
+# A program's `<` may be no order at all, as when it says that equal things are less, and then the
+# outcome depends on which pairs are asked about. So this asks about exactly those that CPython does.
+# Its method is Tim Peters's merging of natural runs, in the order that Munro and Wild call powersort.
+
+# So many wins in a row are worth a gallop.
+_SORT_STREAK = 7
 
 
 def _sorted(iterable, key, reverse):
@@ -45,28 +52,50 @@ def _sorted_by_program(items, keys, reverse):
 
 
 def _sort_positions(positions, keys):
-    if len(positions) < 64:
-        return _sort_by_insertion(positions, keys)
-    middle = len(positions) // 2
-    left = _sort_positions(positions[:middle], keys)
-    right = _sort_positions(positions[middle:], keys)
-    return _sort_merge(left, right, keys)
+    count = len(positions)
+    if count < 64:
+        return _sort_by_insertion(positions, _sort_leading_run(positions, 0, keys), keys)
+    # Runs of this length cut the list into a power of two of them, or just under.
+    shortest = -(-count >> (count.bit_length() - 6))
+    runs, depths, start, streak = [], [], 0, _SORT_STREAK
+    while start < count:
+        run = _sort_leading_run(positions, start, keys)
+        run = _sort_by_insertion(positions[start : start + shortest], run, keys)
+        if runs:
+            depth = _sort_depth(2 * start - len(runs[-1]), 2 * start + len(run), 2 * count)
+            while depths and depths[-1] > depth:
+                depths.pop()
+                streak = _sort_join(runs, len(runs) - 2, keys, streak)
+            depths.append(depth)
+        runs.append(run)
+        start += len(run)
+    while len(runs) > 1:
+        is_earlier_shorter = len(runs) > 2 and len(runs[-3]) < len(runs[-1])
+        streak = _sort_join(runs, len(runs) - 2 - is_earlier_shorter, keys, streak)
+    return runs[0]
 
 
-def _sort_leading_run(positions, keys):
-    if len(positions) < 2:
-        return positions
-    is_descending = not not keys[positions[1]] < keys[positions[0]]
-    end = 2
+def _sort_depth(left, right, whole):
+    # How often the list must be halved before the middles of two runs fall in different parts.
+    depth = 1
+    while (left << depth) // whole == (right << depth) // whole:
+        depth += 1
+    return depth
+
+
+def _sort_leading_run(positions, start, keys):
+    end = start + 2
+    if end > len(positions):
+        return positions[start:]
+    is_descending = not not keys[positions[start + 1]] < keys[positions[start]]
     while end < len(positions):
         if (not keys[positions[end]] < keys[positions[end - 1]]) is is_descending:
             break
         end += 1
-    return positions[end - 1 :: -1] if is_descending else positions[:end]
+    return positions[start:end][::-1] if is_descending else positions[start:end]
 
 
-def _sort_by_insertion(positions, keys):
-    done = _sort_leading_run(positions, keys)
+def _sort_by_insertion(positions, done, keys):
     try:
         for position in positions[len(done) :]:
             key = keys[position]
@@ -84,18 +113,78 @@ def _sort_by_insertion(positions, keys):
     return done
 
 
-def _sort_merge(left, right, keys):
-    if not keys[right[0]] < keys[left[-1]]:
-        return left + right
-    merged = []
-    taken = 0
-    count = len(right)
-    for position in left:
-        key = keys[position]
-        while taken < count and keys[right[taken]] < key:
-            merged.append(right[taken])
-            taken += 1
-        merged.append(position)
-    return merged + right[taken:]
+def _sort_join(runs, at, keys, streak):
+    # Merges two neighbours, less the ends that are already in place, from the shorter one's side.
+    left, right = runs[at], runs.pop(at + 1)
+    head = _sort_gallop(left, 0, right[0], keys, True, False)
+    if head == len(left):
+        left += right
+        return streak
+    tail = len(right) - _sort_gallop(right[::-1], 0, left[-1], keys, False, True)
+    if tail == 0:
+        merged = left[head:]
+    elif len(left) - head <= tail:
+        merged, streak = _sort_merge(left[head:], right[:tail], keys, streak, False)
+    else:
+        merged, streak = _sort_merge(left[head:][::-1], right[:tail][::-1], keys, streak, True)
+        merged.reverse()
+    runs[at] = left[:head] + merged + right[tail:]
+    return streak
 
 
+def _sort_gallop(run, start, rival, keys, is_left, is_backward):
+    # Where the stretch of `run` from `start` that goes before `rival` ends.
+    low, high, reach = start, len(run), 1
+    while low < high:
+        if reach and start + reach > high:
+            reach = 0
+        probe = start + reach - 1 if reach else (low + high - is_backward) >> 1
+        left, right = (run[probe], rival) if is_left else (rival, run[probe])
+        does_left_win = (not keys[right] < keys[left]) is not is_backward
+        if does_left_win is is_left:
+            low, reach = probe + 1, 2 * reach
+        else:
+            high, reach = probe, 0
+    return low
+
+
+def _sort_merge(left, right, keys, streak, is_backward):
+    # It is known which run gives the first item, and that the other gives the last. After `streak`
+    # wins in a row it gallops, and the longer that pays, the shorter a streak it next waits for.
+    merged = [left[0] if is_backward else right[0]]
+    i, j = int(is_backward), int(not is_backward)
+    left_end, right_end = len(left) - j, len(right) - i
+    left_wins = right_wins = 0
+    while i < left_end and j < right_end:
+        if left_wins < streak and right_wins < streak:
+            if (not keys[right[j]] < keys[left[i]]) is is_backward:
+                merged.append(right[j])
+                j, left_wins, right_wins = j + 1, 0, right_wins + 1
+            else:
+                merged.append(left[i])
+                i, left_wins, right_wins = i + 1, left_wins + 1, 0
+            continue
+        streak += 1
+        is_paying = True
+        while is_paying and i < left_end and j < right_end:
+            streak = max(1, streak - 1)
+            left_wins = _sort_gallop(left, i, right[j], keys, True, is_backward) - i
+            merged += left[i : i + left_wins]
+            i += left_wins
+            if i >= left_end:
+                break
+            merged.append(right[j])
+            j += 1
+            if j >= right_end:
+                break
+            right_wins = _sort_gallop(right, j, left[i], keys, False, is_backward) - j
+            merged += right[j : j + right_wins]
+            j += right_wins
+            if j >= right_end:
+                break
+            merged.append(left[i])
+            i += 1
+            is_paying = i >= left_end or max(left_wins, right_wins) >= _SORT_STREAK
+        streak += not is_paying
+        left_wins = right_wins = 0
+    return merged + (left[i:] + right[j:] if is_backward else right[j:] + left[i:]), streak

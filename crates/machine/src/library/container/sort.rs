@@ -3,14 +3,15 @@
 //! The prelude calls the key function, once for each item in order, and the keys are then sorted
 //! here. Keys of one simple type have a total order, which any stable sort respects alike. Others
 //! may fail to compare or lack an order, as NaN does, and then the outcome depends on the method.
-//! So short lists are sorted by exactly CPython's comparisons, here and in the twin that serves the
-//! program's own `__lt__`; longer ones are cut into short pieces, which are merged.
+//! So short lists are sorted by exactly CPython's comparisons. Longer ones are cut into short pieces,
+//! which are merged, until a pair turns out to have no order. Then they go to the twin that serves
+//! the program's own `__lt__`, which makes CPython's comparisons at any length.
 
 use std::cmp::Ordering;
 
 use super::compare::{Order, order};
 use super::iterate::drain;
-use crate::error::{Interrupt, Result, type_error, unsupported};
+use crate::error::{Interrupt, Result, type_error};
 use crate::heap::{Heap, VALUE_BYTES, View};
 use crate::library::{Args, Native};
 use crate::machine::Machine;
@@ -180,9 +181,7 @@ impl Sorter<'_> {
     fn is_less(&self, (left, _): Keyed, (right, _): Keyed) -> Sorting<bool> {
         self.heap.charge(1)?;
         match order(self.heap, left, right)? {
-            Order::Known(None) if !self.is_short => {
-                Err(unsupported("sorting 64 or more items that have no order, as NaN").into())
-            }
+            Order::Known(None) if !self.is_short => Err(Halt::NeedsProgram),
             Order::Known(order) => Ok(order == Some(Ordering::Less)),
             // The twin meets the same error, and knows what a failed sort leaves behind.
             Order::Incomparable(..) | Order::NeedsProgram => Err(Halt::NeedsProgram),
