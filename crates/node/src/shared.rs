@@ -61,6 +61,10 @@ pub struct Shared {
     pub transfer_slots: Slots,
 }
 
+/// A node is saturated at this fraction of what would congest it. The gap takes up bursts, so that
+/// launches are seldom refused.
+const SATURATED_DIVISOR: usize = 2;
+
 /// Sums over all groups, which each keeps up to date with its own share.
 #[derive(Clone, Copy, Default)]
 pub struct Totals {
@@ -106,10 +110,17 @@ impl Shared {
             wall_clock: self.now.wall_clock,
             directory: &self.directory,
             programs: self.code.programs(),
+            is_saturated: self.is_saturated(),
             is_congested: self.is_congested(),
             is_short_of_room: self.is_short_of_room(),
             is_short_of_disk: self.room != Room::Plenty,
         }
+    }
+
+    /// A disk that is merely full is left out: launches that wait here can start elsewhere.
+    fn is_saturated(&self) -> bool {
+        self.totals.agents_under_way > self.settings.agents_under_way_max / SATURATED_DIVISOR
+            || self.writer.unsynced_bytes() > self.settings.unsynced_bytes_max / SATURATED_DIVISOR
     }
 
     pub fn is_congested(&self) -> bool {

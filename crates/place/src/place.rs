@@ -25,7 +25,10 @@ pub struct Context<'a> {
     pub directory: &'a Arc<Directory>,
     /// It must hold all that the place's state names, and that of each message and command given.
     pub programs: &'a HashMap<ProgramHash, Arc<Program>>,
-    /// Whether the node has as many agents under way as is good for it. No launch starts here then.
+    /// Whether the node has enough agents under way to keep it working. Its homes then hold their
+    /// launches back, and take few more.
+    pub is_saturated: bool,
+    /// Whether it has far more than that. No launch starts here then, from any home.
     pub is_congested: bool,
     /// Whether the node is short of memory or disk. No launch is recorded here then.
     pub is_short_of_room: bool,

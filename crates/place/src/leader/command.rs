@@ -15,6 +15,9 @@ use crate::tables::{Transaction, answer_bytes, is_write, too_many_answers};
 
 /// A home with more launches than this waiting for room takes no more.
 const WAITING_LAUNCHES_MAX: usize = 16_384;
+/// While their nodes are saturated, all homes together keep about this many waiting. Clients keep
+/// the rest, where they cost the cluster nothing.
+const BACKLOG_LAUNCHES_MAX: usize = 65_536;
 const WAITING_BYTES_MAX: usize = 32 << 20;
 /// A client that waits for news is told that there is none after this long.
 const WATCH_TIME: Duration = Duration::from_secs(1);
@@ -175,7 +178,10 @@ impl Leader {
         if context.is_short_of_disk {
             return Err(Rejection::ShortOfDisk);
         }
-        let is_full = state.queue.len() >= WAITING_LAUNCHES_MAX
+        let has_its_share = context.is_saturated
+            && state.queue.len() * context.directory.homes().count() >= BACKLOG_LAUNCHES_MAX;
+        let is_full = has_its_share
+            || state.queue.len() >= WAITING_LAUNCHES_MAX
             || state.queue.size_bytes() >= WAITING_BYTES_MAX;
         if is_full
             || context.is_short_of_room

@@ -1,9 +1,11 @@
 //! What a home sends unasked: waiting launches to their first places, and dooms to every place.
 
 use std::collections::BTreeMap;
+use std::ops::RangeBounds;
 use std::time::Duration;
 
 use super::draft::Draft;
+use super::throttle::Throttle;
 use crate::ids::{Moment, PlaceId};
 use crate::letter::Letter;
 use crate::place::Context;
@@ -20,6 +22,9 @@ pub struct Dispatcher {
     /// Only for places that have launches waiting or on offer.
     gates: BTreeMap<PlaceId, Gate>,
     gates_due: Option<Moment>,
+    throttle: Throttle,
+    /// The gate that is served first, so that all get their turn when the throttle is tight.
+    first_gate: PlaceId,
     /// The version of the dooms that every place has been sent.
     announced_version: u64,
     next_announcement: Moment,
@@ -53,6 +58,8 @@ impl Dispatcher {
         Dispatcher {
             gates,
             gates_due: Some(now),
+            throttle: Throttle::new(),
+            first_gate: PlaceId(0),
             announced_version: 0,
             next_announcement: now,
             is_announcing: false,
@@ -94,7 +101,7 @@ impl Dispatcher {
             return;
         }
         if self.gates_due.is_some_and(|due| due <= context.now) {
-            self.dispatch(draft, context.now);
+            self.dispatch(draft, context);
         }
         if draft.state().dooms.version() != self.announced_version
             && self.next_announcement <= context.now
@@ -104,22 +111,44 @@ impl Dispatcher {
         self.is_announcing = draft.state().dooms.version() != self.announced_version;
     }
 
-    fn dispatch(&mut self, draft: &mut Draft, now: Moment) {
+    fn dispatch(&mut self, draft: &mut Draft, context: Context<'_>) {
+        let now = context.now;
         // What was on offer to a lost place will never have a verdict.
         self.gates
             .iter_mut()
             .filter(|(to, _)| draft.state().census.is_lost(**to))
             .for_each(|(_, gate)| gate.on_offer = 0);
-        for (to, gate) in self.gates.iter_mut().filter(|(_, gate)| gate.closed_until <= now) {
-            while gate.on_offer < gate.window && draft.state().queue.has_any_for(*to) {
-                draft.change(Change::Dispatch { to: *to });
-                gate.on_offer += usize::from(!draft.state().census.is_lost(*to));
-            }
+        self.throttle.renew(context);
+        let first = self.first_gate;
+        if !(self.open_gates(draft, now, first..) && self.open_gates(draft, now, ..first)) {
+            self.gates_due = Some(self.throttle.renewal());
+            return;
         }
         self.gates
             .retain(|start, gate| gate.on_offer > 0 || draft.state().queue.has_any_for(*start));
         self.gates_due =
             self.gates.values().map(|gate| gate.closed_until).filter(|until| *until > now).min();
+    }
+
+    /// Says whether the throttle let all go that could.
+    fn open_gates(
+        &mut self,
+        draft: &mut Draft,
+        now: Moment,
+        starts: impl RangeBounds<PlaceId>,
+    ) -> bool {
+        for (to, gate) in self.gates.range_mut(starts).filter(|(_, gate)| gate.closed_until <= now)
+        {
+            while gate.on_offer < gate.window && draft.state().queue.has_any_for(*to) {
+                if !self.throttle.take() {
+                    return false;
+                }
+                draft.change(Change::Dispatch { to: *to });
+                gate.on_offer += usize::from(!draft.state().census.is_lost(*to));
+                self.first_gate = PlaceId(to.0 + 1);
+            }
+        }
+        true
     }
 
     /// A place that has yet to accept one list is sent no other, so a silent place costs one letter.

@@ -13,6 +13,7 @@ mod draft;
 mod retire;
 mod scan;
 mod schedule;
+mod throttle;
 mod transmit;
 
 use std::collections::{BTreeSet, VecDeque};

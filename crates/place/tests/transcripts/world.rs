@@ -58,6 +58,7 @@ impl Surroundings {
             wall_clock: Timestamp((self.now + self.skews[at.0 as usize]).0),
             directory: &self.directory,
             programs: &self.programs,
+            is_saturated: false,
             is_congested: false,
             is_short_of_room: false,
             is_short_of_disk: false,

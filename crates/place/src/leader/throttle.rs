@@ -1,0 +1,64 @@
+//! How fast a home lets its waiting launches go.
+//!
+//! Overload is met at the home, where waiting costs nothing: a launch that its first place refuses
+//! has cost a record at each end, and will again. A node's count of agents under way includes those
+//! that it has offered to others, so a bottleneck anywhere is soon felt by every home.
+//!
+//! A launch takes some commits to show in any count. So after saturation the allowance starts small,
+//! and doubles only while it is used up.
+
+use std::time::Duration;
+
+use crate::ids::Moment;
+use crate::place::Context;
+
+const PERIOD: Duration = Duration::from_millis(20);
+const FIRST_ALLOWANCE: usize = 64;
+
+pub struct Throttle {
+    /// Launches in each period.
+    allowance: usize,
+    left: usize,
+    renewal: Moment,
+    next_trickle: Moment,
+}
+
+impl Throttle {
+    pub fn new() -> Throttle {
+        let (allowance, now) = (FIRST_ALLOWANCE, Moment(0));
+        Throttle { allowance, left: allowance, renewal: now, next_trickle: now }
+    }
+
+    pub fn renew(&mut self, context: Context<'_>) {
+        if context.now < self.renewal {
+            return;
+        }
+        self.renewal = context.now + PERIOD;
+        if context.is_saturated {
+            self.allowance = 0;
+            self.left = self.trickle(context);
+        } else {
+            let growth = if self.left == 0 { 2 } else { 1 };
+            self.allowance = (growth * self.allowance).max(1);
+            self.left = self.allowance;
+        }
+    }
+
+    /// Says whether one more launch may go.
+    pub fn take(&mut self) -> bool {
+        self.left.checked_sub(1).map(|left| self.left = left).is_some()
+    }
+
+    pub fn renewal(&self) -> Moment {
+        self.renewal
+    }
+
+    /// All homes together still send one launch a period, so a small job gets in beside a large one.
+    fn trickle(&mut self, context: Context<'_>) -> usize {
+        if context.now < self.next_trickle {
+            return 0;
+        }
+        self.next_trickle = context.now + PERIOD * context.directory.homes().count() as u32;
+        1
+    }
+}
