@@ -114,7 +114,7 @@ impl Default for Settings {
             peer_flight_bytes_max: 32 << 20,
             bulk_bytes_min: 128 << 10,
             trail_tick: Duration::from_millis(150),
-            partner_patience_min: Duration::from_millis(20),
+            partner_patience_min: Duration::from_millis(8),
             retained_bytes_max: 256 << 20,
             retained_age_max: Duration::from_secs(20),
             snapshots_max: 8,

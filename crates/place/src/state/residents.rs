@@ -100,7 +100,7 @@ impl State {
 
     /// Whether it lacks the image of a resident that has not left by this or a later committed state.
     pub fn is_too_thin_for(&self, later: &State) -> bool {
-        self.hollow_residents().any(|id| !later.residents.has_left(id))
+        self.hollow_residents().any(|id| later.residents.get(id).is_some())
     }
 
     fn hollow_residents(&self) -> impl Iterator<Item = ResidentId> {

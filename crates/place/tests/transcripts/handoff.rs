@@ -207,13 +207,13 @@ def main():
     world.set_capacity(B, 0);
     let first = world.intercept(A, B);
     world.deliver(&first);
-    let before = world.stored_bytes;
+    let before = world.stored_bytes();
     for _ in 0..20 {
         let retry = world.intercept(A, B);
         assert!(matches!(retry.body, Body::Probe { .. }));
         world.deliver(&retry);
     }
-    let stored = world.stored_bytes - before;
+    let stored = world.stored_bytes() - before;
     println!("20 retries of {} bytes stored {stored}", first.cargo_bytes());
     assert!(stored < first.cargo_bytes());
     world.fail_over(A);

@@ -9,4 +9,5 @@ mod handoff;
 mod messages;
 mod retirement;
 mod scans;
+mod thinning;
 mod world;

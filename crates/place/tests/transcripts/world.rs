@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use foldhash::HashMap;
 use serde_json::Value;
 use waypoint_compiler::Sources;
@@ -33,8 +34,8 @@ pub struct World {
     pub parked: Vec<Step>,
     /// What is sent to it is lost.
     pub unreachable: Option<PlaceId>,
-    /// Of all the records that have been committed.
-    pub stored_bytes: usize,
+    /// All that have been committed, oldest first.
+    records: Vec<(PlaceId, Bytes)>,
     around: Surroundings,
     /// Sent and not yet delivered, oldest first.
     pub wire: VecDeque<Message>,
@@ -81,7 +82,7 @@ impl World {
             parks_steps: false,
             parked: Vec::new(),
             unreachable: None,
-            stored_bytes: 0,
+            records: Vec::new(),
             around: Surroundings {
                 now: Moment(0),
                 skews: Default::default(),
@@ -152,10 +153,37 @@ impl World {
             if let Some(proposal) = place.poll_proposal(context.now) {
                 place.handle_committed(context, &proposal.record).unwrap();
                 self.followers[at.0 as usize].handle_committed(context, &proposal.record).unwrap();
-                self.stored_bytes += proposal.record.len();
+                self.records.push((at, proposal.record));
             }
             self.think(at);
         }
+    }
+
+    pub fn stored_bytes(&self) -> usize {
+        self.records.iter().map(|(_, record)| record.len()).sum()
+    }
+
+    /// The place's records, as they would be sent to a replica now.
+    pub fn thinned(&self, at: PlaceId) -> Vec<Bytes> {
+        let records = self.records.iter().filter(|(place, _)| *place == at);
+        records.map(|(_, record)| self.places[at.0 as usize].thin(record).record).collect()
+    }
+
+    /// A replica that has applied only these takes the lead, and is the place from now on.
+    pub fn replace_by_replica_of(&mut self, at: PlaceId, records: &[Bytes]) {
+        for replicas in [&mut self.places, &mut self.followers] {
+            let mut replica = Place::new(State::new(at, CAPACITY, &["stock".into()]));
+            for record in records {
+                replica.handle_committed(self.around.context(at), record).unwrap();
+            }
+            replicas[at.0 as usize] = replica;
+        }
+        self.fail_over(at);
+        self.work(at);
+    }
+
+    pub fn state(&self, at: PlaceId) -> &State {
+        self.places[at.0 as usize].state()
     }
 
     /// Runs the long steps that wait, which must all be this place's.

@@ -1,0 +1,69 @@
+//! A replica that is sent its records late, without the images of agents that have left.
+
+use bytes::Bytes;
+use serde_json::json;
+use waypoint_place::Limits;
+
+use crate::world::{A, B, World, result};
+
+const CARGO_BYTES: usize = 50_000;
+/// It is stored whole at `a` when it sleeps, and then as a revision when it asks to leave.
+const SLEEPS_AND_GOES: &str = "
+def main():
+    cargo = bytes(range(250)) * 200
+    stock.add('visits', 1)
+    sleep(1)
+    travel('b')
+    sleep(10)
+    return len(cargo)
+";
+
+fn size_bytes(records: &[Bytes]) -> usize {
+    records.iter().map(Bytes::len).sum()
+}
+
+fn gone_to_b() -> World {
+    let mut world = World::new();
+    world.launch(Limits::default(), SLEEPS_AND_GOES);
+    world.pass(5.0);
+    world
+}
+
+#[test]
+fn only_the_images_of_agents_that_have_left_are_left_out() {
+    let world = gone_to_b();
+    assert!(size_bytes(&world.thinned(A)) < CARGO_BYTES / 10);
+    assert!(size_bytes(&world.thinned(B)) > CARGO_BYTES);
+}
+
+#[test]
+fn an_agent_in_doubt_keeps_its_image() {
+    let mut world = World::new();
+    world.launch(Limits::default(), SLEEPS_AND_GOES);
+    world.unreachable = Some(B);
+    world.pass(5.0);
+    world.replace_by_replica_of(A, &world.thinned(A));
+    world.unreachable = None;
+    assert_eq!(result(&world.finish()), json!(CARGO_BYTES));
+}
+
+#[test]
+fn thinned_records_lead_to_the_same_state() {
+    let mut world = gone_to_b();
+    for place in [A, B] {
+        let whole = world.state(place).clone();
+        world.replace_by_replica_of(place, &world.thinned(place));
+        assert!(*world.state(place) == whole);
+    }
+    assert_eq!(result(&world.finish()), json!(CARGO_BYTES));
+}
+
+/// It could lead only if both of the other disks were lost.
+#[test]
+fn a_leader_that_lacks_an_image_halts_its_place() {
+    let mut world = gone_to_b();
+    let mut records = world.thinned(A);
+    records.pop();
+    world.replace_by_replica_of(A, &records);
+    assert!(world.state(A).summary().is_halted);
+}
