@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Measures the night against its goals, and prints one line for each measurement.
 
-    cargo build --release && benches/night.py             all of them, in about twelve minutes
+    cargo build --release && benches/night.py             all of them, in about half an hour
     benches/night.py --seconds 10 4k hub talk             only these, and briefly
 
 A measurement that is relative to a top rate runs that first, once. Every answer of every night is
@@ -77,8 +77,8 @@ def top(flags):
     return f"{speed(summary)}; {hop_times(summary)}"
 
 
-def held():
-    summary = night(SMALL, options.held_seconds)
+def held(flags):
+    summary = night(flags, options.held_seconds)
     slowest = min(steady(summary, "hops_by_second"))
     return f"{speed(summary)}; slowest second {slowest:,}; {footprint(summary)}"
 
@@ -117,13 +117,14 @@ def faults(flag):
 
 
 def overload(flags):
-    summary = night(f"{flags} --rate {3 * steady_rate(night(flags)):.0f}")
+    summary = night(f"{flags} --rate {3 * steady_rate(night(flags)):.0f}", 3 * options.seconds)
     return f"{speed(summary, against=flags)}; {footprint(summary)}"
 
 
 MEASUREMENTS = {
     "4k": lambda: top(SMALL),
-    "4k-held": held,
+    "4k-held": lambda: held(SMALL),
+    "4k-batches": lambda: held(f"{SMALL} --batch-size 50000"),
     "mix": disk_bound,
     "4k-records": lambda: variant(SMALL, "--shape records"),
     "mix-records": lambda: variant(MIX, "--shape records"),
@@ -149,7 +150,7 @@ def parse_options():
     parser.add_argument("--nodes", type=int, default=16)
     parser.add_argument("--places", type=int, default=600)
     parser.add_argument("--seconds", type=int, default=20, help="of launching, in each night")
-    parser.add_argument("--held-seconds", type=int, default=300, help="the same, in 4k-held")
+    parser.add_argument("--held-seconds", type=int, default=300, help="in 4k-held and 4k-batches")
     parser.add_argument("--pace", type=int, default=40_000, help="hops/s in 4k-paced, kill, freeze")
     parser.add_argument("--keep", metavar="FILE", help="append each night's JSON to this")
     parsed = parser.parse_args()

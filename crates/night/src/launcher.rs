@@ -4,6 +4,7 @@
 //! scheduled launch is late, and its wait still counts from the moment at which it was due.
 
 use std::collections::HashMap;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -36,8 +37,10 @@ pub(crate) struct Launcher {
     workload: Arc<Workload>,
     window: Window,
     timing: Arc<Timing>,
-    /// No launch is made later than this after the first.
+    /// No launch is begun later than this after the first.
     time_limit: Option<Duration>,
+    /// How many hops the agents launched so far will make.
+    hops: Arc<AtomicU64>,
     /// When each unacknowledged launch was due, by its id. The client bounds how many there are.
     due: Arc<Mutex<HashMap<String, Instant>>>,
 }
@@ -82,12 +85,23 @@ impl Launcher {
         timing: Arc<Timing>,
         time_limit: Option<Duration>,
     ) -> Launcher {
-        Launcher { workload, window, timing, time_limit, due: Arc::default() }
+        Launcher { workload, window, timing, time_limit, hops: Arc::default(), due: Arc::default() }
     }
 
-    /// Returns when every launch has been acknowledged.
-    pub async fn run(self, client: &Client, program: &Program, batch: &str) -> Result<(), Error> {
-        let launches = self.clone().launches();
+    pub fn is_done(&self) -> bool {
+        self.timing.launched() == self.workload.agents
+            || self.time_limit.is_some_and(|limit| self.timing.started().elapsed() > limit)
+    }
+
+    /// Launches the next agents, so many at most, and returns when all have been acknowledged.
+    pub async fn run(
+        &self,
+        client: &Client,
+        program: &Program,
+        batch: &str,
+        count: u64,
+    ) -> Result<(), Error> {
+        let launches = self.clone().launches().take(count as usize);
         let mut acknowledgements = client.launch(program, batch, Limits::default(), launches);
         while let Some(acknowledged) = acknowledgements.next().await {
             if let Some(due) = lock(&self.due).remove(&acknowledged?.id) {
@@ -98,19 +112,17 @@ impl Launcher {
     }
 
     fn launches(self) -> impl Stream<Item = Launch> {
-        stream::unfold((self, 0, 0), |(launcher, agent, hops_launched)| async move {
-            if agent == launcher.workload.agents {
+        stream::unfold(self, |launcher| async move {
+            if launcher.is_done() {
                 return None;
             }
+            let hops_launched = launcher.hops.load(Ordering::Relaxed);
             let due = launcher.window.admit(launcher.timing.started(), hops_launched).await;
-            if launcher.time_limit.is_some_and(|limit| launcher.timing.started().elapsed() > limit)
-            {
-                return None;
-            }
+            let (launch, hops) = launcher.describe(launcher.timing.launched());
             launcher.timing.note_launch();
-            let (launch, hops) = launcher.describe(agent);
+            launcher.hops.fetch_add(hops, Ordering::Relaxed);
             lock(&launcher.due).insert(launch.id.clone(), due);
-            Some((launch, (launcher, agent + 1, hops_launched + hops)))
+            Some((launch, launcher))
         })
     }
 

@@ -4,12 +4,14 @@
 //!
 //! - [`workload`] turns a seed into routes, cargo and inventories.
 //! - `launcher` starts the agents, and `collector` hands their results to the [`checker`].
+//!   `batches` runs the two for each batch.
 //! - `crashes` kills nodes meanwhile, and `usage` and `timing` keep the figures for the [`Summary`].
 //! - `depots` prepares the places beforehand and inspects them afterwards, and `disk` measures
 //!   what the disk would allow.
 //!
 //! Everything streams, so memory follows the depots and the agents in flight, and not the total.
 
+mod batches;
 pub mod checker;
 mod collector;
 mod crashes;

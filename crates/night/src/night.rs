@@ -2,12 +2,12 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
-use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use waypoint_client::{Client, Program};
 
+use crate::batches::{Batches, join_all};
 use crate::checker::Checker;
 use crate::collector::Collector;
 use crate::crashes::{CrashPlan, Nodes};
@@ -29,6 +29,8 @@ pub struct Night {
     pub pace: Pace,
     /// Launching ends after this long, even if there are agents left.
     pub time_limit: Option<Duration>,
+    /// Agents in each batch, if there are to be several.
+    pub batch_size: Option<u64>,
     pub measures_disk: bool,
     /// The cluster's.
     pub directory: PathBuf,
@@ -47,17 +49,17 @@ impl Night {
         upload: impl Future<Output = waypoint_client::Result<Program>>,
         interrupted: impl Future<Output = ()>,
     ) -> Result<Summary, Error> {
-        let batch = self.batch_name();
+        let batches = Batches::new(self.client.clone(), self.batch_size);
         let ending = tokio::select! {
             // An interruption is listened for before anything is started.
             biased;
             () = interrupted => Err(Error::Interrupted),
             error = self.watch_health() => Err(error),
-            summary = self.work(upload, &batch) => summary,
+            summary = self.work(upload, &batches) => summary,
         };
         self.progress.finish();
         if ending.is_err() && self.nodes.outlive_the_night() {
-            self.abandon(&batch).await;
+            self.abandon(&batches).await;
         }
         ending
     }
@@ -65,7 +67,7 @@ impl Night {
     async fn work(
         &self,
         upload: impl Future<Output = waypoint_client::Result<Program>>,
-        batch: &str,
+        batches: &Batches,
     ) -> Result<Summary, Error> {
         let mut setting = self.prepare().await?;
         let program = upload.await?;
@@ -74,7 +76,7 @@ impl Night {
         let meter = Meter::start(self.client.clone(), self.directory.clone()).await?;
         let timing = Arc::new(Timing::start());
 
-        let mut tasks = self.spawn_tasks(program, batch, &checker, &timing);
+        let mut tasks = self.spawn_tasks(program, batches, &checker, &timing);
         tokio::select! {
             ended = join_all(&mut tasks) => ended?,
             Err(error) = self.crashes.carry_out(&self.nodes, &self.workload, &meter, &timing, &self.progress) => {
@@ -93,7 +95,7 @@ impl Night {
         depots::inspect(&self.client, &self.workload, &checker).await?;
         let summary =
             Summary::new(setting, checker.take_verdict(), timing.figures(), used, disk_bandwidth);
-        self.clear_away(batch, &summary).await?;
+        self.clear_away(batches, &summary).await?;
         Ok(summary)
     }
 
@@ -125,7 +127,7 @@ impl Night {
     fn spawn_tasks(
         &self,
         program: Program,
-        batch: &str,
+        batches: &Batches,
         checker: &Arc<Checker>,
         timing: &Arc<Timing>,
     ) -> JoinSet<Result<(), Error>> {
@@ -133,16 +135,8 @@ impl Night {
         let launcher =
             Launcher::new(self.workload.clone(), window.clone(), timing.clone(), self.time_limit);
         let collector = Collector { checker: checker.clone(), window, timing: timing.clone() };
-        let (launching, launched) = oneshot::channel::<()>();
-        let outcomes = self.client.results_while(batch, async { drop(launched.await) });
-
         let mut tasks = JoinSet::new();
-        let (client, batch) = (self.client.clone(), batch.to_owned());
-        tasks.spawn(async move {
-            let _launching = launching;
-            launcher.run(&client, &program, &batch).await
-        });
-        tasks.spawn(collector.run(outcomes));
+        tasks.spawn(batches.clone().run(program, launcher, collector));
         tasks
     }
 
@@ -156,37 +150,29 @@ impl Night {
         }
     }
 
-    async fn clear_away(&self, batch: &str, summary: &Summary) -> Result<(), Error> {
+    async fn clear_away(&self, batches: &Batches, summary: &Summary) -> Result<(), Error> {
         self.progress.stage("forgetting the batch");
-        match self.client.forget(batch).await {
-            // What went wrong before matters more, and may be why the batch cannot be forgotten.
-            Err(error) if !summary.is_right() => self.progress.say(&error.to_string()),
-            forgotten => forgotten?,
+        for batch in batches.open() {
+            match self.client.forget(&batch).await {
+                // What went wrong before matters more, and may be why the batch cannot be forgotten.
+                Err(error) if !summary.is_right() => self.progress.say(&error.to_string()),
+                forgotten => forgotten?,
+            }
         }
         Ok(())
     }
 
     /// Leaves a lasting cluster fit for the next night, as far as that can be done quickly.
-    async fn abandon(&self, batch: &str) {
+    async fn abandon(&self, batches: &Batches) {
         if let Err(error) = self.nodes.restart_all() {
             self.progress.say(&error.to_string());
         }
-        let cancel = tokio::time::timeout(CANCEL_TIMEOUT, self.client.cancel(batch, None));
-        self.progress.say(&match cancel.await {
-            Ok(Ok(())) => format!("cancelled; `waypoint forget {batch}` frees its outcomes"),
-            _ => format!("agents may be running still; `waypoint cancel {batch}` stops them"),
-        });
+        for batch in batches.open() {
+            let cancel = tokio::time::timeout(CANCEL_TIMEOUT, self.client.cancel(&batch, None));
+            self.progress.say(&match cancel.await {
+                Ok(Ok(())) => format!("cancelled; `waypoint forget {batch}` frees its outcomes"),
+                _ => format!("agents may be running still; `waypoint cancel {batch}` stops them"),
+            });
+        }
     }
-
-    /// A forgotten batch's name cannot be used again, so the seed will not do.
-    fn batch_name(&self) -> String {
-        format!("night-{:x}", SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros())
-    }
-}
-
-async fn join_all(tasks: &mut JoinSet<Result<(), Error>>) -> Result<(), Error> {
-    while let Some(ended) = tasks.join_next().await {
-        ended??;
-    }
-    Ok(())
 }

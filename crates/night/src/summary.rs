@@ -44,6 +44,7 @@ pub(crate) struct Setting {
     pub agents: u64,
     /// For how long agents are launched, if that is limited.
     launch_seconds: Option<f64>,
+    batch_size: Option<u64>,
     state: String,
     shape: Shape,
     #[serde(flatten)]
@@ -95,6 +96,7 @@ impl Setting {
             state: night.workload.state.to_string(),
             shape: night.workload.shape,
             launch_seconds: night.time_limit.map(|limit| limit.as_secs_f64()),
+            batch_size: night.batch_size,
             variant: night.workload.variant(),
             rate,
             in_flight,

@@ -48,6 +48,9 @@ pub struct Night {
     /// Keep launching for this long, and then wait for the agents that are under way
     #[arg(long, value_name = "S", value_parser = seconds)]
     seconds: Option<Duration>,
+    /// Launch in batches of this many, and forget each once it is collected [default: one batch]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(1..))]
+    batch_size: Option<u64>,
     /// Places to visit [default: 12, or all of a named cluster's]
     #[arg(long, value_name = "M", value_parser = value_parser!(u32).range(2..))]
     places: Option<u32>,
@@ -154,6 +157,7 @@ impl Night {
                 all_at: self.crash_all_at,
             },
             time_limit: self.seconds,
+            batch_size: self.batch_size,
             measures_disk: self.measure_disk,
             directory: cluster.dir().to_owned(),
             machines: members.iter().map(|node| &node.host).collect::<HashSet<_>>().len(),

@@ -32,7 +32,7 @@ fn a_night_is_right_after_every_node_is_killed_at_once() {
 
 #[test]
 fn a_night_of_talkers_round_a_hub_is_right_while_nodes_are_frozen() {
-    let variant = "--talk --hub 0.33 --rows 20000";
+    let variant = "--talk --hub 0.33 --rows 20000 --batch-size 50";
     let line = format!("night --json --agents 200 --rate 1000 --freeze-every 3 {variant}");
     let summary = right_night(run(&mut waypoint(&words(&line)), ""), 200);
     assert_eq!(summary["crashes"][0]["fault"], "freeze");

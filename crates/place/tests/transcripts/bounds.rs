@@ -1,9 +1,10 @@
 //! Programs that would exhaust a place, and so each of its replicas in turn.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use serde_json::json;
-use waypoint_place::Limits;
+use waypoint_place::{Command, LaunchKey, Limits, NewLaunch, Reply, Terms};
 
 use crate::world::{A, HOME, World, failures, result};
 
@@ -97,4 +98,22 @@ def main():
 
     world.unreachable = None;
     assert_eq!(result(&world.finish()), json!(10_000_000));
+}
+
+#[test]
+fn a_saturated_home_records_launches_but_lets_them_go_only_at_a_trickle() {
+    let mut world = World::new();
+    world.set_saturated(true);
+    let first = world.new_launch(Limits::default(), "def main():\n    sleep(100)\n", "[]");
+    for number in 0..500 {
+        let launch = LaunchKey { batch: "batch".into(), id: number.to_string().as_str().into() };
+        let terms = Arc::new(Terms { launch, ..Terms::clone(&first.terms) });
+        let launch = Command::Launch(NewLaunch { terms, ..first.clone() });
+        assert_eq!(world.ask(HOME, launch), Reply::Done);
+    }
+    world.pass(1.0);
+    assert!((45..=55).contains(&world.summary(A).agents), "{:?}", world.summary(A));
+    world.set_saturated(false);
+    world.pass(0.3);
+    assert_eq!(world.summary(A).agents, 500);
 }

@@ -46,6 +46,7 @@ pub struct World {
 
 struct Surroundings {
     now: Moment,
+    is_saturated: bool,
     /// How far ahead the wall clock of each place is.
     skews: [Duration; 3],
     directory: Arc<Directory>,
@@ -59,7 +60,7 @@ impl Surroundings {
             wall_clock: Timestamp((self.now + self.skews[at.0 as usize]).0),
             directory: &self.directory,
             programs: &self.programs,
-            is_saturated: false,
+            is_saturated: self.is_saturated,
             is_congested: false,
             is_short_of_room: false,
             is_short_of_disk: false,
@@ -85,6 +86,7 @@ impl World {
             records: Vec::new(),
             around: Surroundings {
                 now: Moment(0),
+                is_saturated: false,
                 skews: Default::default(),
                 directory,
                 programs: HashMap::default(),
@@ -109,6 +111,16 @@ impl World {
     }
 
     pub fn launch_with(&mut self, limits: Limits, source: &str, arguments: &'static str) {
+        let launch = self.new_launch(limits, source, arguments);
+        assert_eq!(self.ask(HOME, Command::Launch(launch)), Reply::Done);
+    }
+
+    pub fn new_launch(
+        &mut self,
+        limits: Limits,
+        source: &str,
+        arguments: &'static str,
+    ) -> NewLaunch {
         let files = [("test.py".to_owned(), format!("{PREAMBLE}{source}"))];
         let built =
             waypoint_compiler::build(&Sources::in_memory("test.py", files), Budget::default());
@@ -117,8 +129,7 @@ impl World {
         let hash = program.manifest().hash();
         self.around.programs.insert(hash, program.into());
         let terms = Arc::new(Terms { launch: the_launch(), program: hash, limits, tables: None });
-        let launch = NewLaunch { terms, start: A, arguments: arguments.into() };
-        assert_eq!(self.ask(HOME, Command::Launch(launch)), Reply::Done);
+        NewLaunch { terms, start: A, arguments: arguments.into() }
     }
 
     /// A new leader takes over, with the committed state alone, as it would read it from a disk.
@@ -226,6 +237,10 @@ impl World {
         let end = self.after(seconds);
         while self.proceed(end) {}
         self.around.now = end;
+    }
+
+    pub fn set_saturated(&mut self, is_saturated: bool) {
+        self.around.is_saturated = is_saturated;
     }
 
     pub fn set_clock_ahead(&mut self, at: PlaceId, seconds: u64) {

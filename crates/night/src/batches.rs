@@ -1,0 +1,86 @@
+//! The night's batches: one, unless a size is given.
+//!
+//! A cluster keeps each outcome until its batch is forgotten, so one batch makes memory grow with the
+//! night's length. With a size, each batch is forgotten once it has been collected, as a client that
+//! runs for ever would have to. A batch is launched while the one before is still running.
+
+use std::sync::{Arc, Mutex};
+use std::time::SystemTime;
+
+use tokio::sync::oneshot;
+use tokio::task::JoinSet;
+use waypoint_client::{Client, Program};
+
+use crate::collector::Collector;
+use crate::launcher::Launcher;
+use crate::{Error, lock};
+
+#[derive(Clone)]
+pub(crate) struct Batches {
+    client: Client,
+    size: u64,
+    /// Those that have been begun and not forgotten.
+    open: Arc<Mutex<Vec<String>>>,
+}
+
+impl Batches {
+    pub fn new(client: Client, size: Option<u64>) -> Batches {
+        Batches { client, size: size.unwrap_or(u64::MAX), open: Arc::default() }
+    }
+
+    /// Returns when every outcome has been checked. The last batches are left open.
+    pub async fn run(
+        self,
+        program: Program,
+        launcher: Launcher,
+        collector: Collector,
+    ) -> Result<(), Error> {
+        let mut tasks = JoinSet::new();
+        while !launcher.is_done() {
+            let batch = self.begin();
+            let (launching, launched) = oneshot::channel::<()>();
+            let outcomes = self.client.results_while(&batch, async { drop(launched.await) });
+            let collecting = collector.clone().run(outcomes);
+            tasks.spawn(self.clone().see_out(batch.clone(), collecting, launcher.clone()));
+            tokio::select! {
+                ended = launcher.run(&self.client, &program, &batch, self.size) => ended?,
+                Err(error) = join_all(&mut tasks) => return Err(error),
+            }
+            drop(launching);
+        }
+        join_all(&mut tasks).await
+    }
+
+    pub fn open(&self) -> Vec<String> {
+        lock(&self.open).clone()
+    }
+
+    /// A forgotten batch's name cannot be used again, so the seed will not do.
+    fn begin(&self) -> String {
+        let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let batch = format!("night-{:x}", since_1970.as_micros());
+        lock(&self.open).push(batch.clone());
+        batch
+    }
+
+    async fn see_out(
+        self,
+        batch: String,
+        collecting: impl Future<Output = Result<(), Error>>,
+        launcher: Launcher,
+    ) -> Result<(), Error> {
+        collecting.await?;
+        if !launcher.is_done() {
+            self.client.forget(&batch).await?;
+            lock(&self.open).retain(|each| *each != batch);
+        }
+        Ok(())
+    }
+}
+
+pub(crate) async fn join_all(tasks: &mut JoinSet<Result<(), Error>>) -> Result<(), Error> {
+    while let Some(ended) = tasks.join_next().await {
+        ended??;
+    }
+    Ok(())
+}
