@@ -9,7 +9,7 @@ use std::sync::OnceLock;
 use hashbrown::HashTable;
 
 use super::key::{hash_str, is_simple};
-use super::{ENTRY_BYTES, Heap, Object, View};
+use super::{ENTRY_BYTES, Heap, OBJECT_BYTES, Object, View};
 use crate::error::Result;
 use crate::value::Value;
 
@@ -219,6 +219,24 @@ impl Heap {
         self.charge(NEW_KEY_FUEL)?;
         self.dict_mut(table)?.push(key, value, hash);
         Ok(true)
+    }
+
+    /// A dict of a few simple and distinct keys, made at once, for the price of inserting each.
+    #[inline]
+    pub(super) fn record_of_pairs(&mut self, pairs: &[[Value; 2]]) -> Result<Option<Value>> {
+        let is_new = |at: usize| pairs[..at].iter().all(|[key, _]| *key != pairs[at][0]);
+        if pairs.len() > SCAN_ENTRIES_MAX
+            || !(0..pairs.len()).all(|at| is_simple(pairs[at][0]) && is_new(at))
+        {
+            return Ok(None);
+        }
+        self.grow(OBJECT_BYTES)?;
+        for _ in pairs {
+            self.grow(ENTRY_BYTES)?;
+            self.charge(NEW_KEY_FUEL)?;
+        }
+        let entries = pairs.iter().map(|[key, value]| (key.by_words(), value.by_words())).collect();
+        Ok(Some(self.store(Object::Dict(Dict { entries, ..Dict::default() }))))
     }
 
     /// Removes a key of the dict, set or class `table`, and returns its value.

@@ -74,9 +74,13 @@ impl Heap {
 
     /// From `key value key value …`
     pub fn dict_of_pairs(&mut self, pairs: &[Value]) -> Result<Value> {
-        let dict = self.allocate(Object::Dict(Dict::with_capacity(pairs.len() / 2)))?;
-        for pair in pairs.chunks_exact(2) {
-            self.insert(dict, pair[0], pair[1])?;
+        let (pairs, _) = pairs.as_chunks();
+        if let Some(record) = self.record_of_pairs(pairs)? {
+            return Ok(record);
+        }
+        let dict = self.allocate(Object::Dict(Dict::with_capacity(pairs.len())))?;
+        for &[key, value] in pairs {
+            self.insert(dict, key, value)?;
         }
         Ok(dict)
     }

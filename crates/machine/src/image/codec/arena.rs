@@ -134,10 +134,7 @@ impl Arena {
 
     #[inline]
     fn extent(&self, index: usize) -> Result<Range<usize>> {
-        let lengths = self.lengths();
-        let start = lengths.start(&self.starts, index).ok_or_else(no_such_object)?;
-        let end = lengths.lengths.get(index).and_then(|length| lengths.after(start, &[*length]));
-        Ok(start.bytes..end.ok_or_else(no_such_object)?.bytes)
+        self.lengths().extent(&self.starts, index).ok_or_else(no_such_object)
     }
 
     /// The lengths of consecutive objects, and where their bytes are.

@@ -4,6 +4,9 @@
 //! earlier object grows, so a save copies them as it does the objects. Opening an arena adds them
 //! up a block at a time, and finding an object adds up a part of one block.
 
+use std::cell::Cell;
+use std::ops::Range;
+
 use smallvec::SmallVec;
 
 use crate::error::{Result, fault};
@@ -36,9 +39,13 @@ pub struct Start {
     pub excesses: usize,
 }
 
-/// The start of each block, and the end of the last.
 #[derive(Default)]
-pub struct Starts(SmallVec<[Start; 4]>);
+pub struct Starts {
+    /// The start of each block, and the end of the last.
+    blocks: SmallVec<[Start; 4]>,
+    /// The index and start of the object after the last one found. Many are read in order.
+    next: Cell<(usize, Start)>,
+}
 
 impl LengthTables {
     /// The length must fit 32 bits.
@@ -73,14 +80,26 @@ impl Lengths<'_> {
         if (start.bytes, start.excesses) != (objects_bytes, self.excesses.len()) {
             return Err(mismatch());
         }
-        Ok(Starts(starts))
+        Ok(Starts { blocks: starts, next: Cell::default() })
+    }
+
+    #[inline]
+    pub fn extent(self, starts: &Starts, index: usize) -> Option<Range<usize>> {
+        let length = *self.lengths.get(index)?;
+        let start = match starts.next.get() {
+            (next, start) if next == index => start,
+            _ => self.start(starts, index)?,
+        };
+        let end = self.after(start, &[length])?;
+        starts.next.set((index + 1, end));
+        Some(start.bytes..end.bytes)
     }
 
     /// Where an object begins, or with the count of objects for an index, where the last ends.
     #[inline]
     pub fn start(self, starts: &Starts, index: usize) -> Option<Start> {
         let block = index / BLOCK_OBJECTS;
-        let (start, end) = (*starts.0.get(block)?, *starts.0.get(block + 1)?);
+        let (start, end) = (*starts.blocks.get(block)?, *starts.blocks.get(block + 1)?);
         let before = self.lengths.get(block * BLOCK_OBJECTS..index)?;
         if start.excesses == end.excesses {
             return Some(Start { bytes: start.bytes + sum(before), ..start });
@@ -90,10 +109,9 @@ impl Lengths<'_> {
 
     /// The start of what follows a few objects, which have these lengths.
     #[inline(always)]
-    pub fn after(self, start: Start, lengths: &[u8]) -> Option<Start> {
-        let long_count = lengths.iter().map(|length| u8::from(*length == LONG)).sum::<u8>();
-        let excesses = start.excesses + usize::from(long_count);
+    fn after(self, start: Start, lengths: &[u8]) -> Option<Start> {
         let mut bytes = start.bytes.checked_add(sum(lengths))?;
+        let excesses = start.excesses + count_long(lengths);
         for excess in self.excesses.get(start.excesses..excesses)? {
             bytes = bytes.checked_add(u32::from_le_bytes(*excess) as usize)?;
         }
@@ -101,8 +119,22 @@ impl Lengths<'_> {
     }
 }
 
-/// Of at most a block's lengths.
+/// Of at most a block's lengths, eight at a time: they are added up in four lanes of 16 bits.
 #[inline(always)]
 fn sum(lengths: &[u8]) -> usize {
-    lengths.iter().map(|length| u16::from(*length)).sum::<u16>().into()
+    const EVEN_BYTES: u64 = 0x00ff_00ff_00ff_00ff;
+    const EACH_LANE: u64 = 0x0001_0001_0001_0001;
+    let (words, rest) = lengths.as_chunks();
+    let words = words.iter().map(|word| u64::from_le_bytes(*word));
+    let lanes: u64 = words.map(|word| (word & EVEN_BYTES) + (word >> 8 & EVEN_BYTES)).sum();
+    let rest: usize = rest.iter().map(|length| usize::from(*length)).sum();
+    (lanes.wrapping_mul(EACH_LANE) >> 48) as usize + rest
+}
+
+#[inline(always)]
+fn count_long(lengths: &[u8]) -> usize {
+    if lengths.iter().fold(0, |most, length| *length.max(&most)) < LONG {
+        return 0;
+    }
+    lengths.iter().filter(|length| **length == LONG).count()
 }

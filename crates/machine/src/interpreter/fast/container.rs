@@ -1,9 +1,12 @@
 //! Building and subscripting lists, tuples and dicts.
 
+use std::ops::Range;
+
 use super::{Sprint, bound, require};
 use crate::error::Result;
 use crate::heap::{Heap, Object};
 use crate::library::container::position;
+use crate::library::text::part;
 use crate::value::Value;
 
 pub(super) fn list(heap: &mut Heap, items: &[Value]) -> Result<Value> {
@@ -31,8 +34,17 @@ impl Sprint<'_> {
     }
 
     #[inline(always)]
+    pub(super) fn build_slice(&mut self) -> Option<()> {
+        let (start, stop, step) = (self.peek(2)?, self.peek(1)?, self.peek(0)?);
+        self.make(3, |heap| heap.allocate(Object::Slice { start, stop, step }))
+    }
+
+    #[inline(always)]
     pub(super) fn get_item(&mut self) -> Option<()> {
         let (container, key) = (self.peek(1)?, self.peek(0)?);
+        if let Some(range) = ascii_slice(self.heap, container, key) {
+            return self.make(2, |heap| part::<str>(heap, container, range));
+        }
         self.heap.fuel.set(self.fuel - 1);
         let item = other_item(self.heap, container, key)?;
         self.fuel = self.heap.fuel.get() + 1;
@@ -107,10 +119,29 @@ pub(super) fn item(heap: &Heap, container: Value, key: Value) -> Option<Value> {
     let items: &[Value] = match heap.peek(container)? {
         Object::List(items) => items,
         Object::Tuple(items) => items,
+        Object::Bytes(bytes) => {
+            return Some(Value::int(bytes[position(key.as_int()?, bytes.len())?].into()));
+        }
         Object::Dict(dict) if heap.is_free_key(key) => return heap.lookup_bits(dict, key),
         _ => return None,
     };
     bound(*items.get(position(key.as_int()?, items.len())?)?)
+}
+
+/// The bytes that a slice with no step selects from ASCII text, if there are some.
+#[inline(always)]
+fn ascii_slice(heap: &Heap, text: Value, key: Value) -> Option<Range<usize>> {
+    let Object::Slice { start, stop, step: Value::NONE } = *heap.peek(key)? else { return None };
+    let length = match heap.peek(text) {
+        Some(Object::Str { text, chars }) if *chars == text.len() => text.len(),
+        _ => text.as_short_bytes().filter(|_| text.is_short_ascii())?.len(),
+    };
+    let clamp = |bound: Value, default: usize| match bound.as_int() {
+        Some(index @ 0..) => Some(index.min(length as i64) as usize),
+        Some(index) => Some((index + length as i64).max(0) as usize),
+        None => bound.is_none().then_some(default),
+    };
+    Some(clamp(start, 0)?..clamp(stop, length)?).filter(|range| !range.is_empty())
 }
 
 /// A character of ASCII text, or a dict's value for any key. It may spend fuel, but changes nothing.

@@ -169,6 +169,7 @@ impl Sprint<'_> {
             Op::BuildList(count) => self.build(count as usize, container::list),
             Op::BuildTuple(count) => self.build(count as usize, container::tuple),
             Op::BuildDict(pairs) => self.build(2 * pairs as usize, Heap::dict_of_pairs),
+            Op::BuildSlice => self.build_slice(),
             Op::BuildString(count) => self.build(count as usize, Heap::join),
             Op::ListAppend(depth) => {
                 let (list, item) = (self.peek(depth as usize + 1)?, self.peek(0)?);

@@ -28,6 +28,7 @@ mod unicode;
 pub use convert::builtin_str;
 pub use convert::short_decimal;
 pub use format::builtin_format;
+pub use kind::part;
 pub use repr::{builtin_repr, describe};
 pub use sequence::{binary, contains, get_item};
 

@@ -104,7 +104,22 @@ fn check_nesting(depth: usize) -> Result<()> {
 /// all that follows it cannot.
 #[inline]
 fn verbatim_length(bytes: &[u8], ascii_only: bool) -> usize {
+    let (words, _) = bytes.as_chunks();
+    let is_plain = |word: &&[u8; 8]| is_plain_ascii(u64::from_le_bytes(**word));
+    let plain_bytes = size_of::<u64>() * words.iter().take_while(is_plain).count();
     let highest = if ascii_only { b'~' } else { u8::MAX };
     let is_special = |byte: &u8| matches!(*byte, ..b' ' | b'"' | b'\\') || *byte > highest;
-    bytes.iter().position(is_special).unwrap_or(bytes.len())
+    let special = bytes[plain_bytes..].iter().position(is_special);
+    special.map_or(bytes.len(), |offset| plain_bytes + offset)
+}
+
+/// Whether eight bytes are all printable ASCII, other than a quote or a backslash.
+#[inline]
+fn is_plain_ascii(word: u64) -> bool {
+    let each = |byte: u8| u64::from_le_bytes([byte; 8]);
+    // Among ASCII bytes, each term sets a high bit only if some byte is of its sort.
+    let below = |word: u64, bound: u8| word.wrapping_sub(each(bound));
+    let (quote, backslash) = (below(word ^ each(b'"'), 1), below(word ^ each(b'\\'), 1));
+    let (control, delete) = (below(word, b' '), word.wrapping_add(each(1)));
+    (word | quote | backslash | control | delete) & each(0x80) == 0
 }

@@ -1,12 +1,12 @@
 //! Values to JSON text.
 
-use std::fmt::Write;
+use std::io::Write;
 
 use smallvec::SmallVec;
 
 use super::{check_nesting, verbatim_length};
-use crate::error::{Result, type_error, value_error};
-use crate::heap::{Dict, Heap, View};
+use crate::error::{Result, fault, type_error, value_error};
+use crate::heap::{Dict, Heap, Object, View};
 use crate::library::number;
 use crate::machine::Machine;
 use crate::value::Value;
@@ -60,7 +60,8 @@ pub struct Writer<'a> {
     /// How many containers the caller has opened around this value.
     outer_depth: usize,
     open: SmallVec<[Open<'a>; 4]>,
-    text: String,
+    /// UTF-8, which is checked once, at the end, and not for each short string.
+    text: Vec<u8>,
 }
 
 /// A container that has been begun.
@@ -84,7 +85,7 @@ enum Progress {
 
 impl<'a> Writer<'a> {
     pub fn new(machine: &'a Machine, style: Style<'a>, outer_depth: usize) -> Writer<'a> {
-        let text = String::with_capacity(128);
+        let text = Vec::with_capacity(128);
         Writer { machine, heap: &machine.heap, style, outer_depth, open: SmallVec::new(), text }
     }
 
@@ -97,13 +98,17 @@ impl<'a> Writer<'a> {
             }
             match self.advance()? {
                 Some(next) => value = next,
-                None => return Ok(Some(self.text)),
+                None => break,
             }
         }
+        String::from_utf8(self.text).map(Some).map_err(|_| fault("JSON was not UTF-8"))
     }
 
     /// Writes a scalar, or opens a container.
     fn begin(&mut self, value: Value) -> Result<Progress> {
+        if self.common_scalar(value)? {
+            return Ok(Progress::Written);
+        }
         let plain = self.heap.plain(value)?;
         match self.heap.view(&plain)? {
             View::Str(text) => self.string(text)?,
@@ -118,6 +123,31 @@ impl<'a> Writer<'a> {
             }
         }
         Ok(Progress::Written)
+    }
+
+    /// Writes a small integer, or a string that needs no escapes, and says whether it was one.
+    #[inline]
+    fn common_scalar(&mut self, value: Value) -> Result<bool> {
+        if let Some(number) = value.as_int() {
+            return self.put(itoa::Buffer::new().format(number)).map(|()| true);
+        }
+        self.verbatim_string(value)
+    }
+
+    #[inline]
+    fn verbatim_string(&mut self, value: Value) -> Result<bool> {
+        let bytes = match (value.as_short_bytes(), self.heap.object(value)?) {
+            (Some(short), _) => short,
+            (_, Some(Object::Str { text, .. })) => text.as_bytes(),
+            _ => return Ok(false),
+        };
+        if verbatim_length(bytes, self.style.ensure_ascii) < bytes.len() {
+            return Ok(false);
+        }
+        self.text.push(b'"');
+        self.put(bytes)?;
+        self.text.push(b'"');
+        Ok(true)
     }
 
     fn open_container(&mut self, container: Value, plain: Value) -> Result<Progress> {
@@ -136,7 +166,7 @@ impl<'a> Writer<'a> {
             }
         };
         if is_empty {
-            self.text.push_str(brackets);
+            self.text.extend_from_slice(brackets.as_bytes());
             return Ok(Progress::Written);
         }
         heap.charge_bytes(self.open.len() * size_of::<Value>())?;
@@ -145,7 +175,7 @@ impl<'a> Writer<'a> {
         }
         check_nesting(self.outer_depth + self.open.len())?;
         self.open.push(Open { container, rest, has_items: false });
-        self.text.push_str(&brackets[..1]);
+        self.text.push(brackets.as_bytes()[0]);
         self.new_line()?;
         Ok(Progress::Written)
     }
@@ -189,12 +219,12 @@ impl<'a> Writer<'a> {
     fn advance(&mut self) -> Result<Option<Value>> {
         while let Some(open) = self.open.last_mut() {
             let (next, closer) = match &mut open.rest {
-                Rest::Items(items) => (items.next().map(|item| (None, *item)), ']'),
+                Rest::Items(items) => (items.next().map(|item| (None, *item)), b']'),
                 Rest::Entries(entries) => {
                     let entry = entries.find(|(key, _)| !key.is_unbound());
-                    (entry.map(|(key, value)| (Some(*key), *value)), '}')
+                    (entry.map(|(key, value)| (Some(*key), *value)), b'}')
                 }
-                Rest::Sorted(entries) => (entries.next().map(|(key, it)| (Some(key), it)), '}'),
+                Rest::Sorted(entries) => (entries.next().map(|(key, it)| (Some(key), it)), b'}'),
             };
             let Some((key, value)) = next else {
                 self.open.pop();
@@ -221,13 +251,16 @@ impl<'a> Writer<'a> {
     }
 
     fn key(&mut self, key: Value) -> Result<()> {
+        if self.verbatim_string(key)? {
+            return self.put(self.style.key_separator);
+        }
         let plain = self.heap.plain(key)?;
         match self.heap.view(&plain)? {
             View::Str(text) => self.string(text)?,
             view if is_literal(view) => {
-                self.text.push('"');
+                self.text.push(b'"');
                 self.literal(plain, view)?;
-                self.text.push('"');
+                self.text.push(b'"');
             }
             _ => {
                 let class = self.heap.type_name(key);
@@ -251,12 +284,12 @@ impl<'a> Writer<'a> {
                 f64::NEG_INFINITY => self.put("-Infinity"),
                 _ => self.put("NaN"),
             },
-            _ => self.put(&number::repr(self.machine, value)?),
+            _ => self.put(number::repr(self.machine, value)?),
         }
     }
 
     fn string(&mut self, mut rest: &str) -> Result<()> {
-        self.text.push('"');
+        self.text.push(b'"');
         loop {
             let length = verbatim_length(rest.as_bytes(), self.style.ensure_ascii);
             let (verbatim, special) = rest.split_at(length);
@@ -266,20 +299,20 @@ impl<'a> Writer<'a> {
             self.escape(character)?;
             rest = special.as_str();
         }
-        self.text.push('"');
+        self.text.push(b'"');
         Ok(())
     }
 
     fn escape(&mut self, character: char) -> Result<()> {
         self.heap.charge(ESCAPE_BYTES)?;
         match character {
-            '"' => self.text.push_str("\\\""),
-            '\\' => self.text.push_str("\\\\"),
-            '\n' => self.text.push_str("\\n"),
-            '\r' => self.text.push_str("\\r"),
-            '\t' => self.text.push_str("\\t"),
-            '\x08' => self.text.push_str("\\b"),
-            '\x0c' => self.text.push_str("\\f"),
+            '"' => self.text.extend_from_slice(b"\\\""),
+            '\\' => self.text.extend_from_slice(b"\\\\"),
+            '\n' => self.text.extend_from_slice(b"\\n"),
+            '\r' => self.text.extend_from_slice(b"\\r"),
+            '\t' => self.text.extend_from_slice(b"\\t"),
+            '\x08' => self.text.extend_from_slice(b"\\b"),
+            '\x0c' => self.text.extend_from_slice(b"\\f"),
             _ => {
                 for unit in character.encode_utf16(&mut [0; 2]) {
                     write!(self.text, "\\u{unit:04x}").ok();
@@ -294,15 +327,21 @@ impl<'a> Writer<'a> {
         let Some(indent) = self.style.indent else { return Ok(()) };
         let depth = self.outer_depth + self.open.len();
         self.heap.charge(depth)?;
-        self.text.push('\n');
+        self.text.push(b'\n');
         (0..depth).try_for_each(|_| self.put(indent))
     }
 
-    #[inline]
-    fn put(&mut self, piece: &str) -> Result<()> {
+    #[inline(always)]
+    fn put(&mut self, piece: impl AsRef<[u8]>) -> Result<()> {
+        let piece = piece.as_ref();
         self.heap.charge_bytes(piece.len())?;
         self.heap.reserve(self.text.len() + piece.len())?;
-        self.text.push_str(piece);
+        // Separators are too short to be worth a call of `memcpy`.
+        match *piece {
+            [only] => self.text.push(only),
+            [first, second] => self.text.extend_from_slice(&[first, second]),
+            _ => self.text.extend_from_slice(piece),
+        }
         Ok(())
     }
 }
