@@ -24,6 +24,7 @@ mod message;
 mod place;
 mod record;
 mod resident;
+mod rows;
 mod state;
 mod step;
 mod stored;

@@ -1,7 +1,7 @@
 //! Reading persistent maps from bytes that may be garbled.
 //!
 //! `imbl` reserves room for as many entries as the bytes claim to have, so one wrong byte could ask
-//! for all of memory. These read the same bytes as a list of pairs, which grows only as it is read.
+//! for all of memory. This reads the same bytes as a list of pairs, which grows only as it is read.
 
 use imbl::OrdMap;
 use serde::{Deserialize, Deserializer};
@@ -14,12 +14,4 @@ where
     V: Deserialize<'de> + Clone,
 {
     Ok(Vec::<(Name, V)>::deserialize(bytes)?.into_iter().collect())
-}
-
-pub fn read_nested<'de, D>(bytes: D) -> Result<OrdMap<Name, OrdMap<Name, Name>>, D::Error>
-where
-    D: Deserializer<'de>,
-{
-    let outer = Vec::<(Name, Vec<(Name, Name)>)>::deserialize(bytes)?;
-    Ok(outer.into_iter().map(|(name, inner)| (name, OrdMap::from_iter(inner))).collect())
 }

@@ -2,16 +2,13 @@
 //! dropped by dropping it.
 
 use std::collections::BTreeMap;
-use std::ops::Bound;
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::{Answer, Problem, TableOperation, add_json};
 
 use crate::ids::Name;
-
-/// Values are JSON text.
-type Rows = OrdMap<Name, Name>;
+use crate::rows::Rows;
 
 /// The most that one scan may return.
 const SCAN_BYTES_MAX: usize = 512 << 20;
@@ -22,7 +19,8 @@ const ANSWERS_BYTES_MAX: usize = 64 << 20;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Tables {
-    #[serde(deserialize_with = "crate::maps::read_nested")]
+    /// Values are JSON text.
+    #[serde(deserialize_with = "crate::maps::read")]
     tables: OrdMap<Name, Rows>,
     /// Counts the changes to this copy and those that it came from. Replicas need not agree on it.
     #[serde(skip)]
@@ -63,7 +61,7 @@ impl Tables {
 
     pub fn write(&mut self, Write { table, key, value }: Write) {
         let Some(rows) = self.tables.get_mut(&table) else { return };
-        set_row(rows, key, value);
+        rows.set(key, value);
         self.version += 1;
     }
 }
@@ -148,14 +146,11 @@ impl<'a> Transaction<'a> {
                 }
             }
             TableOperation::Scan { prefix, after, limit } => {
-                let start = match after {
-                    Some(after) if after >= prefix => Bound::Excluded(after.as_str()),
-                    _ => Bound::Included(prefix.as_str()),
-                };
+                let after = after.as_deref().filter(|after| *after >= prefix.as_str());
                 let found = self
                     .current_rows(name, rows)
-                    .range::<_, str>((start, Bound::Unbounded))
-                    .map(|(key, value)| (&**key, &**value))
+                    .starting_at(after.unwrap_or(prefix))
+                    .skip_while(|(key, _)| Some(*key) == after)
                     .take_while(|(key, _)| key.starts_with(prefix));
                 rows_as_json(
                     found.take(limit.map_or(usize::MAX, |limit| limit as usize)),
@@ -172,14 +167,14 @@ impl<'a> Transaction<'a> {
     fn get<'s>(&'s self, name: &Name, rows: &'s Rows, key: &str) -> Option<&'s str> {
         match self.changed.get(&(name.clone(), key.into())) {
             Some(value) => value.as_deref(),
-            None => rows.get(key).map(|value| &**value),
+            None => rows.get(key),
         }
     }
 
     fn set(&mut self, name: &Name, key: &str, value: Option<&str>) -> Answer {
         let size = |value: Option<&str>| size_of::<Write>() + key.len() + value.map_or(0, str::len);
         if let Some(rows) = self.scanned.get_mut(name) {
-            set_row(rows, key.into(), value.map(Name::from));
+            rows.set(key.into(), value.map(Name::from));
         }
         let earlier = self.changed.insert((name.clone(), key.into()), value.map(Name::from));
         self.written_bytes += size(value);
@@ -195,17 +190,10 @@ impl<'a> Transaction<'a> {
         }
         self.scanned.entry(name.clone()).or_insert_with(|| {
             let mut rows = stored.clone();
-            changed.for_each(|((_, key), value)| set_row(&mut rows, key.clone(), value.clone()));
+            changed.for_each(|((_, key), value)| rows.set(key.clone(), value.clone()));
             rows
         })
     }
-}
-
-fn set_row(rows: &mut Rows, key: Name, value: Option<Name>) {
-    match value {
-        Some(value) => rows.insert(key, value),
-        None => rows.remove(&key),
-    };
 }
 
 fn rows_as_json<'a>(

@@ -3,7 +3,7 @@
 //! A write is applied to four states, and only one of them is ever read: the leader's speculative
 //! one. To make a single write is to walk a tree that has left the cache. So the other three let
 //! writes gather, and make them in the order of their keys, each row once. A row is then usually in
-//! the same leaf as the last.
+//! the same page as the last.
 //!
 //! How far behind a state is differs between replicas, and nothing can depend on it.
 

@@ -1,0 +1,261 @@
+//! The rows of one table: an ordered map from text to text, which shares all with its copies.
+//!
+//! Most rows are a few dozen bytes, and a tree's entry for each would be several times that. So
+//! neighbouring rows lie end to end in a page, and pages are listed in volumes. A copy costs a
+//! pointer for each volume, of some thousands of rows, and a write to it copies one page and one list.
+//! A large row is kept apart, so that its neighbours' writes never move it.
+//!
+//! Where one page ends and the next begins depends on the order of the writes, and means nothing.
+
+use std::ops::Bound;
+use std::sync::Arc;
+
+use imbl::OrdMap;
+use serde::ser::SerializeSeq;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use smallvec::SmallVec;
+
+use crate::ids::Name;
+
+const VOLUME_PAGES_MAX: usize = if cfg!(test) { 4 } else { 256 };
+const PAGE_ROWS_MAX: usize = 32;
+const PAGED_ROW_BYTES_MAX: usize = 256;
+const _: () = assert!(PAGE_ROWS_MAX * PAGED_ROW_BYTES_MAX <= u16::MAX as usize);
+
+/// In order, and none empty. Each but the first is listed with the lowest key that it may hold.
+type Parts<T> = Vec<(Name, Arc<T>)>;
+
+#[derive(Clone, Debug, Default)]
+pub struct Rows {
+    volumes: Parts<Parts<Page>>,
+    paged_count: usize,
+    large: OrdMap<Name, Name>,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Page {
+    text: String,
+    /// Where each row's key begins, and where its value does.
+    starts: SmallVec<[(u16, u16); PAGE_ROWS_MAX]>,
+}
+
+impl Rows {
+    pub fn len(&self) -> usize {
+        self.paged_count + self.large.len()
+    }
+
+    pub fn get(&self, key: &str) -> Option<&str> {
+        let paged = self.pages_from(key).next();
+        let paged = paged.and_then(|page| Some(page.row(page.search(key).ok()?).1));
+        paged.or_else(|| self.large.get(key).map(Name::as_str))
+    }
+
+    /// From the one where this key belongs.
+    fn pages_from<'a>(&'a self, key: &str) -> impl Iterator<Item = &'a Page> + use<'a> {
+        let mut volumes = self.volumes[find(&self.volumes, key)..].iter();
+        let first = volumes.next().map_or(&[][..], |(_, volume)| &volume[find(volume, key)..]);
+        first.iter().chain(volumes.flat_map(|(_, volume)| volume.iter())).map(|(_, page)| &**page)
+    }
+
+    /// In order, from this key on.
+    pub fn starting_at<'a>(&'a self, key: &str) -> impl Iterator<Item = (&'a str, &'a str)> {
+        let mut pages = self.pages_from(key).peekable();
+        let passed = pages.peek().map_or(0, |page| page.search(key).unwrap_or_else(|at| at));
+        let mut paged = pages.flat_map(Page::rows).skip(passed).peekable();
+        let large = self.large.range::<_, str>((Bound::Included(key), Bound::Unbounded));
+        let mut large = large.map(|(key, value)| (key.as_str(), value.as_str())).peekable();
+        std::iter::from_fn(move || {
+            let is_next = |row: &(&str, &str)| paged.peek().is_none_or(|other| row.0 < other.0);
+            large.next_if(is_next).or_else(|| paged.next())
+        })
+    }
+
+    /// With `None` it deletes the row.
+    pub fn set(&mut self, key: Name, value: Option<Name>) {
+        if self.large.contains_key(&key) {
+            self.large.remove(&key);
+        }
+        match value {
+            Some(value) if key.len() + value.len() <= PAGED_ROW_BYTES_MAX => self.put(key, &value),
+            Some(value) => {
+                self.remove_paged(&key);
+                self.large.insert(key, value);
+            }
+            None => self.remove_paged(&key),
+        }
+    }
+
+    fn put(&mut self, key: Name, value: &str) {
+        if self.volumes.is_empty() {
+            self.volumes.push((key.clone(), Arc::new(vec![(key.clone(), Arc::default())])));
+        }
+        let in_rows = find(&self.volumes, &key);
+        let volume = Arc::make_mut(&mut self.volumes[in_rows].1);
+        let in_volume = find(volume, &key);
+        let page = Arc::make_mut(&mut volume[in_volume].1);
+        match page.search(&key) {
+            Ok(at) => page.replace(at, value),
+            Err(at) if page.starts.len() < PAGE_ROWS_MAX => {
+                page.insert(at, &key, value);
+                self.paged_count += 1;
+            }
+            Err(at) => {
+                // Rows that come in order, as from a checkpoint, leave full pages behind them.
+                let upper =
+                    page.split_off(if at == PAGE_ROWS_MAX { at } else { PAGE_ROWS_MAX / 2 });
+                let lowest = upper.rows().next().map_or_else(|| key.clone(), |row| row.0.into());
+                volume.insert(in_volume + 1, (lowest, Arc::new(upper)));
+                if volume.len() >= VOLUME_PAGES_MAX {
+                    let upper = volume.split_off(VOLUME_PAGES_MAX / 2);
+                    self.volumes.insert(in_rows + 1, (upper[0].0.clone(), Arc::new(upper)));
+                }
+                self.put(key, value);
+            }
+        }
+    }
+
+    fn remove_paged(&mut self, key: &str) {
+        let in_rows = find(&self.volumes, key);
+        let Some((_, volume)) = self.volumes.get_mut(in_rows) else { return };
+        let in_volume = find(volume, key);
+        let page = &volume[in_volume].1;
+        let Ok(at) = page.search(key) else { return };
+        self.paged_count -= 1;
+        if page.starts.len() > 1 {
+            Arc::make_mut(&mut Arc::make_mut(volume)[in_volume].1).remove(at);
+        } else if volume.len() > 1 {
+            Arc::make_mut(volume).remove(in_volume);
+        } else {
+            self.volumes.remove(in_rows);
+        }
+    }
+}
+
+/// The position of the part that holds this key, if any does.
+fn find<T>(parts: &[(Name, T)], key: &str) -> usize {
+    parts.get(1..).unwrap_or_default().partition_point(|(lowest, _)| lowest.as_str() <= key)
+}
+
+impl Page {
+    /// Where a row begins, or for the one after the last, where the text ends.
+    fn start(&self, at: usize) -> usize {
+        self.starts.get(at).map_or(self.text.len(), |(key, _)| usize::from(*key))
+    }
+
+    fn row(&self, at: usize) -> (&str, &str) {
+        let (key, value) = (usize::from(self.starts[at].0), usize::from(self.starts[at].1));
+        (&self.text[key..value], &self.text[value..self.start(at + 1)])
+    }
+
+    fn rows(&self) -> impl Iterator<Item = (&str, &str)> {
+        (0..self.starts.len()).map(|at| self.row(at))
+    }
+
+    fn search(&self, key: &str) -> Result<usize, usize> {
+        let key_of = |(key, value): (u16, u16)| &self.text.as_bytes()[key.into()..value.into()];
+        self.starts.binary_search_by(|starts| key_of(*starts).cmp(key.as_bytes()))
+    }
+
+    fn replace(&mut self, at: usize, value: &str) {
+        self.splice(self.starts[at].1.into(), at + 1, value);
+    }
+
+    fn insert(&mut self, at: usize, key: &str, value: &str) {
+        let start = self.start(at);
+        self.splice(start, at, key);
+        self.splice(start + key.len(), at, value);
+        self.starts.insert(at, (start as u16, (start + key.len()) as u16));
+    }
+
+    fn remove(&mut self, at: usize) {
+        self.splice(self.start(at), at + 1, "");
+        self.starts.remove(at);
+    }
+
+    /// Replaces the text from byte `start` up to the row `next`.
+    fn splice(&mut self, start: usize, next: usize, text: &str) {
+        let (end, length) = (self.start(next), self.text.len());
+        if length - (end - start) + text.len() > self.text.capacity() {
+            // To double it would waste a third of all the memory that tables take.
+            self.text.reserve_exact(text.len() + length / 8);
+        }
+        self.text.replace_range(start..end, text);
+        let moved = |byte: u16| (usize::from(byte) - end + start + text.len()) as u16;
+        for (key, value) in &mut self.starts[next..] {
+            (*key, *value) = (moved(*key), moved(*value));
+        }
+    }
+
+    fn split_off(&mut self, at: usize) -> Page {
+        let start = self.start(at) as u16;
+        let starts = self.starts.drain(at..).map(|(key, value)| (key - start, value - start));
+        let upper = Page { starts: starts.collect(), text: self.text.split_off(start.into()) };
+        self.text.shrink_to_fit();
+        upper
+    }
+}
+
+impl PartialEq for Rows {
+    fn eq(&self, other: &Rows) -> bool {
+        self.starting_at("").eq(other.starting_at(""))
+    }
+}
+
+impl Serialize for Rows {
+    fn serialize<S: Serializer>(&self, bytes: S) -> Result<S::Ok, S::Error> {
+        let mut list = bytes.serialize_seq(Some(self.len()))?;
+        self.starting_at("").try_for_each(|row| list.serialize_element(&row))?;
+        list.end()
+    }
+}
+
+impl<'de> Deserialize<'de> for Rows {
+    fn deserialize<D: Deserializer<'de>>(bytes: D) -> Result<Rows, D::Error> {
+        let mut rows = Rows::default();
+        for (key, value) in Vec::<(&str, &str)>::deserialize(bytes)? {
+            rows.set(key.into(), Some(value.into()));
+        }
+        Ok(rows)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+
+    fn assert_same(rows: &Rows, tree: &BTreeMap<Name, Name>, key: &Name) {
+        assert_eq!(rows.len(), tree.len());
+        assert_eq!(rows.get(key), tree.get(key).map(Name::as_str));
+        let later = tree.range(key.clone()..).map(|(key, value)| (key.as_str(), value.as_str()));
+        assert!(rows.starting_at(key).take(70).eq(later.take(70)));
+    }
+
+    #[test]
+    fn rows_agree_with_a_tree_as_they_come_and_go_and_a_copy_stays_as_it_was() {
+        let mut random = fastrand::Rng::with_seed(1);
+        let (mut rows, mut tree) = (Rows::default(), BTreeMap::new());
+        for deletes_percent in [0, 50, 100, 10, 95, 0] {
+            let (copy, copied_tree) = (rows.clone(), tree.clone());
+            for _ in 0..4000 {
+                let key =
+                    Name::from(random.u32(..900).to_string().replace('0', "é").replace('7', ""));
+                assert_same(&rows, &tree, &key);
+                let value = Name::from("ü".repeat(random.usize(..150)));
+                let value = (random.u8(..100) >= deletes_percent).then_some(value);
+                rows.set(key.clone(), value.clone());
+                match value {
+                    Some(value) => tree.insert(key.clone(), value),
+                    None => tree.remove(&key),
+                };
+                assert_same(&rows, &tree, &key);
+                assert_same(&copy, &copied_tree, &key);
+            }
+            assert_eq!(
+                postcard::from_bytes(&postcard::to_stdvec(&rows).unwrap()),
+                Ok(rows.clone())
+            );
+        }
+    }
+}
