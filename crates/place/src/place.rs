@@ -13,7 +13,6 @@ use crate::ids::{Moment, PlaceId, Timestamp};
 use crate::leader::Leader;
 use crate::long::{Step, Stepped};
 use crate::message::Message;
-use crate::record::Change;
 use crate::state::{Malformed, State, Summary};
 use crate::stored::{self, Thinned};
 
@@ -127,18 +126,21 @@ impl Place {
             return Ok(leader.handle_committed(&mut self.committed, context, record));
         }
         let mut events = Vec::new();
-        for change in stored::decode(record)? {
+        stored::decode(record, |change| {
             self.committed.apply(change, &mut events);
             events.clear();
-        }
+        })?;
         Ok(Counters::default())
     }
 
     /// Whether a record can be read, and needs no code but what it is said to. One that fails must
     /// never reach a log, where it would stop every replica.
     pub fn can_read(record: &[u8], programs: &[ProgramHash]) -> bool {
-        let Ok(changes) = stored::decode_without_images(record) else { return false };
-        changes.iter().flat_map(Change::programs).all(|hash| programs.contains(&hash))
+        let mut has_code = true;
+        let read = stored::decode_without_images(record, |change| {
+            has_code &= change.programs().all(|hash| programs.contains(&hash));
+        });
+        read.is_ok() && has_code
     }
 
     /// A record that has been applied here, without the images of agents that have left since.

@@ -17,6 +17,7 @@ use crate::resident::{Form, Resident, Wait};
 use crate::state::{CensusOrder, Lifecycle};
 use crate::tables::Write;
 
+/// Most are small, and each is moved many times, so what is large is boxed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Change {
     /// The place's clock has reached this, and the alarms up to it go off.
@@ -27,7 +28,7 @@ pub enum Change {
     /// If it waits for a hop, this is its departure: from here on it is in doubt.
     Put {
         id: ResidentId,
-        resident: Resident,
+        resident: Box<Resident>,
     },
     /// A `Put` that replaces a resident, told by what has changed.
     Revise {
@@ -39,7 +40,7 @@ pub enum Change {
     },
     Mail {
         to: PlaceId,
-        letter: Letter,
+        letter: Box<Letter>,
     },
 
     // Channels.
@@ -55,7 +56,7 @@ pub enum Change {
     Read {
         at: PlaceId,
         from: PlaceId,
-        letter: Letter,
+        letter: Box<Letter>,
     },
     /// The verdict on an offer that went out.
     Settle {
@@ -112,7 +113,7 @@ impl Change {
         let (program, letter) = match self {
             Change::Put { resident, .. } => (Some(resident.terms.program), None),
             Change::Launch { launch, .. } => (Some(launch.terms.program), None),
-            Change::Read { letter, .. } => (None, Some(letter)),
+            Change::Read { letter, .. } => (None, Some(&**letter)),
             _ => (None, None),
         };
         program.into_iter().chain(letter.into_iter().flat_map(Letter::programs))

@@ -13,16 +13,18 @@
 //! hollow resident, and only leaders read images.
 
 use bytes::Bytes;
+use serde::Deserialize;
+use smallvec::SmallVec;
 
 use crate::ids::ResidentId;
 use crate::record::Change;
-use crate::resident::{Form, Resident};
+use crate::resident::Form;
 use crate::state::{self, Malformed, State};
 
 /// An image is left in its record, and keeps all of it in memory, only if it is this much of it.
 const SHARED_FRACTION_MIN: usize = 4;
 
-type Contents = Vec<(ResidentId, usize)>;
+type Contents = SmallVec<[(ResidentId, usize); 4]>;
 
 struct Parts<'a> {
     contents: Contents,
@@ -38,19 +40,17 @@ pub struct Thinned {
 }
 
 fn image_of(change: &mut Change) -> Option<(ResidentId, &mut Bytes)> {
-    match change {
-        Change::Put { id, resident: Resident { form: Form::Image(image), .. } } => {
-            Some((*id, image))
-        }
-        _ => None,
-    }
+    let Change::Put { id, resident } = change else { return None };
+    let Form::Image(image) = &mut resident.form else { return None };
+    Some((*id, image))
 }
 
 /// The changes are left as they were.
 pub fn encode(changes: &mut [&mut Change]) -> Bytes {
     let size_bytes = changes.iter().map(|change| change.size_bytes()).sum();
     let with_images = changes.iter_mut().filter_map(|change| image_of(change));
-    let images: Vec<_> = with_images.map(|(id, image)| (id, std::mem::take(image))).collect();
+    let images: SmallVec<[_; 2]> =
+        with_images.map(|(id, image)| (id, std::mem::take(image))).collect();
     let contents: Contents = images.iter().map(|(id, image)| (*id, image.len())).collect();
     let mut record = state::encode(&(contents, &*changes), size_bytes);
     let with_images = changes.iter_mut().filter_map(|change| image_of(change));
@@ -72,28 +72,38 @@ fn mismatch() -> Malformed {
     Malformed("a record's images are not those that it lists".to_owned())
 }
 
-pub fn decode(record: &Bytes) -> Result<Vec<Change>, Malformed> {
-    decode_with(record, |image| match image.len() * SHARED_FRACTION_MIN >= record.len() {
+/// Gives each change as it is read, so some may have been given by the time it fails.
+pub fn decode(record: &Bytes, visit: impl FnMut(Change)) -> Result<(), Malformed> {
+    let keep = |image: &[u8]| match image.len() * SHARED_FRACTION_MIN >= record.len() {
         true => record.slice_ref(image),
         false => Bytes::copy_from_slice(image),
-    })
+    };
+    decode_with(record, keep, visit)
 }
 
 /// It fails exactly when [`decode`] would.
-pub fn decode_without_images(record: &[u8]) -> Result<Vec<Change>, Malformed> {
-    decode_with(record, |_| Bytes::new())
+pub fn decode_without_images(record: &[u8], visit: impl FnMut(Change)) -> Result<(), Malformed> {
+    decode_with(record, |_| Bytes::new(), visit)
 }
 
-fn decode_with(record: &[u8], keep: impl Fn(&[u8]) -> Bytes) -> Result<Vec<Change>, Malformed> {
+fn decode_with(
+    record: &[u8],
+    keep: impl Fn(&[u8]) -> Bytes,
+    mut visit: impl FnMut(Change),
+) -> Result<(), Malformed> {
     let Parts { contents, changes, mut images } = split(record)?;
-    let mut changes: Vec<Change> = postcard::from_bytes(changes)?;
-    let mut contents = contents.into_iter();
-    for (id, slot) in changes.iter_mut().filter_map(image_of) {
-        let (_, length) =
-            contents.next().filter(|(listed, _)| *listed == id).ok_or_else(mismatch)?;
-        *slot = keep(images.split_off(..length).ok_or_else(mismatch)?);
+    let mut changes = postcard::Deserializer::from_bytes(changes);
+    let mut contents = contents.iter().copied();
+    for _ in 0..usize::deserialize(&mut changes)? {
+        let mut change = Change::deserialize(&mut changes)?;
+        if let Some((id, slot)) = image_of(&mut change) {
+            let (_, length) =
+                contents.next().filter(|(listed, _)| *listed == id).ok_or_else(mismatch)?;
+            *slot = keep(images.split_off(..length).ok_or_else(mismatch)?);
+        }
+        visit(change);
     }
-    contents.next().map_or(Ok(changes), |_| Err(mismatch()))
+    contents.next().map_or(Ok(()), |_| Err(mismatch()))
 }
 
 /// The record must be among those that led to `committed`.

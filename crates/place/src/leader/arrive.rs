@@ -178,7 +178,11 @@ impl Leader {
             Body::Offer { cargo: Cargo::Letter(letter), .. } => {
                 // A timeout that it sets counts from now.
                 self.draft.change(Change::Clock(self.clock.now()));
-                self.draft.change(Change::Read { at: message.to, from: message.from, letter });
+                self.draft.change(Change::Read {
+                    at: message.to,
+                    from: message.from,
+                    letter: Box::new(letter),
+                });
             }
             _ => {}
         }

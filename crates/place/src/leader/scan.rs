@@ -89,7 +89,7 @@ impl Leader {
             self.pronounce(&offer, floor, Claim::Letter, Verdict::Accepted);
             let letter =
                 Letter::Wakeup { resident: reply_to.resident, wakeup: Wakeup::Answer(answer) };
-            self.draft.change(Change::Mail { to: reply_to.place, letter });
+            self.draft.change(Change::Mail { to: reply_to.place, letter: Box::new(letter) });
         }
     }
 

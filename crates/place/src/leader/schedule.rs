@@ -132,7 +132,7 @@ impl Leader {
         let id = self.draft.state().residents.next_id();
         let Err(reason) = self.try_step(context, id, resident.clone()) else { return };
         self.take_events();
-        self.draft.change(Change::Put { id, resident });
+        self.draft.change(Change::Put { id, resident: Box::new(resident) });
         // The one event is that it can run, and it has had its trial.
         self.draft.drain_events().for_each(drop);
         self.scheduler.defer(id, reason);
@@ -268,25 +268,27 @@ impl Leader {
                 posts,
             });
             resident.letters_sent += 1;
-            self.draft.change(Change::Mail { to, letter });
+            self.draft.change(Change::Mail { to, letter: Box::new(letter) });
         }
         if let Some(TableCall { place, table, operation }) = table_call {
             let letter = Letter::TableCall { reply_to: address, table, operation };
-            self.draft.change(Change::Mail { to: place, letter });
+            self.draft.change(Change::Mail { to: place, letter: Box::new(letter) });
         }
         if let Some(letter) = stranded {
-            self.draft
-                .change(Change::Mail { to: directory.home_of(&resident.terms.launch), letter });
+            self.draft.change(Change::Mail {
+                to: directory.home_of(&resident.terms.launch),
+                letter: Box::new(letter),
+            });
         }
         let has_ended = resident.boundaries.is_empty();
         self.draft.change(if has_ended {
             Change::Remove { id }
         } else {
-            Change::Put { id, resident }
+            Change::Put { id, resident: Box::new(resident) }
         });
         for resident in spawned {
             let id = self.draft.state().residents.next_id();
-            self.draft.change(Change::Put { id, resident });
+            self.draft.change(Change::Put { id, resident: Box::new(resident) });
         }
     }
 }

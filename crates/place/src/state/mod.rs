@@ -196,17 +196,17 @@ impl State {
             Change::Put { id, resident } => self.put(id, resident, events),
             Change::Revise { id, revision } => {
                 let earlier = self.residents.get(id).expect("only a resident is revised");
-                self.put(id, revision.apply(earlier), events);
+                self.put(id, Box::new(revision.apply(earlier)), events);
             }
             Change::Remove { id } => drop(self.take(id)),
             Change::Mail { to, letter } => {
                 self.census.notice_letter(&letter);
-                self.outbox.push(to, Item::letter(letter), events);
+                self.outbox.push(to, Item::Letter(letter), events);
             }
             Change::Decide { at, from, sequence, floor, verdict } => {
                 self.homes.entry(at).or_default().inbound.decide(from, sequence, floor, verdict);
             }
-            Change::Read { at, from, letter } => self.read(at, from, letter, events),
+            Change::Read { at, from, letter } => self.read(at, from, *letter, events),
             Change::Settle { to, sequence, verdict } => match self.outbox.remove(to, sequence) {
                 Some(Item::Hop(id)) => self.settle_hop(id, verdict, events),
                 Some(Item::Launch(queued)) => self.settle_launch(*queued, verdict, events),

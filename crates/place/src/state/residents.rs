@@ -116,7 +116,12 @@ impl State {
         }
     }
 
-    pub(super) fn put(&mut self, id: ResidentId, mut resident: Resident, events: &mut Vec<Event>) {
+    pub(super) fn put(
+        &mut self,
+        id: ResidentId,
+        mut resident: Box<Resident>,
+        events: &mut Vec<Event>,
+    ) {
         let earlier = self.take(id);
         assert!(
             !earlier.is_some_and(|earlier| matches!(earlier.wait, Wait::Hop { .. })),
@@ -140,7 +145,7 @@ impl State {
         let residents = &mut self.residents;
         residents.next_id = residents.next_id.max(ResidentId(id.0 + 1));
         residents.totals.count(&resident, u64::saturating_add);
-        residents.all.insert(id, Box::new(resident));
+        residents.all.insert(id, resident);
     }
 
     pub(super) fn take(&mut self, id: ResidentId) -> Option<Box<Resident>> {
@@ -153,8 +158,9 @@ impl State {
     }
 
     pub(super) fn wake(&mut self, id: ResidentId, wakeup: Wakeup, events: &mut Vec<Event>) {
-        if let Some(resident) = self.take(id) {
-            self.put(id, Resident { wait: Wait::Over(wakeup), ..*resident }, events);
+        if let Some(mut resident) = self.take(id) {
+            resident.wait = Wait::Over(wakeup);
+            self.put(id, resident, events);
         }
     }
 
@@ -190,6 +196,7 @@ impl State {
                 _ => return,
             },
         };
-        self.put(id, Resident { wait: Wait::Over(wakeup), ..*resident }, events);
+        resident.wait = Wait::Over(wakeup);
+        self.put(id, resident, events);
     }
 }
