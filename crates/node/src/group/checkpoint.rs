@@ -1,7 +1,7 @@
 //! Keeping a replica's log on disk short, and knowing which code that disk still names.
 //!
-//! A busy group checkpoints when its log has grown to twice its last checkpoint, so checkpoints add
-//! at most half again to what it writes. A quiet one checkpoints in the end however little it has
+//! A busy group checkpoints when its log has grown to four times its last checkpoint, so checkpoints
+//! add at most a quarter to what it writes. A quiet one checkpoints in the end however little it has
 //! logged, for a small record can free a great deal of state.
 //!
 //! A busy place is full of agents that are only passing through. So its state is set aside for a
@@ -19,6 +19,8 @@ use crate::packet::Snapshot;
 use crate::rejoin::Position;
 use crate::shared::Shared;
 
+/// More would write less, but make a restart replay more, and outgrow the budget of the disk's log.
+const LOG_PER_CHECKPOINT: usize = 4;
 /// A group whose log is too small to be worth a checkpoint must be quiet this many times as long.
 const SMALL_LOG_PATIENCE: u32 = 6;
 
@@ -138,7 +140,9 @@ impl Group {
     fn checkpoint_due(&self, shared: &Shared) -> Moment {
         let Checkpoints { bytes, log_bytes, applied_at, is_wanted, .. } = self.checkpoints;
         let settings = &shared.settings;
-        if is_wanted || log_bytes >= settings.checkpoint_log_bytes_min.max(2 * bytes) {
+        if is_wanted
+            || log_bytes >= settings.checkpoint_log_bytes_min.max(LOG_PER_CHECKPOINT * bytes)
+        {
             shared.now.moment
         } else if log_bytes >= settings.quiet_log_bytes_min.max(bytes / 4) {
             applied_at + settings.quiet_after
