@@ -8,6 +8,8 @@ use crate::value::Value;
 
 const PAGE_IDS: usize = 64;
 
+type Page = Box<[u32; PAGE_IDS]>;
+
 #[derive(Default)]
 pub struct Numbering {
     /// Restored objects below this index keep it as their number.
@@ -16,7 +18,7 @@ pub struct Numbering {
     queue: SmallVec<[Id; 64]>,
     /// By region, then by index: one more than the number, or zero. It is in pages so that a small
     /// parcel from a large heap costs little.
-    pages: [SmallVec<[Option<Box<[u32; PAGE_IDS]>>; 2]>; 2],
+    pages: [SmallVec<[Option<Page>; 2]>; 2],
 }
 
 impl Numbering {
