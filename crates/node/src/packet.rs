@@ -208,6 +208,10 @@ impl Packet {
         });
     }
 
+    pub fn item_count(&self) -> usize {
+        self.items.len()
+    }
+
     /// Appends it to the buffer.
     pub fn encode_into(&self, buffer: &mut Vec<u8>) {
         buffer.push(PROTOCOL_VERSION);

@@ -4,6 +4,7 @@
 //! before the next `advance`, so under load each record, write and packet carries more.
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use foldhash::HashMap;
 use tokio::sync::{Notify, oneshot, watch};
@@ -14,6 +15,7 @@ use crate::clock::Clock;
 use crate::inbox::{Inbox, Input};
 use crate::log::LogWriter;
 use crate::memory;
+use crate::pace::Pace;
 use crate::pool::Pool;
 use crate::process;
 use crate::transport::{Event, Transport};
@@ -56,6 +58,7 @@ pub struct Driver {
     pub log: LogWriter,
     pub transport: Arc<Transport>,
     pub workers: Workers,
+    pub pace: Pace,
     pub maps: watch::Sender<Arc<ClusterMap>>,
     /// Told when the node learns that it has been removed.
     pub removed: Arc<Notify>,
@@ -88,10 +91,12 @@ impl Driver {
 
             memory::tend();
             let deadline = self.node.next_deadline().and_then(|moment| self.clock.instant(moment));
+            std::thread::sleep(self.pace.pause(Instant::now(), deadline));
             self.inbox.take(&mut batch, INPUTS_PER_ADVANCE_MAX, deadline);
             if batch.iter().any(|input| matches!(input, Input::Stop)) {
                 return self.log.finish();
             }
+            self.pace.begin_round(Instant::now());
             let now = self.clock.now();
             for input in batch.drain(..) {
                 self.handle(now, input);
@@ -126,7 +131,10 @@ impl Driver {
 
     fn handle_packet(&mut self, now: Now, from: NodeId, packet: Encoded) {
         match packet.decode() {
-            Ok(packet) => self.node.handle_packet(now, from, packet),
+            Ok(packet) => {
+                self.pace.count(from, packet.item_count());
+                self.node.handle_packet(now, from, packet);
+            }
             Err(error) => {
                 tracing::warn!("{from} sent what cannot be read: {error}");
                 self.node.handle_unreachable(now, from);
@@ -135,11 +143,10 @@ impl Driver {
     }
 
     fn dispatch_outputs(&mut self) {
+        let mut packets = Vec::new();
         while let Some(output) = self.node.poll_output() {
             match output {
-                Output::Send { to, lane, packet } => {
-                    self.transport.send(to, lane, Encoded::of(packet))
-                }
+                Output::Send { to, lane, packet } => packets.push((to, lane, Encoded::of(packet))),
                 Output::Store { number, writes } => self.log.store(number, writes),
                 Output::Map(map) => self.adopt(map),
                 Output::StartFrom(map) => self.start_from(&map),
@@ -159,5 +166,7 @@ impl Driver {
                 }
             }
         }
+        // All together, so that the network's thread is woken once.
+        packets.into_iter().for_each(|(to, lane, packet)| self.transport.send(to, lane, packet));
     }
 }

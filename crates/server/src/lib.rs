@@ -22,6 +22,7 @@ mod http;
 mod inbox;
 mod log;
 mod memory;
+mod pace;
 mod pool;
 mod process;
 mod serve;

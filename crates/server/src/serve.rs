@@ -5,6 +5,7 @@ use std::num::NonZero;
 use std::path::Path;
 use std::sync::Arc;
 use std::thread;
+use std::time::Instant;
 
 use tokio::runtime::{self, Runtime};
 use waypoint_config::{Cluster, is_loopback};
@@ -19,6 +20,7 @@ use crate::http::Api;
 use crate::inbox::{Inbox, Input};
 use crate::log::{Directory, Log, LogError, LogWriter, Space};
 use crate::memory;
+use crate::pace::Pace;
 use crate::process::{self, StopSignals};
 use crate::transport::Transport;
 use crate::usage::Meters;
@@ -79,6 +81,7 @@ async fn run(
         log: LogWriter::start(log, Arc::clone(&inbox), meters)?,
         transport,
         workers: Workers::new(cores.min(STEP_THREADS_MAX)),
+        pace: Pace::new(Instant::now()),
         responders: Default::default(),
     };
     let thread = process::spawn_vital("node", move || driver.run())?;
