@@ -67,16 +67,23 @@ impl Lengths<'_> {
     /// Checks that the tables agree with each other, and come to so many bytes.
     pub fn add_up(self, objects_bytes: usize) -> Result<Starts> {
         let mismatch = || fault("the lengths do not match the objects");
-        let mut starts = SmallVec::with_capacity(self.lengths.len() / BLOCK_OBJECTS + 2);
+        let mut starts =
+            SmallVec::from_elem(Start::default(), self.lengths.len() / BLOCK_OBJECTS + 2);
         let mut start = Start::default();
         let (blocks, last) = self.lengths.as_chunks::<BLOCK_OBJECTS>();
-        for block in blocks {
-            starts.push(start);
-            start = self.after(start, block).ok_or_else(mismatch)?;
+        let mut longs = memchr::memchr_iter(LONG, self.lengths).map(|index| index / BLOCK_OBJECTS);
+        let mut long_block = longs.next();
+        for (number, (block, end)) in blocks.iter().zip(&mut starts[1..]).enumerate() {
+            if long_block == Some(number) {
+                start = self.after(start, block).ok_or_else(mismatch)?;
+                long_block = longs.find(|later| *later > number);
+            } else {
+                start.bytes = start.bytes.saturating_add(sum(block));
+            }
+            *end = start;
         }
-        starts.push(start);
         start = self.after(start, last).ok_or_else(mismatch)?;
-        starts.push(start);
+        starts[blocks.len() + 1] = start;
         if (start.bytes, start.excesses) != (objects_bytes, self.excesses.len()) {
             return Err(mismatch());
         }

@@ -24,8 +24,9 @@ pub type Entry = [u8; 12];
 #[derive(Default)]
 pub struct Parts {
     all: Vec<Part>,
-    /// The start and end of what was checked last, which spares most reads a search.
-    recent: Cell<(usize, usize)>,
+    /// The starts and ends of what was checked last, which spare most reads a search. There are two,
+    /// because records are read in turn with what they refer to, which lies elsewhere.
+    recent: Cell<[(usize, usize); 2]>,
 }
 
 struct Part {
@@ -37,7 +38,7 @@ struct Part {
 impl Parts {
     pub fn open(entries: &[Entry], objects_bytes: usize) -> Result<Parts> {
         if entries.is_empty() {
-            return Ok(Parts { all: Vec::new(), recent: Cell::new((0, objects_bytes)) });
+            return Ok(Parts { all: Vec::new(), recent: Cell::new([(0, objects_bytes); 2]) });
         }
         let mut end = 0usize;
         let part = |&[a, b, c, d, checksum @ ..]: &Entry| {
@@ -59,8 +60,7 @@ impl Parts {
     /// Checks every part that has some of these bytes of `objects`.
     #[inline]
     pub fn check(&self, objects: &[u8], bytes: Range<usize>) -> Result<()> {
-        let (start, end) = self.recent.get();
-        if start <= bytes.start && bytes.end <= end {
+        if self.recent.get().iter().any(|(start, end)| *start <= bytes.start && bytes.end <= *end) {
             return Ok(());
         }
         self.search_and_check(objects, bytes)
@@ -76,7 +76,7 @@ impl Parts {
                 return Err(fault("the image has been damaged"));
             }
             part.is_checked.set(true);
-            self.recent.set((part.bytes.start, part.bytes.end));
+            self.recent.set([(part.bytes.start, part.bytes.end), self.recent.get()[0]]);
         }
         Ok(())
     }
