@@ -1,13 +1,14 @@
 //! The little that the log asks of a file system, and the real thing. The tests have a second one,
 //! which tears writes, forgets what was not synced, and fills up.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, IoSlice};
+use std::io::{self, ErrorKind, IoSlice, IoSliceMut};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{FallocateFlags, fallocate, fstatvfs};
-use rustix::io::{pwritev, retry_on_intr};
+use rustix::io::{ReadWriteFlags, preadv2, pwritev, retry_on_intr};
 
 /// Every write begins and ends at a multiple of this. A disk that loses power may spoil the whole
 /// of a block that it was writing, so no block is shared between a synced frame and a later one.
@@ -16,11 +17,16 @@ pub const BLOCK_BYTES: usize = 4096;
 /// What the operating system takes in one vectored write.
 const PARTS_PER_CALL_MAX: usize = 1024;
 
+/// About as many segments as a log has.
+const OPEN_TO_READ_MAX: usize = 16;
+
 /// One directory of files. Nothing is durable until it has been synced.
 pub trait Files {
     fn list(&mut self) -> io::Result<Vec<String>>;
     fn size_bytes(&mut self, name: &str) -> io::Result<usize>;
     fn read(&mut self, name: &str, offset: usize, into: &mut [u8]) -> io::Result<()>;
+    /// Reads as much as it can without waiting for the disk, and says how much that was.
+    fn read_if_cached(&mut self, name: &str, offset: usize, into: &mut [u8]) -> usize;
     /// Makes a file that takes up so much of the disk, or else none.
     fn create(&mut self, name: &str, size_bytes: usize) -> io::Result<()>;
     /// Writes the parts one after another. Together they are whole blocks.
@@ -34,25 +40,34 @@ pub trait Files {
     fn available_bytes(&mut self) -> io::Result<usize>;
 }
 
-/// Writes go through the page cache, though they are hardly ever read: going round it made the
-/// night slower by more than a third.
+/// Writes go through the page cache: going round it made the night slower by more than a third.
 pub struct Directory {
     path: PathBuf,
     directory: File,
     written: Option<(String, File)>,
-    read: Option<(String, File)>,
+    read: BTreeMap<String, File>,
 }
 
 impl Directory {
     pub fn open(path: &Path) -> io::Result<Directory> {
         let (path, directory) = (path.to_owned(), File::open(path)?);
-        Ok(Directory { path, directory, written: None, read: None })
+        Ok(Directory { path, directory, written: None, read: BTreeMap::new() })
     }
 
     /// An open file would keep its space after it was removed.
     fn close(&mut self, name: &str) {
         self.written.take_if(|(open, _)| open == name);
-        self.read.take_if(|(open, _)| open == name);
+        self.read.remove(name);
+    }
+
+    fn open_to_read(&mut self, name: &str) -> io::Result<&File> {
+        if !self.read.contains_key(name) {
+            if self.read.len() >= OPEN_TO_READ_MAX {
+                self.read.pop_first();
+            }
+            self.read.insert(name.to_owned(), File::open(self.path.join(name))?);
+        }
+        Ok(&self.read[name])
     }
 }
 
@@ -67,8 +82,13 @@ impl Files for Directory {
     }
 
     fn read(&mut self, name: &str, offset: usize, into: &mut [u8]) -> io::Result<()> {
-        let file = keep_open(&mut self.read, name, || File::open(self.path.join(name)))?;
-        file.read_exact_at(into, offset as u64)
+        self.open_to_read(name)?.read_exact_at(into, offset as u64)
+    }
+
+    fn read_if_cached(&mut self, name: &str, offset: usize, into: &mut [u8]) -> usize {
+        let Ok(file) = self.open_to_read(name) else { return 0 };
+        preadv2(file, &mut [IoSliceMut::new(into)], offset as u64, ReadWriteFlags::NOWAIT)
+            .unwrap_or(0)
     }
 
     fn create(&mut self, name: &str, size_bytes: usize) -> io::Result<()> {

@@ -41,6 +41,29 @@ pub enum Change {
         first: Key,
         last: Key,
     },
+    /// The value is a recipe that quotes earlier frames.
+    PutAbridged {
+        key: Key,
+        value: Digest,
+        sources: Sources,
+    },
+}
+
+impl Change {
+    /// What it has among the frame's values.
+    pub fn value(&self) -> Option<Digest> {
+        match *self {
+            Change::Put { value, .. } | Change::PutAbridged { value, .. } => Some(value),
+            Change::Remove { .. } => None,
+        }
+    }
+}
+
+/// What the index must know of an abridged value.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Sources {
+    pub oldest_segment: u64,
+    pub whole_bytes: usize,
 }
 
 /// Describes a value, which is a few fields that we encode and then data that we do not touch.
@@ -53,7 +76,7 @@ pub struct Digest {
 }
 
 impl Digest {
-    fn of(fields: &[u8], data: &[u8]) -> Digest {
+    pub fn of(fields: &[u8], data: &[u8]) -> Digest {
         let checksum = XxHash3_64::oneshot_with_seed(XxHash3_64::oneshot(fields), data);
         Digest { fields_bytes: fields.len(), size_bytes: fields.len() + data.len(), checksum }
     }
@@ -68,6 +91,7 @@ impl Digest {
 #[derive(Default)]
 pub struct Draft {
     pub changes: Vec<Change>,
+    /// Two for each [`Draft::put`]: the fields and the data.
     pub parts: Vec<Bytes>,
 }
 
@@ -93,7 +117,7 @@ impl Draft {
     }
 }
 
-fn encode(value: &impl Serialize) -> Vec<u8> {
+pub fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("plain data can always be encoded")
 }
 
@@ -151,11 +175,9 @@ fn check_values(header: Header, changes: &[u8], bytes: &[u8]) -> Option<Frame> {
     let values_offset = HEADER_BYTES + changes.len();
     let changes: Vec<Change> = postcard::from_bytes(changes).ok()?;
     let mut end = values_offset;
-    for change in &changes {
-        if let Change::Put { value, .. } = change {
-            bytes[end..].get(..value.size_bytes).filter(|bytes| value.matches(bytes))?;
-            end += value.size_bytes;
-        }
+    for value in changes.iter().filter_map(Change::value) {
+        bytes[end..].get(..value.size_bytes).filter(|bytes| value.matches(bytes))?;
+        end += value.size_bytes;
     }
     Some(Frame { header, changes, values_offset, size_bytes: end.next_multiple_of(BLOCK_BYTES) })
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::frame::{Change, Digest};
+use super::frame::{Change, Digest, Sources};
 use super::item::Key;
 
 /// More than an item ever takes in a frame beside its value.
@@ -13,6 +13,20 @@ pub struct Location {
     pub segment: u64,
     pub offset: usize,
     pub value: Digest,
+    /// Only if it is abridged.
+    pub sources: Option<Sources>,
+}
+
+impl Location {
+    /// The first of the segments that it cannot do without.
+    fn oldest_segment(self) -> u64 {
+        self.sources.map_or(self.segment, |sources| sources.oldest_segment)
+    }
+
+    /// What a copy of it would take.
+    fn whole_bytes(self) -> usize {
+        self.sources.map_or(self.value.size_bytes, |it| it.whole_bytes) + ITEM_OVERHEAD_BYTES
+    }
 }
 
 #[derive(Default)]
@@ -36,11 +50,11 @@ impl Index {
         for change in changes {
             match *change {
                 Change::Put { key, value } => {
-                    let location = Location { segment, offset, value };
-                    self.tally.add(key, location);
-                    if let Some(old) = self.locations.insert(key, location) {
-                        self.tally.subtract(key, old);
-                    }
+                    self.put(key, Location { segment, offset, value, sources: None });
+                    offset += value.size_bytes;
+                }
+                Change::PutAbridged { key, value, sources } => {
+                    self.put(key, Location { segment, offset, value, sources: Some(sources) });
                     offset += value.size_bytes;
                 }
                 Change::Remove { first, last } => {
@@ -51,9 +65,21 @@ impl Index {
         }
     }
 
-    /// The items in the segments up to and including this one, in the order in which they lie.
+    fn put(&mut self, key: Key, location: Location) {
+        self.tally.add(key, location);
+        if let Some(old) = self.locations.insert(key, location) {
+            self.tally.subtract(key, old);
+        }
+    }
+
+    pub fn abridged(&self) -> impl Iterator<Item = (Key, Location)> {
+        let items = self.locations.iter().filter(|(_, location)| location.sources.is_some());
+        items.map(|(key, location)| (*key, *location))
+    }
+
+    /// The items that need the segments up to and including this one, in the order in which they lie.
     pub fn items_through(&self, segment: u64) -> Vec<(Key, Location)> {
-        let items = self.locations.iter().filter(|(_, location)| location.segment <= segment);
+        let items = self.locations.iter().filter(|(_, it)| it.oldest_segment() <= segment);
         let mut items: Vec<_> = items.map(|(key, location)| (*key, *location)).collect();
         items.sort_unstable_by_key(|(_, location)| (location.segment, location.offset));
         items
@@ -70,20 +96,20 @@ impl Tally {
     }
 
     fn add(&mut self, key: Key, location: Location) {
-        *self.bytes_of(key) += location.value.size_bytes + ITEM_OVERHEAD_BYTES;
+        *self.bytes_of(key) += location.whole_bytes();
         if key.group_of_entry().is_some() {
-            *self.entries_by_segment.entry(location.segment).or_default() += 1;
+            *self.entries_by_segment.entry(location.oldest_segment()).or_default() += 1;
         }
     }
 
     fn subtract(&mut self, key: Key, location: Location) {
-        *self.bytes_of(key) -= location.value.size_bytes + ITEM_OVERHEAD_BYTES;
+        *self.bytes_of(key) -= location.whole_bytes();
         if key.group_of_entry().is_some()
-            && let Some(count) = self.entries_by_segment.get_mut(&location.segment)
+            && let Some(count) = self.entries_by_segment.get_mut(&location.oldest_segment())
         {
             *count -= 1;
             if *count == 0 {
-                self.entries_by_segment.remove(&location.segment);
+                self.entries_by_segment.remove(&location.oldest_segment());
             }
         }
     }

@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 
 use waypoint_node::{GroupId, Room};
 
+use super::abridge::read_value;
 use super::files::Files;
 use super::frame::Draft;
 use super::{Log, LogError};
@@ -88,6 +89,19 @@ impl<F: Files> Log<F> {
     /// How large the log may grow while it waits for checkpoints.
     fn limit_bytes(&self) -> usize {
         (self.budget_bytes() * 3 / 2).max(2 * self.index.tally.live_bytes())
+    }
+
+    /// The position of the oldest segment that a new entry may quote. That entry will be the cause
+    /// of a checkpoint when the segment is due, so it must not be due soon. Nothing is quoted on a
+    /// disk that is short, where there might be no room for whole copies.
+    pub(super) fn first_quotable(&self) -> usize {
+        let reach_bytes = if self.space.is_short { 0 } else { self.budget_bytes() / 2 };
+        let mut newer_bytes = 0;
+        let too_old = self.segments.iter().rposition(|segment| {
+            newer_bytes += segment.size_bytes;
+            newer_bytes > reach_bytes || segment.number <= self.space.asked_through
+        });
+        too_old.map_or(0, |position| position + 1)
     }
 
     /// The groups that should checkpoint, and have not been asked yet.
@@ -175,13 +189,8 @@ impl<F: Files> Log<F> {
         let oldest = &self.segments[0];
         let mut draft = Draft::default();
         for (key, location) in self.index.items_through(oldest.number) {
-            let mut bytes = vec![0; location.value.size_bytes];
-            let read = self.files.read(&oldest.name, location.offset, &mut bytes);
-            read.map_err(LogError::of_reading)?;
-            if !location.value.matches(&bytes) {
-                return Err(LogError::Damaged(format!("{key:?} in {} is altered", oldest.name)));
-            }
-            draft.put_again(key, location.value, bytes.into());
+            let (value, bytes) = read_value(&mut self.files, self.segments.iter(), location)?;
+            draft.put_again(key, value, bytes);
         }
         self.append(&draft, oldest.end.max(self.next.floor))?;
         self.release_below_floor()

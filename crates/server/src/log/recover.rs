@@ -14,6 +14,7 @@ use bytes::Bytes;
 use waypoint_node::Stored;
 
 use super::LogError;
+use super::abridge::read_value;
 use super::files::{BLOCK_BYTES, Files};
 use super::frame::{self, Change, Found, Frame, Sequence};
 use super::index::Index;
@@ -44,6 +45,10 @@ pub fn recover(files: &mut impl Files) -> Result<(Replay, Stored), LogError> {
         replay.read_segment(segment, &bytes);
     }
     replay.check()?;
+    // Only now, since the dead ones may quote segments that have been freed.
+    for (key, location) in replay.index.abridged() {
+        replay.values.insert(key, read_value(files, replay.segments.iter(), location)?.1);
+    }
     let stored = item::stored_of(std::mem::take(&mut replay.values));
     Ok((replay, stored.ok_or_else(|| LogError::Damaged("an item makes no sense".to_owned()))?))
 }
@@ -87,6 +92,7 @@ impl Replay {
                     self.values.insert(key, copy);
                     offset += value.size_bytes;
                 }
+                Change::PutAbridged { value, .. } => offset += value.size_bytes,
                 Change::Remove { first, last } => {
                     self.values.extract_if(first..=last, |_, _| true).for_each(drop);
                 }

@@ -5,6 +5,8 @@ use std::io::{self, ErrorKind};
 
 use waypoint_node::{Stored, Write};
 
+use super::abridge::READ_BYTES_MAX;
+use super::anchors::Anchors;
 use super::files::{BLOCK_BYTES, Files};
 use super::frame::{Draft, Header, Sequence};
 use super::index::Index;
@@ -63,6 +65,9 @@ pub struct Log<F> {
     /// Files that wait for their next use, and have their names for it already.
     pub(super) spares: VecDeque<Segment>,
     pub(super) index: Index,
+    pub(super) anchors: Anchors,
+    /// Where earlier frames are read back to.
+    pub(super) compared: Vec<u8>,
     pub(super) space: Space,
     /// Of the next frame.
     pub(super) next: Header,
@@ -93,6 +98,8 @@ impl<F: Files> Log<F> {
             segments: segments.into(),
             spares: spares.into(),
             index,
+            anchors: Anchors::default(),
+            compared: vec![0; READ_BYTES_MAX],
             space,
             next: Header { sequence: next, floor },
             must_overwrite: false,
@@ -109,7 +116,10 @@ impl<F: Files> Log<F> {
 
     /// Stores all of the writes or none.
     pub fn write_and_sync(&mut self, writes: &[Write]) -> Result<(), LogError> {
-        self.append(&item::draft_of(writes), self.next.floor)?;
+        let mut draft = item::draft_of(writes);
+        let anchors = self.abridge(&mut draft);
+        let (segment, values_offset) = self.append(&draft, self.next.floor)?;
+        self.anchors.note(&anchors, segment, values_offset);
         self.is_sealed = false;
         Ok(())
     }
@@ -132,7 +142,12 @@ impl<F: Files> Log<F> {
         std::mem::take(&mut self.written_bytes)
     }
 
-    pub(super) fn append(&mut self, draft: &Draft, floor: Sequence) -> Result<(), LogError> {
+    /// Gives the segment, and the offset in it of the first value.
+    pub(super) fn append(
+        &mut self,
+        draft: &Draft,
+        floor: Sequence,
+    ) -> Result<(u64, usize), LogError> {
         let mut head = draft.head();
         let content_bytes = head.len() + draft.parts.iter().map(|part| part.len()).sum::<usize>();
         let frame_bytes = content_bytes.next_multiple_of(BLOCK_BYTES);
@@ -160,7 +175,7 @@ impl<F: Files> Log<F> {
         segment.size_bytes = segment.size_bytes.max(end + ahead_bytes);
         self.index.apply(&draft.changes, segment.number, offset + head.len());
         self.written_bytes += frame_bytes + ahead_bytes;
-        Ok(())
+        Ok((segment.number, offset + head.len()))
     }
 
     /// A frame is never split. One that is larger than a segment makes its segment larger.

@@ -107,6 +107,12 @@ impl Files for Disk {
         Ok(())
     }
 
+    /// Some blocks are never in the cache.
+    fn read_if_cached(&mut self, name: &str, offset: usize, into: &mut [u8]) -> usize {
+        let cached_bytes = into.len().min(offset.next_multiple_of(7 * BLOCK_BYTES) - offset);
+        self.read(name, offset, &mut into[..cached_bytes]).map_or(0, |()| cached_bytes)
+    }
+
     fn create(&mut self, name: &str, size_bytes: usize) -> io::Result<()> {
         let mut disk = self.change()?;
         if size_bytes >= disk.available_bytes() {

@@ -1,6 +1,7 @@
 //! The log must read back as [`Stored::apply`] folds, whatever happened in between; or, if its files
 //! were altered, say so.
 
+mod abridged;
 mod disk;
 mod failed_sync;
 mod model;

@@ -5,17 +5,21 @@ use fastrand::Rng;
 use waypoint_machine::{ModuleHash, ProgramHash};
 use waypoint_node::{BlobKey, Entry, GroupId, NodeId, Stored, Write};
 
+const RECENT_MAX: usize = 8;
+
 pub struct Model {
     pub stored: Stored,
     pub random: Rng,
     pub data_bytes_max: usize,
+    /// What has been written lately, and may come again with changes, as an agent's image does.
+    pub recent: Vec<Bytes>,
 }
 
 impl Model {
     pub fn new(seed: u64) -> Model {
         let mut random = Rng::with_seed(seed);
         let data_bytes_max = [20, 2_000, 20_000][random.usize(..3)];
-        Model { stored: Stored::default(), random, data_bytes_max }
+        Model { stored: Stored::default(), random, data_bytes_max, recent: Vec::new() }
     }
 
     pub fn next_batch(&mut self) -> Vec<Write> {
@@ -25,7 +29,26 @@ impl Model {
     fn data(&mut self) -> Bytes {
         let mut data = vec![0; self.random.usize(..self.data_bytes_max)];
         self.random.fill(&mut data);
-        data.into()
+        if self.recent.len() < RECENT_MAX {
+            self.recent.push(data.into());
+            return self.data();
+        }
+        let slot = self.random.usize(..RECENT_MAX);
+        if self.random.u8(..3) > 0 {
+            data = self.edited(self.recent[slot].to_vec());
+        }
+        self.recent[slot] = data.into();
+        self.recent[slot].clone()
+    }
+
+    fn edited(&mut self, mut data: Vec<u8>) -> Vec<u8> {
+        for _ in 0..self.random.usize(..4) {
+            let start = self.random.usize(..=data.len());
+            let end = data.len().min(start + self.random.usize(..40));
+            data.splice(start..end, vec![self.random.u8(..); self.random.usize(..40)]);
+        }
+        data.truncate(self.data_bytes_max);
+        data
     }
 
     fn entry(&mut self, index: u64) -> Entry {

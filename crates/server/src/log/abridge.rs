@@ -1,0 +1,228 @@
+//! Not writing again what the log already holds.
+//!
+//! Most of an image is the same at each hop, and an agent often comes back to a node. So a large
+//! entry is written *abridged*: its new bytes, and quotations of earlier frames for the rest.
+//!
+//! No hash is trusted, since agents choose the bytes. An anchor only suggests where to look; what is
+//! there is read back from the page cache and compared.
+//! A quotation names bytes as they lie in a file, so there are no chains, and only bytes that are
+//! synced, so a torn frame harms no other. The index counts an abridged item as lying in the oldest
+//! segment that it quotes, so it is copied, whole, before that one is freed.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::anchors::{Anchor, STRIDE_BYTES};
+use super::files::Files;
+use super::frame::{Change, Digest, Draft, Sources};
+use super::index::Location;
+use super::segment::Segment;
+use super::{Log, LogError};
+
+/// To read back a smaller entry takes more CPU than to write it. Tests abridge much more.
+const DATA_BYTES_MIN: usize = if cfg!(test) { 2 << 10 } else { 16 << 10 };
+const QUOTATION_BYTES_MIN: usize = 256;
+
+/// How far a quotation may begin before the anchor that led to it.
+const LOOK_BACK_BYTES: usize = 4 * STRIDE_BYTES;
+
+/// Reads begin small, for the hint may be wrong, and stay within the processor's cache.
+const FIRST_READ_BYTES: usize = 8 << 10;
+pub const READ_BYTES_MAX: usize = 64 << 10;
+
+/// An abridged value is this, and then all the bytes that are not quoted.
+#[derive(Serialize, Deserialize)]
+struct Recipe {
+    whole: Digest,
+    quotations: Vec<Quotation>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Quotation {
+    /// Where it goes in the whole value.
+    place: Range<usize>,
+    segment: u64,
+    offset: usize,
+}
+
+impl<F: Files> Log<F> {
+    /// Gives the anchors of what is left to write, with offsets among the draft's values.
+    pub(super) fn abridge(&mut self, draft: &mut Draft) -> Vec<Anchor> {
+        let quotable = self.first_quotable()..self.segments.len();
+        let (mut anchors, mut offset) = (Vec::new(), 0);
+        let puts = draft.changes.iter_mut().filter(|change| change.value().is_some());
+        for (change, parts) in puts.zip(draft.parts.as_chunks_mut::<2>().0) {
+            if let Change::Put { key, value } = *change
+                && key.group_of_entry().is_some()
+                && parts[1].len() >= DATA_BYTES_MIN
+            {
+                let first_new = anchors.len();
+                let quotations = self.quote(&parts[1], &quotable, &mut anchors);
+                if let Some(oldest_segment) = quotations.iter().map(|it| it.segment).min() {
+                    *parts = cut_out(value, parts, quotations);
+                    let sources = Sources { oldest_segment, whole_bytes: value.size_bytes };
+                    let value = Digest::of(&parts[0], &parts[1]);
+                    *change = Change::PutAbridged { key, value, sources };
+                }
+                for anchor in &mut anchors[first_new..] {
+                    *anchor = anchor.moved_to(offset + parts[0].len() + anchor.offset);
+                }
+            }
+            offset += parts[0].len() + parts[1].len();
+        }
+        anchors
+    }
+
+    /// Adds the anchors of the bytes that are not quoted, with their offsets among those.
+    fn quote(
+        &mut self,
+        data: &[u8],
+        quotable: &Range<usize>,
+        anchors: &mut Vec<Anchor>,
+    ) -> Vec<Quotation> {
+        let mut quotations = Vec::new();
+        let (mut block, mut quoted_to, mut quoted_bytes) = (0, 0, 0);
+        let first_new = anchors.len();
+        while let Some(anchor) = Anchor::of_block(data, block) {
+            let quotation = self.quote_around(anchor, data, quoted_to, quotable);
+            let Some(quotation) = quotation else {
+                anchors.push(anchor.moved_to(anchor.offset - quoted_bytes));
+                block += STRIDE_BYTES;
+                continue;
+            };
+            let kept_bytes = quotation.place.start - quoted_bytes;
+            let kept = anchors[first_new..].partition_point(|it| it.offset < kept_bytes);
+            anchors.truncate(first_new + kept);
+            quoted_bytes += quotation.place.len();
+            (block, quoted_to) = (quotation.place.end, quotation.place.end);
+            quotations.push(quotation);
+        }
+        quotations
+    }
+
+    fn quote_around(
+        &mut self,
+        anchor: Anchor,
+        data: &[u8],
+        quoted_to: usize,
+        quotable: &Range<usize>,
+    ) -> Option<Quotation> {
+        let hint = self.anchors.find(anchor)?;
+        let mut segments = self.segments.range(quotable.clone());
+        let segment = segments.rfind(|segment| segment.number as u32 == hint.segment)?;
+        let mut source = Source { files: &mut self.files, segment, buffer: &mut self.compared };
+        let (before, after) = data[quoted_to..].split_at(anchor.offset - quoted_to);
+        let (back_bytes, on_bytes) = source.compare(hint.offset as usize, before, after)?;
+        (back_bytes + on_bytes >= QUOTATION_BYTES_MIN).then_some(Quotation {
+            place: anchor.offset - back_bytes..anchor.offset + on_bytes,
+            segment: segment.number,
+            offset: hint.offset as usize - back_bytes,
+        })
+    }
+}
+
+/// A segment that may hold some of the data.
+struct Source<'a, F> {
+    files: &'a mut F,
+    segment: &'a Segment,
+    buffer: &'a mut [u8],
+}
+
+impl<F: Files> Source<'_, F> {
+    /// How many bytes are the same before the offset, and how many from it on.
+    fn compare(&mut self, offset: usize, before: &[u8], after: &[u8]) -> Option<(usize, usize)> {
+        let back_bytes = before.len().min(offset).min(LOOK_BACK_BYTES);
+        let mut read_bytes = after.len().min(FIRST_READ_BYTES);
+        let read = self.read(offset - back_bytes, back_bytes + read_bytes);
+        let (earlier, later) = read.split_at_checked(back_bytes)?;
+        let (back_bytes, mut on_bytes) =
+            (same_at_end(earlier, before), same_at_start(later, after));
+        let mut compared_bytes = read_bytes;
+        while on_bytes == compared_bytes && on_bytes < after.len() {
+            read_bytes = (after.len() - on_bytes).min(2 * read_bytes).min(READ_BYTES_MAX);
+            compared_bytes += read_bytes;
+            on_bytes += same_at_start(self.read(offset + on_bytes, read_bytes), &after[on_bytes..]);
+        }
+        (on_bytes > 0).then_some((back_bytes, on_bytes))
+    }
+
+    /// As much as is synced and at hand. What lies beyond the last frame will be overwritten.
+    fn read(&mut self, offset: usize, size_bytes: usize) -> &[u8] {
+        let size_bytes = size_bytes.min(self.segment.used_bytes.saturating_sub(offset));
+        let into = &mut self.buffer[..size_bytes];
+        let read_bytes = self.files.read_if_cached(&self.segment.name, offset, into);
+        &into[..read_bytes]
+    }
+}
+
+const COMPARED_AT_ONCE: usize = 64;
+
+fn same_at_start(left: &[u8], right: &[u8]) -> usize {
+    let runs = left.as_chunks::<COMPARED_AT_ONCE>().0.iter().zip(right.as_chunks().0);
+    let same = COMPARED_AT_ONCE * runs.take_while(|(left, right)| left == right).count();
+    let rest = left[same..].iter().zip(&right[same..]);
+    same + rest.take_while(|(left, right)| left == right).count()
+}
+
+fn same_at_end(left: &[u8], right: &[u8]) -> usize {
+    let runs = left.as_rchunks::<COMPARED_AT_ONCE>().1.iter().rev();
+    let runs = runs.zip(right.as_rchunks().1.iter().rev());
+    let same = COMPARED_AT_ONCE * runs.take_while(|(left, right)| left == right).count();
+    let rest = left.iter().rev().zip(right.iter().rev()).skip(same);
+    same + rest.take_while(|(left, right)| left == right).count()
+}
+
+/// The recipe with the fields, and what is left of the data.
+fn cut_out(
+    whole: Digest,
+    [fields, data]: &[Bytes; 2],
+    mut quotations: Vec<Quotation>,
+) -> [Bytes; 2] {
+    let quoted_bytes: usize = quotations.iter().map(|it| it.place.len()).sum();
+    let (mut kept, mut from) = (Vec::with_capacity(data.len() - quoted_bytes), 0);
+    for Quotation { place, .. } in &mut quotations {
+        kept.extend_from_slice(&data[from..place.start]);
+        from = place.end;
+        *place = fields.len() + place.start..fields.len() + place.end;
+    }
+    kept.extend_from_slice(&data[from..]);
+    let mut head = super::frame::encode(&Recipe { whole, quotations });
+    head.extend_from_slice(fields);
+    [head.into(), kept.into()]
+}
+
+/// Reads an item's whole value, and checks it.
+pub fn read_value<'a>(
+    files: &mut impl Files,
+    segments: impl Iterator<Item = &'a Segment> + Clone,
+    location: Location,
+) -> Result<(Digest, Bytes), LogError> {
+    let altered =
+        || LogError::Damaged(format!("an item in segment {} is altered", location.segment));
+    let mut read_onto = |bytes: &mut Vec<u8>, number: u64, offset: usize, size_bytes: usize| {
+        let holds = |it: &&Segment| it.number == number && size_bytes <= it.used_bytes;
+        let (segment, start) = (segments.clone().find(holds).ok_or_else(altered)?, bytes.len());
+        bytes.resize(start + size_bytes, 0);
+        files.read(&segment.name, offset, &mut bytes[start..]).map_err(LogError::of_reading)
+    };
+    let mut stored = Vec::new();
+    read_onto(&mut stored, location.segment, location.offset, location.value.size_bytes)?;
+    if !location.value.matches(&stored) {
+        return Err(altered());
+    }
+    if location.sources.is_none() {
+        return Ok((location.value, stored.into()));
+    }
+    let (recipe, mut kept) = postcard::take_from_bytes::<Recipe>(&stored).map_err(|_| altered())?;
+    let mut whole = Vec::new();
+    for Quotation { place, segment, offset } in recipe.quotations {
+        let gap = place.start.checked_sub(whole.len()).and_then(|gap| kept.split_off(..gap));
+        whole.extend_from_slice(gap.ok_or_else(altered)?);
+        read_onto(&mut whole, segment, offset, place.len())?;
+    }
+    whole.extend_from_slice(kept);
+    whole.shrink_to_fit();
+    recipe.whole.matches(&whole).then(|| (recipe.whole, whole.into())).ok_or_else(altered)
+}
