@@ -20,6 +20,7 @@ mod limits;
 mod outbound;
 mod outbox;
 mod peers;
+mod skip;
 pub(crate) mod socket;
 #[cfg(test)]
 mod tests;
@@ -121,6 +122,7 @@ struct Shared<P> {
     dial_slots: Semaphore,
     /// By lane: how many more bytes may be handed to the sink.
     allowances: [Arc<Semaphore>; Lane::ALL.len()],
+    cache: Arc<skip::Cache>,
     counters: Counters,
 }
 
@@ -167,6 +169,7 @@ impl<P: Payload> Transport<P> {
             peers: Peers::new(),
             dial_slots: Semaphore::new(limits.dials),
             allowances: limits.unhandled_bytes.map(|bytes| Arc::new(Semaphore::new(bytes))),
+            cache: Arc::default(),
             counters: Counters::default(),
             limits,
         });
