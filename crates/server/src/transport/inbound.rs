@@ -152,8 +152,7 @@ impl<P: Payload> Connection<P> {
     }
 
     async fn receive_all(&mut self) -> io::Result<()> {
-        let mut assembler =
-            Assembler::new(self.shared.limits.packet_bytes, self.shared.cache.clone());
+        let mut assembler = Assembler::new(self.shared.limits.packet_bytes);
         let longest_silence = self.shared.limits.idle_period * SILENT_PERIODS;
         let mut period = pin!(sleep(longest_silence));
         let mut was_used = false;
@@ -170,12 +169,6 @@ impl<P: Payload> Connection<P> {
                 }
             };
             was_used = true;
-            let bytes = std::mem::take(&mut assembler.fed_bytes) + assembler.answer.len();
-            count(&self.shared.counters.bytes_received, bytes);
-            if !assembler.answer.is_empty() {
-                self.stream.write_all(&std::mem::take(&mut assembler.answer)).await?;
-                self.stream.flush().await?;
-            }
             if let Some(batch) = assembler.take_batch() {
                 self.deliver(batch).await;
             }
@@ -204,6 +197,7 @@ impl<P: Payload> Connection<P> {
     async fn deliver(&self, Batch { packets, bytes }: Batch<P>) {
         let (shared, lane) = (&self.shared, self.lane as usize);
         count(&shared.counters.packets_received, packets.len());
+        count(&shared.counters.bytes_received, bytes);
         // A batch that is larger than the whole allowance takes all of it.
         let cost = bytes + packets.capacity() * size_of::<P>();
         let cost = cost.min(shared.limits.unhandled_bytes[lane]) as u32;

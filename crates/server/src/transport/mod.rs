@@ -20,7 +20,6 @@ mod limits;
 mod outbound;
 mod outbox;
 mod peers;
-mod skip;
 pub(crate) mod socket;
 #[cfg(test)]
 mod tests;
@@ -122,7 +121,6 @@ struct Shared<P> {
     dial_slots: Semaphore,
     /// By lane: how many more bytes may be handed to the sink.
     allowances: [Arc<Semaphore>; Lane::ALL.len()],
-    cache: Arc<skip::Cache>,
     counters: Counters,
 }
 
@@ -169,7 +167,6 @@ impl<P: Payload> Transport<P> {
             peers: Peers::new(),
             dial_slots: Semaphore::new(limits.dials),
             allowances: limits.unhandled_bytes.map(|bytes| Arc::new(Semaphore::new(bytes))),
-            cache: Arc::default(),
             counters: Counters::default(),
             limits,
         });

@@ -19,7 +19,7 @@ use super::greeting::Greeting;
 use super::outbox::Outbox;
 use super::peers::Peer;
 use super::socket::{self, within};
-use super::{Event, Payload, Shared, count, frame, skip};
+use super::{Event, Payload, Shared, count, frame};
 
 /// About this much is encrypted and written at a time, and then other tasks get a turn.
 const PIECE_BYTES: usize = 256 << 10;
@@ -149,31 +149,9 @@ impl<P: Payload> Link<P> {
             fits
         });
         count(&self.shared.counters.packets_sent, packets.len());
-        let answered = self.ask(stream, &packets).await?;
-        let held = answered.iter().filter(|(_, is_held)| *is_held);
-        let held_bytes: usize = held.map(|(chunk, _)| chunk.len()).sum();
-        count(&self.shared.counters.bytes_sent, bytes - held_bytes);
+        count(&self.shared.counters.bytes_sent, bytes);
         let headers = frame::headers(&packets);
-        self.write(stream, &mut frame::slices(&packets, &headers, PIECE_BYTES, &answered)).await
-    }
-
-    /// The chunks of the large frames, and whether the peer has each.
-    async fn ask<'a>(
-        &self,
-        stream: &mut Stream,
-        packets: &'a [P],
-    ) -> io::Result<Vec<(&'a [u8], bool)>> {
-        let frames = packets.iter().flat_map(Payload::frames);
-        let large = frames.filter(|frame| skip::is_chunked(frame.len()));
-        let chunks: Vec<&[u8]> = large.flat_map(skip::cut).collect();
-        let mut answer = vec![0; chunks.len()];
-        if !chunks.is_empty() {
-            let question = skip::question(&chunks);
-            count(&self.shared.counters.bytes_sent, question.len() + answer.len());
-            self.write(stream, &mut [IoSlice::new(&question)]).await?;
-            within(self.shared.limits.write_timeout, stream.read_exact(&mut answer)).await?;
-        }
-        Ok(chunks.into_iter().zip(answer.into_iter().map(|held| held == 1)).collect())
+        self.write(stream, &mut frame::slices(&packets, &headers, PIECE_BYTES)).await
     }
 
     /// TLS gathers the slices straight into its records.
