@@ -76,7 +76,7 @@ impl Rows {
             self.large.remove(&key);
         }
         match value {
-            Some(value) if key.len() + value.len() <= PAGED_ROW_BYTES_MAX => self.put(key, &value),
+            Some(value) if is_paged(&key, &value) => self.put(key, &value),
             Some(value) => {
                 self.remove_paged(&key);
                 self.large.insert(key, value);
@@ -100,7 +100,7 @@ impl Rows {
                 self.paged_count += 1;
             }
             Err(at) => {
-                // Rows that come in order, as from a checkpoint, leave full pages behind them.
+                // Rows that come in order leave full pages behind them.
                 let upper =
                     page.split_off(if at == PAGE_ROWS_MAX { at } else { PAGE_ROWS_MAX / 2 });
                 let lowest = upper.rows().next().map_or_else(|| key.clone(), |row| row.0.into());
@@ -131,12 +131,26 @@ impl Rows {
     }
 }
 
+fn is_paged(key: &str, value: &str) -> bool {
+    key.len() + value.len() <= PAGED_ROW_BYTES_MAX
+}
+
 /// The position of the part that holds this key, if any does.
 fn find<T>(parts: &[(Name, T)], key: &str) -> usize {
     parts.get(1..).unwrap_or_default().partition_point(|(lowest, _)| lowest.as_str() <= key)
 }
 
 impl Page {
+    fn of(rows: &[(&str, &str)]) -> Page {
+        let size_bytes = rows.iter().map(|(key, value)| key.len() + value.len()).sum();
+        let mut page = Page { text: String::with_capacity(size_bytes), starts: SmallVec::new() };
+        for (key, value) in rows {
+            page.starts.push((page.text.len() as u16, (page.text.len() + key.len()) as u16));
+            page.text.extend([*key, *value]);
+        }
+        page
+    }
+
     /// Where a row begins, or for the one after the last, where the text ends.
     fn start(&self, at: usize) -> usize {
         self.starts.get(at).map_or(self.text.len(), |(key, _)| usize::from(*key))
@@ -211,11 +225,17 @@ impl Serialize for Rows {
 
 impl<'de> Deserialize<'de> for Rows {
     fn deserialize<D: Deserializer<'de>>(bytes: D) -> Result<Rows, D::Error> {
-        let mut rows = Rows::default();
-        for (key, value) in Vec::<(&str, &str)>::deserialize(bytes)? {
-            rows.set(key.into(), Some(value.into()));
+        let mut rows = Vec::<(&str, &str)>::deserialize(bytes)?;
+        if !rows.is_sorted_by(|a, b| a.0 < b.0) {
+            return Err(serde::de::Error::custom("a table's rows are out of order"));
         }
-        Ok(rows)
+        let large = rows.extract_if(.., |(key, value)| !is_paged(key, value)).collect();
+        let page = |rows: &[(&str, &str)]| (rows[0].0.into(), Arc::new(Page::of(rows)));
+        let volume = |rows: &[(&str, &str)]| {
+            (rows[0].0.into(), Arc::new(rows.chunks(PAGE_ROWS_MAX).map(page).collect()))
+        };
+        let volumes = rows.chunks(PAGE_ROWS_MAX * VOLUME_PAGES_MAX / 2).map(volume).collect();
+        Ok(Rows { volumes, paged_count: rows.len(), large })
     }
 }
 
@@ -252,10 +272,9 @@ mod tests {
                 assert_same(&rows, &tree, &key);
                 assert_same(&copy, &copied_tree, &key);
             }
-            assert_eq!(
-                postcard::from_bytes(&postcard::to_stdvec(&rows).unwrap()),
-                Ok(rows.clone())
-            );
+            let earlier = rows;
+            rows = postcard::from_bytes(&postcard::to_stdvec(&earlier).unwrap()).unwrap();
+            assert_eq!(rows, earlier);
         }
     }
 }
