@@ -3,10 +3,10 @@
 //! Nobody decides for all. A node counts its own work, tells its neighbours in every envelope, and a
 //! few times a second looks at the places that it leads:
 //!
-//! - A place goes *home*, to its first replica, if that node would still be calm, or less busy than
-//!   this one is now. So an idle cluster is led as its map says.
-//! - A busy node that is clearly above the mean of its neighbourhood *sheds* places, down to that
-//!   mean, each to a replica that would still be clearly less busy than it was itself.
+//! - A node at which agents queue, and which is clearly above the mean of its neighbourhood, *sheds*
+//!   places, down to that mean, each to a replica that would still be clearly less busy than it was.
+//! - A place goes *home*, to its first replica, unless that would bring that node near the load at
+//!   which it last had to shed. So a cluster that keeps up is led as its map says.
 //!
 //! The gap between the two rules keeps a place from going back and forth. Shedding no more than its
 //! own excess keeps many nodes from swamping one that has just come back.
@@ -18,10 +18,12 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use waypoint_place::{Counters, Moment};
 
 use crate::disk::GroupId;
 use crate::map::NodeId;
+use crate::settings::Settings;
 
 /// Roughly the microseconds of its node's thread that something takes in each second.
 pub type Load = u64;
@@ -33,6 +35,8 @@ const MARGIN_DIVISOR: u64 = 16;
 /// surge or a stall of the whole cluster looks at first like a difference between them.
 const ROUNDS_BEFORE_SHEDDING: u32 = 3;
 const ROUNDS_BEFORE_GOING_HOME: u32 = 8;
+/// A node takes its places back up to this share of the load at which it shed them.
+const WELCOME_PERCENT: u64 = 67;
 /// A place with less than this fraction of its node's load is not worth an election.
 const TRIFLE_DIVISOR: u64 = 500;
 
@@ -74,6 +78,14 @@ impl Meter {
     }
 }
 
+/// What a node tells its neighbours.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Burden {
+    load: u32,
+    /// The load at which it last shed, unless it has been idle since.
+    ceiling: Option<u32>,
+}
+
 /// A place that this node leads, and is free to hand over.
 pub struct Lead {
     pub group: GroupId,
@@ -92,6 +104,9 @@ pub struct Balancer {
     /// Load that has been handed to each neighbour, and that its own word does not show yet.
     handed: BTreeMap<NodeId, Load>,
     rounds_overloaded: u32,
+    ceiling: Option<Load>,
+    /// The agents under way here, smoothed as a load is.
+    queue: usize,
     /// For how many rounds each place could have gone home.
     homesick: BTreeMap<GroupId, u32>,
 }
@@ -99,34 +114,40 @@ pub struct Balancer {
 impl Balancer {
     /// Ends the round if that is due, and says how long it was. There is no timer for it, since the
     /// node wakes often enough to ping.
-    pub fn end_round(&mut self, now: Moment) -> Option<Duration> {
+    pub fn end_round(&mut self, now: Moment, agents_under_way: usize) -> Option<Duration> {
         let length = now.since(self.round_began_at);
         if length < ROUND {
             return None;
         }
         self.round_began_at = now;
-        self.meter.end_round(length);
+        self.queue = (self.queue + agents_under_way) / 2;
+        if self.meter.end_round(length) == 0 {
+            self.ceiling = None;
+        }
         Some(length)
     }
 
-    pub fn load(&self) -> Load {
+    pub fn burden(&self) -> Burden {
+        let narrow = |load| u32::try_from(load).unwrap_or(u32::MAX);
+        Burden { load: narrow(self.load()), ceiling: self.ceiling.map(narrow) }
+    }
+
+    fn load(&self) -> Load {
         self.meter.load
     }
 
-    /// `loads` are those of the living neighbours. Below `busy`, a node sheds nothing.
+    /// Gives the places to hand over, and to whom. `burdens` are those of the living neighbours.
     pub fn plan(
         &mut self,
         mut leads: Vec<Lead>,
-        mut loads: BTreeMap<NodeId, Load>,
-        busy: Load,
+        burdens: &BTreeMap<NodeId, Burden>,
+        settings: &Settings,
     ) -> Vec<(GroupId, NodeId)> {
-        for (node, load) in &mut loads {
-            *load += self.handed.get(node).copied().unwrap_or(0);
-        }
-        self.handed.values_mut().for_each(|load| *load /= 2);
-        self.handed.retain(|_, load| *load > 0);
-        let mean = (self.load() + loads.values().sum::<Load>()) / (loads.len() as u64 + 1);
-        let is_overloaded = self.load() > busy.max(mean + mean / MARGIN_DIVISOR);
+        let mut loads = self.estimate(burdens);
+        let own = self.load();
+        let mean = (own + loads.values().sum::<Load>()) / (loads.len() as u64 + 1);
+        let is_overloaded = self.queue >= settings.busy_agents
+            && own > settings.busy_load.max(mean + mean / MARGIN_DIVISOR);
         self.rounds_overloaded =
             if is_overloaded { self.rounds_overloaded.saturating_add(1) } else { 0 };
         let may_shed = self.rounds_overloaded >= ROUNDS_BEFORE_SHEDDING;
@@ -136,16 +157,19 @@ impl Balancer {
         leads.sort_by_key(|lead| Reverse(lead.load));
         let mut moves = Vec::new();
         for lead in leads {
-            let goes_home = self.may_go_home(&lead, &loads, busy / 2) && {
+            let goes_home = is_welcome_home(&lead, &loads, burdens) && {
                 let rounds = was_homesick.get(&lead.group).map_or(1, |rounds| rounds + 1);
                 self.homesick.insert(lead.group, rounds);
                 rounds >= ROUNDS_BEFORE_GOING_HOME || lead.is_tied || lead.load == 0
             };
-            let heir = match goes_home {
-                true => Some(lead.home),
-                false => self.shed_to(&lead, &loads, mean).filter(|_| may_shed),
+            let heir = if goes_home {
+                lead.home
+            } else if may_shed && let Some(heir) = self.shed_to(&lead, &loads, mean) {
+                self.ceiling = Some(own);
+                heir
+            } else {
+                continue;
             };
-            let Some(heir) = heir else { continue };
             self.meter.load = self.meter.load.saturating_sub(lead.load);
             *self.handed.entry(heir).or_default() += lead.load;
             *loads.entry(heir).or_default() += lead.load;
@@ -154,11 +178,14 @@ impl Balancer {
         moves
     }
 
-    fn may_go_home(&self, lead: &Lead, loads: &BTreeMap<NodeId, Load>, calm: Load) -> bool {
-        let own = self.load() - self.load() / MARGIN_DIVISOR;
-        let has_room = |load: &Load| load + lead.load <= calm.max(own);
-        lead.heirs.contains(&lead.home)
-            && (lead.is_tied || loads.get(&lead.home).is_some_and(has_room))
+    /// Call it once a round: what was handed over fades here as it comes to show in their word.
+    fn estimate(&mut self, burdens: &BTreeMap<NodeId, Burden>) -> BTreeMap<NodeId, Load> {
+        let handed = |node| self.handed.get(node).copied().unwrap_or(0);
+        let loads = burdens.iter().map(|(node, it)| (*node, Load::from(it.load) + handed(node)));
+        let loads = loads.collect();
+        self.handed.values_mut().for_each(|load| *load /= 2);
+        self.handed.retain(|_, load| *load > 0);
+        loads
     }
 
     fn shed_to(&self, lead: &Lead, loads: &BTreeMap<NodeId, Load>, mean: Load) -> Option<NodeId> {
@@ -173,22 +200,41 @@ impl Balancer {
     }
 }
 
+fn is_welcome_home(
+    lead: &Lead,
+    loads: &BTreeMap<NodeId, Load>,
+    burdens: &BTreeMap<NodeId, Burden>,
+) -> bool {
+    let ceiling = burdens.get(&lead.home).and_then(|burden| burden.ceiling);
+    let load = loads.get(&lead.home).copied().unwrap_or(0) + lead.load;
+    let has_room =
+        ceiling.is_none_or(|ceiling| load <= Load::from(ceiling) * WELCOME_PERCENT / 100);
+    lead.heirs.contains(&lead.home) && (lead.is_tied || has_room)
+}
+
 #[cfg(test)]
 mod tests {
     use waypoint_place::PlaceId;
 
     use super::*;
 
-    const BUSY: Load = 100;
     const ME: NodeId = NodeId(0);
     const A: NodeId = NodeId(1);
     const B: NodeId = NodeId(2);
+
+    fn settings() -> Settings {
+        Settings { busy_load: 100, busy_agents: 10, ..Settings::default() }
+    }
+
+    fn burden(load: Load) -> Burden {
+        Burden { load: load as u32, ceiling: Some(500) }
+    }
 
     /// Each place is its load and its home. Gives the number of each that moves, and where to.
     fn plan(loads: [Load; 3], places: &[(Load, NodeId)], is_tied: bool) -> Vec<(u32, NodeId)> {
         let meter = Meter { cost: 0, load: loads[0] };
         let rounds_overloaded = ROUNDS_BEFORE_SHEDDING;
-        let mut balancer = Balancer { meter, rounds_overloaded, ..Balancer::default() };
+        let mut balancer = Balancer { meter, rounds_overloaded, queue: 10, ..Balancer::default() };
         let leads = places.iter().zip(0..).map(|(&(load, home), number)| Lead {
             group: PlaceId(number).into(),
             load,
@@ -196,8 +242,8 @@ mod tests {
             home,
             is_tied,
         });
-        let loads = BTreeMap::from([(A, loads[1]), (B, loads[2])]);
-        let moves = balancer.plan(leads.collect(), loads, BUSY);
+        let burdens = BTreeMap::from([(A, burden(loads[1])), (B, burden(loads[2]))]);
+        let moves = balancer.plan(leads.collect(), &burdens, &settings());
         moves.into_iter().map(|(group, heir)| (group.place().0, heir)).collect()
     }
 
@@ -207,13 +253,17 @@ mod tests {
     }
 
     #[test]
-    fn a_passing_surge_moves_nothing() {
+    fn a_passing_surge_moves_nothing_and_nor_does_a_load_without_a_queue() {
         let mut balancer = Balancer::default();
-        for load in [600, 600, 300, 600, 600] {
-            balancer.meter.load = load;
+        let surges = [600, 600, 300, 600, 600].map(|load| (load, 10));
+        for (load, queue) in surges.into_iter().chain([(600, 9); 5]) {
+            (balancer.meter.load, balancer.queue) = (load, queue);
             let group = PlaceId(0).into();
             let lead = Lead { group, load: 100, heirs: vec![A], home: ME, is_tied: false };
-            assert_eq!(balancer.plan(vec![lead], BTreeMap::from([(A, 300)]), BUSY), []);
+            assert_eq!(
+                balancer.plan(vec![lead], &BTreeMap::from([(A, burden(300))]), &settings()),
+                []
+            );
         }
     }
 
@@ -231,7 +281,7 @@ mod tests {
 
     #[test]
     fn a_place_goes_home_once_there_is_room() {
-        assert_eq!(plan([400, 400, 400], &[(50, A)], false), []);
+        assert_eq!(plan([400, 400, 400], &[(0, A)], false), []);
         assert_eq!(plan([0, 0, 0], &[(0, A), (0, ME)], false), [(0, A)]);
     }
 

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use waypoint_machine::{Manifest, ModuleHash, ProgramHash};
 use waypoint_place::{Body, Command, Message, PlaceId, Reply};
 
+use crate::balance::Burden;
 use crate::disk::{Entry, GroupId, StoredGroup};
 use crate::interface::{RequestId, Status};
 use crate::map::{NodeId, Report};
@@ -52,8 +53,7 @@ pub struct Envelope {
     pub is_hearing: bool,
     /// Whether the sender would rather not lead.
     pub is_short_of_disk: bool,
-    /// How busy the sender is, as `balance` counts it.
-    pub load: u32,
+    pub burden: Burden,
     /// The bytes of appends sent to the receiver so far, or 0 in a lane that could overtake them.
     pub appends_sent: u64,
     /// The highest such count that the sender has seen from the receiver.

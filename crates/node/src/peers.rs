@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use waypoint_place::Moment;
 
-use crate::balance::Load;
+use crate::balance::Burden;
 use crate::disk::Room;
 use crate::interface::Output;
 use crate::map::NodeId;
@@ -33,7 +33,7 @@ pub struct Peers {
     /// Removals that the map does not show yet.
     removed: Vec<NodeId>,
     room: Room,
-    load: u32,
+    burden: Burden,
     neighbours: BTreeMap<NodeId, Neighbour>,
     next_tick: Moment,
     outgoing: BTreeMap<(NodeId, Lane), Vec<(Item, usize)>>,
@@ -51,7 +51,7 @@ struct Neighbour {
     alive_since: Moment,
     control_sent_at: Moment,
     is_short_of_disk: bool,
-    load: u32,
+    burden: Burden,
     window: Window,
 }
 
@@ -88,7 +88,7 @@ impl Peers {
             map_version: 0,
             removed: Vec::new(),
             room: Room::Plenty,
-            load: 0,
+            burden: Burden::default(),
             neighbours,
             next_tick,
             outgoing,
@@ -137,14 +137,14 @@ impl Peers {
         self.room = room;
     }
 
-    pub fn set_load(&mut self, load: Load) {
-        self.load = u32::try_from(load).unwrap_or(u32::MAX);
+    pub fn set_burden(&mut self, burden: Burden) {
+        self.burden = burden;
     }
 
     /// Those of the living neighbours.
-    pub fn loads(&self) -> BTreeMap<NodeId, Load> {
+    pub fn burdens(&self) -> BTreeMap<NodeId, Burden> {
         let living = self.neighbours.iter().filter(|(_, neighbour)| neighbour.alive_ticks > 0);
-        living.map(|(id, neighbour)| (*id, Load::from(neighbour.load))).collect()
+        living.map(|(id, neighbour)| (*id, neighbour.burden)).collect()
     }
 
     pub fn is_short_of_disk(&self, node: NodeId) -> bool {
@@ -173,7 +173,7 @@ impl Peers {
             *neighbour = Neighbour { incarnation, window, ..Neighbour::default() };
         }
         neighbour.hearing_ticks = grace;
-        neighbour.load = envelope.load;
+        neighbour.burden = envelope.burden;
         neighbour.is_short_of_disk = envelope.is_short_of_disk;
         let is_for_me = envelope.receiver == Some(self.incarnation);
         let has_revived = is_for_me && envelope.is_hearing && neighbour.alive_ticks == 0;
@@ -331,7 +331,7 @@ impl Peers {
                 receiver: neighbour.incarnation,
                 is_hearing: neighbour.hearing_ticks > 0,
                 is_short_of_disk: self.room != Room::Plenty,
-                load: self.load,
+                burden: self.burden,
                 appends_sent: if lane == Lane::Normal { neighbour.window.sent } else { 0 },
                 appends_seen: neighbour.window.seen,
             }

@@ -26,6 +26,8 @@ pub struct Settings {
     pub transfers_max: usize,
     /// With less work than this, in microseconds a second, a node keeps the lead of all its own places.
     pub busy_load: u64,
+    /// And with fewer agents under way than this, for then it is keeping up.
+    pub busy_agents: usize,
     /// Until it is answered, a rejoin question, a request for code or for status is repeated so often.
     pub ask_again_after: Duration,
     /// A place's replicas are asked who leads it no more often than this.
@@ -105,6 +107,7 @@ impl Default for Settings {
             transfer_timeout: Duration::from_secs(1),
             transfers_max: 8,
             busy_load: 200_000,
+            busy_agents: 100,
             ask_again_after: Duration::from_millis(300),
             search_interval: Duration::from_millis(100),
             request_retry: Duration::from_millis(1200),

@@ -213,6 +213,7 @@ fn draw_settings(random: &mut Random) -> Settings {
     }
     // A node that is soon congested is soon busy too, and sheds leads under a run's small load.
     if settings.agents_under_way_max < Settings::default().agents_under_way_max {
+        settings.busy_agents = settings.agents_under_way_max / 8;
         settings.busy_load = 10 * settings.agents_under_way_max as u64;
     }
     settings

@@ -86,17 +86,16 @@ impl Node {
 
     fn balance(&mut self) {
         let shared = &mut self.shared;
-        let Some(length) = shared.balancer.end_round(shared.now.moment) else { return };
+        let (now, queue) = (shared.now.moment, shared.totals.agents_under_way);
+        let Some(length) = shared.balancer.end_round(now, queue) else { return };
         let end_round = |id| self.groups.get_mut(id)?.end_round(shared, length);
         let leads: Vec<Lead> = shared.led.iter().filter_map(end_round).collect();
         // A node that is short of disk refuses arrivals, so it gives up all that it can.
         let moves = match shared.room {
-            Room::Plenty => {
-                shared.balancer.plan(leads, shared.peers.loads(), shared.settings.busy_load)
-            }
+            Room::Plenty => shared.balancer.plan(leads, &shared.peers.burdens(), &shared.settings),
             _ => leads.iter().filter_map(|lead| Some((lead.group, *lead.heirs.first()?))).collect(),
         };
-        shared.peers.set_load(shared.balancer.load());
+        shared.peers.set_burden(shared.balancer.burden());
         for (id, heir) in moves {
             self.with_group(id, |group, _| group.name_heir(heir));
         }
