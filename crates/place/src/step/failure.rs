@@ -122,12 +122,8 @@ impl AgentStep {
     /// The machine as the step finds it, less any boundary that has left or ended.
     fn machine_before(&self) -> Option<Machine> {
         let Form::Image(image) = &self.resident.form else { return None };
-        let mut machine = Machine::restore(
-            self.program.clone(),
-            super::packed::unpack(image),
-            self.budget(u64::MAX),
-        )
-        .ok()?;
+        let mut machine =
+            Machine::restore(self.program.clone(), image.clone(), self.budget(u64::MAX)).ok()?;
         match self.resident.wait {
             Wait::Over(Wakeup::Parted(_)) => machine.resume(Answer::Departed),
             Wait::Over(Wakeup::Answer(Answer::Ended)) => machine.resume(Answer::Ended),

@@ -4,7 +4,6 @@
 //! change. So it can be dropped, run again, or run on another thread while its place carries on.
 
 mod failure;
-mod packed;
 mod run;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};

@@ -101,7 +101,7 @@ fn start(step: &AgentStep, resident: &mut Resident, budget: Budget) -> Result<Ma
             Machine::spawn(program, task.clone(), &handle, unhurried).map_err(failed)?
         }
         Form::Image(image) => {
-            Machine::restore(program, super::packed::unpack(image), unhurried).map_err(unusable)?
+            Machine::restore(program, image.clone(), unhurried).map_err(unusable)?
         }
     };
     machine.refuel(budget.fuel);
@@ -388,7 +388,7 @@ impl Run<'_> {
         if has_caller {
             return Ok(Next::Wait(Wait::Hop { to, traveller: Some(image) }));
         }
-        self.effects.resident.form = Form::Image(super::packed::pack(image));
+        self.effects.resident.form = Form::Image(image);
         Ok(Next::Wait(Wait::Hop { to, traveller: None }))
     }
 
