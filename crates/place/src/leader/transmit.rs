@@ -26,8 +26,12 @@ const UNANNOUNCED_BYTES_MAX: usize = 256 << 10;
 const UNANNOUNCED_TO_FULL_BYTES_MAX: usize = 1 << 10;
 const FIRST_RETRY_AFTER: Duration = Duration::from_millis(500);
 const RETRY_AFTER_MAX: Duration = Duration::from_secs(2);
-/// An agent that has been retried this often no longer counts as work under way.
+/// An agent that has been retried this often no longer counts as work under way, or a place that is
+/// down would hold up every launch.
 const FRESH_ATTEMPTS_MAX: u32 = 3;
+/// But for so long after one of those has had its verdict, silence is taken for a long queue, and they
+/// do count. Otherwise launches would go on adding to the queue.
+const SLOWNESS_MEMORY: Duration = Duration::from_secs(10);
 const RETRIES_PER_TURN_MAX: usize = 256;
 
 type Key = (PlaceId, Sequence);
@@ -39,6 +43,7 @@ pub struct Transmitter {
     /// No first try that lacks a timer is due before this.
     untimed_due: Option<Moment>,
     fresh_agents: usize,
+    slow_until: Moment,
     /// The places whose last verdict on an agent was that they are full.
     full: BTreeSet<PlaceId>,
 }
@@ -50,11 +55,12 @@ struct Attempts {
     /// How many probes had gone when the cargo last went.
     probes_before_cargo: u32,
     is_hop: bool,
+    is_given_up: bool,
 }
 
 impl Attempts {
     fn is_fresh_agent(&self) -> bool {
-        self.is_hop && self.probes < FRESH_ATTEMPTS_MAX
+        self.is_hop && !self.is_given_up
     }
 }
 
@@ -66,7 +72,13 @@ impl Transmitter {
             let is_hop = matches!(item, Item::Hop(_));
             transmitter.track(
                 (to, sequence),
-                Attempts { due: now, probes: 0, probes_before_cargo: 0, is_hop },
+                Attempts {
+                    due: now,
+                    probes: 0,
+                    probes_before_cargo: 0,
+                    is_hop,
+                    is_given_up: false,
+                },
             );
         }
         transmitter
@@ -118,7 +130,13 @@ impl Transmitter {
         self.untimed_due.get_or_insert(due);
         self.track_untimed(
             key,
-            Attempts { due, probes: u32::from(is_large), probes_before_cargo: 0, is_hop },
+            Attempts {
+                due,
+                probes: u32::from(is_large),
+                probes_before_cargo: 0,
+                is_hop,
+                is_given_up: false,
+            },
         );
         let message =
             if is_large { probe(committed, key, &cargo, 1) } else { offer(committed, key, cargo) };
@@ -162,7 +180,8 @@ impl Transmitter {
             let Some(cargo) = cargo(committed, key) else { continue };
             let probes = attempts.probes.saturating_add(1);
             let pause = FIRST_RETRY_AFTER.saturating_mul(probes).min(RETRY_AFTER_MAX);
-            self.track(key, Attempts { due: now + pause, probes, ..attempts });
+            let is_given_up = probes >= FRESH_ATTEMPTS_MAX && now >= self.slow_until;
+            self.track(key, Attempts { due: now + pause, probes, is_given_up, ..attempts });
             outputs.push_back(Output::Send {
                 message: probe(committed, key, &cargo, probes),
                 is_retry: true,
@@ -225,8 +244,9 @@ impl Leader {
         verdict: Verdict,
         is_crowded: bool,
     ) {
-        if self.transmitter.untrack((to, sequence)).is_none() {
-            return;
+        let Some(attempts) = self.transmitter.untrack((to, sequence)) else { return };
+        if attempts.probes >= FRESH_ATTEMPTS_MAX {
+            self.transmitter.slow_until = now + SLOWNESS_MEMORY;
         }
         let was_full = verdict == Verdict::Refused(RefusalReason::Full);
         let item = self.draft.state().outbox.get(to, sequence);
