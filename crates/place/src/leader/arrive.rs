@@ -173,7 +173,7 @@ impl Leader {
                 if claim == Claim::Launch {
                     self.admission.count_launch(self.draft.state(), context.now);
                 }
-                self.receive_agent(traveller.arrive());
+                self.receive_agent(context, traveller.arrive());
             }
             Body::Offer { cargo: Cargo::Letter(letter), .. } => {
                 // A timeout that it sets counts from now.

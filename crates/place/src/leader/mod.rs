@@ -230,7 +230,7 @@ impl Leader {
     }
 
     pub fn poll_proposal(&mut self, now: Moment) -> Option<Proposal> {
-        self.draft.poll_proposal(now).inspect(|_| self.scheduler.wake_arrivals())
+        self.draft.poll_proposal(now)
     }
 
     pub fn handle_committed(

@@ -33,8 +33,6 @@ pub struct Scheduler {
     seed: [u8; 32],
     steps: u64,
     runnable: VecDeque<ResidentId>,
-    /// Those whose arrival is in the open record.
-    arrived: Vec<ResidentId>,
     /// Those whose trial was too short.
     long: VecDeque<ResidentId>,
     /// Those whose long step lost a race for a table.
@@ -62,7 +60,6 @@ impl Scheduler {
             seed,
             steps: 0,
             runnable: runnable.map(|(id, _)| id).collect(),
-            arrived: Vec::new(),
             long: VecDeque::new(),
             contended: VecDeque::new(),
             held: BTreeMap::new(),
@@ -75,16 +72,8 @@ impl Scheduler {
         self.runnable.push_back(id);
     }
 
-    pub fn wake_arrivals(&mut self) {
-        self.runnable.extend(self.arrived.drain(..));
-    }
-
     pub fn len(&self) -> usize {
-        self.arrived.len()
-            + self.runnable.len()
-            + self.long.len()
-            + self.contended.len()
-            + self.running
+        self.runnable.len() + self.long.len() + self.contended.len() + self.running
     }
 
     pub fn is_exclusive(&self) -> bool {
@@ -138,15 +127,15 @@ impl Scheduler {
 }
 
 impl Leader {
-    /// The arrival is a record of its own. The step runs while that is being committed, and its
-    /// outcome is stored as a revision of the image that arrived.
-    pub(super) fn receive_agent(&mut self, resident: Resident) {
+    /// If the arrival's step is short, the agent is stored only as it stands after it.
+    pub(super) fn receive_agent(&mut self, context: Context<'_>, resident: Resident) {
         let id = self.draft.state().residents.next_id();
+        let Err(reason) = self.try_step(context, id, resident.clone()) else { return };
         self.take_events();
         self.draft.change(Change::Put { id, resident: Box::new(resident) });
-        // The one event is that it can run, which it may not yet.
+        // The one event is that it can run, and it has had its trial.
         self.draft.drain_events().for_each(drop);
-        self.scheduler.arrived.push(id);
+        self.scheduler.defer(id, reason);
     }
 
     /// Says whether there was anything to run.
