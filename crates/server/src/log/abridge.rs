@@ -21,8 +21,8 @@ use super::index::Location;
 use super::segment::Segment;
 use super::{Log, LogError};
 
-/// To read back a smaller entry takes more CPU than to write it. Tests abridge much more.
-const DATA_BYTES_MIN: usize = if cfg!(test) { 2 << 10 } else { 16 << 10 };
+/// Smaller entries cost more CPU to look for than they save. Tests abridge many more.
+const DATA_BYTES_MIN: usize = if cfg!(test) { 2 << 10 } else { 64 << 10 };
 const QUOTATION_BYTES_MIN: usize = 256;
 
 /// How far a quotation may begin before the anchor that led to it.
