@@ -32,6 +32,11 @@ const FRESH_ATTEMPTS_MAX: u32 = 3;
 /// But for so long after one of those has had its verdict, silence is taken for a long queue, and they
 /// do count. Otherwise launches would go on adding to the queue.
 const SLOWNESS_MEMORY: Duration = Duration::from_secs(10);
+/// An agent counts once more for each so many bytes. Fewer large ones keep a node busy, and those that
+/// only wait end up in checkpoints and at the third replica.
+const WEIGHT_STEP_BYTES: usize = 4 << 10;
+/// A few of the largest must not look like a crowd.
+const WEIGHT_MAX: usize = 16;
 const RETRIES_PER_TURN_MAX: usize = 256;
 
 type Key = (PlaceId, Sequence);
@@ -54,13 +59,21 @@ struct Attempts {
     probes: u32,
     /// How many probes had gone when the cargo last went.
     probes_before_cargo: u32,
-    is_hop: bool,
+    /// How many agents it counts as, in the work under way.
+    weight: u8,
     is_given_up: bool,
 }
 
 impl Attempts {
-    fn is_fresh_agent(&self) -> bool {
-        self.is_hop && !self.is_given_up
+    fn fresh_weight(&self) -> usize {
+        if self.is_given_up { 0 } else { self.weight.into() }
+    }
+}
+
+fn weight(cargo: &Cargo) -> u8 {
+    match cargo.claim() {
+        Claim::Hop => (1 + cargo.size_bytes() / WEIGHT_STEP_BYTES).min(WEIGHT_MAX) as u8,
+        Claim::Launch | Claim::Letter => 0,
     }
 }
 
@@ -69,14 +82,14 @@ impl Transmitter {
     pub fn new(committed: &State, now: Moment) -> Transmitter {
         let mut transmitter = Transmitter::default();
         for (to, sequence, item) in committed.outbox.iter() {
-            let is_hop = matches!(item, Item::Hop(_));
+            let weight = u8::from(matches!(item, Item::Hop(_)));
             transmitter.track(
                 (to, sequence),
                 Attempts {
                     due: now,
                     probes: 0,
                     probes_before_cargo: 0,
-                    is_hop,
+                    weight,
                     is_given_up: false,
                 },
             );
@@ -98,13 +111,13 @@ impl Transmitter {
     }
 
     fn track_untimed(&mut self, key: Key, attempts: Attempts) {
-        self.fresh_agents += usize::from(attempts.is_fresh_agent());
+        self.fresh_agents += attempts.fresh_weight();
         self.unsettled.insert(key, attempts);
     }
 
     fn untrack(&mut self, key: Key) -> Option<Attempts> {
         let attempts = self.unsettled.remove(&key)?;
-        self.fresh_agents -= usize::from(attempts.is_fresh_agent());
+        self.fresh_agents -= attempts.fresh_weight();
         if self.unsettled.is_empty() {
             (self.timers, self.untimed_due) = (BTreeSet::new(), None);
         }
@@ -126,7 +139,7 @@ impl Transmitter {
         let unannounced_max =
             if is_unwelcome { UNANNOUNCED_TO_FULL_BYTES_MAX } else { UNANNOUNCED_BYTES_MAX };
         let is_large = cargo.size_bytes() > unannounced_max;
-        let (due, is_hop) = (now + FIRST_RETRY_AFTER, cargo.claim() == Claim::Hop);
+        let (due, weight) = (now + FIRST_RETRY_AFTER, weight(&cargo));
         self.untimed_due.get_or_insert(due);
         self.track_untimed(
             key,
@@ -134,7 +147,7 @@ impl Transmitter {
                 due,
                 probes: u32::from(is_large),
                 probes_before_cargo: 0,
-                is_hop,
+                weight,
                 is_given_up: false,
             },
         );
