@@ -163,13 +163,11 @@ impl Revision {
         let (old, mut resident) = (earlier.form.bytes(), self.resident);
         // They are for life, and name code that the replica is known to have.
         resident.terms = earlier.terms.clone();
-        if earlier.is_hollow() {
-            resident.form = Form::Image(Bytes::new());
-            return resident;
-        }
-        resident.form = Form::Image(self.image.apply(old));
+        let revise =
+            |delta: Delta| if earlier.is_hollow() { Bytes::new() } else { delta.apply(old) };
+        resident.form = Form::Image(revise(self.image));
         if let Wait::Hop { traveller, .. } = &mut resident.wait {
-            *traveller = self.traveller.map(|delta| delta.apply(old));
+            *traveller = self.traveller.map(revise);
         }
         resident
     }

@@ -151,11 +151,12 @@ impl Resident {
         matches!(&self.form, Form::Image(image) if image.is_empty())
     }
 
+    /// Only bytes go. That it has a traveller's image is a fact that a census asks for.
     pub fn hollow_out(&mut self) {
         let Form::Image(image) = &mut self.form else { return };
         *image = Bytes::new();
-        if let Wait::Hop { traveller, .. } = &mut self.wait {
-            *traveller = None;
+        if let Wait::Hop { traveller: Some(image), .. } = &mut self.wait {
+            *image = Bytes::new();
         }
     }
 

@@ -10,7 +10,8 @@
 //!
 //! Such a replica holds a *hollow* resident until it applies the record that removes it. That record
 //! was committed before the thinning, so every later leader has applied it: no leader ever meets a
-//! hollow resident, and only leaders read images.
+//! hollow resident, and only leaders read images. Applying a change must never look at an image, not
+//! even at its length, or replicas would come to differ in more than their images.
 
 use bytes::Bytes;
 use serde::Deserialize;

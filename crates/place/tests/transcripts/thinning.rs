@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde_json::json;
-use waypoint_place::Limits;
+use waypoint_place::{CensusOrder, Command, Era, Limits, Phase};
 
 use crate::world::{A, B, World, result};
 
@@ -56,6 +56,34 @@ fn thinned_records_lead_to_the_same_state() {
         assert!(*world.state(place) == whole);
     }
     assert_eq!(result(&world.finish()), json!(CARGO_BYTES));
+}
+
+/// A census notes each caller whose agent is in doubt, and must do so without its images.
+#[test]
+fn a_census_finds_the_same_in_a_hollow_caller() {
+    let source = "
+def inner():
+    travel('b')
+def main():
+    cargo = bytes(range(250)) * 200
+    sleep(1)
+    agent(inner).join()
+    return len(cargo)
+";
+    let mut world = World::new();
+    world.launch(Limits::default(), source);
+    world.pass(0.5);
+    world.unreachable = Some(B);
+    world.pass(2.0);
+    let (lost, batches) = (Vec::new(), Vec::new());
+    let order = CensusOrder { era: Era(0), phase: Phase::Part, lost, homes: 1, batches };
+    world.ask(A, Command::Census(order));
+    world.unreachable = None;
+    assert_eq!(result(&world.finish()), json!(CARGO_BYTES));
+
+    let whole = world.state(A).clone();
+    world.replace_by_replica_of(A, &world.thinned(A));
+    assert!(*world.state(A) == whole);
 }
 
 /// It could lead only if both of the other disks were lost.
