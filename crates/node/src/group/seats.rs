@@ -38,6 +38,8 @@ impl Group {
         if !has_changed {
             return false;
         }
+        // The roles name followers, and Raft is about to forget those that lose their seats.
+        self.end_trailing();
         let replicas = shared.map.replicas(self.id.place()).to_vec();
         let earlier = std::mem::replace(&mut self.replicas, replicas.clone());
         // Adding comes first, so that no quorum on the way is smaller than the true one.

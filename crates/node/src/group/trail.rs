@@ -105,7 +105,7 @@ impl Group {
         self.trail.roles = Some(roles);
     }
 
-    fn end_trailing(&mut self) {
+    pub(super) fn end_trailing(&mut self) {
         let Some(Roles { trailing, .. }) = self.trail.roles.take() else { return };
         self.trail.awaited = None;
         self.trail.marks.iter_mut().for_each(|mark| mark.sent = 0);
