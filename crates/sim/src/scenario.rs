@@ -83,6 +83,26 @@ impl Scenario {
         }
     }
 
+    /// Settings that are younger than the seeds that once failed. With a stream of their own, they
+    /// leave all else that a seed draws as it was.
+    pub fn vary_later_settings(&mut self, random: &mut Random) {
+        let settings = &mut self.settings;
+        let times = [
+            (&mut settings.trail_tick, 2..=1000),
+            (&mut settings.partner_patience_min, 1..=500),
+            (&mut settings.checkpoint_ripening, 1..=3000),
+        ];
+        for (time, range) in times {
+            if random.percent(50) {
+                *time = random.millis(range);
+            }
+        }
+        if random.percent(25) {
+            settings.busy_agents = random.number(0..=4) as usize;
+            settings.busy_load = random.scale(1..=1000);
+        }
+    }
+
     /// Adds places that are homes like any other, and that retire during the storm.
     pub fn add_retirements(&mut self, random: &mut Random) {
         self.add_passing_places(random, workloads::NOMADS);

@@ -51,6 +51,7 @@ impl Sim {
     pub fn new(seed: u64, detail: Detail) -> Sim {
         let mut random = Random::new(seed);
         let mut scenario = Scenario::draw(&mut random);
+        scenario.vary_later_settings(&mut Random::new(!seed));
         let later = crate::workloads::LATER.iter().filter(|(seeds, _)| seeds.contains(&seed));
         scenario.workloads.extend(later.map(|(_, workload)| workload));
         if TIMED_SEEDS.contains(&seed) {

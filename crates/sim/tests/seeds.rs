@@ -28,6 +28,19 @@ fn the_first_seeds_keep_every_promise() {
 }
 
 #[test]
+fn the_first_seeds_go_on_from_hollow_states() {
+    let paths = survey(ORDINARY_SEEDS.chain(FRENZIED_SEEDS), THREADS, 1).paths;
+    for path in [
+        "thinning: thinned entry stored",
+        "thinning: hollow checkpoint written",
+        "thinning: restart from a hollow checkpoint",
+        "thinning: election won by a hollow replica",
+    ] {
+        assert!(paths[path].0 > 0, "no seed reaches {path}");
+    }
+}
+
+#[test]
 fn nodes_that_come_and_go_break_no_promise() {
     require_no_violation(MEMBER_SEEDS);
 }

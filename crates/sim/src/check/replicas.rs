@@ -77,12 +77,7 @@ impl Replicas {
                 continue;
             }
             require!(before < Some((life, index)), "{id} went back to {index} of {place:?}");
-            let newest = self.states.range((place, index)..=(place, u64::MAX)).next_back();
-            require!(
-                !state.is_too_thin_for(newest.map_or(state, |(_, states)| &states[0].1)),
-                "{id} lacks the image of an agent that is still there, at {index} of {place:?}"
-            );
-            if newest.is_none() {
+            if self.states.range((place, index)..=(place, u64::MAX)).next().is_none() {
                 let map = node.map();
                 match seats.epoch > 0 {
                     true => check_was_durable(map, seats, hosts, place, index)?,
@@ -91,10 +86,27 @@ impl Replicas {
                     }
                 }
             }
-            check_agreement(self.states.entry((place, index)).or_default(), id, state)
-                .map_err(|other| format!("{id} and {other} differ at {index} of {place:?}"))?;
+            self.check_state(id, place, index, state)?;
         }
         Ok(())
+    }
+
+    /// It must be what all others had at this index, less only the images of agents that some replica
+    /// has seen leave.
+    pub fn check_state(
+        &mut self,
+        id: NodeId,
+        place: PlaceId,
+        index: u64,
+        state: &State,
+    ) -> Checked {
+        let newest = self.states.range((place, index)..=(place, u64::MAX)).next_back();
+        require!(
+            !state.is_too_thin_for(newest.map_or(state, |(_, states)| &states[0].1)),
+            "{id} lacks the image of an agent that is still there, at {index} of {place:?}"
+        );
+        check_agreement(self.states.entry((place, index)).or_default(), id, state)
+            .map_err(|other| format!("{id} and {other} differ at {index} of {place:?}"))
     }
 }
 

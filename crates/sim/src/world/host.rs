@@ -10,7 +10,7 @@ use super::clock::Clock;
 use super::disk::Disk;
 use super::{Input, World};
 use crate::Detail::Story;
-use crate::check::{Checked, require};
+use crate::check::{Checked, require, thinning};
 use crate::random::Random;
 
 pub struct Host {
@@ -104,6 +104,7 @@ impl World {
                 node.map_err(|error| format!("{id} cannot start from what it wrote: {error}"))?
             }
         };
+        thinning::note_start(&node, &mut self.log);
         host.starts += 1;
         host.process = Some(Process {
             node,

@@ -23,10 +23,11 @@ use waypoint_node::{
 
 pub use self::forger::Forger;
 pub use self::host::{Host, Stop};
-use self::log::Log;
+pub use self::log::Log;
 pub use self::network::{Network, Weather};
 use crate::check::Checked;
 use crate::check::replicas::Replicas;
+use crate::check::thinning::Thinning;
 use crate::random::Random;
 use crate::scenario::{Pace, Scenario};
 use crate::{Detail, Run};
@@ -46,6 +47,7 @@ pub struct World {
     requests: BTreeMap<RequestId, (NodeId, oneshot::Sender<Response>)>,
     requests_sent: u64,
     replicas: Replicas,
+    thinning: Thinning,
 }
 
 #[derive(Default)]
@@ -108,6 +110,7 @@ impl World {
             network: Network::new(scenario.pace.packet_us, random.fork()),
             log: Log::new(detail),
             forger: None,
+            thinning: Thinning::default(),
             newest_map: scenario.map.clone(),
             maps: BTreeMap::new(),
             settings: scenario.settings.clone(),
