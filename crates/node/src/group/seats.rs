@@ -33,7 +33,8 @@ impl Group {
     pub fn reseat(&mut self, shared: &mut Shared) -> bool {
         let (seating, witnesses) =
             (shared.map.seating(self.id.place()), witnesses(shared, self.id));
-        let has_changed = seating.epoch != self.seating.epoch || witnesses != self.witnesses;
+        let is_new_epoch = seating.epoch != self.seating.epoch;
+        let has_changed = is_new_epoch || witnesses != self.witnesses;
         self.seating = seating;
         if !has_changed {
             return false;
@@ -52,6 +53,13 @@ impl Group {
             self.handle_peer_restarted(shared, *node);
             self.followers.retain(|follower| follower.node != *node);
             self.change_voters(ConfChangeType::RemoveNode, *node);
+        }
+        // It left and came back in maps that this node skipped. Its replica is a new one all the same.
+        if let Some(arrival) = seating.arrival.filter(|_| is_new_epoch)
+            && arrival.node != shared.me
+            && earlier.contains(&arrival.node)
+        {
+            self.handle_peer_restarted(shared, arrival.node);
         }
         // One that had nobody to ask may have been going by an old map.
         if !self.rejoin.is_done() || self.witnesses.is_empty() {

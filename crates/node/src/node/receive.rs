@@ -55,10 +55,23 @@ impl Node {
             if !knows_keeper && matches!(item, Item::Command { at: KEEPER, .. }) {
                 continue;
             }
+            if self.is_from_an_earlier_seat(from, packet.map_version, &item) {
+                continue;
+            }
             // What Raft said to an earlier incarnation rests on promises that this one may not keep.
             if news.is_for_me || !item.is_raft() {
                 self.handle_item(from, item);
             }
+        }
+    }
+
+    /// A node that is back in a group has a new replica, which neither leads nor holds what its old one did.
+    fn is_from_an_earlier_seat(&self, from: NodeId, map_version: u64, item: &Item) -> bool {
+        let map = &self.shared.map;
+        let Item::Raft { group, .. } = item else { return false };
+        map_version < map.version && {
+            let seating = map.seating(group.place());
+            map_version < seating.epoch && seating.arrival.is_some_and(|it| it.node == from)
         }
     }
 
