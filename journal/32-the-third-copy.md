@@ -56,3 +56,7 @@ When a leader dies, only its partner can win the election. So a replica that is 
 
 The simulator demanded equal states at equal indexes. It now allows an image to be missing, and demands that its agent has left in the newest
 state that any replica has applied.
+It judges every checkpoint in the same way as it is written.
+
+Review found one place where applying a record did look at an image: a census asked whether a caller held its traveller's, and thinning had dropped
+even the fact. No leader could have been misled, since that caller had left, but replicas differed. A hollow resident now loses only bytes.
