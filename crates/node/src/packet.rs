@@ -12,7 +12,7 @@ use crate::map::{NodeId, Report};
 use crate::rejoin::{Answer, Position};
 
 /// The first byte of an encoded packet.
-const PROTOCOL_VERSION: u8 = 1;
+const PROTOCOL_VERSION: u8 = 2;
 
 /// Each lane between two nodes is ordered by itself, and may lose packets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

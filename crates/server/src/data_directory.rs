@@ -26,7 +26,7 @@ const IDENTITY_DRAFT_FILE: &str = "identity.json.new";
 const LOG_DIRECTORY: &str = "log";
 
 /// The version of the layout and of the log's contents.
-const FORMAT: u32 = 2;
+const FORMAT: u32 = 3;
 
 /// A process that was killed a moment ago holds its lock until the kernel has freed its memory.
 const LOCK_PATIENCE: Duration = Duration::from_secs(2);

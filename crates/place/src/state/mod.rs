@@ -41,7 +41,7 @@ use crate::letter::Letter;
 use crate::record::Change;
 
 /// The first byte of an encoded state or record.
-pub const FORMAT_VERSION: u8 = 1;
+pub const FORMAT_VERSION: u8 = 2;
 
 /// A copy is cheap enough for every checkpoint: tables, outcomes and images are shared.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

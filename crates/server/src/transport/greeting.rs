@@ -11,7 +11,7 @@ use waypoint_config::ClusterId;
 use waypoint_node::{Lane, NodeId};
 
 /// It changes whenever frames or packets do. The greeting itself never changes.
-pub(super) const VERSION: u32 = 1;
+pub(super) const VERSION: u32 = 2;
 const MAGIC: u64 = u64::from_be_bytes(*b"waypoint");
 const GREETING_BYTES: usize = 8 + 4 + 16 + 4 + 1;
 
