@@ -54,15 +54,22 @@ def courier(cargo):
     return len(cargo)
 
 
+def linger():
+    """Stays until the third replica has its copy. Many short sleeps see to that on a slow machine too."""
+    for _ in range(12):
+        sleep(0.1)
+
+
 def holder(size, is_handed_over):
     cargo = randbytes(size)
+    linger()
     agent(courier, cargo if is_handed_over else b"")
 
 
 def keeper(size, hops):
     """Is durable before its callee sets out, and needs its cargo afterwards."""
     cargo = randbytes(size)
-    sleep(0.2)
+    linger()
     agent(tour, hops).join()
     return len(cargo)
 
