@@ -9,6 +9,8 @@ def main(table, plan):
     job = plan["job"]
     if "tour" in job:
         return tour(rebind(table), plan["id"], plan["variant"], **job["tour"])
+    if "throng" in job:
+        return throng(rebind(table), plan["id"], plan["variant"], **job["throng"])
     return relay(plan["variant"], **job["relay"])
 
 
@@ -43,6 +45,31 @@ def tour(table, launch, variant, stops, cargo_bytes, finish):
     while finish == "linger":
         sleep(0.2)
     return visits
+
+
+def member(table, key, route, cargo_bytes):
+    """Counts its own visits in each place's table, and changes a little of its cargo at each."""
+    cargo = [randbytes(cargo_bytes // 8) for _ in range(8)]
+    digests = [hashlib.sha256(part).hexdigest() for part in cargo]
+    counts = []
+    for step, place in enumerate(route):
+        travel(place)
+        counts.append(table.add(key, 1))
+        part = step % len(cargo)
+        assert hashlib.sha256(cargo[part]).hexdigest() == digests[part]
+        cargo[part] = randbytes(8) + cargo[part][8:]
+        digests[part] = hashlib.sha256(cargo[part]).hexdigest()
+    assert [hashlib.sha256(part).hexdigest() for part in cargo] == digests
+    return counts
+
+
+def throng(table, launch, variant, route, cargoes):
+    """Many agents at once. Each begins at another point of the route."""
+    members = []
+    for n, cargo_bytes in enumerate(cargoes):
+        turn = n % len(route)
+        members.append(spawn(member, table, f"throng/{launch}/{n}", route[turn:] + route[:turn], cargo_bytes))
+    return {"variant": variant, "counts": [each.join() for each in members]}
 
 
 class Ledger:

@@ -46,6 +46,8 @@ pub enum Event {
     Fault(String),
     /// Every node is running again, and the network is whole.
     Healed,
+    /// In a calm, this place's first replica gave up its lead.
+    Shed(String),
     /// A node died by itself, or the cluster did not recover or finish.
     Trouble(String),
     /// The cluster's status after all work has ended.

@@ -43,6 +43,9 @@ struct Run {
     /// How many clients use the tables from outside
     #[arg(long, default_value_t = 24)]
     clerks: usize,
+    /// How many launches of 100 agents each, some of them large, are under way besides
+    #[arg(long, default_value_t = 0)]
+    throngs: usize,
     #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u8).range(3..))]
     nodes: u8,
     #[arg(long, default_value_t = 10)]
@@ -95,6 +98,7 @@ impl Run {
             },
         };
         let duration = Duration::from_secs(self.seconds.into());
-        Ok(Options { target, seed: self.seed, duration, owners: self.owners, clerks: self.clerks })
+        let Run { seed, owners, clerks, throngs, .. } = self;
+        Ok(Options { target, seed, duration, owners, clerks, throngs })
     }
 }

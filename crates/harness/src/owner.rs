@@ -11,12 +11,14 @@ use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use waypoint_client::api::{Json, Launch, Limits, Outcome};
 
 use crate::history::{Event, Listing, Reply, Request};
-use crate::plan::{Finish, Job, Plan, Tour};
+use crate::plan::{Finish, Job, Places, Plan, Tour};
 use crate::run::{Stage, pause_ms};
 
-pub async fn work(stage: Arc<Stage>, number: usize, mut rng: Rng) {
+pub type Draw = fn(&Places, String, &mut Rng) -> Plan;
+
+pub async fn work(stage: Arc<Stage>, number: usize, draw: Draw, mut rng: Rng) {
     for serial in (0u64..).take_while(|_| stage.is_open()) {
-        let plan = stage.places.draw_plan(format!("{number}-{serial}"), &mut rng);
+        let plan = draw(&stage.places, format!("{number}-{serial}"), &mut rng);
         let rival = |variant| launch(&stage, Plan { variant, ..plan.clone() });
         let [at_once, meanwhile, afterwards] = [(); 3].map(|()| rng.u32(..8) == 0);
         let cancel_after_ms = draw_cancel(&plan, &mut rng);

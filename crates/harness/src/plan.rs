@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 
 pub const NOWHERE: &str = "nowhere";
 pub const KEYS: [&str; 2] = ["a", "b"];
+const THRONG_MEMBERS: usize = 100;
+const THRONG_STOPS: usize = 40;
 
 /// The places of a run, by what an arrival may expect of them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -47,6 +49,7 @@ pub struct Plan {
 pub enum Job {
     Tour(Tour),
     Relay(Relay),
+    Throng(Throng),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -72,6 +75,22 @@ pub struct Relay {
     pub senders: Vec<Vec<String>>,
     pub calls_every: usize,
     pub dead_letters: u64,
+}
+
+/// Enough agents that they queue, and leaders move. Some are large enough for a log to quote them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Throng {
+    pub route: Vec<String>,
+    /// In bytes, one for each member.
+    pub cargoes: Vec<usize>,
+}
+
+/// A throng's result.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Thronged {
+    pub variant: u32,
+    /// By member and step, how often the place's table said that the member had been there.
+    pub counts: Vec<Vec<usize>>,
 }
 
 /// A line of a tour's output. Its times are by the places' clocks.
@@ -109,6 +128,19 @@ impl Places {
             0 => Job::Relay(self.draw_relay(rng)),
             _ => Job::Tour(self.draw_tour(rng)),
         };
+        Plan { id, variant: 0, start: self.draw_open(rng), job }
+    }
+
+    pub fn draw_throng(&self, id: String, rng: &mut Rng) -> Plan {
+        // The first places get the most visits, so that the nodes are not equally busy.
+        let mut draw_skewed = || rng.usize(..self.open.len()).min(rng.usize(..self.open.len()));
+        let route = (0..THRONG_STOPS).map(|_| self.open[draw_skewed()].clone()).collect();
+        let mut draw_cargo = || match rng.u32(..25) {
+            0 => rng.usize(64 << 10..300 << 10),
+            _ => rng.usize(..4000),
+        };
+        let cargoes = (0..THRONG_MEMBERS).map(|_| draw_cargo()).collect();
+        let job = Job::Throng(Throng { route, cargoes });
         Plan { id, variant: 0, start: self.draw_open(rng), job }
     }
 

@@ -32,6 +32,8 @@ pub struct Options {
     /// Each has one launch under way.
     pub owners: usize,
     pub clerks: usize,
+    /// More owners, each of whose launches is a throng.
+    pub throngs: usize,
 }
 
 pub enum Target {
@@ -91,7 +93,7 @@ async fn perform(
 
     let until = Instant::now() + options.duration;
     match &mut nemesis {
-        Some(nemesis) => nemesis.rage(stage, until).await?,
+        Some(nemesis) => nemesis.rage(stage, until, options.throngs > 0).await?,
         None => sleep_until(until).await,
     }
     stage.is_closing.store(true, Ordering::Relaxed);
@@ -109,12 +111,15 @@ async fn perform(
 fn start_clients(stage: &Arc<Stage>, options: &Options, rng: &mut Rng) -> JoinSet<()> {
     let mut clients = JoinSet::new();
     for number in 0..options.owners {
-        clients.spawn(owner::work(stage.clone(), number, rng.fork()));
+        clients.spawn(owner::work(stage.clone(), number, Places::draw_plan, rng.fork()));
     }
     for number in 0..options.clerks {
         clients.spawn(clerk::work(stage.clone(), number, rng.fork()));
     }
     clients.spawn(clerk::open_and_close(stage.clone(), rng.fork()));
+    for number in options.owners..options.owners + options.throngs {
+        clients.spawn(owner::work(stage.clone(), number, Places::draw_throng, rng.fork()));
+    }
     clients
 }
 

@@ -16,7 +16,8 @@ async fn a_history_under_faults_keeps_every_promise_and_a_doctored_one_does_not(
         places: 5,
         faults: vec![Kind::Pause, Kind::Mute, Kind::KillAll, Kind::Wipe, Kind::RollBack],
     };
-    let options = Options { target, seed: 1, duration: Duration::ZERO, owners: 20, clerks: 8 };
+    let options =
+        Options { target, seed: 1, duration: Duration::ZERO, owners: 20, clerks: 8, throngs: 0 };
     let path = std::path::Path::new(env!("CARGO_TARGET_TMPDIR")).join("faults.jsonl");
     run(&options, &path).await.unwrap();
 

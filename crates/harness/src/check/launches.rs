@@ -3,7 +3,7 @@
 use waypoint_client::api::{Ending, Outcome};
 
 use super::cells::Access;
-use super::{Promise, Report, Span, Violation, relay, tour};
+use super::{Promise, Report, Span, Violation, relay, throng, tour};
 use crate::history::Listing;
 use crate::plan::{Finish, Job, Places, Plan, Tour};
 
@@ -55,6 +55,7 @@ impl Launch<'_> {
                 tour::check(plan, job, places, &visits, outcome)
             }),
             Job::Relay(job) => relay::check(job, outcome, report),
+            Job::Throng(job) => throng::check(job, outcome, report),
         };
         let findings = [
             variant.and_then(|variant| variant.map_or(Ok(()), |it| self.check_winner(it))),

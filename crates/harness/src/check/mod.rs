@@ -8,6 +8,7 @@ mod cells;
 mod doubt;
 mod launches;
 mod relay;
+mod throng;
 mod tour;
 
 use std::collections::BTreeMap;
@@ -104,6 +105,7 @@ fn gather<'a>(history: &'a [Entry], report: &mut Report) -> Evidence<'a> {
                 evidence.launch(&outcome.id).listed.push((*listing, outcome));
             }
             Event::Fault(_) => report.count("faults", 1),
+            Event::Shed(_) => report.count("leads_shed", 1),
             Event::Trouble(trouble) => report.breach(Promise::Progress, trouble.clone()),
             Event::Began { .. } | Event::Healed | Event::Ended(_) => {}
         }

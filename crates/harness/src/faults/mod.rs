@@ -18,6 +18,7 @@ use crate::run::{PATIENCE, Stage, pause_ms};
 
 const OVERLAP_MAX: usize = 3;
 const STUTTERS: usize = 50;
+const WATCHES_MAX: usize = 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum Kind {
@@ -63,10 +64,13 @@ impl Nemesis {
     }
 
     /// Goes on past `until` if some kind of fault has not had its turn.
-    pub async fn rage(&mut self, stage: &Stage, until: Instant) -> Result<()> {
+    pub async fn rage(&mut self, stage: &Stage, until: Instant, is_heavy: bool) -> Result<()> {
         let mut struck = 0;
         while Instant::now() < until || struck < self.kinds.len() {
             pause_ms(self.rng.u64(300..1200)).await;
+            if is_heavy {
+                watch_leaders(stage).await?;
+            }
             for kind in self.deal() {
                 self.strike(stage, kind).await?;
                 struck += 1;
@@ -173,4 +177,26 @@ impl Nemesis {
             pause_ms(100).await;
         }
     }
+}
+
+/// Prolongs a calm until load has moved a leader, so that the next fault strikes while leaders move.
+async fn watch_leaders(stage: &Stage) -> Result<()> {
+    let mut before = stage.client.status().await?.places;
+    for _ in 0..WATCHES_MAX {
+        pause_ms(200).await;
+        let after = stage.client.status().await?.places;
+        let mut has_moved = false;
+        for (old, new) in before.iter().zip(&after) {
+            let was_at_home = old.leader.as_ref() == old.replicas.first();
+            if was_at_home && new.leader.is_some() && new.leader != old.leader {
+                stage.recorder.note(Event::Shed(new.name.clone()));
+                has_moved = true;
+            }
+        }
+        if has_moved {
+            break;
+        }
+        before = after;
+    }
+    Ok(())
 }
