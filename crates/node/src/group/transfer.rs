@@ -73,7 +73,9 @@ impl Group {
 
     /// One that is short of disk would refuse arrivals.
     fn is_fit_to_lead(&self, shared: &Shared, node: NodeId) -> bool {
-        let Some(alive_since) = shared.peers.alive_since(node) else { return false };
+        // An heir can lose its seat while it waits for a slot, and Raft then knows nothing of it.
+        let alive_since = shared.peers.alive_since(node).filter(|_| self.replicas.contains(&node));
+        let Some(alive_since) = alive_since else { return false };
         let progress = self.progress(node);
         let is_keeping_up = progress.state == ProgressState::Replicate
             || progress.matched == self.raw.raft.raft_log.last_index();
