@@ -20,7 +20,7 @@ const BODY_BYTES_MIN: usize = 1 << 10;
 /// A guess at what an item adds to the head.
 const ITEM_BYTES: usize = 128;
 
-#[derive(Debug)]
+#[derive(Debug, PartialEq)]
 pub struct Encoded {
     pub head: Bytes,
     pub bodies: Vec<Bytes>,
@@ -44,11 +44,17 @@ impl Encoded {
 
     /// How many bodies follow this head.
     pub fn bodies_after(head: &[u8]) -> Result<usize, MalformedPacket> {
-        Ok(postcard::from_bytes(head)?)
+        let count = postcard::from_bytes(head)?;
+        // Each takes a byte of the head at least, so a false count cannot make us hoard frames.
+        (count < head.len()).then_some(count).ok_or_else(miscounted)
     }
 
     pub fn decode(self) -> Result<Packet, MalformedPacket> {
         let (slots, rest): (Vec<u32>, _) = postcard::take_from_bytes(&self.head)?;
+        // A string that stayed empty would pass for an entry that says nothing.
+        if slots.len() != self.bodies.len() {
+            return Err(miscounted());
+        }
         let mut packet = Packet::decode(rest)?;
         let (mut bodies, mut slot) = (slots.into_iter().zip(self.bodies).peekable(), 0);
         visit_strings(&mut packet, |string| {
@@ -62,6 +68,10 @@ impl Encoded {
             Some(_) => Err(MalformedPacket("it has a body that belongs nowhere".to_owned())),
         }
     }
+}
+
+fn miscounted() -> MalformedPacket {
+    MalformedPacket("it has the wrong number of bodies".to_owned())
 }
 
 /// Visits those that are often large. Any other just stays in the head.
@@ -108,6 +118,14 @@ mod tests {
         assert_eq!(encoded.bodies.iter().map(Bytes::len).collect::<Vec<_>>(), [5000, 1024]);
         assert_eq!(Encoded::bodies_after(&encoded.head), Ok(2));
         assert_eq!(encoded.decode(), Ok(packet));
+    }
+
+    #[test]
+    fn a_missing_body_or_a_false_count_is_malformed() {
+        let mut encoded = Encoded::of(modules(&[5000, 5000]));
+        encoded.bodies.pop();
+        assert!(encoded.decode().is_err());
+        assert!(Encoded::bodies_after(&[0xff, 0xff, 0x7f, 0]).is_err());
     }
 
     #[test]

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use rand_pcg::Pcg64Mcg;
 use rand_pcg::rand_core::{RngCore, SeedableRng};
-use waypoint_node::Packet;
+use waypoint_node::{Encoded, Packet};
 use waypoint_sim::{Detail, is_stop_at_a_false_record, run_with_forgeries};
 
 /// A list reserves up to 1 MiB before it has read anything, and lists nest.
@@ -15,6 +15,13 @@ fn decode_within_bounds(bytes: Bytes) {
     let allowed = RESERVED_BYTES_MAX + MEMORY_PER_BYTE_MAX * bytes.len() as u64;
     let used = allocation_counter::measure(|| drop(Packet::decode(&bytes))).bytes_max;
     assert!(used <= allowed, "{used} bytes were allocated for {bytes:?}");
+
+    // As a head by itself, and as one that gives its second string a body.
+    for head in [bytes.clone(), [&[1, 1], &bytes[..]].concat().into()] {
+        let bodies = vec![bytes.clone(); Encoded::bodies_after(&head).unwrap_or(0)];
+        let used = allocation_counter::measure(|| drop(Encoded { head, bodies }.decode()));
+        assert!(used.bytes_max <= allowed, "{used:?} for a head with {bytes:?}");
+    }
 }
 
 #[test]

@@ -115,6 +115,8 @@ fn fill(buffer: &mut Vec<u8>, wanted: usize, input: &mut &[u8]) {
 
 #[cfg(test)]
 mod tests {
+    use waypoint_node::Encoded;
+
     use super::*;
 
     #[test]
@@ -129,6 +131,26 @@ mod tests {
             let batch = assembler.take_batch().unwrap();
             assert_eq!((batch.packets, batch.bytes), (packets.to_vec(), stream.len()));
         }
+    }
+
+    #[test]
+    fn packets_of_several_frames_survive_being_cut_anywhere() {
+        let packet = |head: &'static [u8], lengths: &[usize]| Encoded {
+            head: head.into(),
+            bodies: lengths.iter().map(|length| vec![*length as u8; *length].into()).collect(),
+        };
+        let packets = [packet(&[2, 0, 1], &[90, 7]), packet(&[0], &[]), packet(&[1, 5], &[100])];
+        let headers = headers(&packets);
+        let stream: Vec<u8> =
+            slices(&packets, &headers, 64).iter().flat_map(|slice| slice.to_vec()).collect();
+        let largest_bytes = size_bytes(&packets[0]);
+        for piece_bytes in 1..=stream.len() {
+            let mut assembler = Assembler::<Encoded>::new(largest_bytes);
+            stream.chunks(piece_bytes).for_each(|piece| assembler.feed(piece).unwrap());
+            let batch = assembler.take_batch().unwrap();
+            assert_eq!((&batch.packets[..], batch.bytes), (&packets[..], stream.len()));
+        }
+        assert!(Assembler::<Encoded>::new(largest_bytes - 1).feed(&stream).is_err());
     }
 
     #[test]

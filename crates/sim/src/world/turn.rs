@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use waypoint_node::{BlobKey, Lane, NodeId, Output, Packet, Write, WriteNumber};
+use waypoint_node::{BlobKey, Encoded, Lane, NodeId, Output, Packet, Write, WriteNumber};
 
 use super::{Event, Input, Local, Stop, World};
 use crate::Detail::{Everything, Story};
@@ -99,6 +99,7 @@ impl World {
             Output::Send { to, lane, mut packet } => {
                 self.network.censor(&mut packet);
                 require!(to != node, "{node} sends to itself");
+                self.check_splitting(node, &packet)?;
                 self.send(node, to, lane, &packet);
             }
             Output::Store { number, writes } => {
@@ -143,6 +144,19 @@ impl World {
         let (fetched, stored) =
             (process.node.status().counters.code_fetches, process.modules_stored);
         require!(fetched <= stored, "{node} has fetched {fetched} modules and stored {stored}");
+        Ok(())
+    }
+
+    /// The network here carries a packet in one piece, for the forger's sake. The real one does not.
+    fn check_splitting(&mut self, node: NodeId, packet: &Packet) -> Checked {
+        let encoded = Encoded::of(packet.clone());
+        let count = encoded.bodies.len();
+        let is_counted = Encoded::bodies_after(&encoded.head) == Ok(count);
+        let is_whole = is_counted && encoded.decode().as_ref() == Ok(packet);
+        require!(is_whole, "a packet from {node} does not survive being split: {packet:?}");
+        if count > 0 {
+            self.log.count("network: packet with bodies", 1);
+        }
         Ok(())
     }
 
