@@ -106,7 +106,8 @@ fn what_a_caller_holds_goes_to_no_other_place() {
     assert!(allowed.contains(&staying), "with no hop at all, {staying} bytes");
     let calling = meter.cost(json!(["keeper", MIB, 10])).wire_bytes;
     assert!(allowed.contains(&calling), "with ten hops, {calling} bytes");
-    assert!(meter.cost(json!(["holder", MIB, false])).wire_bytes < allowed.end);
+    let fresh = meter.cost(json!(["holder", MIB, false])).wire_bytes;
+    assert!(allowed.contains(&fresh), "with cargo that was not yet durable, {fresh} bytes");
     assert!(meter.cost(json!(["holder", MIB, true])).wire_bytes > 10 * MIB);
 }
 

@@ -93,10 +93,15 @@ def main(number):
         batches.iter().map(launch).collect::<Vec<_>>()
     };
     let before: Vec<_> = launch_each().into_iter().map(|run| run.succeeds().lines()).collect();
+    for (runs, lines) in (1..).zip(&before) {
+        let results: Vec<_> = lines.iter().map(|line| &line["result"]).collect();
+        assert_eq!(results, [&Value::from(runs)], "each has run once");
+    }
     cluster.run(&["place", "declare-lost", "depot-1"], "").succeeds();
     let mut traceless = 0;
     for (after, before) in launch_each().into_iter().zip(before) {
         if after.lines() == before {
+            // Its own record survives, but nobody can know that its batch had no other at depot-1.
             after.fails(1, "recorded at depot-1 are lost");
             continue;
         }
@@ -106,6 +111,7 @@ def main(number):
         traceless += 1;
     }
     assert!(traceless > 0, "no batch had its home at depot-1");
+    assert!(traceless < batches.len(), "no batch kept its outcome");
     assert_eq!(cluster.stock("depot-0", "runs"), Value::Null);
 }
 

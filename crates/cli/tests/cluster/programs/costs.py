@@ -61,9 +61,11 @@ def linger():
 
 
 def holder(size, is_handed_over):
+    """Makes its cargo in the very step in which its callee sets out."""
     cargo = randbytes(size)
-    linger()
     agent(courier, cargo if is_handed_over else b"")
+    linger()
+    return len(cargo)
 
 
 def keeper(size, hops):
