@@ -12,6 +12,9 @@ use waypoint_night::{AGENT_FILE, AGENT_SOURCE};
 
 /// The route, the findings, the hop times and the frames.
 const BESIDE_CARGO_BYTES: u64 = 2500;
+/// A large image has a checksum for each part.
+const PART_BYTES: u64 = 8 << 10;
+const PART_ENTRY_BYTES: u64 = 12;
 
 struct World {
     workload: Arc<Workload>,
@@ -82,16 +85,17 @@ fn image_sizes(shape: Shape, bytes: u64) -> Vec<u64> {
 fn a_blob_travels_at_its_stated_size_and_arrives_with_the_checkers_digest() {
     for bytes in [0, 2048, 5001, 100_000, 4 << 20] {
         let sizes = image_sizes(Shape::Blob, bytes);
-        let expected = bytes..bytes + BESIDE_CARGO_BYTES;
+        let expected = bytes..bytes + bytes / PART_BYTES * PART_ENTRY_BYTES + BESIDE_CARGO_BYTES;
         assert!(sizes.iter().all(|size| expected.contains(size)), "{bytes}: {sizes:?}");
     }
 }
 
 #[test]
-fn records_travel_at_about_their_stated_size_and_arrive_with_the_checkers_digest() {
+fn records_travel_at_their_packed_size_and_arrive_with_the_checkers_digest() {
     for bytes in [0, 2048, 5001, 100_000, 4 << 20] {
         let sizes = image_sizes(Shape::Records, bytes);
-        let expected = bytes * 97 / 100..bytes * 108 / 100 + 2 * BESIDE_CARGO_BYTES;
+        // A line is reckoned at 80 bytes, and an image packs it into about 66.
+        let expected = bytes * 80 / 100..bytes * 89 / 100 + 2 * BESIDE_CARGO_BYTES;
         assert!(sizes.iter().all(|size| expected.contains(size)), "{bytes}: {sizes:?}");
     }
 }
