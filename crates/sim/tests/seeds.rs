@@ -28,13 +28,14 @@ fn the_first_seeds_keep_every_promise() {
 }
 
 #[test]
-fn the_first_seeds_go_on_from_hollow_states() {
+fn the_first_seeds_go_on_from_hollow_states_and_split_packets() {
     let paths = survey(ORDINARY_SEEDS.chain(FRENZIED_SEEDS), THREADS, 1).paths;
     for path in [
         "thinning: thinned entry stored",
         "thinning: hollow checkpoint written",
         "thinning: restart from a hollow checkpoint",
         "thinning: election won by a hollow replica",
+        "network: packet with bodies",
     ] {
         assert!(paths[path].0 > 0, "no seed reaches {path}");
     }
