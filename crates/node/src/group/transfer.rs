@@ -13,10 +13,14 @@ use super::{Group, wire};
 use crate::balance::{self, Lead, Meter};
 use crate::disk::Room;
 use crate::map::{KEEPER, NodeId};
+use crate::schedule::backoff;
 use crate::shared::Shared;
 
 /// A place stays for this many rounds, by when its load is known and shows in its node's.
 const ROUNDS_LED_MIN: u32 = 4;
+/// An heir with a slow disk is never level in time, and each try stops the place for the whole
+/// timeout. So the pause between tries doubles, up to this many times.
+const PAUSE_DOUBLINGS_MAX: u32 = 4;
 
 #[derive(Default)]
 pub struct Transfer {
@@ -27,11 +31,14 @@ pub struct Transfer {
     /// When the transfer under way is given up. While there is one, it holds a slot.
     ends_at: Option<Moment>,
     not_before: Moment,
+    /// How many have run out of time in this tenure.
+    timeouts: u32,
 }
 
 impl Transfer {
     pub fn begin_tenure(&mut self) {
         (self.meter, self.rounds_led, self.heir) = (Meter::default(), 0, None);
+        self.timeouts = 0;
     }
 }
 
@@ -103,7 +110,9 @@ impl Group {
             }
             self.raw.raft.abort_leader_transfer();
             self.release_transfer(shared);
-            self.transfer.not_before = now + shared.settings.stable_after;
+            let doublings = if heir.is_some() { self.transfer.timeouts } else { 0 };
+            self.transfer.not_before = now + backoff(shared.settings.stable_after, doublings);
+            self.transfer.timeouts = PAUSE_DOUBLINGS_MAX.min(doublings + u32::from(now >= ends_at));
             self.handle_place_input(shared);
         }
         let heir = self.transfer.heir.take()?;
