@@ -11,6 +11,7 @@ from hashlib import sha256
 
 from waypoint import here, now, rebind, travel
 
+VERSION = 1  # `waypoint night --release` changes this while the night runs
 LINE_BYTES = 80
 BLOCK_BYTES = 512
 BLOCK_MASK = (1 << 8 * BLOCK_BYTES) - 1
@@ -41,6 +42,7 @@ def main(route, shape, size, seed):
 
     content = cargo if shape == "blob" else json.dumps(cargo).encode()
     return {
+        "version": VERSION,
         "findings": findings,
         "digest": sha256(content).hexdigest(),
         "started": started,

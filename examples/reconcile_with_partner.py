@@ -9,7 +9,7 @@ never needs to know where the traveller is: a handle works wherever its agent ha
 import json
 from hashlib import sha256
 
-from reconcile import amend, manifest, random_bytes
+from reconcile import VERSION, amend, manifest, random_bytes
 from waypoint import here, me, now, rebind, receive, send, spawn, travel
 
 inventory = rebind("inventory")
@@ -51,6 +51,7 @@ def main(route, shape, size, seed):
 
     content = cargo if shape == "blob" else json.dumps(cargo).encode()
     return {
+        "version": VERSION,
         "findings": findings,
         "totals": totals,
         "digest": sha256(content).hexdigest(),

@@ -81,6 +81,17 @@ impl Client {
         open.map(|place| directory.name(place).to_owned()).collect()
     }
 
+    /// The place that would keep this launch and its outcome. The launch waits while that is down.
+    pub fn home_name(&self, batch: &str, id: &str) -> String {
+        let directory = self.directory();
+        directory.name(directory.resolve(self.home_of(batch, id))).to_owned()
+    }
+
+    /// In the order of [`Client::usage`].
+    pub fn node_names(&self) -> Vec<String> {
+        self.nodes.chart().map.nodes.iter().map(|node| node.name.clone()).collect()
+    }
+
     fn home_of(&self, batch: &str, id: &str) -> PlaceId {
         let batch = api::full_batch_name(self.token.owner(), batch).into();
         self.directory().home_of(&LaunchKey { batch, id: id.into() })

@@ -66,9 +66,16 @@ impl Client {
 
     /// By node, with `None` for one that does not answer.
     pub async fn usage(&self) -> Result<Vec<Option<Usage>>> {
-        let asking =
-            stream::iter(self.nodes.chart().map.node_ids()).map(|node| self.ask(node, "usage"));
-        asking.buffered(REQUESTS_MAX).try_collect().await
+        let chart = self.nodes.chart();
+        let ask = async |node: NodeId| self.ask(node, "usage").await.map(|usage| (node, usage));
+        // Out of order, so that a silent node holds up no other's turn.
+        let mut answers =
+            stream::iter(chart.map.node_ids()).map(ask).buffer_unordered(REQUESTS_MAX);
+        let mut by_node = vec![None; chart.map.nodes.len()];
+        while let Some((node, usage)) = answers.try_next().await? {
+            by_node[node.0 as usize] = usage;
+        }
+        Ok(by_node)
     }
 
     /// Returns once every place has shown that it can commit.

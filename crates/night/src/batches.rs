@@ -9,10 +9,11 @@ use std::time::SystemTime;
 
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
-use waypoint_client::{Client, Program};
+use waypoint_client::Client;
 
 use crate::collector::Collector;
 use crate::launcher::Launcher;
+use crate::programs::Programs;
 use crate::{Error, lock};
 
 #[derive(Clone)]
@@ -31,7 +32,7 @@ impl Batches {
     /// Returns when every outcome has been checked. The last batches are left open.
     pub async fn run(
         self,
-        program: Program,
+        programs: Programs,
         launcher: Launcher,
         collector: Collector,
     ) -> Result<(), Error> {
@@ -43,7 +44,7 @@ impl Batches {
             let collecting = collector.clone().run(outcomes);
             tasks.spawn(self.clone().see_out(batch.clone(), collecting, launcher.clone()));
             tokio::select! {
-                ended = launcher.run(&self.client, &program, &batch, self.size) => ended?,
+                ended = launcher.run(&self.client, &programs, &batch, self.size) => ended?,
                 Err(error) = join_all(&mut tasks) => return Err(error),
             }
             drop(launching);

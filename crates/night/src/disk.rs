@@ -1,12 +1,12 @@
-//! What the disk under the nodes can do, and how much of it they use.
+//! What the disk under the nodes can do.
 //!
 //! The bandwidth is the best that several ways of writing reach, so that the night is held against
 //! what the disk allows, and not against the way in which the nodes happen to use it. Files are
 //! written once beforehand, so that no sync has to record an allocation.
 
-use std::fs::{self, File};
+use std::fs::File;
 use std::io;
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -18,7 +18,6 @@ const LARGEST_BLOCK_BYTES: usize = 8 << 20;
 const TRIAL: Duration = Duration::from_millis(500);
 /// What a write that goes round the page cache asks of its buffer.
 const ALIGNMENT_BYTES: usize = 4096;
-const STAT_BLOCK_BYTES: u64 = 512;
 
 /// Synced bytes a second, with so many writers at once, each in a file of its own.
 pub(crate) fn measure_bandwidth(directory: &Path, writers: usize) -> io::Result<f64> {
@@ -37,16 +36,6 @@ pub(crate) fn measure_bandwidth(directory: &Path, writers: usize) -> io::Result<
     // Not every file system can go round the page cache.
     let direct = files.iter().try_for_each(bypass_cache).and_then(|()| best_trial());
     Ok(cached.max(direct.unwrap_or(0.0)))
-}
-
-/// The space that the files under a directory take. One that vanishes meanwhile takes none.
-pub(crate) fn bytes_in_use(directory: &Path) -> u64 {
-    let weigh = |entry: fs::DirEntry| match entry.metadata() {
-        Ok(metadata) if metadata.is_dir() => bytes_in_use(&entry.path()),
-        Ok(metadata) => metadata.blocks() * STAT_BLOCK_BYTES,
-        Err(_) => 0,
-    };
-    fs::read_dir(directory).into_iter().flatten().flatten().map(weigh).sum()
 }
 
 /// It has no name, so it goes with this process, however that ends.

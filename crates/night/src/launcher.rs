@@ -1,21 +1,28 @@
 //! Launches the agents: as fast as they end, or on a schedule.
 //!
-//! A launch is made only when the client asks for the next one. If the client is held up, a
-//! scheduled launch is late, and its wait still counts from the moment at which it was due.
+//! Each version of the agent has a short queue to a stream of its own, so neither waits for the
+//! other's acknowledgements. If the client is held up, a scheduled launch is late, its wait still
+//! counts from the moment at which it was due, and those behind it follow at once.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use futures_util::{Stream, StreamExt, stream};
-use tokio::sync::Semaphore;
+use futures_util::{StreamExt, stream};
+use tokio::sync::{Semaphore, mpsc};
 use waypoint_client::api::{Json, Launch, Limits};
 use waypoint_client::{Client, Program};
 
+use crate::programs::Programs;
 use crate::timing::Timing;
-use crate::workload::{Workload, launch_id};
+use crate::workload::{FIRST_VERSION, Workload, launch_id, salted_launch_id};
 use crate::{Error, lock};
+
+/// Of launches that wait for the client to take them: a few seconds' worth, for an upload's sake.
+const QUEUE_MAX: usize = 4096;
+/// Far more than two places in a thousand need. Places that were added later may be nobody's home.
+const SALTS_MAX: u32 = 10_000;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Pace {
@@ -39,6 +46,8 @@ pub(crate) struct Launcher {
     timing: Arc<Timing>,
     /// No launch is begun later than this after the first.
     time_limit: Option<Duration>,
+    /// The places that may be a launch's home, if not all may.
+    homes: Option<Arc<HashSet<String>>>,
     /// How many hops the agents launched so far will make.
     hops: Arc<AtomicU64>,
     /// When each unacknowledged launch was due, by its id. The client bounds how many there are.
@@ -84,8 +93,18 @@ impl Launcher {
         window: Window,
         timing: Arc<Timing>,
         time_limit: Option<Duration>,
+        is_confined: bool,
     ) -> Launcher {
-        Launcher { workload, window, timing, time_limit, hops: Arc::default(), due: Arc::default() }
+        let homes = is_confined.then(|| Arc::new(workload.depots().iter().cloned().collect()));
+        Launcher {
+            workload,
+            window,
+            timing,
+            time_limit,
+            homes,
+            hops: Arc::default(),
+            due: Arc::default(),
+        }
     }
 
     pub fn is_done(&self) -> bool {
@@ -97,11 +116,40 @@ impl Launcher {
     pub async fn run(
         &self,
         client: &Client,
-        program: &Program,
+        programs: &Programs,
         batch: &str,
         count: u64,
     ) -> Result<(), Error> {
-        let launches = self.clone().launches().take(count as usize);
+        let (to_first, first) = mpsc::channel(QUEUE_MAX);
+        let (to_released, mut released) = mpsc::channel(QUEUE_MAX);
+        let feeding = async move {
+            for _ in (0..count).take_while(|_| !self.is_done()) {
+                let (launch, version) = self.next_launch(client, batch).await;
+                let queue = if version == FIRST_VERSION { &to_first } else { &to_released };
+                // If the stream has failed, it says why.
+                let _ = queue.send(launch).await;
+            }
+            Ok(())
+        };
+        let releasing = async {
+            let Some(earliest) = released.recv().await else { return Ok(()) };
+            self.timing.note_release();
+            let program = programs.release(client).await?;
+            self.send(client, program, batch, Some(earliest), released).await
+        };
+        let launching = self.send(client, &programs.first, batch, None, first);
+        tokio::try_join!(feeding, launching, releasing).map(drop)
+    }
+
+    async fn send(
+        &self,
+        client: &Client,
+        program: &Program,
+        batch: &str,
+        earliest: Option<Launch>,
+        mut rest: mpsc::Receiver<Launch>,
+    ) -> Result<(), Error> {
+        let launches = stream::iter(earliest).chain(stream::poll_fn(move |cx| rest.poll_recv(cx)));
         let mut acknowledgements = client.launch(program, batch, Limits::default(), launches);
         while let Some(acknowledged) = acknowledgements.next().await {
             if let Some(due) = lock(&self.due).remove(&acknowledged?.id) {
@@ -111,29 +159,28 @@ impl Launcher {
         Ok(())
     }
 
-    fn launches(self) -> impl Stream<Item = Launch> {
-        stream::unfold(self, |launcher| async move {
-            if launcher.is_done() {
-                return None;
-            }
-            let hops_launched = launcher.hops.load(Ordering::Relaxed);
-            let due = launcher.window.admit(launcher.timing.started(), hops_launched).await;
-            let (launch, hops) = launcher.describe(launcher.timing.launched());
-            launcher.timing.note_launch();
-            launcher.hops.fetch_add(hops, Ordering::Relaxed);
-            lock(&launcher.due).insert(launch.id.clone(), due);
-            Some((launch, launcher))
-        })
-    }
-
-    /// The launch, and how many hops it will make.
-    fn describe(&self, agent: u64) -> (Launch, u64) {
+    /// Waits until it is due, and gives it with the version that it is to run.
+    async fn next_launch(&self, client: &Client, batch: &str) -> (Launch, u64) {
+        let due = self.window.admit(self.timing.started(), self.hops.load(Ordering::Relaxed)).await;
+        let agent = self.timing.launched();
         let plan = self.workload.plan(agent);
         let launch = Launch {
-            id: launch_id(agent),
+            id: self.choose_id(client, batch, agent),
             place: self.workload.depots()[plan.start].clone(),
             args: Json::parse(&self.workload.arguments(&plan)).expect("the arguments are JSON"),
         };
-        (launch, plan.route.len() as u64)
+        self.timing.note_launch();
+        self.hops.fetch_add(plan.route.len() as u64, Ordering::Relaxed);
+        lock(&self.due).insert(launch.id.clone(), due);
+        (launch, self.workload.version_of(agent))
+    }
+
+    /// The id decides the home, and an agent avoids a place only if its home is elsewhere too.
+    fn choose_id(&self, client: &Client, batch: &str, agent: u64) -> String {
+        let at_home = self.homes.as_ref().and_then(|homes| {
+            let mut ids = (0..SALTS_MAX).map(|salt| salted_launch_id(agent, salt));
+            ids.find(|id| homes.contains(&client.home_name(batch, id)))
+        });
+        at_home.unwrap_or_else(|| launch_id(agent))
     }
 }

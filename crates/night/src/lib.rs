@@ -4,7 +4,7 @@
 //!
 //! - [`workload`] turns a seed into routes, cargo and inventories.
 //! - `launcher` starts the agents, and `collector` hands their results to the [`checker`].
-//!   `batches` runs the two for each batch.
+//!   `batches` runs the two for each batch, and `programs` uploads each version of the agent.
 //! - `crashes` kills nodes meanwhile, and `usage` and `timing` keep the figures for the [`Summary`].
 //! - `depots` prepares the places beforehand and inspects them afterwards, and `disk` measures
 //!   what the disk would allow.
@@ -19,6 +19,7 @@ mod depots;
 mod disk;
 mod launcher;
 mod night;
+mod programs;
 mod progress;
 mod summary;
 mod timing;
@@ -30,6 +31,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 pub use crashes::{CrashPlan, Nodes};
 pub use launcher::Pace;
 pub use night::Night;
+pub use programs::Code;
 pub use progress::Progress;
 pub use summary::Summary;
 
@@ -38,6 +40,11 @@ pub const AGENT_SOURCE: &str = include_str!("../../../examples/reconcile.py");
 /// The agent of [`workload::Variant::talk`]. It imports the other.
 pub const TALKER_FILE: &str = "reconcile_with_partner.py";
 pub const TALKER_SOURCE: &str = include_str!("../../../examples/reconcile_with_partner.py");
+
+/// The agent's source, changed to another version.
+pub fn agent_source(version: u64) -> String {
+    AGENT_SOURCE.replacen("\nVERSION = 1 ", &format!("\nVERSION = {version} "), 1)
+}
 
 /// Why a night could not be run to its end. One that ends wrongly has a [`Summary`] that says so.
 #[derive(Debug, thiserror::Error)]

@@ -5,13 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::task::JoinSet;
-use waypoint_client::{Client, Program};
+use waypoint_client::Client;
 
 use crate::batches::{Batches, join_all};
 use crate::checker::Checker;
 use crate::collector::Collector;
 use crate::crashes::{CrashPlan, Nodes};
 use crate::launcher::{Launcher, Pace, Window};
+use crate::programs::{Code, Programs};
 use crate::progress::Progress;
 use crate::summary::{Setting, Summary};
 use crate::timing::Timing;
@@ -22,9 +23,16 @@ use crate::{Error, depots, disk};
 const HEALTH_INTERVAL: Duration = Duration::from_millis(200);
 /// Someone who has pressed Ctrl-C does not want to wait for a cluster that is down.
 const CANCEL_TIMEOUT: Duration = Duration::from_secs(5);
+/// Long enough for a node to put away what loading the inventories took.
+const SETTLING_BEFORE_MAX: Duration = Duration::from_secs(15);
 
 pub struct Night {
     pub client: Client,
+    pub code: Code,
+    /// Whether the launches' homes, too, must be among the night's depots.
+    pub is_confined: bool,
+    /// How long to watch the nodes after the batch has been forgotten.
+    pub settle: Option<Duration>,
     pub workload: Arc<Workload>,
     pub pace: Pace,
     /// Launching ends after this long, even if there are agents left.
@@ -42,20 +50,15 @@ pub struct Night {
 }
 
 impl Night {
-    /// `upload` puts the agent's program on the cluster, and is awaited once that serves. However
-    /// the night ends, the nodes that it killed on a lasting cluster are running again.
-    pub async fn run(
-        self,
-        upload: impl Future<Output = waypoint_client::Result<Program>>,
-        interrupted: impl Future<Output = ()>,
-    ) -> Result<Summary, Error> {
+    /// However the night ends, the nodes that it killed on a lasting cluster are running again.
+    pub async fn run(self, interrupted: impl Future<Output = ()>) -> Result<Summary, Error> {
         let batches = Batches::new(self.client.clone(), self.batch_size);
         let ending = tokio::select! {
             // An interruption is listened for before anything is started.
             biased;
             () = interrupted => Err(Error::Interrupted),
             error = self.watch_health() => Err(error),
-            summary = self.work(upload, &batches) => summary,
+            summary = self.work(&batches) => summary,
         };
         self.progress.finish();
         if ending.is_err() && self.nodes.outlive_the_night() {
@@ -64,19 +67,19 @@ impl Night {
         ending
     }
 
-    async fn work(
-        &self,
-        upload: impl Future<Output = waypoint_client::Result<Program>>,
-        batches: &Batches,
-    ) -> Result<Summary, Error> {
+    async fn work(&self, batches: &Batches) -> Result<Summary, Error> {
         let mut setting = self.prepare().await?;
-        let program = upload.await?;
+        let programs = Programs::upload_first(&self.client, &self.code).await?;
         let checker = Arc::new(Checker::new(self.workload.clone()));
         let disk_bandwidth = self.measure_disk(setting.nodes).await?;
-        let meter = Meter::start(self.client.clone(), self.directory.clone()).await?;
+        if let Some(time) = self.settle {
+            self.progress.stage("letting the nodes settle");
+            tokio::time::sleep(time.min(SETTLING_BEFORE_MAX)).await;
+        }
+        let meter = Meter::start(self.client.clone()).await?;
         let timing = Arc::new(Timing::start());
 
-        let mut tasks = self.spawn_tasks(program, batches, &checker, &timing);
+        let mut tasks = self.spawn_tasks(programs, batches, &checker, &timing);
         tokio::select! {
             ended = join_all(&mut tasks) => ended?,
             Err(error) = self.crashes.carry_out(&self.nodes, &self.workload, &meter, &timing, &self.progress) => {
@@ -87,15 +90,20 @@ impl Night {
         }
         // A frozen node must be awake to say what it used.
         self.nodes.restart_all()?;
-        let used = meter.finish().await;
+        let used = meter.used().await;
         setting.agents = timing.launched();
 
         self.progress.stage("checking the tables and the places");
         checker.check_all_ended(timing.launched());
         depots::inspect(&self.client, &self.workload, &checker).await?;
-        let summary =
+        let mut summary =
             Summary::new(setting, checker.take_verdict(), timing.figures(), used, disk_bandwidth);
         self.clear_away(batches, &summary).await?;
+        if let Some(time) = self.settle {
+            self.progress.stage("letting the nodes settle");
+            meter.watch_settling(time).await;
+        }
+        summary.footprints = meter.into_footprints();
         Ok(summary)
     }
 
@@ -126,17 +134,22 @@ impl Night {
     /// On the runtime's threads, so that they go on while this one waits for a process to die.
     fn spawn_tasks(
         &self,
-        program: Program,
+        programs: Programs,
         batches: &Batches,
         checker: &Arc<Checker>,
         timing: &Arc<Timing>,
     ) -> JoinSet<Result<(), Error>> {
         let window = Window::new(self.pace);
-        let launcher =
-            Launcher::new(self.workload.clone(), window.clone(), timing.clone(), self.time_limit);
+        let launcher = Launcher::new(
+            self.workload.clone(),
+            window.clone(),
+            timing.clone(),
+            self.time_limit,
+            self.is_confined,
+        );
         let collector = Collector { checker: checker.clone(), window, timing: timing.clone() };
         let mut tasks = JoinSet::new();
-        tasks.spawn(batches.clone().run(program, launcher, collector));
+        tasks.spawn(batches.clone().run(programs, launcher, collector));
         tasks
     }
 

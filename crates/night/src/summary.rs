@@ -10,8 +10,8 @@ use waypoint_client::api::{Status, Usage};
 use crate::checker::Verdict;
 use crate::launcher::Pace;
 use crate::night::Night;
-use crate::timing::{Figures, Spread};
-use crate::usage::{Footprints, Used};
+use crate::timing::{Figures, Held, Spread};
+use crate::usage::{Footprints, NodeUse, Used};
 use crate::workload::{DEPOT_SKEW, LARGE_DEPOTS, Shape, Variant};
 
 #[derive(Serialize)]
@@ -27,7 +27,7 @@ pub struct Summary {
     #[serde(flatten)]
     figures: Figures,
     #[serde(flatten)]
-    footprints: Footprints,
+    pub(crate) footprints: Footprints,
     per_hop: PerHop,
     /// The night's own process, which `per_hop` leaves out.
     client_cpu_us_per_hop: f64,
@@ -35,6 +35,9 @@ pub struct Summary {
     disk_bound: Option<DiskBound>,
     /// By node, over the life of its process.
     peak_memory_bytes: Vec<u64>,
+    /// How often a node had to ask another for code.
+    code_fetches: u64,
+    by_node: Vec<NodeUse>,
 }
 
 /// What was asked for, and of what cluster.
@@ -121,7 +124,7 @@ impl Setting {
     }
 
     fn describe_variant(&self) -> String {
-        let Variant { skew, hub, rows, talk } = self.variant;
+        let Variant { skew, hub, rows, talk, release } = self.variant;
         let parts = [
             (skew != DEPOT_SKEW).then(|| format!(", skew {skew}")),
             hub.map(|share| format!(", a hub with {:.0}% of the hops", share * 100.0)),
@@ -129,6 +132,7 @@ impl Setting {
                 format!(", {} at the {LARGE_DEPOTS} busiest depots", counted(rows.into(), "row"))
             }),
             talk.then(|| ", with partners".to_owned()),
+            release.map(|agents| format!(", a new version for {}", HumanCount(agents))),
         ];
         parts.into_iter().flatten().collect()
     }
@@ -152,7 +156,8 @@ impl Summary {
         used: Used,
         disk_bandwidth: Option<f64>,
     ) -> Summary {
-        let Used { by_node: usage, footprints, own_cpu } = used;
+        let Used { by_node, own_cpu } = used;
+        let usage: Vec<Usage> = by_node.iter().map(|node| node.usage).collect();
         let hops = figures.hops.max(1) as f64;
         let per_hop = |part: fn(&Usage) -> f64| usage.iter().map(part).sum::<f64>() / hops;
         let Verdict { violations, failures } = verdict;
@@ -161,7 +166,9 @@ impl Summary {
             disk_bound: disk_bandwidth.map(|rate| DiskBound::new(rate, setting.replicas, &figures)),
             disk_bytes_per_state_byte: disk_bytes / figures.mean_state_bytes.max(1.0),
             client_cpu_us_per_hop: own_cpu.as_micros() as f64 / hops,
-            footprints,
+            footprints: Footprints::default(),
+            code_fetches: usage.iter().map(|node| node.code_fetches).sum(),
+            by_node,
             setting,
             violations: violations.count,
             failures: failures.count,
@@ -214,7 +221,51 @@ impl Summary {
         self.write_disk(to)?;
         let peaks = || self.peak_memory_bytes.iter().copied().map(ByteSize);
         let (least, most) = (peaks().min().unwrap_or_default(), peaks().max().unwrap_or_default());
-        writeln!(to, "memory   {least} to {most} a node, at the peak")
+        writeln!(to, "memory   {least} to {most} a node, at the peak")?;
+        self.write_footprints(to)?;
+        self.write_busiest(to)?;
+        self.write_course(to)
+    }
+
+    fn write_footprints(&self, to: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let footprints = &self.footprints;
+        let Some(settled) = footprints.footprint_settled else { return Ok(()) };
+        let before = footprints.footprint_before;
+        let mut write = |what: &str, before: u64, timeline: &[u64], after: u64| {
+            let most = timeline.iter().copied().max().unwrap_or(0);
+            let [before, most, after] = [before, most, after].map(ByteSize);
+            writeln!(to, "in all   {what}: {before} before, {most} at most, {after} once settled")
+        };
+        write(
+            "memory",
+            before.memory_bytes,
+            &footprints.memory_bytes_by_second,
+            settled.memory_bytes,
+        )?;
+        let timeline = &footprints.disk_in_use_bytes_by_second;
+        write("disk", before.disk_in_use_bytes, timeline, settled.disk_in_use_bytes)
+    }
+
+    fn write_busiest(&self, to: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let cores = |node: &NodeUse| node.usage.cpu_seconds / self.figures.seconds.max(1e-3);
+        let busiest = self.by_node.iter().max_by(|a, b| cores(a).total_cmp(&cores(b)));
+        let Some(busiest) = busiest else { return Ok(()) };
+        let all: f64 = self.by_node.iter().map(cores).sum();
+        let (mean, most) = (all / self.by_node.len() as f64, cores(busiest));
+        writeln!(to, "cores    {all:.1} in all, {mean:.2} a node, {most:.2} at {}", busiest.name)
+    }
+
+    fn write_course(&self, to: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Held { hops_per_second, seconds, seconds_unbroken, .. } = self.figures.held;
+        if seconds > 0 {
+            let rate = HumanCount(hops_per_second);
+            writeln!(to, "held     {rate} hops/s for {seconds} s, {seconds_unbroken} s unbroken")?;
+        }
+        if let Some(at) = self.figures.released_at_seconds {
+            let fetches = HumanCount(self.code_fetches);
+            writeln!(to, "release  at {at:.1} s; code fetches in the whole night: {fetches}")?;
+        }
+        Ok(())
     }
 
     fn write_disk(&self, to: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -236,6 +287,12 @@ impl Summary {
         writeln!(to, "{:<20}{:>12}{:>10}{:>10}{:>10}", "ms", "count", "p50", "p99", "max")?;
         for band in &self.figures.hop_times {
             write_spread(to, &format!("hop, {}", band.band), &band.times)?;
+        }
+        for band in &self.figures.hop_times_within_region {
+            write_spread(to, &format!("near {}", band.band), &band.times)?;
+        }
+        for band in &self.figures.hop_times_across_regions {
+            write_spread(to, &format!("far  {}", band.band), &band.times)?;
         }
         if let Some(times) = &self.figures.talk_times {
             write_spread(to, "message and answer", times)?;

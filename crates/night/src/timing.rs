@@ -16,6 +16,8 @@ use crate::lock;
 use crate::workload::{BANDS, band_of};
 
 const SIGNIFICANT_DIGITS: u8 = 3;
+/// The rate at the peak of a real night.
+const PEAK_HOPS_PER_SECOND: u64 = 40_000;
 
 pub(crate) struct Timing {
     started: Instant,
@@ -34,6 +36,9 @@ struct Books {
     last_outcome: Duration,
     talk_times: Durations,
     hop_times: [Durations; BANDS.len()],
+    /// By band: those within a region, and those across.
+    regional_times: [[Durations; 2]; BANDS.len()],
+    released_at: Option<Duration>,
     hops_by_second: Vec<u64>,
     longest_hop_ms_by_second: Vec<u64>,
     /// In the order of their times.
@@ -71,6 +76,17 @@ pub struct BandTimes {
     pub times: Spread,
 }
 
+/// For how long the night kept up a rate.
+#[derive(Serialize)]
+pub struct Held {
+    pub hops_per_second: u64,
+    /// In which at least so many hops arrived.
+    pub seconds: usize,
+    pub seconds_unbroken: usize,
+    /// Whole minutes of the night whose mean was at least that.
+    pub minutes: usize,
+}
+
 #[derive(Serialize)]
 pub struct Figures {
     pub hops: u64,
@@ -80,12 +96,17 @@ pub struct Figures {
     /// The mean, over the hops, of the cargo that they carried.
     pub mean_state_bytes: f64,
     pub hop_times: Vec<BandTimes>,
+    /// Both are empty if the cluster has no regions.
+    pub hop_times_within_region: Vec<BandTimes>,
+    pub hop_times_across_regions: Vec<BandTimes>,
     /// From sending a message to a partner to having its answer.
     pub talk_times: Option<Spread>,
     /// From the moment at which a launch was due to its acknowledgement.
     pub launch_wait: Spread,
     pub crashes: Vec<Crash>,
     pub longest_stall_seconds: Option<f64>,
+    pub released_at_seconds: Option<f64>,
+    pub held: Held,
     /// How many hops arrived in each second of the night.
     pub hops_by_second: Vec<u64>,
     /// The longest of those.
@@ -119,6 +140,10 @@ impl Timing {
         lock(&self.launch_waits).record(wait.as_micros() as u64);
     }
 
+    pub fn note_release(&self) {
+        lock(&self.books).released_at.get_or_insert(self.started.elapsed());
+    }
+
     pub fn note_crash(&self, nodes: Vec<String>, fault: Fault) {
         let at_seconds = self.started.elapsed().as_secs_f64();
         let crash =
@@ -137,6 +162,9 @@ impl Timing {
         for (stop, &time_us) in journey.hop_times_us.iter().enumerate() {
             let arrived = left + time_us as f64 / 1e6;
             books.hop_times[band].record(time_us.max(0) as u64);
+            if let Some(&is_across) = journey.crossings.get(stop) {
+                books.regional_times[band][usize::from(is_across)].record(time_us.max(0) as u64);
+            }
             books.note_hop(left, arrived);
             left = arrived;
             if let Some(&time_us) = journey.talk_times_us.get(stop) {
@@ -155,8 +183,7 @@ impl Timing {
     pub fn figures(&self) -> Figures {
         let books = lock(&self.books);
         let seconds = books.last_outcome.as_secs_f64();
-        let bands = BANDS.iter().zip(&books.hop_times);
-        let bands = bands.map(|(band, times)| BandTimes { band: band.name, times: times.spread() });
+        let regional = |side: usize| by_band(books.regional_times.iter().map(|both| &both[side]));
         let stalls = books.crashes.iter().map(|crash| crash.stall_seconds);
         Figures {
             hops: books.hops,
@@ -165,11 +192,36 @@ impl Timing {
             mean_state_bytes: books.cargo_bytes as f64 / books.hops.max(1) as f64,
             talk_times: Some(books.talk_times.spread()).filter(|times| times.count > 0),
             longest_hop_ms_by_second: books.longest_hop_ms_by_second.clone(),
-            hop_times: bands.filter(|band| band.times.count > 0).collect(),
+            hop_times: by_band(books.hop_times.iter()),
+            hop_times_within_region: regional(0),
+            hop_times_across_regions: regional(1),
+            released_at_seconds: books.released_at.map(|at| at.as_secs_f64()),
+            held: Held::new(PEAK_HOPS_PER_SECOND, &books.hops_by_second),
             launch_wait: lock(&self.launch_waits).spread(),
             crashes: books.crashes.clone(),
             longest_stall_seconds: stalls.reduce(f64::max),
             hops_by_second: books.hops_by_second.clone(),
+        }
+    }
+}
+
+fn by_band<'a>(times: impl Iterator<Item = &'a Durations>) -> Vec<BandTimes> {
+    let bands = BANDS.iter().zip(times);
+    let bands = bands.map(|(band, times)| BandTimes { band: band.name, times: times.spread() });
+    bands.filter(|band| band.times.count > 0).collect()
+}
+
+impl Held {
+    fn new(hops_per_second: u64, hops_by_second: &[u64]) -> Held {
+        let stretches = || hops_by_second.split(|hops| *hops < hops_per_second).map(<[u64]>::len);
+        let minutes = hops_by_second.as_chunks::<60>().0.iter();
+        Held {
+            hops_per_second,
+            seconds: stretches().sum(),
+            seconds_unbroken: stretches().max().unwrap_or(0),
+            minutes: minutes
+                .filter(|hops| hops.iter().sum::<u64>() >= 60 * hops_per_second)
+                .count(),
         }
     }
 }
@@ -232,6 +284,13 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_rate_is_held_in_the_seconds_and_minutes_that_reach_it() {
+        let timeline = [vec![10; 70], vec![9], vec![10; 50], vec![0]].concat();
+        let held = Held::new(10, &timeline);
+        assert_eq!((held.seconds, held.seconds_unbroken, held.minutes), (120, 70, 1));
+    }
+
+    #[test]
     fn a_stall_is_the_longest_hop_that_met_the_crash() {
         let timing = Timing::start();
         lock(&timing.books).crashes.push(Crash {
@@ -248,6 +307,7 @@ mod tests {
             started: timing.started_since_1970,
             hop_times_us,
             talk_times_us: Vec::new(),
+            crossings: Vec::new(),
         };
         timing.note_outcome(timing.started + Duration::from_secs(25), Some(&journey));
 

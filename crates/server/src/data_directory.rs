@@ -112,6 +112,10 @@ impl DataDirectory {
         Ok(directory)
     }
 
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
     pub fn log_path(&self) -> PathBuf {
         self.path.join(LOG_DIRECTORY)
     }

@@ -1,6 +1,7 @@
 //! How tasks ask things of the node, which lives on a thread of its own.
 
 use std::future;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -9,7 +10,7 @@ use waypoint_node::{ClusterMap, NodeId, Request, RequestId, Response};
 
 use crate::inbox::{Inbox, Input};
 use crate::transport::Transport;
-use crate::usage::{Meters, Usage};
+use crate::usage::{Meters, Usage, bytes_in_use};
 
 /// Further requests wait until one of these is answered or dropped.
 const OPEN_REQUESTS_MAX: usize = 1 << 16;
@@ -26,6 +27,7 @@ struct Shared {
     inbox: Arc<Inbox>,
     meters: Arc<Meters>,
     transport: Arc<Transport>,
+    data_path: PathBuf,
     permits: Semaphore,
     next_request: AtomicU64,
 }
@@ -44,11 +46,21 @@ impl NodeHandle {
         inbox: Arc<Inbox>,
         meters: Arc<Meters>,
         transport: Arc<Transport>,
+        data_path: PathBuf,
     ) -> NodeHandle {
         let permits = Semaphore::new(OPEN_REQUESTS_MAX);
         let next_request = AtomicU64::new(1);
         NodeHandle {
-            shared: Arc::new(Shared { id, map, inbox, meters, transport, permits, next_request }),
+            shared: Arc::new(Shared {
+                id,
+                map,
+                inbox,
+                meters,
+                transport,
+                data_path,
+                permits,
+                next_request,
+            }),
         }
     }
 
@@ -62,6 +74,12 @@ impl NodeHandle {
 
     pub fn usage(&self) -> Usage {
         self.shared.meters.usage(self.shared.transport.traffic())
+    }
+
+    /// It is weighed on another thread, since a slow disk can hold up even a listing.
+    pub async fn disk_in_use_bytes(&self) -> u64 {
+        let path = self.shared.data_path.clone();
+        tokio::task::spawn_blocking(move || bytes_in_use(&path)).await.unwrap_or(0)
     }
 
     /// Waits for as long as it takes. Dropping the future stops the node from trying further, though

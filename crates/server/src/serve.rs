@@ -66,8 +66,14 @@ async fn run(
     let sink = Arc::clone(&inbox);
     let transport =
         Arc::new(Transport::start(cluster, id, move |event| sink.push(Input::Transport(event)))?);
-    let handle =
-        NodeHandle::new(id, map, Arc::clone(&inbox), Arc::clone(&meters), Arc::clone(&transport));
+    let handle = NodeHandle::new(
+        id,
+        map,
+        Arc::clone(&inbox),
+        Arc::clone(&meters),
+        Arc::clone(&transport),
+        data.path().to_owned(),
+    );
     let api = Api::bind(cluster, id)?;
 
     let removed = Arc::new(tokio::sync::Notify::new());

@@ -1,6 +1,8 @@
 //! What this process has used since it started.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -8,6 +10,8 @@ use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
 use crate::transport::Traffic;
+
+const STAT_BLOCK_BYTES: u64 = 512;
 
 /// What this process has used since it started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -53,6 +57,16 @@ impl Meters {
             packets: traffic.packets_sent,
         }
     }
+}
+
+/// The space that the files under a directory take. One that vanishes meanwhile takes none.
+pub(crate) fn bytes_in_use(directory: &Path) -> u64 {
+    let weigh = |entry: fs::DirEntry| match entry.metadata() {
+        Ok(metadata) if metadata.is_dir() => bytes_in_use(&entry.path()),
+        Ok(metadata) => metadata.blocks() * STAT_BLOCK_BYTES,
+        Err(_) => 0,
+    };
+    fs::read_dir(directory).into_iter().flatten().flatten().map(weigh).sum()
 }
 
 fn process_status_bytes(label: &str) -> Option<u64> {

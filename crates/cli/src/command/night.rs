@@ -11,10 +11,11 @@ use waypoint_client::Client;
 use waypoint_compiler::Sources;
 use waypoint_config::Cluster;
 use waypoint_local::Throwaway;
-use waypoint_machine::Budget;
-use waypoint_night::workload::{DEPOT_SKEW, Shape, StateSize, Variant, Workload};
+use waypoint_machine::{Budget, Module};
+use waypoint_night::workload::{DEPOT_SKEW, FIRST_VERSION, Shape, StateSize, Variant, Workload};
 use waypoint_night::{
-    AGENT_FILE, AGENT_SOURCE, CrashPlan, Nodes, Pace, Progress, Summary, TALKER_FILE, TALKER_SOURCE,
+    AGENT_FILE, Code, CrashPlan, Nodes, Pace, Progress, Summary, TALKER_FILE, TALKER_SOURCE,
+    agent_source,
 };
 
 use crate::connection::{self, ClusterOption, Interrupts};
@@ -54,6 +55,9 @@ pub struct Night {
     /// Places to visit [default: 12, or all of a named cluster's]
     #[arg(long, value_name = "M", value_parser = value_parser!(u32).range(2..))]
     places: Option<u32>,
+    /// Keep to these places, for homes too, so that other nights can run on the rest
+    #[arg(long, value_name = "PLACE,...", value_delimiter = ',')]
+    only: Vec<String>,
     /// Processes in the throwaway cluster that is used when none is named
     #[arg(long, value_name = "K", default_value_t = DEFAULT_NODES)]
     nodes: usize,
@@ -76,6 +80,10 @@ pub struct Night {
     /// Have each agent exchange a message with a partner on every visit
     #[arg(long)]
     talk: bool,
+    /// Midway, upload a new version of the agent, and launch this many with it
+    #[arg(long, value_name = "N", conflicts_with = "seconds")]
+    #[arg(value_parser = value_parser!(u64).range(1..=AGENTS_MAX))]
+    release: Option<u64>,
     /// Launch on a schedule, however the cluster is doing [default: as fast as it goes]
     #[arg(long, value_name = "HOPS_PER_S", value_parser = value_parser!(u64).range(1..))]
     rate: Option<u64>,
@@ -95,6 +103,9 @@ pub struct Night {
     /// Measure the disk's synced bandwidth first, and say how close the night came to it
     #[arg(long)]
     measure_disk: bool,
+    /// Watch memory and disk for this long after the batch has been forgotten
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    settle: Option<Duration>,
     /// Decides the routes, the cargo and the crashes [default: a new one, which is printed]
     #[arg(long, value_name = "S")]
     seed: Option<u64>,
@@ -121,22 +132,25 @@ impl Night {
     }
 
     async fn run_night(&self, named: &ClusterOption) -> Result<Summary, Error> {
-        let modules = waypoint_compiler::build(&self.sources(), Budget::default())?.modules;
         let mut interrupts = Interrupts::catch()?;
         let night = self.set_up(named).await?;
 
-        let client = night.client.clone();
         let mut interruption = None;
         let interrupted = async { interruption = Some(interrupts.next().await) };
-        let ending = night.run(client.put_program(&modules), interrupted).await;
+        let ending = night.run(interrupted).await;
         ending.map_err(|error| interruption.unwrap_or_else(|| error.into()))
     }
 
-    fn sources(&self) -> Sources {
+    fn build(&self, version: u64) -> Result<Vec<Module>, Error> {
+        let sources = self.sources(&agent_source(version));
+        Ok(waypoint_compiler::build(&sources, Budget::default())?.modules)
+    }
+
+    fn sources(&self, agent: &str) -> Sources {
         if !self.talk {
-            return Sources::single(AGENT_FILE, AGENT_SOURCE);
+            return Sources::single(AGENT_FILE, agent);
         }
-        let files = [(TALKER_FILE, TALKER_SOURCE), (AGENT_FILE, AGENT_SOURCE)];
+        let files = [(TALKER_FILE, TALKER_SOURCE), (AGENT_FILE, agent)];
         Sources::in_memory(TALKER_FILE, files.map(|(name, text)| (name.into(), text.into())))
     }
 
@@ -148,8 +162,16 @@ impl Night {
         let client = Client::connect_as(cluster.dir(), token).await?;
         let client = client.on_waiting(move |note| notes.say(note));
         let members = &cluster.map().nodes;
+        let workload = self.workload(self.choose_depots(client.open_places().await)?)?;
+        let released = self.release.map(|_| self.build(workload.released_version())).transpose()?;
         Ok(waypoint_night::Night {
-            workload: Arc::new(self.workload(client.open_places().await)?),
+            code: Code {
+                first: self.build(FIRST_VERSION)?,
+                released: released.unwrap_or_default(),
+            },
+            workload: Arc::new(workload),
+            is_confined: !self.only.is_empty(),
+            settle: self.settle,
             pace: self.pace(members.len()),
             crashes: CrashPlan {
                 every: self.crash_every,
@@ -178,16 +200,25 @@ impl Night {
         Ok((Cluster::open(throwaway.directory())?, Nodes::throwaway(throwaway)))
     }
 
+    fn choose_depots(&self, mut open: Vec<String>) -> Result<Vec<String>, Error> {
+        if let Some(name) = self.only.iter().find(|name| !open.contains(name)) {
+            return Err(Error::Input(format!("--only names {name}, which is not an open place")));
+        }
+        open.retain(|place| self.only.is_empty() || self.only.contains(place));
+        Ok(open)
+    }
+
     fn workload(&self, mut depots: Vec<String>) -> Result<Workload, Error> {
         let wanted = self.places.map_or(depots.len(), |places| places as usize);
-        if wanted > depots.len() {
+        if wanted > depots.len() && self.only.is_empty() {
             let places = output::count(depots.len(), "place");
             return Err(Error::Input(format!("the cluster has only {places}: lower --places")));
         }
         depots.truncate(wanted);
         let seed = self.seed.map_or_else(new_seed, Ok)?;
         let default = if self.seconds.is_some() { DEFAULT_AGENTS_IN_TIME } else { DEFAULT_AGENTS };
-        let variant = Variant { skew: self.skew, hub: self.hub, rows: self.rows, talk: self.talk };
+        let Night { skew, hub, rows, talk, release, .. } = *self;
+        let variant = Variant { skew, hub, rows, talk, release };
         Workload::new(seed, self.agents.unwrap_or(default), depots, self.state, self.shape)
             .map(|workload| workload.vary(variant))
             .ok_or_else(|| Error::Input("a night needs a cluster of two places or more".to_owned()))

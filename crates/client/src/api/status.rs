@@ -71,12 +71,20 @@ pub struct Usage {
     #[serde(default)]
     pub memory_bytes: u64,
     pub peak_memory_bytes: u64,
+    /// What its data directory takes now.
+    #[serde(default)]
+    pub disk_in_use_bytes: u64,
     /// Written to its log.
     pub disk_bytes: u64,
     pub syncs: u64,
     /// Sent to other nodes.
     pub wire_bytes: u64,
     pub packets: u64,
+    /// Of the places that it led.
+    #[serde(default)]
+    pub hops: u64,
+    #[serde(default)]
+    pub code_fetches: u64,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -54,7 +54,12 @@ impl Chain {
         let left = Row { qty: seen.qty.wrapping_add(correction), rev: seen.rev.saturating_add(1) };
         self.ahead.insert(position, Run { from: seen, to: left });
         let with_next = self.join(position + 1);
-        self.join(position).and(with_next)
+        let with_previous = self.join(position);
+        // Or in a long night every chain would keep room for the most gaps that it ever had.
+        if self.ahead.is_empty() {
+            self.ahead = Vec::new();
+        }
+        with_previous.and(with_next)
     }
 
     /// What the table must hold, once every visit has been added.

@@ -52,6 +52,8 @@ pub struct Journey {
     pub hop_times_us: Vec<i64>,
     /// After each hop, the exchange with its partner. Empty if it has none.
     pub talk_times_us: Vec<i64>,
+    /// For each hop, whether it left its region. Empty if there are no regions.
+    pub crossings: Vec<bool>,
 }
 
 /// What the agent's `main` returns.
@@ -59,6 +61,7 @@ pub struct Journey {
 struct AgentResult<'a> {
     #[serde(borrow)]
     findings: Vec<Finding<'a>>,
+    version: u64,
     digest: &'a str,
     started: f64,
     hop_times_us: Vec<i64>,
@@ -147,12 +150,17 @@ impl Checker {
     }
 
     fn journey(&self, id: &str, json: &str) -> Result<Journey, Violation> {
-        let plan = self.workload.plan(self.mark_ended(id)?);
+        let agent = self.mark_ended(id)?;
+        let plan = self.workload.plan(agent);
         let result: AgentResult = serde_json::from_str(json).map_err(|error| {
             Violation::Unreadable { id: id.to_owned(), reason: error.to_string() }
         })?;
         if let Some(stop) = self.first_stop_missed(&plan, &result) {
             return Err(Violation::OffRoute { id: id.to_owned(), stop });
+        }
+        let (launched, ran) = (self.workload.version_of(agent), result.version);
+        if ran != launched {
+            self.note(Violation::WrongVersion { id: id.to_owned(), launched, ran });
         }
         if result.digest != self.workload.digest(&plan) {
             self.note(Violation::WrongCargo { id: id.to_owned() });
@@ -164,7 +172,14 @@ impl Checker {
             self.add_visit(stop, Row { qty: finding.qty, rev: finding.rev });
         }
         let AgentResult { started, hop_times_us, talk_times_us, .. } = result;
-        Ok(Journey { cargo_bytes: plan.cargo_bytes, started, hop_times_us, talk_times_us })
+        let crossings = self.workload.crossings(&plan);
+        Ok(Journey {
+            cargo_bytes: plan.cargo_bytes,
+            started,
+            hop_times_us,
+            talk_times_us,
+            crossings,
+        })
     }
 
     /// Returns the agent's number, if this is its first outcome.

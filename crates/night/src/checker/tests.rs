@@ -57,6 +57,7 @@ impl Night {
             *row = Row { qty: row.qty + stop.correction, rev: row.rev + 1 };
         }
         let result = json!({
+            "version": self.workload.version_of(agent),
             "findings": findings,
             "digest": self.workload.digest(&plan),
             "started": 1.5,
@@ -157,6 +158,24 @@ fn an_answer_from_a_partner_that_came_twice() {
     assert_eq!(night.violations(), []);
     night.results[1].1["totals"][4] = night.results[1].1["totals"][3].clone();
     assert_eq!(night.violations(), [Violation::WrongAnswers { id: launch_id(1) }]);
+}
+
+#[test]
+fn agents_that_ran_the_other_version() {
+    let mut night = Night::before_any_agent();
+    let releasing = Variant { release: Some(10), ..Variant::default() };
+    night.workload = Arc::new(Arc::into_inner(night.workload).unwrap().vary(releasing));
+    (0..AGENTS).for_each(|agent| night.play(agent));
+    let released = night.workload.released_version();
+    let has_release = |agent: &usize| night.results[*agent].1["version"] == released;
+    assert!((0..night.results.len()).filter(has_release).eq(30..40));
+    assert_eq!(night.violations(), []);
+
+    night.results[29].1["version"] = json!(released);
+    night.results[30].1["version"] = json!(1);
+    let wrong =
+        |agent, launched, ran| Violation::WrongVersion { id: launch_id(agent), launched, ran };
+    assert_eq!(night.violations(), [wrong(30, released, 1), wrong(29, 1, released)]);
 }
 
 #[test]

@@ -14,6 +14,8 @@ pub enum Violation {
     Unreadable { id: String, reason: String },
     #[error("the findings of {id} leave its route at stop {stop}")]
     OffRoute { id: String, stop: usize },
+    #[error("{id} was launched with version {launched}, but ran version {ran}")]
+    WrongVersion { id: String, launched: u64, ran: u64 },
     #[error("the cargo of {id} has the wrong digest")]
     WrongCargo { id: String },
     #[error("the answers that {id} had from its partner do not follow from its findings")]

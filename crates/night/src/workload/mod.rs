@@ -19,6 +19,7 @@ use zipf::Zipf;
 
 pub const SKUS_PER_DEPOT: u32 = 1000;
 pub const MEAN_STOPS: u64 = 35;
+pub const FIRST_VERSION: u64 = 1;
 const STOPS: RangeInclusive<usize> = 20..=50;
 const CORRECTIONS: RangeInclusive<i64> = -50..=50;
 const OPENING_QUANTITIES: RangeInclusive<i64> = 0..=9999;
@@ -37,6 +38,8 @@ pub struct Workload {
     variant: Variant,
     /// The names of the places, busiest first.
     depots: Vec<String>,
+    /// By depot. Empty if the cluster has none.
+    regions: Vec<Option<String>>,
     depot_odds: Zipf,
     sku_odds: Zipf,
 }
@@ -52,11 +55,13 @@ pub struct Variant {
     pub rows: Option<u32>,
     /// Whether each agent exchanges a message with a partner on every visit.
     pub talk: bool,
+    /// How many agents, in the middle of the night, are launched with a new version.
+    pub release: Option<u64>,
 }
 
 impl Default for Variant {
     fn default() -> Variant {
-        Variant { skew: DEPOT_SKEW, hub: None, rows: None, talk: false }
+        Variant { skew: DEPOT_SKEW, hub: None, rows: None, talk: false, release: None }
     }
 }
 
@@ -96,13 +101,49 @@ impl Workload {
         let depot_odds = Zipf::new(depots.len(), DEPOT_SKEW);
         let sku_odds = Zipf::new(SKUS_PER_DEPOT as usize, SKU_SKEW);
         let variant = Variant::default();
-        let workload =
-            Workload { seed, agents, state, shape, variant, depots, depot_odds, sku_odds };
+        let workload = Workload {
+            seed,
+            agents,
+            state,
+            shape,
+            variant,
+            depots,
+            regions: Vec::new(),
+            depot_odds,
+            sku_odds,
+        };
         (workload.depots.len() >= 2).then_some(workload)
     }
 
     pub fn vary(self, variant: Variant) -> Workload {
         Workload { variant, depot_odds: Zipf::new(self.depots.len(), variant.skew), ..self }
+    }
+
+    pub fn in_regions(self, regions: Vec<Option<String>>) -> Workload {
+        Workload { regions, ..self }
+    }
+
+    /// It follows from the seed, so that no cluster has the code from an earlier night.
+    pub fn released_version(&self) -> u64 {
+        FIRST_VERSION + 1 + self.seed % u64::from(u32::MAX)
+    }
+
+    pub fn version_of(&self, agent: u64) -> u64 {
+        let count = self.variant.release.unwrap_or(0);
+        let first = self.agents.saturating_sub(count) / 2;
+        let is_released = agent >= first && agent - first < count;
+        if is_released { self.released_version() } else { FIRST_VERSION }
+    }
+
+    /// For each hop, whether it leaves its region. Empty if the cluster has no regions.
+    pub fn crossings(&self, plan: &Plan) -> Vec<bool> {
+        if self.regions.is_empty() {
+            return Vec::new();
+        }
+        let cross = |at: &mut usize, stop: &Stop| {
+            Some(self.regions[std::mem::replace(at, stop.depot)] != self.regions[stop.depot])
+        };
+        plan.route.iter().scan(plan.start, cross).collect()
     }
 
     pub fn variant(&self) -> Variant {
@@ -194,8 +235,14 @@ pub fn launch_id(agent: u64) -> String {
     format!("a{agent}")
 }
 
-/// The inverse of [`launch_id`].
+/// Another id for the same agent, and so probably another home.
+pub fn salted_launch_id(agent: u64, salt: u32) -> String {
+    format!("a{agent}-{salt}")
+}
+
+/// The inverse of [`launch_id`] and [`salted_launch_id`].
 pub fn agent_of_launch(id: &str) -> Option<u64> {
+    let id = id.split_once('-').map_or(id, |(plain, _salt)| plain);
     canonical_number(id.strip_prefix('a')?)
 }
 

@@ -50,9 +50,15 @@ pub async fn status(Call { gateway, .. }: Call) -> Answered {
     Ok(json(&Status::gather(&map, &views)))
 }
 
-pub async fn usage(call: Call) -> HttpResponse {
-    let used = call.gateway.node.usage();
-    json(&Usage {
+pub async fn usage(Call { gateway, .. }: Call) -> Answered {
+    let view = view_of(&gateway, gateway.me).await;
+    let view = view.ok_or_else(|| Problem::new(Code::Unavailable, "the node gave no status"))?;
+    let disk_in_use_bytes = gateway.node.disk_in_use_bytes().await;
+    let used = gateway.node.usage();
+    Ok(json(&Usage {
+        disk_in_use_bytes,
+        hops: view.counters.hops,
+        code_fetches: view.counters.code_fetches,
         cpu_seconds: Duration::from_micros(used.cpu_micros).as_secs_f64(),
         memory_bytes: used.memory_bytes,
         peak_memory_bytes: used.peak_memory_bytes,
@@ -60,7 +66,7 @@ pub async fn usage(call: Call) -> HttpResponse {
         syncs: used.syncs,
         wire_bytes: used.wire_bytes,
         packets: used.packets,
-    })
+    }))
 }
 
 pub async fn set_capacity(call: Call, Path(place): Path<String>, mut body: Payload) -> Answered {
