@@ -7,7 +7,7 @@ use hyper::Method;
 use tokio::time::sleep;
 use waypoint_node::{ClusterMap, Membership, NodeEntry, NodeId};
 
-use crate::api::{Removal, Remove, check_name};
+use crate::api::{NewPlace, Removal, Remove, check_name};
 use crate::request::Request;
 use crate::route::Route;
 use crate::{Client, Result};
@@ -85,8 +85,9 @@ impl Client {
     }
 
     /// Returns once it serves, with the tables that the other places have.
-    pub async fn add_place(&self, place: &str) -> Result<()> {
+    pub async fn add_place(&self, place: &str, region: Option<String>) -> Result<()> {
         check_name("a place's name", place)?;
-        self.tell(Route::anywhere(), Request::new(Method::PUT, &["places", place])).await
+        let request = Request::new(Method::PUT, &["places", place]).with(&NewPlace { region });
+        self.tell(Route::anywhere(), request).await
     }
 }

@@ -6,6 +6,8 @@ use rustls::pki_types::ServerName;
 
 use crate::Error;
 
+const REGION_BYTES_MAX: usize = 63;
+
 /// Judged by its spelling alone, so that every machine comes to the same answer.
 pub fn is_loopback(host: &str) -> bool {
     host == "localhost" || host.parse::<IpAddr>().is_ok_and(|ip| ip.is_loopback())
@@ -23,6 +25,17 @@ pub(crate) fn normalise_host(given: &str) -> Result<String, Error> {
         )));
     }
     Ok(host)
+}
+
+/// A region's name is written in lists of hosts, and shown in tables.
+pub(crate) fn check_region(region: &str) -> Result<(), Error> {
+    let is_plain = region.chars().all(|it| it.is_ascii_alphanumeric() || "-_.".contains(it));
+    if is_plain && (1..=REGION_BYTES_MAX).contains(&region.len()) {
+        return Ok(());
+    }
+    Err(Error::BadOptions(format!(
+        "{region:.80?} cannot be a region: use 1 to {REGION_BYTES_MAX} letters, digits, `-`, `_` or `.`"
+    )))
 }
 
 pub(crate) fn join(host: &str, port: u16) -> String {

@@ -9,6 +9,7 @@ use crate::{Cluster, Error, address, credentials};
 /// Every node and client will dial what the map says, so it must be an address on that host.
 pub fn check_node(node: &NodeEntry) -> Result<(), Error> {
     let host = address::normalise_host(&node.host)?;
+    node.region.as_deref().map_or(Ok(()), address::check_region)?;
     let is_on_host =
         |it: &String| port_of(it).is_some_and(|port| *it == address::join(&host, port));
     match [&node.peer_address, &node.http_address].into_iter().all(is_on_host) {
@@ -23,15 +24,18 @@ fn port_of(address: &str) -> Option<u16> {
 
 impl Cluster {
     /// Describes the next node of this map, and issues its certificate. Unless it is told otherwise,
-    /// it is on the last node's host, and has the ports after the highest in use.
+    /// it is on the last node's host, is in that host's region, and has the ports after the highest in use.
     pub fn prepare_node(
         &self,
         map: &ClusterMap,
         host: Option<&str>,
+        region: Option<String>,
         port: Option<u16>,
     ) -> Result<NodeEntry, Error> {
         let last_host = map.nodes.last().map_or("", |node| &node.host);
         let host = address::normalise_host(host.unwrap_or(last_host))?;
+        let neighbour = map.nodes.iter().rfind(|node| node.host == host);
+        let region = region.or_else(|| neighbour?.region.clone());
         let highest = map.nodes.iter().filter_map(|node| port_of(&node.http_address)).max();
         let port = port.or_else(|| highest?.checked_add(1)).filter(|it| (1..u16::MAX).contains(it));
         let port = port.ok_or_else(|| Error::BadOptions("give a --port from 1 to 65534".into()))?;
@@ -45,6 +49,7 @@ impl Cluster {
             http_address: address::join(&host, port + 1),
             membership: Membership::Joining,
             host,
+            region,
         })
     }
 }

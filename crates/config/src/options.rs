@@ -17,6 +17,7 @@ pub struct InitOptions {
     pub nodes: u32,
     pub places: u32,
     /// Names or addresses, over which the nodes are dealt out in turn. Empty means loopback.
+    /// Either each is written `REGION=HOST`, or none is.
     pub hosts: Vec<String>,
     pub base_port: u16,
     /// How many agents a place holds before it refuses.
@@ -40,14 +41,17 @@ impl InitOptions {
         // No two nodes share a port even on different hosts, which may be one machine's aliases.
         let ports = (self.base_port..u16::MAX).step_by(PORTS_PER_NODE as usize);
         let nodes = (0..self.nodes).zip(hosts.iter().cycle()).zip(ports);
-        let nodes = nodes.map(|((id, host), port)| NodeEntry {
+        let nodes = nodes.map(|((id, (region, host)), port)| NodeEntry {
             name: format!("n{id}"),
             host: host.clone(),
             peer_address: address::join(host, port),
             http_address: address::join(host, port + 1),
             membership: Membership::Member,
+            region: region.clone(),
         });
-        Ok(ClusterMap::new(nodes.collect(), self.places, self.capacity))
+        let map = ClusterMap::new(nodes.collect(), self.places, self.capacity);
+        map.check_regions().map_err(|error| Error::BadOptions(error.to_string()))?;
+        Ok(map)
     }
 
     fn check(&self) -> Result<(), String> {
@@ -71,10 +75,18 @@ impl InitOptions {
         Ok(())
     }
 
-    fn normalised_hosts(&self) -> Result<Vec<String>, Error> {
+    /// Each after its region.
+    fn normalised_hosts(&self) -> Result<Vec<(Option<String>, String)>, Error> {
         if self.hosts.is_empty() {
-            return Ok(vec!["127.0.0.1".to_owned()]);
+            return Ok(vec![(None, "127.0.0.1".to_owned())]);
         }
-        self.hosts.iter().map(|host| address::normalise_host(host)).collect()
+        let normalise = |given: &String| match given.trim().split_once('=') {
+            Some((region, host)) => {
+                address::check_region(region)?;
+                Ok((Some(region.to_owned()), address::normalise_host(host)?))
+            }
+            None => Ok((None, address::normalise_host(given)?)),
+        };
+        self.hosts.iter().map(normalise).collect()
     }
 }

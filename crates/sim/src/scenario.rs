@@ -103,6 +103,16 @@ impl Scenario {
         }
     }
 
+    /// Two or three regions, of three hosts each. Some hosts have a second node.
+    pub fn divide_into_regions(&mut self, random: &mut Random) {
+        let regions = random.number(2..=3) as u32;
+        let (hosts, places) = (3 * regions, self.map.places.len() as u32);
+        let nodes = (0..hosts + random.number(0..=3) as u32)
+            .map(|number| regional_entry(number, number % hosts, number % regions));
+        let map = ClusterMap::new(nodes.collect(), places, self.map.initial_capacity);
+        self.map = Arc::new(ClusterMap { initial_tables: self.map.initial_tables.clone(), ..map });
+    }
+
     /// Adds places that are homes like any other, and that retire during the storm.
     pub fn add_retirements(&mut self, random: &mut Random) {
         self.add_passing_places(random, workloads::NOMADS);
@@ -180,7 +190,13 @@ pub fn node_entry(number: u32) -> NodeEntry {
         peer_address: format!("host-{number}"),
         http_address: String::new(),
         membership: Membership::Member,
+        region: None,
     }
+}
+
+pub fn regional_entry(number: u32, host: u32, region: u32) -> NodeEntry {
+    let (host, region) = (format!("host-{host}"), Some(format!("region-{region}")));
+    NodeEntry { host, region, ..node_entry(number) }
 }
 
 fn draw_map(random: &mut Random) -> ClusterMap {

@@ -23,6 +23,8 @@ const SEEDS_PER_MOOD: u64 = 1000;
 const RETIRING_SEEDS: std::ops::Range<u64> = 2_000_000..3_000_000;
 /// Nodes come and go in the seeds of this block. In some, places retire or disks fill up as well.
 const MEMBER_SEEDS: std::ops::Range<u64> = 5_000_000..6_000_000;
+/// In this half of it, the nodes have regions.
+const REGIONAL_SEEDS: std::ops::Range<u64> = 5_500_000..6_000_000;
 /// From here on, every third seed also has disks that fill up.
 const FULL_DISK_SEEDS_FROM: u64 = 9_000_000;
 /// Places are lost in the seeds of this block.
@@ -64,6 +66,9 @@ impl Sim {
         }
         if seed >= FULL_DISK_SEEDS_FROM && seed.is_multiple_of(3) {
             scenario.faults.extend(crate::faults::FULL_DISKS.repeat(2));
+        }
+        if REGIONAL_SEEDS.contains(&seed) {
+            scenario.divide_into_regions(&mut Random::new(!seed).fork());
         }
         if MEMBER_SEEDS.contains(&seed) {
             scenario.member_changes = random.number(2..=8);

@@ -12,6 +12,7 @@ const LATER_SEEDS: Range<u64> = 2000..2010;
 const FULL_DISK_SEEDS: Range<u64> = 9_000_000..9_000_030;
 const TIMED_SEEDS: Range<u64> = 19_000_000..19_000_015;
 const MEMBER_SEEDS: Range<u64> = 5_000_000..5_000_025;
+const REGIONAL_SEEDS: Range<u64> = 5_500_000..5_500_015;
 const THREADS: usize = 2;
 
 fn require_no_violation(seeds: impl Iterator<Item = u64> + Send) {
@@ -43,7 +44,7 @@ fn the_first_seeds_go_on_from_hollow_states_and_split_packets() {
 
 #[test]
 fn nodes_that_come_and_go_break_no_promise() {
-    require_no_violation(MEMBER_SEEDS);
+    require_no_violation(MEMBER_SEEDS.chain(REGIONAL_SEEDS));
 }
 
 #[test]

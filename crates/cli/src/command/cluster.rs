@@ -42,6 +42,8 @@ pub struct Layout {
     #[arg(long, value_name = "M", help = defaulted("How many places: depot-0, …", DEFAULT_PLACES))]
     places: Option<u32>,
     /// The machines over which the nodes are dealt out in turn [default: loopback]
+    ///
+    /// Write each as REGION=HOST to keep every place's replicas in one region.
     #[arg(long, value_name = "H1,H2,…", value_delimiter = ',')]
     hosts: Vec<String>,
     #[arg(long, value_name = "P", help = defaulted("The lowest port to use", DEFAULT_BASE_PORT))]

@@ -21,6 +21,9 @@ pub enum Node {
         /// Its machine [default: that of the last node]
         #[arg(long)]
         host: Option<String>,
+        /// Its region, if the cluster has regions [default: that of other nodes on its host]
+        #[arg(long)]
+        region: Option<String>,
         /// Its port for peers. The next is for clients [default: after the highest in use]
         #[arg(long, value_name = "P")]
         port: Option<u16>,
@@ -46,8 +49,9 @@ impl Node {
         named.with_client(async |client| {
             let mut cluster = Cluster::open(named.directory().unwrap_or(Path::new("")))?;
             match self {
-                Node::Add { host, port, no_start } => {
-                    let node = cluster.prepare_node(&client.map().await, host.as_deref(), port)?;
+                Node::Add { host, region, port, no_start } => {
+                    let map = client.map().await;
+                    let node = cluster.prepare_node(&map, host.as_deref(), region, port)?;
                     cluster.record_map(client.add_node(&node).await?)?;
                     if !no_start && is_this_machine(&node.host) {
                         start(&client, &cluster, node.name).await?;

@@ -10,6 +10,9 @@ pub enum Place {
     Add {
         /// Its name, which no place has had before
         place: String,
+        /// Where its replicas are kept, if the cluster has regions
+        #[arg(long)]
+        region: Option<String>,
     },
     /// Change a place's settings, with effect before this returns
     Set {
@@ -42,7 +45,7 @@ pub enum Place {
 impl Place {
     pub fn run(self, named: &ClusterOption) -> Result<(), Error> {
         named.with_client(async |client| match self {
-            Place::Add { place } => Ok(client.add_place(&place).await?),
+            Place::Add { place, region } => Ok(client.add_place(&place, region).await?),
             Place::Set { place, capacity } => Ok(client.set_capacity(&place, capacity).await?),
             Place::Retire { place, drop_tables } => Ok(client.retire(&place, drop_tables).await?),
             Place::DeclareLost { place } => {

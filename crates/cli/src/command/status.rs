@@ -49,14 +49,23 @@ fn describe(mut status: api::Status, rows_max: usize) -> String {
         status.nodes.sort_by_key(|node| (node.up && !node.disk_full, node.recovering == Some(0)));
     }
     let nodes = status.nodes.iter().map(|node| node_row(node, &status.places));
-    let nodes = table(["NODE", "STATE", "LEADS", "REPLICAS"], 2, nodes, rows_max);
+    let nodes = table(["NODE", "REGION", "STATE", "LEADS", "REPLICAS"], 3, nodes, rows_max);
     if status.places.len() > rows_max {
         let load = |place: &PlaceStatus| std::cmp::Reverse((place.in_doubt, place.agents));
         status.places.sort_by_key(|place| (place.leader.is_some(), load(place)));
     }
-    let headings =
-        ["PLACE", "LEADER", "REPLICAS", "AGENTS", "CAPACITY", "IN DOUBT", "MAILBOXES", "SERVERS"];
-    let places = table(headings, 3, status.places.iter().map(place_row), rows_max);
+    let headings = [
+        "PLACE",
+        "REGION",
+        "LEADER",
+        "REPLICAS",
+        "AGENTS",
+        "CAPACITY",
+        "IN DOUBT",
+        "MAILBOXES",
+        "SERVERS",
+    ];
+    let places = table(headings, 4, status.places.iter().map(place_row), rows_max);
     format!("{nodes}\n{places}\n{summary}")
 }
 
@@ -78,7 +87,7 @@ fn summary(status: &api::Status) -> String {
     )
 }
 
-fn node_row(node: &NodeStatus, places: &[PlaceStatus]) -> [String; 4] {
+fn node_row(node: &NodeStatus, places: &[PlaceStatus]) -> [String; 5] {
     let state = match (node.up, node.recovering) {
         _ if node.disk_full => "disk full".to_owned(),
         (false, _) => "down".to_owned(),
@@ -87,12 +96,14 @@ fn node_row(node: &NodeStatus, places: &[PlaceStatus]) -> [String; 4] {
     };
     let leads = places.iter().filter(|place| place.leader.as_ref() == Some(&node.name)).count();
     let replicas = places.iter().filter(|place| place.replicas.contains(&node.name)).count();
-    [node.name.clone(), state, leads.to_string(), replicas.to_string()]
+    let region = node.region.clone().unwrap_or_default();
+    [node.name.clone(), region, state, leads.to_string(), replicas.to_string()]
 }
 
-fn place_row(place: &PlaceStatus) -> [String; 8] {
+fn place_row(place: &PlaceStatus) -> [String; 9] {
     [
         place.name.clone(),
+        place.region.clone().unwrap_or_default(),
         place.leader.clone().unwrap_or_else(|| "none".to_owned()),
         place.replicas.join(" "),
         number(place.agents),
@@ -108,6 +119,7 @@ fn number(value: Option<u64>) -> String {
 }
 
 /// The first `text_columns` are aligned to the left, and the rest, being numbers, to the right.
+/// A column with nothing in it is left out.
 fn table<const COLUMNS: usize>(
     headings: [&str; COLUMNS],
     text_columns: usize,
@@ -119,9 +131,12 @@ fn table<const COLUMNS: usize>(
         [headings.map(str::to_owned)].into_iter().chain(rows.take(rows_max)).collect();
     let widths: [usize; COLUMNS] =
         std::array::from_fn(|column| rows.iter().map(|row| row[column].len()).max().unwrap_or(0));
+    let is_used = |column: usize| rows.iter().skip(1).any(|row| !row[column].is_empty());
+    let used: [bool; COLUMNS] = std::array::from_fn(is_used);
     let mut text = String::new();
     for row in &rows {
-        let cells = row.iter().zip(widths).enumerate().map(|(column, (cell, width))| {
+        let cells = row.iter().zip(widths).enumerate().filter(|(column, _)| used[*column]);
+        let cells = cells.map(|(column, (cell, width))| {
             if column < text_columns {
                 format!("{cell:<width$}")
             } else {
@@ -144,6 +159,7 @@ mod tests {
     fn a_long_table_keeps_what_is_in_trouble() {
         let node = |name: &str, up| NodeStatus {
             name: name.into(),
+            region: None,
             up,
             recovering: Some(0),
             disk_full: false,

@@ -16,6 +16,7 @@ mod members;
 mod night;
 mod overload;
 mod references;
+mod regions;
 mod release;
 mod restarts;
 mod retire;

@@ -1,6 +1,12 @@
-//! Removing a node.
+//! Adding a place, and removing a node.
 
 use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct NewPlace {
+    pub region: Option<String>,
+}
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]

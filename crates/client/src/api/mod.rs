@@ -15,7 +15,7 @@ mod token;
 pub use json::Json;
 pub use launch::{Launch, Launches, Limits, Upload, Uploaded, Verdict};
 pub use lost::{Loss, Losses};
-pub use members::{Removal, Remove};
+pub use members::{NewPlace, Removal, Remove};
 pub use outcome::{
     Cursor, Ending, Fault, Frame, Outcome, Page, Progress, Read, Report, State, Until,
 };

@@ -14,6 +14,8 @@ pub struct Status {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct NodeStatus {
     pub name: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub region: Option<String>,
     pub up: bool,
     /// How many of its replicas may not vote yet.
     pub recovering: Option<u64>,
@@ -24,6 +26,8 @@ pub struct NodeStatus {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct PlaceStatus {
     pub name: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub region: Option<String>,
     pub leader: Option<String>,
     pub replicas: Vec<String>,
     /// Those in doubt included.
@@ -116,7 +120,8 @@ impl Status {
             }
             let recovering = view.map(|view| view.recovering);
             let (up, disk_full) = (view.is_some(), view.is_some_and(|view| view.is_disk_full));
-            nodes.push(NodeStatus { name: node.name.clone(), up, recovering, disk_full });
+            let (name, region) = (node.name.clone(), node.region.clone());
+            nodes.push(NodeStatus { name, region, up, recovering, disk_full });
         }
         let places = (map.places.iter().zip(leaders))
             .filter(|(place, _)| {
@@ -133,6 +138,7 @@ impl PlaceStatus {
         let replicas = place.replicas.iter().filter_map(|node| map.node(*node));
         PlaceStatus {
             name: place.listing.name.clone(),
+            region: place.region.clone(),
             leader: leader.map(|(name, _)| name.to_owned()),
             replicas: replicas.map(|node| node.name.clone()).collect(),
             agents: figure(|summary| summary.agents),

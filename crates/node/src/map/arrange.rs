@@ -90,10 +90,10 @@ impl ClusterMap {
     }
 
     /// For a new place.
-    pub(super) fn choose_replicas(&self) -> Vec<NodeId> {
+    pub(super) fn choose_replicas(&self, region: Option<&str>) -> Vec<NodeId> {
         let (loads, mut chosen) = (self.loads(), Vec::new());
         for seat in 0..self.seats_wanted() {
-            chosen.extend(self.best_node(self.staying(), &chosen, seat, &loads));
+            chosen.extend(self.best_node(self.staying(), region, &chosen, seat, &loads));
         }
         chosen
     }
@@ -146,7 +146,7 @@ impl ClusterMap {
             let mut others = self.replicas(place).to_vec();
             let from = (seat < others.len()).then(|| others.remove(seat));
             let up = self.staying().filter(|it| survey.reports.contains_key(it));
-            let node = self.best_node(up, &others, seat, loads)?;
+            let node = self.best_node(up, self.region_of_place(place), &others, seat, loads)?;
             Some((place, Arrival { node, from }))
         };
         let refill = |place| {
@@ -173,22 +173,20 @@ impl ClusterMap {
     fn best_node(
         &self,
         candidates: impl Iterator<Item = NodeId>,
+        region: Option<&str>,
         others: &[NodeId],
         seat: usize,
         loads: &[Load],
     ) -> Option<NodeId> {
-        candidates.filter(|node| !others.contains(node)).min_by_key(|node| {
+        candidates.filter(|node| self.may_sit(region, *node, others)).min_by_key(|node| {
             let Load { seats, leads } = loads[node.0 as usize];
-            (self.sharers_of_host(*node, others), if seat == 0 { leads } else { 0 }, seats)
+            let sharers =
+                (self.sharers_of_region(*node, others), self.sharers_of_host(*node, others));
+            (sharers, if seat == 0 { leads } else { 0 }, seats)
         })
     }
 
-    fn sharers_of_host(&self, node: NodeId, others: &[NodeId]) -> usize {
-        let host = |node: NodeId| &self.nodes[node.0 as usize].host;
-        others.iter().filter(|other| host(**other) == host(node)).count()
-    }
-
-    /// Each seat taken makes the loads more even, so the taking ends.
+    /// Each seat taken makes the loads more even or the keepers further apart, so the taking ends.
     fn seat_to_take(
         &self,
         node: NodeId,
@@ -196,14 +194,19 @@ impl ClusterMap {
         loads: &[Load],
     ) -> Option<(PlaceId, Arrival)> {
         let own = loads[node.0 as usize];
-        let open = among.filter(|it| *it != KEEPER && !self.replicas(*it).contains(&node));
+        let is_near = |it| it == KEEPER || self.region_of_place(it) == self.region_of_node(node);
+        let open = among.filter(|it| is_near(*it) && !self.replicas(*it).contains(&node));
         let seats = open.flat_map(|it| (0..self.replicas(it).len()).map(move |seat| (it, seat)));
         let ranked = seats.filter_map(|(place, seat)| {
             let mut others = self.replicas(place).to_vec();
             let from = others.remove(seat);
             let theirs = loads[from.0 as usize];
-            let is_fair =
-                theirs.seats > own.seats + 1 && (seat > 0 || theirs.leads > own.leads + 1);
+            let is_fair = match place {
+                KEEPER => {
+                    self.sharers_of_region(node, &others) < self.sharers_of_region(from, &others)
+                }
+                _ => theirs.seats > own.seats + 1 && (seat > 0 || theirs.leads > own.leads + 1),
+            };
             let is_as_safe =
                 self.sharers_of_host(node, &others) <= self.sharers_of_host(from, &others);
             let rank = (if seat == 0 { theirs.leads } else { 0 }, theirs.seats, Reverse(place));

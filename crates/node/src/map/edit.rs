@@ -23,7 +23,10 @@ pub enum Edit {
     AddNode(NodeEntry),
     /// The steward hands its seats on, and then removes it.
     DrainNode(NodeId),
-    AddPlace(String),
+    AddPlace {
+        name: String,
+        region: Option<String>,
+    },
     /// For places that are added later. Those that exist must be told.
     AddTable(Name),
 
@@ -63,6 +66,21 @@ pub enum EditError {
     CensusUnderWay,
     #[error("the cluster has lost as many places as it can count")]
     TooManyLost,
+    #[error(
+        "region {region} would have {hosts} of the {needed} hosts that a place's replicas need; \
+         add a node on another host there"
+    )]
+    TooFewHosts { region: String, hosts: usize, needed: usize },
+    #[error(
+        "the cluster has regions, so everything needs one: use --region, or REGION=HOST at init"
+    )]
+    RegionMissing,
+    #[error("the cluster's first node has no region, so nothing in it can have one")]
+    NoRegions,
+    #[error("the host {host} is in another region")]
+    HostInTwoRegions { host: String },
+    #[error("the place exists in another region, and cannot be moved")]
+    PlaceElsewhere,
 }
 
 impl ClusterMap {
@@ -77,7 +95,7 @@ impl ClusterMap {
             Edit::DeclareLost(place) => next.declare_lost(place)?,
             Edit::AddNode(ref node) => next.add_node(node)?,
             Edit::DrainNode(node) => next.drain_node(node)?,
-            Edit::AddPlace(ref name) => next.add_place(name)?,
+            Edit::AddPlace { ref name, ref region } => next.add_place(name, region.as_deref())?,
             Edit::AddTable(ref name) => next.add_table(name),
             Edit::Arrange(ref survey) => next.arrange(survey),
             Edit::BeginHandover(place) => next.begin_handover(place)?,
@@ -101,10 +119,11 @@ impl ClusterMap {
         let remaining = self.node_ids().filter(stays).filter(|it| *it != node).count();
         let seats = self.groups().map(|place| self.replicas(place).len()).max().unwrap_or(1);
         let needed = if is_forced { seats.div_ceil(2) } else { seats };
-        match stays(&node) && remaining < needed {
-            true => Err(EditError::TooFewNodes { remaining, needed }),
-            false => Ok(()),
+        if !stays(&node) {
+            return Ok(());
         }
+        self.check_region_without(node, |it| it != node && stays(&it), needed)?;
+        (remaining >= needed).then_some(()).ok_or(EditError::TooFewNodes { remaining, needed })
     }
 
     fn add_node(&mut self, node: &NodeEntry) -> Result<(), EditError> {
@@ -114,6 +133,7 @@ impl ClusterMap {
         match self.nodes.iter().find(is_at_its_address) {
             Some(other) if other.name == node.name => {}
             None if node.name == NodeId(self.nodes.len() as u32).to_string() => {
+                self.check_region_of(node)?;
                 self.nodes.push(NodeEntry { membership: Membership::Joining, ..node.clone() });
             }
             _ => return Err(EditError::NodeTaken),
@@ -129,19 +149,24 @@ impl ClusterMap {
         Ok(())
     }
 
-    fn add_place(&mut self, name: &str) -> Result<(), EditError> {
+    fn add_place(&mut self, name: &str, region: Option<&str>) -> Result<(), EditError> {
         if let Some(place) = self.places.iter().find(|place| place.listing.name == name) {
+            if region.is_some() && place.region.as_deref() != region {
+                return Err(EditError::PlaceElsewhere);
+            }
             let is_open = place.listing.standing == Standing::Open;
             return is_open.then_some(()).ok_or(EditError::NameUsed);
         }
         if self.census.is_some() {
             return Err(EditError::CensusUnderWay);
         }
+        self.check_region_for_place(region)?;
         let seating = Seating { epoch: self.version + 1, ..Seating::default() };
         self.seatings.insert(self.places.len() as u32, seating);
         self.places.push(PlaceEntry {
             listing: Listing { name: name.to_owned(), standing: Standing::Open },
-            replicas: self.choose_replicas(),
+            replicas: self.choose_replicas(region),
+            region: region.map(str::to_owned),
             drops_tables: false,
             added_tables: self.added_tables.len(),
         });

@@ -3,6 +3,7 @@
 mod access;
 mod arrange;
 mod edit;
+mod regions;
 mod seats;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -83,6 +84,8 @@ pub struct NodeEntry {
     pub http_address: String,
     #[serde(default)]
     pub membership: Membership,
+    #[serde(default)]
+    pub region: Option<String>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -113,6 +116,9 @@ pub struct PlaceEntry {
     /// How many of [`ClusterMap::added_tables`] it began with.
     #[serde(default)]
     pub added_tables: usize,
+    /// All its replicas are there.
+    #[serde(default)]
+    pub region: Option<String>,
 }
 
 impl ClusterMap {
@@ -120,7 +126,10 @@ impl ClusterMap {
     pub fn new(nodes: Vec<NodeEntry>, places: u32, initial_capacity: u64) -> ClusterMap {
         let place = |number: u32| PlaceEntry {
             listing: Listing { name: format!("depot-{number}"), standing: Standing::Open },
-            replicas: deal_replicas(&nodes, number as usize),
+            replicas: deal_in_region(&nodes, number as usize),
+            region: nodes
+                .get(number as usize % nodes.len().max(1))
+                .and_then(|it| it.region.clone()),
             drops_tables: false,
             added_tables: 0,
         };
@@ -230,10 +239,21 @@ impl ClusterMap {
     }
 }
 
+/// The places go round the nodes, and each is of the region of the node that it falls to. The nodes
+/// of a region are a ring of their own.
+fn deal_in_region(nodes: &[NodeEntry], place: usize) -> Vec<NodeId> {
+    let (lap, first) = (place / nodes.len(), place % nodes.len());
+    let ring: Vec<usize> =
+        (0..nodes.len()).filter(|node| nodes[*node].region == nodes[first].region).collect();
+    let entries: Vec<&NodeEntry> = ring.iter().map(|node| &nodes[*node]).collect();
+    let place_in_ring = lap * ring.len() + ring.partition_point(|node| *node < first);
+    deal_replicas(&entries, place_in_ring).iter().map(|it| NodeId(ring[*it] as u32)).collect()
+}
+
 /// A place's copies go to the two nodes that follow its own in the ring, or to two further on, so
 /// that a node shares groups with eight others at most, however large the cluster. With each lap of
 /// the nodes another of the four is second in rank, so that a dead node's places are shared by all.
-fn deal_replicas(nodes: &[NodeEntry], place: usize) -> Vec<NodeId> {
+fn deal_replicas(nodes: &[&NodeEntry], place: usize) -> Vec<usize> {
     let wanted = nodes.len().min(REPLICAS_MAX);
     let is_far = (place / nodes.len()) % 4 >= 2 && nodes.len() > FAR_STEPS[2];
     let steps = || FAR_STEPS.into_iter().filter(|_| is_far).chain(0..nodes.len());
@@ -249,18 +269,21 @@ fn deal_replicas(nodes: &[NodeEntry], place: usize) -> Vec<NodeId> {
     if wanted == REPLICAS_MAX && (place / nodes.len()) % 2 == 1 {
         chosen.swap(1, 2);
     }
-    chosen.into_iter().map(|node| NodeId(node as u32)).collect()
+    chosen
 }
 
-/// Far apart in the ring, so that losing all of one place's nodes does not lose the map as well.
+/// In different regions, and far apart in the ring, so that losing all of one place's nodes does not
+/// lose the map as well.
 fn deal_keepers(nodes: &[NodeEntry]) -> Vec<NodeId> {
     let wanted = nodes.len().min(REPLICAS_MAX);
-    let (mut chosen, mut hosts) = (Vec::new(), BTreeSet::new());
+    let mut chosen: Vec<usize> = Vec::new();
     for rank in 0..wanted {
         let ring = (0..nodes.len()).map(|step| (rank * nodes.len() / wanted + step) % nodes.len());
-        let mut free = ring.filter(|node| !chosen.contains(node));
-        let node =
-            free.clone().find(|node| hosts.insert(&nodes[*node].host)).or_else(|| free.next());
+        let node = ring.filter(|node| !chosen.contains(node)).min_by_key(|node| {
+            let (entry, mut others) = (&nodes[*node], chosen.iter().map(|other| &nodes[*other]));
+            let in_region = others.clone().filter(|other| other.region == entry.region).count();
+            (in_region, others.any(|other| other.host == entry.host))
+        });
         chosen.extend(node);
     }
     chosen.into_iter().map(|node| NodeId(node as u32)).collect()

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use axum::extract::Path;
-use waypoint_client::api::{Code, Problem, Removal, Remove, check_name};
+use waypoint_client::api::{Code, NewPlace, Problem, Removal, Remove, check_name};
 use waypoint_node::{
     ClusterMap, Edit, KEEPER, Membership, NodeEntry, NodeId, Request, Response, Status,
 };
@@ -23,9 +23,12 @@ pub async fn add_node(call: Call, Path(name): Path<String>, mut body: Payload) -
     Ok(json(&*call.edit_map(Edit::AddNode(node)).await?))
 }
 
-pub async fn add_place(call: Call, Path(name): Path<String>) -> Answered {
+pub async fn add_place(call: Call, Path(name): Path<String>, mut body: Payload) -> Answered {
     check_name("a place's name", &name)?;
-    let map = call.edit_map(Edit::AddPlace(name.clone())).await?;
+    let NewPlace { region } =
+        if body.bytes.is_empty() { NewPlace::default() } else { body.parse().await? };
+    region.as_deref().map_or(Ok(()), |region| check_name("a region's name", region))?;
+    let map = call.edit_map(Edit::AddPlace { name: name.clone(), region }).await?;
     call.ask(call.place(&name)?, Command::Ping).await?;
     // An agent may name it at once, wherever it is.
     if views(&call.gateway, &map).await.iter().flatten().any(|it| it.map_version < map.version) {
@@ -71,7 +74,7 @@ fn progress(map: &ClusterMap, views: &[Option<Status>], node: NodeId) -> Removal
     let staying: Vec<NodeId> = map.node_ids().filter(|it| map.membership(*it).stays()).collect();
     let has_nowhere_to_go = |place: &PlaceId| {
         map.replicas(*place).contains(&node)
-            && staying.iter().all(|it| map.replicas(*place).contains(it))
+            && !staying.iter().any(|it| map.may_succeed(*place, node, *it))
     };
     let is_down =
         |it: &NodeId| *it != node && views[it.0 as usize].is_none() && !removed.contains(it);

@@ -1,9 +1,10 @@
-//! The promises, checked. Nothing here looks inside a node except [`replicas`], [`thinning`] and
-//! [`doubt`]: the rest judges what clients sent and what they got back.
+//! The promises, checked. Nothing here looks inside a node except [`replicas`], [`thinning`],
+//! [`regions`] and [`doubt`]: the rest judges what clients sent and what they got back.
 
 pub mod doubt;
 pub mod launch;
 pub mod losses;
+pub mod regions;
 pub mod replicas;
 pub mod thinning;
 pub mod tickets;

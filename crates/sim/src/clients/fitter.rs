@@ -4,12 +4,13 @@
 use std::time::Duration;
 
 use waypoint_machine::TableOperation;
-use waypoint_node::{ClusterMap, Edit, KEEPER, Membership, NodeId, Request};
+use waypoint_node::{ClusterMap, Edit, KEEPER, Membership, NodeEntry, NodeId, Request};
 use waypoint_place::{Command, PlaceId, Reply};
 
 use super::Client;
 use crate::check::{Checked, require};
-use crate::scenario::node_entry;
+use crate::random::Random;
+use crate::scenario::{node_entry, regional_entry};
 use crate::sim::Sim;
 use crate::world::Stop;
 
@@ -38,7 +39,8 @@ pub async fn change_members(sim: &Sim) -> Checked {
 
 async fn add_node(sim: &Sim, client: &mut Client<'_>) -> Checked {
     let node = NodeId(sim.map().nodes.len() as u32);
-    let map = client.edit_map(Edit::AddNode(node_entry(node.0))).await?;
+    let entry = draw_entry(&sim.map(), node, &mut client.random);
+    let map = client.edit_map(Edit::AddNode(entry)).await?;
     sim.tell(format_args!("{node} is added"));
     sim.reach("members: node added");
     sim.sleep(client.random.millis(1..=500)).await;
@@ -46,11 +48,24 @@ async fn add_node(sim: &Sim, client: &mut Client<'_>) -> Checked {
     sim.world().start(node)
 }
 
+/// With regions, it is in any of three, which may be new, or beside a node that there is.
+fn draw_entry(map: &ClusterMap, node: NodeId, random: &mut Random) -> NodeEntry {
+    if map.region_of_node(NodeId(0)).is_none() {
+        return node_entry(node.0);
+    }
+    let NodeEntry { host, region, .. } = random.pick(&map.nodes);
+    match random.percent(30) {
+        true => NodeEntry { host, region, ..node_entry(node.0) },
+        false => regional_entry(node.0, node.0, random.number(0..=2) as u32),
+    }
+}
+
 async fn add_place(sim: &Sim, client: &mut Client<'_>) -> Checked {
     let place = PlaceId(sim.map().places.len() as u32);
     let name = format!("annex-{}", place.0);
     client.edit_map(Edit::AddTable(name.as_str().into())).await?;
-    client.edit_map(Edit::AddPlace(name.clone())).await?;
+    let region = sim.map().places[place.0 as usize % sim.places().len()].region.clone();
+    client.edit_map(Edit::AddPlace { name: name.clone(), region }).await?;
     sim.tell(format_args!("place {} is added", place.0));
     sim.reach("members: place added");
     let operations = vec![TableOperation::Scan { prefix: String::new(), after: None, limit: None }];
@@ -62,7 +77,7 @@ async fn add_place(sim: &Sim, client: &mut Client<'_>) -> Checked {
 
 async fn drain_node(sim: &Sim, client: &mut Client<'_>) -> Checked {
     let (node, map) = (client.random.pick(&sim.nodes()), sim.map());
-    if map.node_ids().filter(|it| *it != node && map.membership(*it).stays()).count() >= 3 {
+    if can_spare(&map, &[node]) {
         sim.tell(format_args!("{node} is to hand over and leave"));
         sim.reach("members: live node drained");
         client.edit_map(Edit::DrainNode(node)).await?;
@@ -79,9 +94,7 @@ async fn remove_nodes(sim: &Sim, client: &mut Client<'_>) -> Checked {
         true => vec![client.random.pick(&sim.nodes())],
         false => keepers,
     };
-    let remaining =
-        map.node_ids().filter(|it| map.membership(*it).stays() && !victims.contains(it));
-    if remaining.count() < 3 || !sim.may_lose_a_disk() {
+    if !can_spare(&map, &victims) || !sim.may_lose_a_disk() {
         return Ok(());
     }
     sim.reach(["members: node removed", "members: two keepers removed"][victims.len() - 1]);
@@ -107,6 +120,15 @@ async fn remove_nodes(sim: &Sim, client: &mut Client<'_>) -> Checked {
     victims.iter().for_each(|node| sim.world().host(*node).disk.is_bad = false);
     sim.tell(format_args!("the replicas of {victims:?} have been rebuilt"));
     Ok(())
+}
+
+fn can_spare(map: &ClusterMap, nodes: &[NodeId]) -> bool {
+    let remaining = map.node_ids().filter(|it| map.membership(*it).stays() && !nodes.contains(it));
+    let is_allowed = |node: &NodeId| {
+        let others = nodes.iter().copied().filter(|other| other != node).collect();
+        map.check_removal(*node, &others, false).is_ok()
+    };
+    remaining.count() >= 3 && nodes.iter().all(is_allowed)
 }
 
 fn is_replaced(map: &ClusterMap, node: NodeId) -> bool {

@@ -135,6 +135,7 @@ impl World {
             let keepers = (&map.keepers, &map.seatings);
             self.log.note(Story, format_args!("{node} has map {}: {keepers:?}", map.version));
             self.hosts.resize_with(map.nodes.len(), || Host::new(&mut self.random, None));
+            crate::check::regions::check_seats(&map)?;
             self.newest_map = map;
         }
         Ok(())
