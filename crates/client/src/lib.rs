@@ -87,6 +87,11 @@ impl Client {
         directory.name(directory.resolve(self.home_of(batch, id))).to_owned()
     }
 
+    pub fn region_of(&self, place: &str) -> Option<String> {
+        let chart = self.nodes.chart();
+        chart.map.places.get(chart.directory.find(place)?.0 as usize)?.region.clone()
+    }
+
     /// In the order of [`Client::usage`].
     pub fn node_names(&self) -> Vec<String> {
         self.nodes.chart().map.nodes.iter().map(|node| node.name.clone()).collect()

@@ -55,8 +55,8 @@ pub struct Night {
     /// Places to visit [default: 12, or all of a named cluster's]
     #[arg(long, value_name = "M", value_parser = value_parser!(u32).range(2..))]
     places: Option<u32>,
-    /// Keep to these places, for homes too, so that other nights can run on the rest
-    #[arg(long, value_name = "PLACE,...", value_delimiter = ',')]
+    /// Keep to these places and regions, for homes too, so that other nights can run on the rest
+    #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     only: Vec<String>,
     /// Processes in the throwaway cluster that is used when none is named
     #[arg(long, value_name = "K", default_value_t = DEFAULT_NODES)]
@@ -162,7 +162,9 @@ impl Night {
         let client = Client::connect_as(cluster.dir(), token).await?;
         let client = client.on_waiting(move |note| notes.say(note));
         let members = &cluster.map().nodes;
-        let workload = self.workload(self.choose_depots(client.open_places().await)?)?;
+        let workload = self.workload(self.choose_depots(&client).await?)?;
+        let regions = workload.depots().iter().map(|depot| client.region_of(depot)).collect();
+        let workload = workload.in_regions(regions);
         let released = self.release.map(|_| self.build(workload.released_version())).transpose()?;
         Ok(waypoint_night::Night {
             code: Code {
@@ -200,11 +202,20 @@ impl Night {
         Ok((Cluster::open(throwaway.directory())?, Nodes::throwaway(throwaway)))
     }
 
-    fn choose_depots(&self, mut open: Vec<String>) -> Result<Vec<String>, Error> {
-        if let Some(name) = self.only.iter().find(|name| !open.contains(name)) {
-            return Err(Error::Input(format!("--only names {name}, which is not an open place")));
+    async fn choose_depots(&self, client: &Client) -> Result<Vec<String>, Error> {
+        let mut open = client.open_places().await;
+        let is_meant = |place: &String, name: &String| {
+            place == name || client.region_of(place).as_ref() == Some(name)
+        };
+        let is_unknown = |name: &&String| !open.iter().any(|place| is_meant(place, name));
+        if let Some(name) = self.only.iter().find(is_unknown) {
+            return Err(Error::Input(format!(
+                "--only: no open place is {name}, or in that region"
+            )));
         }
-        open.retain(|place| self.only.is_empty() || self.only.contains(place));
+        if !self.only.is_empty() {
+            open.retain(|place| self.only.iter().any(|name| is_meant(place, name)));
+        }
         Ok(open)
     }
 

@@ -120,7 +120,7 @@ impl Workload {
     }
 
     pub fn in_regions(self, regions: Vec<Option<String>>) -> Workload {
-        Workload { regions, ..self }
+        if regions.iter().all(Option::is_none) { self } else { Workload { regions, ..self } }
     }
 
     /// It follows from the seed, so that no cluster has the code from an earlier night.
