@@ -13,6 +13,7 @@
 
 mod check;
 mod clients;
+mod crowd;
 mod faults;
 mod fuzz;
 mod programs;
@@ -27,6 +28,7 @@ mod world;
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
+pub use crowd::{Cost, Costs, Crowd};
 pub use fuzz::{is_stop_at_a_false_record, run_with_forgeries};
 pub use survey::{Survey, survey};
 

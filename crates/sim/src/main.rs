@@ -4,7 +4,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::Parser;
-use waypoint_sim::Detail;
+use waypoint_sim::{Crowd, Detail};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -36,6 +36,15 @@ enum Command {
         #[arg(long, value_enum, default_value_t = Detail::Nothing)]
         detail: Detail,
     },
+    /// Counts what a hop and an idle node send, in calm clusters of several sizes.
+    Crowd {
+        /// The sizes, with a place for each node.
+        #[arg(default_values_t = [16, 1000], value_parser = clap::value_parser!(u32).range(2..))]
+        nodes: Vec<u32>,
+        /// Each makes about ten hops a second.
+        #[arg(long, default_value_t = 1)]
+        agents_per_node: u32,
+    },
     /// Replays one seed, and prints what happens.
     Trace {
         seed: u64,
@@ -51,6 +60,9 @@ fn main() -> ExitCode {
             survey(from..from.saturating_add(seeds), threads.unwrap_or(cores), violations)
         }
         Command::Fuzz { seeds, from, detail } => fuzz(from..from.saturating_add(seeds), detail),
+        Command::Crowd { nodes, agents_per_node } => {
+            nodes.into_iter().all(|nodes| crowd(Crowd { nodes, agents_per_node }))
+        }
         Command::Trace { seed, detail } => {
             let violation = waypoint_sim::run(seed, detail).violation;
             println!("seed {seed}: {}", violation.as_deref().unwrap_or("every promise was kept"));
@@ -73,6 +85,25 @@ fn survey(seeds: std::ops::Range<u64>, threads: usize, violations_max: usize) ->
     let (failed, seconds) = (survey.violations.len(), began.elapsed().as_secs_f64());
     println!("{} seeds, {failed} failed, in {seconds:.1} s on {threads} threads", survey.seeds);
     failed == 0
+}
+
+fn crowd(crowd: Crowd) -> bool {
+    let (began, nodes) = (Instant::now(), crowd.nodes);
+    let Ok(costs) = crowd.measure().inspect_err(|error| println!("{nodes} nodes: {error}")) else {
+        return false;
+    };
+    let (rate, seconds) = (costs.hops_per_node_second, began.elapsed().as_secs_f64());
+    println!("{nodes} nodes, each with {rate:.1} hops a second, simulated in {seconds:.2} s");
+    println!("  {:<36} {:>8} {:>8} {:>8} {:>14}", "", "packets", "items", "bytes", "busiest/mean");
+    for (what, cost) in [
+        ("a hop", costs.per_hop),
+        ("a second of an idle node, at first", costs.fresh),
+        ("the same, afterwards", costs.afterwards),
+    ] {
+        let waypoint_sim::Cost { packets, items, bytes, busiest_packets } = cost;
+        println!("  {what:<36} {packets:>8.2} {items:>8.2} {bytes:>8.0} {busiest_packets:>14.2}");
+    }
+    true
 }
 
 fn fuzz(seeds: std::ops::Range<u64>, detail: Detail) -> bool {

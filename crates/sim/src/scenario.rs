@@ -83,6 +83,22 @@ impl Scenario {
         }
     }
 
+    /// A place for each node, on a good network, with no faults and no workloads.
+    pub fn calm(nodes: u32) -> Scenario {
+        let map = ClusterMap::new((0..nodes).map(node_entry).collect(), nodes, ROOMY);
+        Scenario {
+            place_names: map.places.iter().map(|place| place.listing.name.clone()).collect(),
+            map: Arc::new(map),
+            closed: None,
+            settings: Settings::default(),
+            pace: Pace { packet_us: 500, sync_us: 1000, job_us: 1000, turn_us: 100 },
+            storm: Duration::ZERO,
+            faults: Vec::new(),
+            workloads: Vec::new(),
+            ..Scenario::draw(&mut Random::new(0))
+        }
+    }
+
     /// Settings that are younger than the seeds that once failed. With a stream of their own, they
     /// leave all else that a seed draws as it was.
     pub fn vary_later_settings(&mut self, random: &mut Random) {

@@ -86,6 +86,14 @@ impl Sim {
         Sim { scenario, world: RefCell::new(world), random: RefCell::new(random) }
     }
 
+    /// Without the checks after each turn, which look at every place.
+    pub fn unobserved(scenario: Scenario) -> Sim {
+        let mut random = Random::new(0);
+        let mut world = World::new(&scenario, random.fork(), Detail::Nothing);
+        world.is_observed = false;
+        Sim { scenario, world: RefCell::new(world), random: RefCell::new(random) }
+    }
+
     pub fn into_world(self) -> World {
         self.world.into_inner()
     }

@@ -22,10 +22,18 @@ pub struct Host {
     pub is_written_off: bool,
     /// Added to each job.
     pub job_slowness: Duration,
+    pub sent: Traffic,
     pub(super) process: Option<Process>,
     /// While it is down: a dead process's machine says so, and one without power says nothing.
     pub(super) refuses_connections: bool,
     starts: u64,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Traffic {
+    pub packets: u64,
+    pub items: u64,
+    pub bytes: u64,
 }
 
 pub(super) struct Process {
@@ -56,6 +64,7 @@ impl Host {
             disk: Disk::default(),
             clock: Clock::new(random),
             job_slowness: Duration::ZERO,
+            sent: Traffic::default(),
             process: None,
             refuses_connections: false,
             starts: 0,

@@ -22,7 +22,7 @@ use waypoint_node::{
 };
 
 pub use self::forger::Forger;
-pub use self::host::{Host, Stop};
+pub use self::host::{Host, Stop, Traffic};
 pub use self::log::Log;
 pub use self::network::{Network, Weather};
 use crate::check::Checked;
@@ -37,6 +37,8 @@ pub struct World {
     pub network: Network,
     pub log: Log,
     pub forger: Option<Forger>,
+    /// Whether replicas are checked against each other after every turn.
+    pub is_observed: bool,
     pub newest_map: Arc<ClusterMap>,
     /// By version.
     maps: BTreeMap<u64, Arc<ClusterMap>>,
@@ -110,6 +112,7 @@ impl World {
             network: Network::new(scenario.pace.packet_us, random.fork()),
             log: Log::new(detail),
             forger: None,
+            is_observed: true,
             thinning: Thinning::default(),
             newest_map: scenario.map.clone(),
             maps: BTreeMap::new(),

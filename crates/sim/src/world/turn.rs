@@ -55,7 +55,7 @@ impl World {
         if let Some(wait) = wait {
             self.plan_turn(id, wait.max(TURN_TIME_MIN));
         }
-        if self.forger.is_some() { Ok(()) } else { self.observe(id) }
+        if self.forger.is_some() || !self.is_observed { Ok(()) } else { self.observe(id) }
     }
 
     /// Gives the node's outputs, and how long it may be left alone.
@@ -164,6 +164,10 @@ impl World {
         let mut buffer = Vec::with_capacity(packet.size_bytes());
         packet.encode_into(&mut buffer);
         self.log.digest(&buffer);
+        let sent = &mut self.host(from).sent;
+        sent.packets += 1;
+        sent.items += packet.item_count() as u64;
+        sent.bytes += buffer.len() as u64;
         let bytes = Bytes::from(buffer);
         let copies = self.network.carry(self.agenda.now, (from, to, lane), bytes.len());
         if copies.is_empty() {

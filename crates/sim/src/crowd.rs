@@ -1,0 +1,142 @@
+//! What a hop costs, and what doing nothing costs, in a cluster of any size.
+//!
+//! Each node is the first replica of one place, and has the same load whatever the size. There are no
+//! faults. The network counts what it carries: first idle, then while agents wander, and then idle
+//! again, once every node has met many others. None of those counts should depend on the size.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::{try_join, try_join_all};
+use serde_json::json;
+use waypoint_place::{Command, Directory, LaunchKey, NewLaunch, PlaceId, Reply, Terms};
+
+use crate::check::{Checked, require};
+use crate::clients::Client;
+use crate::programs::{self, source};
+use crate::scenario::Scenario;
+use crate::sim::Sim;
+use crate::world::{Host, Traffic};
+
+/// Long enough for the first elections.
+const START_TIME: Duration = Duration::from_secs(2);
+/// Long enough for every node to have the code.
+const WARM_TIME: Duration = Duration::from_secs(1);
+/// A whole number of pings.
+const SAMPLE_TIME: Duration = Duration::from_millis(1500);
+/// Long enough for the last launches' homes to hear of their ends.
+const COOL_TIME: Duration = Duration::from_secs(3);
+/// How long an agent stays at a place, on average.
+const PAUSE_SECONDS: f64 = 0.1;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Crowd {
+    pub nodes: u32,
+    /// Each makes about ten hops a second.
+    pub agents_per_node: u32,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Costs {
+    /// For each node and second, before any work.
+    pub fresh: Cost,
+    /// All traffic counts, the pings too.
+    pub per_hop: Cost,
+    pub hops_per_node_second: f64,
+    /// For each node and second, after the work.
+    pub afterwards: Cost,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Cost {
+    pub packets: f64,
+    pub items: f64,
+    pub bytes: f64,
+    /// Of the node that sent the most, over those of the average node.
+    pub busiest_packets: f64,
+}
+
+/// What happened in one [`SAMPLE_TIME`].
+struct Sample {
+    by_node: Vec<Traffic>,
+    hops: u64,
+}
+
+impl Crowd {
+    pub fn measure(self) -> Result<Costs, String> {
+        let sim = Sim::unobserved(Scenario::calm(self.nodes));
+        let mut costs = Costs::default();
+        sim.drive(async { self.tell(&sim).await.map(|measured| costs = measured) })?;
+        Ok(costs)
+    }
+
+    async fn tell(self, sim: &Sim) -> Result<Costs, String> {
+        let node_seconds = f64::from(self.nodes) * SAMPLE_TIME.as_secs_f64();
+        sim.nodes().into_iter().try_for_each(|node| sim.world().start(node))?;
+        let fresh = sample(sim, START_TIME).await;
+        let directory = sim.map().directory();
+        let agents = (0..self.nodes * self.agents_per_node).map(|number| self.wander(sim, &directory, number));
+        let sampling = async { Ok(sample(sim, WARM_TIME).await) };
+        let (_, busy) = try_join(try_join_all(agents), sampling).await?;
+        let afterwards = sample(sim, COOL_TIME).await;
+        require!(busy.hops > 0 && afterwards.hops == 0, "the agents did not keep to their time");
+        Ok(Costs {
+            fresh: fresh.per(node_seconds),
+            per_hop: busy.per(busy.hops as f64),
+            hops_per_node_second: busy.hops as f64 / node_seconds,
+            afterwards: afterwards.per(node_seconds),
+        })
+    }
+
+    /// Launches one agent, and asks how it ended only when the sample is over.
+    async fn wander(self, sim: &Sim, directory: &Directory, number: u32) -> Checked {
+        let key = LaunchKey { batch: "crowd".into(), id: number.to_string().into() };
+        let home = directory.home_of(&key);
+        let code = programs::release(source!("wander"), 0);
+        let (program, time) = (code.manifest.hash(), WARM_TIME + SAMPLE_TIME);
+        let terms = Terms { launch: key.clone(), program, limits: Default::default(), tables: None };
+        let launch = NewLaunch {
+            terms: Arc::new(terms),
+            start: PlaceId(number % self.nodes),
+            arguments: json!([self.nodes, time.as_secs_f64(), PAUSE_SECONDS]).to_string().into(),
+        };
+        let mut client = Client::new(sim);
+        let reply = client.command_with_code(home, Command::Launch(launch), Some(&code)).await;
+        require!(reply == Reply::Done, "a launch was answered with {reply:?}");
+        sim.sleep(time).await;
+        loop {
+            match client.command(home, Command::Follow { launch: key.clone(), from: 0 }).await {
+                Reply::Progress { outcome: None, .. } => {}
+                Reply::Progress { outcome: Some(it), .. } if it.result.is_ok() => return Ok(()),
+                reply => return Err(format!("an agent ended with {reply:?}")),
+            }
+        }
+    }
+}
+
+async fn sample(sim: &Sim, after: Duration) -> Sample {
+    sim.sleep(after).await;
+    let hops_before = count_hops(sim);
+    sim.world().hosts.iter_mut().for_each(|host| host.sent = Traffic::default());
+    sim.sleep(SAMPLE_TIME).await;
+    let by_node = sim.world().hosts.iter().map(|host| host.sent).collect();
+    Sample { by_node, hops: count_hops(sim) - hops_before }
+}
+
+fn count_hops(sim: &Sim) -> u64 {
+    sim.world().hosts.iter().filter_map(Host::status).map(|status| status.counters.hops).sum()
+}
+
+impl Sample {
+    fn per(&self, divisor: f64) -> Cost {
+        let sum = |pick: fn(&Traffic) -> u64| self.by_node.iter().map(pick).sum::<u64>() as f64;
+        let packets = sum(|sent| sent.packets);
+        let most = self.by_node.iter().map(|sent| sent.packets).max().unwrap_or(0) as f64;
+        Cost {
+            packets: packets / divisor,
+            items: sum(|sent| sent.items) / divisor,
+            bytes: sum(|sent| sent.bytes) / divisor,
+            busiest_packets: most * self.by_node.len() as f64 / packets,
+        }
+    }
+}
