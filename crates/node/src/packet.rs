@@ -208,6 +208,11 @@ impl Packet {
         });
     }
 
+    /// It is from a neighbour, and has nothing in its envelope.
+    pub fn is_ping(&self) -> bool {
+        self.envelope.is_some() && self.item_count() == 0
+    }
+
     pub fn item_count(&self) -> usize {
         self.items.len()
     }

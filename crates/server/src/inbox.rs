@@ -12,6 +12,7 @@ use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
 use waypoint_node::{GroupId, JobDone, Request, RequestId, Response, Room, WriteNumber};
 
+use crate::pings::Pings;
 use crate::transport::Event;
 
 pub enum Input {
@@ -29,12 +30,16 @@ pub enum Input {
 pub struct Inbox {
     queue: Mutex<VecDeque<Input>>,
     pushed: Condvar,
+    pings: Pings,
 }
 
 impl Inbox {
     pub fn push(&self, input: Input) {
+        let may_wait = matches!(&input, Input::Transport(event) if self.pings.may_wait(event));
         self.queue.lock().push_back(input);
-        self.pushed.notify_one();
+        if !may_wait {
+            self.pushed.notify_one();
+        }
     }
 
     /// Waits until there is an input or the deadline passes, then moves the oldest inputs to `batch`

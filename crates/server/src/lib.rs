@@ -23,6 +23,7 @@ mod inbox;
 mod log;
 mod memory;
 mod pace;
+mod pings;
 mod pool;
 mod process;
 mod serve;
