@@ -1,13 +1,12 @@
 """Hops among all the depots at random, at a steady pace, and leaves no marks."""
 
-from waypoint import here, now, randbytes, random, sleep, travel
+from waypoint import here, randbytes, random, sleep, travel
 
 
-def main(depots, seconds, pause):
+def main(depots, hops, pause):
     cargo = randbytes(1024)
-    end = now() + seconds
-    while now() < end:
-        sleep(2 * pause * random())
+    for _ in range(hops):
+        sleep(pause * (0.5 + random()))
         there = here()
         while there == here():
             there = f"depot-{int(random() * depots)}"

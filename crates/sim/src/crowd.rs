@@ -28,6 +28,8 @@ const SAMPLE_TIME: Duration = Duration::from_millis(1500);
 const COOL_TIME: Duration = Duration::from_secs(3);
 /// How long an agent stays at a place, on average.
 const PAUSE_SECONDS: f64 = 0.1;
+/// Enough that no agent ends before the sample does.
+const HOPS: u32 = 30;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Crowd {
@@ -75,7 +77,8 @@ impl Crowd {
         sim.nodes().into_iter().try_for_each(|node| sim.world().start(node))?;
         let fresh = sample(sim, START_TIME).await;
         let directory = sim.map().directory();
-        let agents = (0..self.nodes * self.agents_per_node).map(|number| self.wander(sim, &directory, number));
+        let agents = (0..self.nodes * self.agents_per_node)
+            .map(|number| self.wander(sim, &directory, number));
         let sampling = async { Ok(sample(sim, WARM_TIME).await) };
         let (_, busy) = try_join(try_join_all(agents), sampling).await?;
         let afterwards = sample(sim, COOL_TIME).await;
@@ -94,11 +97,12 @@ impl Crowd {
         let home = directory.home_of(&key);
         let code = programs::release(source!("wander"), 0);
         let (program, time) = (code.manifest.hash(), WARM_TIME + SAMPLE_TIME);
-        let terms = Terms { launch: key.clone(), program, limits: Default::default(), tables: None };
+        let terms =
+            Terms { launch: key.clone(), program, limits: Default::default(), tables: None };
         let launch = NewLaunch {
             terms: Arc::new(terms),
             start: PlaceId(number % self.nodes),
-            arguments: json!([self.nodes, time.as_secs_f64(), PAUSE_SECONDS]).to_string().into(),
+            arguments: json!([self.nodes, HOPS, PAUSE_SECONDS]).to_string().into(),
         };
         let mut client = Client::new(sim);
         let reply = client.command_with_code(home, Command::Launch(launch), Some(&code)).await;
