@@ -17,13 +17,22 @@ use crate::interface::{Output, Response};
 use crate::map::{Edit, KEEPER, NodeId, Report, Survey};
 use crate::packet::{Item, Packet};
 
+/// A larger cluster is surveyed less often, so that the steward's work does not grow with it.
+const REPORTS_PER_INTERVAL_MAX: usize = 64;
+/// A node calls on the others less often for each so many of them. Any one will usually do, and when
+/// all start together, each call is a new connection.
+const NODES_PER_CALL_INTERVAL: usize = 32;
+const CALL_INTERVALS_MAX: usize = 16;
+
 #[derive(Default)]
 pub struct Members {
     /// The last from each node, and when it came.
     reports: BTreeMap<NodeId, (Moment, Report)>,
     survey_at: Moment,
+    ask_for_reports_at: Moment,
     /// How many nodes this one has called on in search of a newer map.
     calls_paid: usize,
+    calls_put_off: usize,
     introduce_at: Moment,
 }
 
@@ -63,6 +72,12 @@ impl Node {
 
     /// A node whose map is very old may have no neighbour left to tell it so.
     pub(super) fn call_on_next_node(&mut self) {
+        let intervals = self.shared.map.nodes.len().div_ceil(NODES_PER_CALL_INTERVAL);
+        self.members.calls_put_off += 1;
+        if self.members.calls_put_off < intervals.min(CALL_INTERVALS_MAX) {
+            return;
+        }
+        self.members.calls_put_off = 0;
         self.members.calls_paid += 1;
         let next =
             (self.shared.me.0 as usize + self.members.calls_paid) % self.shared.map.nodes.len();
@@ -122,12 +137,15 @@ impl Node {
         let (now, settings) = (self.shared.now.moment, &self.shared.settings);
         self.members.survey_at = now + settings.search_interval;
         let remaining: BTreeSet<NodeId> = self.remaining_nodes().collect();
+        let intervals = remaining.len().div_ceil(REPORTS_PER_INTERVAL_MAX) as u32;
+        let lifetime = settings.dead_after + settings.search_interval * intervals.saturating_sub(1);
+        if self.members.ask_for_reports_at <= now {
+            self.members.ask_for_reports_at = now + settings.search_interval * intervals;
+            remaining.iter().for_each(|node| self.shared.peers.send(*node, Item::WantReport));
+        }
         let reports = &mut self.members.reports;
-        reports.retain(|node, (at, _)| {
-            now.since(*at) < settings.dead_after && remaining.contains(node)
-        });
+        reports.retain(|node, (at, _)| now.since(*at) < lifetime && remaining.contains(node));
         let reports = reports.iter().map(|(node, (_, report))| (*node, report.clone())).collect();
-        remaining.iter().for_each(|node| self.shared.peers.send(*node, Item::WantReport));
         let survey = Survey { removed: self.shared.removed.clone(), reports };
         if self.shared.is_keeper_lost {
             return self.refound_keeper(&survey, remaining.len());
