@@ -5,6 +5,7 @@ mod members;
 mod moves;
 mod receive;
 mod remap;
+mod rumour;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use self::members::Members;
 use self::moves::Moves;
 use self::receive::Question;
 use self::remap::Chores;
+use self::rumour::Rumour;
 use crate::balance::Balancer;
 use crate::code::Code;
 use crate::disk::{BlobKey, GroupId, Room, Stored, Write, WriteNumber};
@@ -36,6 +38,7 @@ pub struct Node {
     shared: Shared,
     requests: Requests,
     chores: Chores,
+    rumour: Rumour,
     members: Members,
     moves: Moves,
     /// Groups that have had an input since they were last tended.
@@ -94,6 +97,7 @@ impl Node {
             groups: BTreeMap::new(),
             requests: Requests::default(),
             chores: Chores::default(),
+            rumour: Rumour::default(),
             members: Members::default(),
             moves: Moves::default(),
             dirty: Line::default(),

@@ -14,8 +14,7 @@ use waypoint_place::{Command, Document, Moment, PlaceId, Reply};
 use super::Node;
 use crate::disk::{BlobKey, Write};
 use crate::interface::{Output, RequestId, Response};
-use crate::map::{ClusterMap, Edit, KEEPER, NodeId};
-use crate::packet::Item;
+use crate::map::{ClusterMap, Edit, KEEPER};
 use crate::steward::{Errand, Steward};
 
 /// What the node has asked on its own account.
@@ -24,7 +23,6 @@ pub struct Chores {
     steward: Steward,
     pending: BTreeMap<RequestId, Chore>,
     issued: u64,
-    next_ask_at: Moment,
 }
 
 #[derive(PartialEq)]
@@ -140,18 +138,6 @@ impl Node {
         }
     }
 
-    /// A packet has said which version its sender has.
-    pub(super) fn compare_maps(&mut self, from: NodeId, version: u64) {
-        let now = self.shared.now.moment;
-        if version > self.shared.map.version && self.chores.next_ask_at <= now {
-            self.chores.next_ask_at = now + self.shared.settings.search_interval;
-            self.shared.peers.send(from, Item::WantMap);
-        } else if version < self.shared.map.version {
-            // It may be a neighbour only by its old map, and then nothing else is ever sent to it.
-            self.shared.peers.greet(from);
-        }
-    }
-
     /// A group's only replica has nobody to ask, so it serves at once from whatever its disk holds.
     /// If it then hears that it had shared the group, it has begun a second history, whose entries
     /// Raft could not tell from the true ones. So it must never take its seat.
@@ -187,10 +173,6 @@ impl Node {
         let (earlier, removed_earlier) = (shared.directory.clone(), shared.removed.clone());
         shared.adopt(map);
         shared.outputs.push_back(Output::Map(shared.map.clone()));
-        if shared.led.contains(&KEEPER.into()) {
-            // Any packet will do to tell them, and one that is lost is made up for by the next.
-            shared.map.node_ids().for_each(|node| shared.peers.greet(node));
-        }
         let ended = earlier.living().map(|place| (place, shared.directory.resolve(place)));
         for (place, successor) in
             ended.filter(|(place, successor)| place != successor).collect::<Vec<_>>()
@@ -198,6 +180,7 @@ impl Node {
             self.requests.retarget(place, successor);
             shared.router.reroute(successor);
         }
+        self.spread_map();
         self.handle_removals(&self.shared.removed - &removed_earlier);
         self.regroup();
     }
