@@ -35,6 +35,11 @@ pub(super) struct Limits {
     pub write_timeout: Duration,
     /// A connection is closed after one to two of these without a packet.
     pub idle_period: Duration,
+    /// Beyond this many that we have dialled, idle ones are closed early. It leaves room for the
+    /// neighbours' lanes and the relays of a few thousand nodes.
+    pub connections: usize,
+    /// But none that has carried a packet within this time.
+    pub in_use_for: Duration,
 }
 
 impl Default for Limits {
@@ -51,6 +56,8 @@ impl Default for Limits {
             delivery_timeout: Duration::from_secs(5),
             write_timeout: Duration::from_secs(30),
             idle_period: Duration::from_secs(60),
+            connections: 160,
+            in_use_for: Duration::from_secs(1),
         }
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! There is one connection for each peer, lane and direction, so a snapshot never delays a vote
 //! and two nodes that dial at once have nothing to settle. A connection is dialled by the first
-//! packet that needs it, and closed when it has long been idle.
+//! packet that needs it, and closed when it has long been idle, or sooner if there are too many.
 //!
 //! A lane keeps its packets in order and never repeats one, but may lose some: when a connection
 //! fails, or when too much is waiting for it. Either way the sender is told that the peer was
@@ -20,6 +20,7 @@ mod limits;
 mod outbound;
 mod outbox;
 mod peers;
+mod roster;
 pub(crate) mod socket;
 #[cfg(test)]
 mod tests;
@@ -38,6 +39,7 @@ use waypoint_node::{ClusterMap, Encoded, Lane, NodeId};
 
 use limits::Limits;
 use peers::Peers;
+use roster::Roster;
 
 /// What the transport needs of a packet. The tests use plain bytes, of any size they like.
 pub trait Payload: Sized + Send + Sync + 'static {
@@ -118,6 +120,7 @@ struct Shared<P> {
     runtime: Handle,
     sink: Box<dyn Fn(Event<P>) + Send + Sync>,
     peers: Peers<P>,
+    roster: Roster,
     dial_slots: Semaphore,
     /// By lane: how many more bytes may be handed to the sink.
     allowances: [Arc<Semaphore>; Lane::ALL.len()],
@@ -165,6 +168,7 @@ impl<P: Payload> Transport<P> {
             runtime: Handle::current(),
             sink: Box::new(sink),
             peers: Peers::new(),
+            roster: Roster::default(),
             dial_slots: Semaphore::new(limits.dials),
             allowances: limits.unhandled_bytes.map(|bytes| Arc::new(Semaphore::new(bytes))),
             counters: Counters::default(),

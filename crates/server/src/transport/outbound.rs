@@ -110,6 +110,7 @@ impl<P: Payload> Link<P> {
         // One timer a period, since setting one for each write would cost more than it tells.
         let mut period = pin!(sleep(idle_period));
         let mut was_used = false;
+        let lease = self.shared.roster.enrol(&self.shared.limits);
         loop {
             tokio::select! {
                 biased;
@@ -120,7 +121,9 @@ impl<P: Payload> Link<P> {
                 () = self.outbox.wait_for_packets() => {
                     was_used = true;
                     self.send_queued(stream).await?;
+                    lease.renew();
                 }
+                () = lease.ended.notified() => return Ok(()),
                 () = &mut period => {
                     if !std::mem::take(&mut was_used) {
                         return Ok(());

@@ -68,6 +68,25 @@ async fn an_idle_connection_is_closed_quietly_and_dialled_again() {
 }
 
 #[tokio::test]
+async fn one_connection_too_many_closes_the_one_that_was_used_longest_ago() {
+    let rig = Rig::new();
+    let limits = Limits { connections: 1, in_use_for: Duration::ZERO, ..Limits::default() };
+    let (mut a, mut b, mut c) = (rig.start_with(N0, limits), rig.start(N1), rig.start(N2));
+    for number in 0..10 {
+        for (to, receiver) in [(N1, &mut b), (N2, &mut c)] {
+            a.send(to, Lane::Normal, numbered(number, 8));
+            assert_eq!(number_of(&receiver.receive(N0, 1).await[0]), number);
+        }
+    }
+    sleep(Duration::from_millis(300)).await;
+    // Only the end of a connection that is still open is reported.
+    b.stop().await;
+    sleep(Duration::from_millis(100)).await;
+    c.stop().await;
+    a.expect_unreachable(N2).await;
+}
+
+#[tokio::test]
 async fn peers_can_be_removed_and_moved() {
     let rig = Rig::new();
     let (mut a, mut b) = (rig.start(N0), rig.start(N1));
