@@ -13,6 +13,10 @@ use crate::packet::{Item, RaftMessage};
 use crate::schedule::backoff;
 use crate::shared::Shared;
 
+/// Nothing waits for a partner to learn the commit index, so it is left this many intervals for the
+/// next append to bring it.
+const COMMIT_NEWS_FACTOR: u32 = 5;
+
 pub struct Follower {
     pub node: NodeId,
     sent_at: Moment,
@@ -99,7 +103,7 @@ impl Group {
     fn tend_heartbeat(&mut self, shared: &mut Shared, position: usize) -> Option<Moment> {
         let node = self.followers[position].node;
         let Progress { matched, committed_index, .. } = *self.progress(node);
-        let log = &self.raw.raft.raft_log;
+        let (log, is_partner) = (&self.raw.raft.raft_log, self.is_partner(node));
         let follower = &mut self.followers[position];
         if follower.progress != (matched, committed_index) {
             (follower.progress, follower.stalls) = ((matched, committed_index), 0);
@@ -107,7 +111,9 @@ impl Group {
         if matched == log.last_index() && committed_index >= log.committed {
             return None;
         }
-        let interval = shared.settings.heartbeat_interval;
+        let lacks_only_commit = is_partner && matched == log.last_index();
+        let factor = if lacks_only_commit { COMMIT_NEWS_FACTOR } else { 1 };
+        let interval = shared.settings.heartbeat_interval * factor;
         if follower.sent_at + backoff(interval, follower.stalls) <= shared.now.moment {
             follower.stalls = follower.stalls.saturating_add(1);
             self.send_heartbeat(shared, node);

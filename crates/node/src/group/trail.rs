@@ -73,6 +73,10 @@ impl Group {
         self.trail.roles.is_some_and(|roles| roles.trailing == node)
     }
 
+    pub(super) fn is_partner(&self, node: NodeId) -> bool {
+        self.trail.roles.is_some_and(|roles| roles.partner == node)
+    }
+
     pub(super) fn tend_trail(&mut self, shared: &mut Shared) -> Option<Moment> {
         if !self.may_trail(shared) {
             self.end_trailing();
