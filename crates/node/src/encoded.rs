@@ -36,7 +36,7 @@ impl Encoded {
             }
             slot += 1;
         });
-        let head = Vec::with_capacity((1 + packet.items.len()) * ITEM_BYTES);
+        let head = Vec::with_capacity((1 + packet.item_count()) * ITEM_BYTES);
         let mut head = postcard::to_extend(&slots, head).expect("writing to a vector cannot fail");
         packet.encode_into(&mut head);
         Encoded { head: head.into(), bodies }
@@ -76,7 +76,8 @@ fn miscounted() -> MalformedPacket {
 
 /// Visits those that are often large. Any other just stays in the head.
 fn visit_strings(packet: &mut Packet, mut visit: impl FnMut(&mut Bytes)) {
-    for item in &mut packet.items {
+    let relayed = packet.relayed.iter_mut().map(|relayed| &mut relayed.item);
+    for item in packet.items.iter_mut().chain(relayed) {
         match item {
             Item::Raft { message: RaftMessage::Append { entries, .. }, .. } => {
                 entries.iter_mut().for_each(|entry| visit(&mut entry.data));
@@ -108,7 +109,7 @@ mod tests {
     fn modules(lengths: &[usize]) -> Packet {
         let module = |length: &usize| Item::Module(vec![*length as u8; *length].into());
         let items = lengths.iter().map(module).collect();
-        Packet { envelope: None, map_version: 1, removed: Vec::new(), items }
+        Packet { envelope: None, map_version: 1, removed: Vec::new(), items, relayed: Vec::new() }
     }
 
     #[test]

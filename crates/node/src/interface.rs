@@ -158,6 +158,8 @@ pub struct Counters {
     pub checkpoints: u64,
     pub packets_sent: u64,
     pub packets_received: u64,
+    /// Items that it was given to pass on to other nodes.
+    pub relayed: u64,
 }
 
 impl Counters {

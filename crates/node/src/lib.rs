@@ -11,6 +11,7 @@
 //! | `group` | everything about one replica: elections, replication, snapshots, checkpoints |
 //! | `rejoin` | when a replica whose disk may have forgotten can take part again |
 //! | `peers` | which neighbours are alive, and what goes in which packet |
+//! | `mesh` | how a large cluster's nodes reach each other through relays |
 //! | `writer` | what waits for the disk |
 //! | `code` | which programs the node holds, and how it gets those that it lacks |
 //! | `router` | which node leads each place |
@@ -30,6 +31,7 @@ mod group;
 mod interface;
 mod job;
 mod map;
+mod mesh;
 mod node;
 mod packet;
 mod peers;

@@ -3,12 +3,13 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::{Manifest, ModuleHash, ProgramHash};
-use waypoint_place::{Body, Command, Message, PlaceId, Reply};
+use waypoint_place::{Body, Command, Message, Moment, PlaceId, Reply};
 
 use crate::balance::Burden;
 use crate::disk::{Entry, GroupId, StoredGroup};
 use crate::interface::{RequestId, Status};
 use crate::map::{NodeId, Report};
+use crate::mesh::Relayed;
 use crate::rejoin::{Answer, Position};
 
 /// The first byte of an encoded packet.
@@ -42,6 +43,7 @@ pub struct Packet {
     /// Nodes that have been removed, though that map does not say so yet.
     pub(crate) removed: Vec<NodeId>,
     pub(crate) items: Vec<Item>,
+    pub(crate) relayed: Vec<Relayed>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -128,6 +130,12 @@ pub enum Item {
 
     WantStatus(Call),
     Status(Call, Box<Status>),
+
+    /// Times a relay, by the sender's clock.
+    Check(Moment),
+    Checked(Moment),
+    /// From a relay: what it was given for this node may have been lost.
+    CannotReach(NodeId),
 }
 
 /// `held_by_all` is an index up to which no replica will need entries from another's memory.
@@ -201,11 +209,13 @@ impl Packet {
         keeps_raft_of: impl Fn(PlaceId) -> bool,
         keeps_message: impl Fn(&waypoint_place::Message) -> bool,
     ) {
-        self.items.retain(|item| match item {
+        let keeps = |item: &Item| match item {
             Item::Raft { group, .. } => keeps_raft_of(group.place()),
             Item::Place { message, .. } => keeps_message(message),
             _ => true,
-        });
+        };
+        self.items.retain(keeps);
+        self.relayed.retain(|relayed| keeps(&relayed.item));
     }
 
     /// It is from a neighbour, and has nothing in its envelope.
@@ -214,7 +224,7 @@ impl Packet {
     }
 
     pub fn item_count(&self) -> usize {
-        self.items.len()
+        self.items.len() + self.relayed.len()
     }
 
     /// Appends it to the buffer.

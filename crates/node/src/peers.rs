@@ -8,6 +8,7 @@
 //! through no fault of its neighbours, and to it the whole stall is one tick.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::mem::take;
 
 use waypoint_place::Moment;
 
@@ -15,6 +16,7 @@ use crate::balance::Burden;
 use crate::disk::Room;
 use crate::interface::Output;
 use crate::map::NodeId;
+use crate::mesh::{Mesh, Relayed};
 use crate::packet::{Envelope, Incarnation, Item, Lane, Packet};
 use crate::settings::Settings;
 
@@ -39,6 +41,7 @@ pub struct Peers {
     outgoing: BTreeMap<(NodeId, Lane), Vec<(Item, usize)>>,
     /// What the node says to itself.
     local: VecDeque<Item>,
+    pub mesh: Mesh,
 }
 
 #[derive(Default)]
@@ -84,6 +87,7 @@ impl Peers {
         Peers {
             me,
             incarnation,
+            mesh: Mesh::new(me, settings.clone()),
             settings,
             map_version: 0,
             removed: Vec::new(),
@@ -204,7 +208,7 @@ impl Peers {
     pub fn handle_unreachable(&mut self, peer: NodeId) -> bool {
         let Some(neighbour) = self.neighbours.get_mut(&peer) else { return false };
         neighbour.window.waiting.clear();
-        std::mem::take(&mut neighbour.alive_ticks) > 0
+        take(&mut neighbour.alive_ticks) > 0
     }
 
     /// Pings where that is due, and gives the neighbours that have just died.
@@ -240,7 +244,8 @@ impl Peers {
     }
 
     pub fn next_deadline(&self) -> Option<Moment> {
-        (!self.neighbours.is_empty()).then_some(self.next_tick)
+        let tick = (!self.neighbours.is_empty()).then_some(self.next_tick);
+        tick.into_iter().chain(self.mesh.next_deadline()).min()
     }
 
     pub fn send(&mut self, to: NodeId, item: Item) {
@@ -250,7 +255,11 @@ impl Peers {
         let bytes = item.size_bytes();
         if !item.is_append() {
             let lane = item.lane(bytes, self.settings.bulk_bytes_min);
-            self.outgoing.entry((to, lane)).or_default().push((item, bytes));
+            let is_far = self.settings.relays_to_neighbours || !self.neighbours.contains_key(&to);
+            match is_far && lane != Lane::Bulk && self.mesh.carries(to, &item) {
+                true => self.mesh.send(to, item, bytes),
+                false => self.outgoing.entry((to, lane)).or_default().push((item, bytes)),
+            }
         } else if let Some(neighbour) = self.neighbours.get_mut(&to)
             && neighbour.alive_ticks > 0
             && neighbour.window.waiting.len() < WAITING_APPENDS_MAX
@@ -270,22 +279,43 @@ impl Peers {
     /// Turns all that may go into packets, and says how many.
     pub fn flush(&mut self, now: Moment, outputs: &mut VecDeque<Output>) -> u64 {
         self.open_windows();
+        let has_packet = |node| self.outgoing.contains_key(&(node, Lane::Normal));
+        let mut loads = self.mesh.take_loads(now, has_packet);
+        for node in loads.keys() {
+            self.outgoing.entry((*node, Lane::Normal)).or_default();
+        }
         self.share_rides(now);
         if self.room == Room::Full {
             self.outgoing.clear();
         }
         let before = outputs.len();
-        for ((to, lane), queue) in std::mem::take(&mut self.outgoing) {
+        for ((to, lane), queue) in take(&mut self.outgoing) {
             let (mut items, mut packet_bytes) = (Vec::with_capacity(queue.len()), 0);
             for (item, bytes) in queue {
                 if packet_bytes >= PACKET_BYTES_FULL {
-                    outputs.push_back(self.seal(now, to, lane, std::mem::take(&mut items)));
+                    outputs.push_back(self.seal(now, to, lane, take(&mut items), Vec::new()));
                     packet_bytes = 0;
                 }
                 packet_bytes += bytes;
                 items.push(item);
             }
-            outputs.push_back(self.seal(now, to, lane, items));
+            let load = if lane == Lane::Normal { loads.remove(&to) } else { None };
+            let mut relayed = Vec::with_capacity(load.as_ref().map_or(0, Vec::len));
+            for (item, bytes) in load.into_iter().flatten() {
+                if packet_bytes >= PACKET_BYTES_FULL {
+                    outputs.push_back(self.seal(
+                        now,
+                        to,
+                        lane,
+                        take(&mut items),
+                        take(&mut relayed),
+                    ));
+                    packet_bytes = 0;
+                }
+                packet_bytes += bytes;
+                relayed.push(item);
+            }
+            outputs.push_back(self.seal(now, to, lane, items, relayed));
         }
         (outputs.len() - before) as u64
     }
@@ -321,7 +351,14 @@ impl Peers {
         }
     }
 
-    fn seal(&mut self, now: Moment, to: NodeId, lane: Lane, items: Vec<Item>) -> Output {
+    fn seal(
+        &mut self,
+        now: Moment,
+        to: NodeId,
+        lane: Lane,
+        items: Vec<Item>,
+        relayed: Vec<Relayed>,
+    ) -> Output {
         let envelope = self.neighbours.get_mut(&to).map(|neighbour| {
             if lane == Lane::Control {
                 neighbour.control_sent_at = now;
@@ -337,6 +374,6 @@ impl Peers {
             }
         });
         let (map_version, removed) = (self.map_version, self.removed.clone());
-        Output::Send { to, lane, packet: Packet { envelope, map_version, removed, items } }
+        Output::Send { to, lane, packet: Packet { envelope, map_version, removed, items, relayed } }
     }
 }

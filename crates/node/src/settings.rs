@@ -45,6 +45,15 @@ pub struct Settings {
     /// Anything larger goes by the bulk lane.
     pub bulk_bytes_min: usize,
 
+    /// In a region of no more nodes than this, each dials every other.
+    pub unrelayed_nodes_max: usize,
+    /// Only for a simulator, whose few nodes are nearly all neighbours.
+    pub relays_to_neighbours: bool,
+    /// A node that is sent more than this is worth a connection of its own.
+    pub relayed_bytes_per_second_max: usize,
+    /// How long a verdict that nobody waits for may wait for a packet, at its sender and at its relay.
+    pub verdict_wait: Duration,
+
     /// How often the follower that trails is sent what has ripened.
     pub trail_tick: Duration,
     /// The least that the other follower is given to acknowledge, before the two change roles.
@@ -116,6 +125,10 @@ impl Default for Settings {
             group_flight_bytes_max: 8 << 20,
             peer_flight_bytes_max: 32 << 20,
             bulk_bytes_min: 128 << 10,
+            unrelayed_nodes_max: 48,
+            relays_to_neighbours: false,
+            relayed_bytes_per_second_max: 0,
+            verdict_wait: Duration::from_millis(25),
             trail_tick: Duration::from_millis(150),
             partner_patience_min: Duration::from_millis(8),
             retained_bytes_max: 256 << 20,

@@ -13,6 +13,7 @@ use crate::group::Promptness;
 use crate::interface::{Counters, Now, Output, RequestId, Response};
 use crate::job::{Job, Work};
 use crate::map::{ClusterMap, KEEPER, NodeId};
+use crate::mesh::Grid;
 use crate::packet::Item;
 use crate::peers::Peers;
 use crate::router::Router;
@@ -101,6 +102,7 @@ impl Shared {
         self.is_keeper_lost = map.is_stopped(KEEPER, &self.removed);
         self.needs_arranging = !news.is_empty() || map.needs_arranging();
         self.peers.adopt(map.version, news, &(&map.neighbours_of(self.me) - &self.removed));
+        self.peers.mesh.adopt(Grid::new(&map, &self.removed));
         self.map = map;
     }
 

@@ -172,6 +172,13 @@ impl Resident {
 }
 
 impl Traveller {
+    /// Launches are paced by their verdicts, and an agent that leaves from inside another holds that
+    /// one up until its verdict. One that has hopped before has left nothing behind.
+    pub fn may_be_awaited(&self) -> bool {
+        let is_alone = self.boundary.hops > 0 || self.boundary.agent == AgentId::FIRST;
+        !(is_alone && matches!(self.form, Form::Image(_)))
+    }
+
     pub fn arrive(mut self) -> Resident {
         let wakeup = match self.form {
             Form::Image(_) => {

@@ -129,6 +129,17 @@ impl Scenario {
         self.map = Arc::new(ClusterMap { initial_tables: self.map.initial_tables.clone(), ..map });
     }
 
+    /// Relays are for large clusters, and would otherwise never be used here.
+    pub fn vary_relaying(&mut self, random: &mut Random) {
+        let settings = &mut self.settings;
+        if random.percent(50) {
+            settings.unrelayed_nodes_max = 0;
+            settings.relays_to_neighbours = random.percent(80);
+            settings.relayed_bytes_per_second_max = random.scale(4096..=1 << 24) as usize;
+            settings.verdict_wait = random.millis(0..=100);
+        }
+    }
+
     /// Adds places that are homes like any other, and that retire during the storm.
     pub fn add_retirements(&mut self, random: &mut Random) {
         self.add_passing_places(random, workloads::NOMADS);

@@ -54,6 +54,7 @@ impl Sim {
         let mut random = Random::new(seed);
         let mut scenario = Scenario::draw(&mut random);
         scenario.vary_later_settings(&mut Random::new(!seed));
+        scenario.vary_relaying(&mut Random::new(!seed.rotate_left(32)));
         let later = crate::workloads::LATER.iter().filter(|(seeds, _)| seeds.contains(&seed));
         scenario.workloads.extend(later.map(|(_, workload)| workload));
         if TIMED_SEEDS.contains(&seed) {

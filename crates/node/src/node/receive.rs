@@ -63,6 +63,13 @@ impl Node {
                 self.handle_item(from, item);
             }
         }
+        for relayed in packet.relayed {
+            self.shared.counters.relayed += u64::from(relayed.to != self.shared.me);
+            if let Some((sender, item)) = self.shared.peers.mesh.receive(now.moment, from, relayed)
+            {
+                self.handle_item(sender, item);
+            }
+        }
     }
 
     /// A node that is back in a group has a new replica, which neither leads nor holds what its old one did.
@@ -86,6 +93,9 @@ impl Node {
     pub fn handle_unreachable(&mut self, now: Now, peer: NodeId) {
         self.note_input(now);
         self.requests.handle_unreachable(&mut self.shared, peer);
+        for beyond in self.shared.peers.mesh.handle_unreachable(now.moment, peer) {
+            self.shared.router.handle_unreachable(now.moment, beyond);
+        }
         match self.shared.peers.handle_unreachable(peer) {
             true => self.handle_death(peer),
             false => self.shared.router.handle_unreachable(now.moment, peer),
@@ -162,6 +172,8 @@ impl Node {
             Item::WantReport => self.handle_want_report(from),
             Item::Report(report) => self.handle_report(from, report),
             Item::Removed => self.learn_removals(&[self.shared.me]),
+            Item::Check(_) | Item::Checked(_) => {}
+            Item::CannotReach(node) => shared.router.handle_unreachable(shared.now.moment, node),
             Item::WantStatus(call) => {
                 let status = Box::new(self.status());
                 self.shared.peers.send(from, Item::Status(call, status));

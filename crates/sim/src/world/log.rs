@@ -58,6 +58,7 @@ impl Log {
         self.count("node: snapshot sent", counters.snapshots_sent);
         self.count("node: followers changed roles", counters.partners_changed);
         self.count("node: snapshot installed", counters.snapshots_installed);
+        self.count("node: item relayed", counters.relayed);
         self.count("node: checkpoint", counters.checkpoints);
     }
 
@@ -72,7 +73,9 @@ fn readable(line: &str) -> String {
     let line = without_bytes(line);
     // Every packet has an envelope, which is mostly two random numbers.
     match (line.split_once("Packet {"), line.split_once(" items: ")) {
-        (Some((before, _)), Some((_, items))) => before.to_owned() + items.trim_end_matches(" }"),
+        (Some((before, _)), Some((_, items))) => {
+            before.to_owned() + items.trim_end_matches(", relayed: [] }")
+        }
         _ => line,
     }
 }

@@ -1,0 +1,251 @@
+//! How a node of a large cluster reaches those that are not its neighbours.
+//!
+//! Any place may send to any other, and most pairs do so seldom. A connection for each pair would be
+//! cold when it was needed, and each packet would carry one item. So small items go through one
+//! *relay* (`grid.rs` says which), and a node talks to about twice the square root of the cluster's
+//! size, over links that stay warm and whose packets fill up. What is large goes direct, and so does
+//! a pair with much to say. A verdict that nobody waits for waits a moment for a packet to ride in.
+//!
+//! Nothing is sent again from here: all that is relayed may be lost, repeated or reordered in any
+//! case. This only sees to it that the next try has a better chance (`ways.rs`):
+//!
+//! - Relays in use are timed, and the faster of a pair's two is taken if the gap is wide.
+//! - A node that does not answer is tried by the other relay, and then directly.
+//! - A relay that cannot reach a node says so, to those that have lately sent through it.
+//! - An answer goes back the way that the question came, since that way works.
+
+mod grid;
+mod ways;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use waypoint_place::{Body, Cargo, Message, Moment, Verdict};
+
+pub use self::grid::Grid;
+use self::ways::{Correspondent, Link, Way, is_second_better};
+use crate::map::{KEEPER, NodeId};
+use crate::packet::Item;
+use crate::settings::Settings;
+
+/// A sender is told of a broken link if it has sent that way within this time.
+const SENDERS_REMEMBERED_FOR: Duration = Duration::from_secs(3);
+
+/// An item with its two ends, either of which may be the packet's own.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Relayed {
+    pub from: NodeId,
+    pub to: NodeId,
+    pub may_wait: bool,
+    pub item: Item,
+}
+
+/// What is to go in the next packet to one node, with the size of each.
+pub type Load = Vec<(Relayed, usize)>;
+
+pub struct Mesh {
+    me: NodeId,
+    settings: Settings,
+    grid: Grid,
+    links: BTreeMap<NodeId, Link>,
+    correspondents: BTreeMap<NodeId, Correspondent>,
+    /// When something was last passed on, by its receiver and its sender.
+    passed_on: BTreeMap<(NodeId, NodeId), Moment>,
+    /// This node's own items, which are given their ways at the end of the round.
+    unrouted: Vec<(NodeId, Item, usize)>,
+    /// By the next node on their way, and with the time by which they must leave.
+    loads: BTreeMap<NodeId, (Moment, Load)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Role {
+    /// Silence after it is a sign of trouble.
+    Question,
+    /// Its answer may rightly take long.
+    Request,
+    Answer,
+}
+
+/// `None` for what means something only with its packet's envelope or map version.
+fn role(item: &Item) -> Option<Role> {
+    match item {
+        Item::Place { message, .. } => Some(match message.body {
+            Body::Offer { .. } | Body::Probe { .. } => Role::Question,
+            Body::Want { .. } | Body::Verdict { .. } => Role::Answer,
+        }),
+        Item::Command { at, .. } => (*at != KEEPER).then_some(Role::Request),
+        Item::WhoLeads(_) | Item::WantStatus(_) | Item::WantReport => Some(Role::Question),
+        Item::WantManifest(_) | Item::WantModules(_) => Some(Role::Question),
+        Item::Reply { .. } | Item::Leader { .. } | Item::Status(..) => Some(Role::Answer),
+        Item::Report(_) | Item::Manifest(_) | Item::Module(_) => Some(Role::Answer),
+        _ => None,
+    }
+}
+
+fn body(item: &Item) -> Option<&Body> {
+    let Item::Place { message: Message { body, .. }, .. } = item else { return None };
+    Some(body)
+}
+
+fn is_verdict_awaited(item: &Item) -> bool {
+    matches!(body(item), Some(Body::Offer { cargo: Cargo::Agent(it), .. }) if it.may_be_awaited())
+}
+
+impl Mesh {
+    pub fn new(me: NodeId, settings: Settings) -> Mesh {
+        let (grid, links, correspondents, passed_on, unrouted, loads) = Default::default();
+        Mesh { me, settings, grid, links, correspondents, passed_on, unrouted, loads }
+    }
+
+    pub fn adopt(&mut self, grid: Grid) {
+        self.grid = grid;
+    }
+
+    /// Whether to [`Mesh::send`] it, if it is small and not for a neighbour.
+    pub fn carries(&self, to: NodeId, item: &Item) -> bool {
+        let size = self.grid.region_size(self.me).max(self.grid.region_size(to));
+        size > self.settings.unrelayed_nodes_max && role(item).is_some()
+    }
+
+    pub fn send(&mut self, to: NodeId, item: Item, bytes: usize) {
+        self.unrouted.push((to, item, bytes));
+    }
+
+    /// It came in a packet from `by`. Gives it back, with its sender, if it is for the rest of this node.
+    pub fn receive(&mut self, now: Moment, by: NodeId, relayed: Relayed) -> Option<(NodeId, Item)> {
+        let Relayed { from, to, .. } = relayed;
+        if from == self.me || !self.grid.has(from) || !self.grid.has(to) {
+            return None;
+        }
+        if to != self.me {
+            // Only once, so that nothing can go round in circles.
+            if from == by {
+                self.passed_on.insert((to, from), now);
+                let bytes = relayed.item.size_bytes();
+                self.load(now, to, relayed, bytes);
+            }
+            return None;
+        }
+        self.hear(now, by, from, &relayed.item).then_some((from, relayed.item))
+    }
+
+    /// Says whether the rest of the node is to see it.
+    fn hear(&mut self, now: Moment, by: NodeId, from: NodeId, item: &Item) -> bool {
+        match (item, role(item)) {
+            (Item::Check(sent_at), _) => self.tell(now, from, Item::Checked(*sent_at)),
+            (Item::Checked(sent_at), _) => self.link(from).handle_checked(now, *sent_at),
+            (Item::CannotReach(node), _) if self.grid.has(*node) => {
+                // If it is dead, dialling it says so at once. If not, that is the way to it.
+                self.correspondent(*node).take_detour(now, Way::Direct);
+                return true;
+            }
+            (_, Some(Role::Answer)) => self.correspondent(from).hear_answer(),
+            (_, Some(_)) => {
+                self.correspondent(from).hear_question(now, by, is_verdict_awaited(item))
+            }
+            (_, None) => {}
+        }
+        role(item).is_some()
+    }
+
+    /// Gives the nodes beyond it for which something may have been lost.
+    pub fn handle_unreachable(&mut self, now: Moment, peer: NodeId) -> Vec<NodeId> {
+        self.links.entry(peer).and_modify(Link::handle_unreachable);
+        let senders = (peer, NodeId(0))..=(peer, NodeId(u32::MAX));
+        let senders: Vec<_> = self.passed_on.extract_if(senders, |_, _| true).collect();
+        for ((_, sender), at) in senders {
+            if now.since(at) < SENDERS_REMEMBERED_FOR {
+                self.tell(now, sender, Item::CannotReach(peer));
+            }
+        }
+        let others = self.correspondents.iter().filter(|(node, _)| **node != peer);
+        others.filter(|(_, it)| it.is_awaited_by(peer)).map(|(node, _)| *node).collect()
+    }
+
+    /// The loads that are due, and those that can ride in a packet that is going anyway.
+    pub fn take_loads(
+        &mut self,
+        now: Moment,
+        has_packet: impl Fn(NodeId) -> bool,
+    ) -> BTreeMap<NodeId, Load> {
+        for (to, item, bytes) in std::mem::take(&mut self.unrouted) {
+            let next = self.route(now, to, &item, bytes);
+            let is_accepted =
+                matches!(body(&item), Some(Body::Verdict { verdict: Verdict::Accepted, .. }));
+            let may_wait = is_accepted && !self.correspondent(to).is_eager(now);
+            self.load(now, next, Relayed { from: self.me, to, may_wait, item }, bytes);
+        }
+        let ready = self.loads.extract_if(.., |node, (due, _)| *due <= now || has_packet(*node));
+        ready.map(|(node, (_, load))| (node, load)).collect()
+    }
+
+    pub fn next_deadline(&self) -> Option<Moment> {
+        self.loads.values().map(|(due, _)| *due).min()
+    }
+
+    /// The next node on its way.
+    fn route(&mut self, now: Moment, to: NodeId, item: &Item, bytes: usize) -> NodeId {
+        let (role, volume_max) = (role(item), self.settings.relayed_bytes_per_second_max);
+        let correspondent = self.correspondent(to);
+        let is_hot = correspondent.count_bytes(now, bytes) > volume_max;
+        let way_back = correspondent.way_back(now).filter(|_| role == Some(Role::Answer));
+        if let Some(next) = way_back.filter(|next| self.is_usable(now, *next)) {
+            return next;
+        }
+        let next = match self.correspondent(to).way(now) {
+            Way::BetterRelay if !is_hot => self.relays(now, to)[0],
+            Way::OtherRelay if !is_hot => self.relays(now, to)[1],
+            _ => None,
+        };
+        let next = next.unwrap_or(to);
+        if role == Some(Role::Question) {
+            self.correspondent(to).await_answer(now, next);
+        }
+        next
+    }
+
+    fn is_usable(&self, now: Moment, node: NodeId) -> bool {
+        self.grid.has(node) && self.links.get(&node).is_none_or(|link| link.delay(now).is_some())
+    }
+
+    /// The better first, and only those that are of use.
+    fn relays(&mut self, now: Moment, to: NodeId) -> [Option<NodeId>; 2] {
+        let Some(relays) = self.grid.relays(self.me, to) else { return [None; 2] };
+        // One that is passed over is still checked, or it could never come back into favour.
+        self.check(now, relays[0]);
+        let delays = relays.map(|relay| self.link(relay).delay(now));
+        let mut usable = [0, 1].map(|which| delays[which].map(|_| relays[which]));
+        if delays[0].is_none() || is_second_better(delays) {
+            self.check(now, relays[1]);
+            usable.reverse();
+        }
+        usable
+    }
+
+    fn check(&mut self, now: Moment, relay: NodeId) {
+        if self.link(relay).begin_check(now) {
+            self.tell(now, relay, Item::Check(now));
+        }
+    }
+
+    fn tell(&mut self, now: Moment, to: NodeId, item: Item) {
+        let bytes = item.size_bytes();
+        self.load(now, to, Relayed { from: self.me, to, may_wait: false, item }, bytes);
+    }
+
+    fn load(&mut self, now: Moment, next: NodeId, relayed: Relayed, bytes: usize) {
+        let leave_by = if relayed.may_wait { now + self.settings.verdict_wait } else { now };
+        let (due, load) = self.loads.entry(next).or_insert((leave_by, Vec::new()));
+        *due = leave_by.min(*due);
+        load.push((relayed, bytes));
+    }
+
+    fn link(&mut self, relay: NodeId) -> &mut Link {
+        self.links.entry(relay).or_default()
+    }
+
+    fn correspondent(&mut self, node: NodeId) -> &mut Correspondent {
+        self.correspondents.entry(node).or_default()
+    }
+}
