@@ -127,7 +127,7 @@ impl Default for Settings {
             bulk_bytes_min: 128 << 10,
             unrelayed_nodes_max: 48,
             relays_to_neighbours: false,
-            relayed_bytes_per_second_max: 0,
+            relayed_bytes_per_second_max: 1 << 20,
             verdict_wait: Duration::from_millis(25),
             trail_tick: Duration::from_millis(150),
             partner_patience_min: Duration::from_millis(8),

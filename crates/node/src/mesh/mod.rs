@@ -15,6 +15,8 @@
 //! - An answer goes back the way that the question came, since that way works.
 
 mod grid;
+#[cfg(test)]
+mod tests;
 mod ways;
 
 use std::collections::BTreeMap;

@@ -1,0 +1,133 @@
+//! Nine nodes in a square, in which n0 reaches n4 through n1 or n3.
+
+use std::collections::BTreeSet;
+
+use waypoint_place::{PlaceId, Sequence};
+
+use super::*;
+
+const N0: NodeId = NodeId(0);
+const N1: NodeId = NodeId(1);
+const N3: NodeId = NodeId(3);
+const N4: NodeId = NodeId(4);
+const QUESTION: Item = Item::WhoLeads(PlaceId(4));
+
+fn at(ms: u64) -> Moment {
+    Moment(ms * 1000)
+}
+
+fn mesh(me: NodeId, removed: &[NodeId]) -> Mesh {
+    let mut mesh = Mesh::new(me, Settings::default());
+    mesh.adopt(Grid::of((0..9).map(|id| ((), removed.contains(&NodeId(id))))));
+    mesh
+}
+
+fn relayed(from: NodeId, to: NodeId, item: Item) -> Relayed {
+    Relayed { from, to, may_wait: false, item }
+}
+
+fn verdict() -> Item {
+    let body = Body::Verdict { verdict: Verdict::Accepted, is_crowded: false };
+    let message = Message { from: PlaceId(4), to: PlaceId(0), sequence: Sequence(1), body };
+    Item::Place { term: 1, message }
+}
+
+/// Where n0's question for n4 goes. Every check is answered at once, but by the silent.
+fn ask(mesh: &mut Mesh, ms: u64, silent: &[NodeId]) -> NodeId {
+    mesh.send(N4, QUESTION, 10);
+    let mut way = None;
+    for (next, load) in mesh.take_loads(at(ms), |_| false) {
+        for (Relayed { item, .. }, _) in load {
+            match item {
+                Item::Check(_) if silent.contains(&next) => {}
+                Item::Check(sent_at) => {
+                    mesh.receive(at(ms), next, relayed(next, N0, Item::Checked(sent_at)));
+                }
+                _ => way = Some(next),
+            }
+        }
+    }
+    way.unwrap()
+}
+
+#[test]
+fn a_node_of_six_hundred_talks_to_about_fifty() {
+    let grid = Grid::of((0..600).map(|id| ((), id == 77)));
+    let mut links = vec![BTreeSet::new(); 600];
+    let nodes = || (0..600).map(NodeId).filter(|node| grid.has(*node));
+    for (a, b) in nodes().flat_map(|a| nodes().map(move |b| (a, b))) {
+        for next in grid.relays(a, b).unwrap_or([b, b]) {
+            assert!(grid.has(next));
+            links[a.0 as usize].insert(next);
+            links[next.0 as usize].insert(b);
+        }
+    }
+    assert!(links.iter().all(|peers| peers.len() <= 75));
+    assert!(links.iter().map(BTreeSet::len).sum::<usize>() <= 50 * 600);
+}
+
+#[test]
+fn a_relay_is_in_the_region_of_one_end() {
+    let region = |node: NodeId| (node.0 % 7).min(2);
+    let grid = Grid::of((0..100).map(|id| (region(NodeId(id)), false)));
+    for (a, b) in (0..100).flat_map(|a| (0..100).map(move |b| (NodeId(a), NodeId(b)))) {
+        let mut relays = grid.relays(a, b).into_iter().flatten();
+        assert!(relays.all(|relay| [region(a), region(b)].contains(&region(relay))));
+    }
+}
+
+#[test]
+fn silence_tries_every_way_and_an_answer_keeps_one_for_a_while() {
+    let mesh = &mut mesh(N0, &[]);
+    assert_eq!([0, 100, 500, 1000, 2000].map(|ms| ask(mesh, ms, &[])), [N1, N1, N3, N3, N4]);
+    mesh.receive(at(2001), N4, relayed(N4, N0, verdict()));
+    assert_eq!(ask(mesh, 6000, &[]), N4);
+    mesh.receive(at(6001), N4, relayed(N4, N0, verdict()));
+    assert_eq!(ask(mesh, 8000, &[]), N1);
+}
+
+#[test]
+fn a_slow_relay_is_passed_over_until_it_is_quick_again() {
+    let mesh = &mut mesh(N0, &[]);
+    assert_eq!([0, 5, 20].map(|ms| ask(mesh, ms, &[N1])), [N1, N1, N3]);
+    for (ms, way) in [(1000, N3), (1001, N1)] {
+        mesh.receive(at(ms), N3, relayed(N4, N0, verdict()));
+        assert_eq!(ask(mesh, ms, &[]), way);
+    }
+}
+
+#[test]
+fn broken_relays_are_given_up_at_once() {
+    let mesh = &mut mesh(N0, &[]);
+    for way in [N1, N3] {
+        assert_eq!(ask(mesh, 0, &[]), way);
+        assert_eq!(mesh.handle_unreachable(at(0), way), [N4]);
+    }
+    assert_eq!(ask(mesh, 0, &[]), N4);
+}
+
+#[test]
+fn a_relay_tells_of_a_node_that_it_cannot_reach() {
+    let (relay, sender) = (&mut mesh(N1, &[]), &mut mesh(N0, &[]));
+    assert_eq!(relay.receive(at(0), N0, relayed(N0, N4, QUESTION)), None);
+    relay.handle_unreachable(at(1), N4);
+    let (notice, _) = relay.take_loads(at(1), |_| false).remove(&N0).unwrap().remove(0);
+    assert_eq!(sender.receive(at(2), N1, notice), Some((N1, Item::CannotReach(N4))));
+    assert_eq!(ask(sender, 2, &[]), N4);
+}
+
+#[test]
+fn a_verdict_waits_for_company_and_goes_back_the_way_that_the_question_came() {
+    let mesh = &mut mesh(N4, &[]);
+    assert_eq!(mesh.receive(at(0), N3, relayed(N0, N4, QUESTION)), Some((N0, QUESTION)));
+    mesh.send(N0, verdict(), 10);
+    assert!(mesh.take_loads(at(1), |_| false).is_empty());
+    assert_eq!(mesh.next_deadline(), Some(at(1) + mesh.settings.verdict_wait));
+    assert!(mesh.take_loads(at(2), |node| node == N3).contains_key(&N3));
+}
+
+#[test]
+fn a_removed_node_is_not_heard_through_a_relay_and_nor_is_what_needs_an_envelope() {
+    assert_eq!(mesh(N4, &[N0]).receive(at(0), N1, relayed(N0, N4, QUESTION)), None);
+    assert_eq!(mesh(N4, &[]).receive(at(0), N1, relayed(N0, N4, Item::Removed)), None);
+}
