@@ -62,7 +62,9 @@ Letting the network's thread also nap for 0.3 ms before it waits, so that sender
 
 Fat LTO with one codegen unit: 132 µs a hop, between runs of 168 and 145 with thin LTO, and 10% to 18% fewer user samples on the node's
 thread. A clean build took 6.5 minutes on the crowded machine, most of it on one core, and every release test binary pays that last part again.
-The profile is unchanged until that has been timed on a quiet machine.
+
+On a quiet 32-core machine we stopped a clean fat build, unfinished, at 290 s. Thin LTO takes 84 s there. (Two thin builds ran beside it at a lower priority, the
+tuned one for 93 s.) We had allowed four minutes, so **the profile stays thin**, and what fat LTO gains on a quiet machine is still unmeasured.
 
 ## Looked at, and left
 

@@ -74,10 +74,19 @@ Four earlier pairs, from another binary, without quoting and then with it from 4
 
 A first pair, before the third copy trailed, went from 11,728 to 8,799 hops/s on the mix, and from 60 to 28 KiB.
 
+Later, on a 32-core EPYC that ran nothing else, with seed 5 and three alternating runs of each:
+
+| quoting | mix, hops/s | mix, disk a hop, KiB | 4 KiB, hops/s |
+|---|---|--:|---|
+| no | 71,927 · 81,178 · 74,443 | 32 | 155,626 · 155,056 · 144,928 |
+| **64 KiB** | 102,929 · 99,424 · 99,204 | 17 | 158,437 · 151,611 · 148,857 |
+| 8 KiB | 103,767 · 102,676 · 101,772 | 12 | 151,221 · 146,217 · 147,906 |
+
 ## What we chose
 
 **Quoting stays, from 64 KiB.** The mix writes 40% less for no more CPU. Where the disk was surely the limit, at 1 MiB, the rate is two to
-three times as high. On the mix these runs do not show a higher rate, nor a lower one: the shared CPUs were the limit, and the noise is larger.
+three times as high. On the quiet machine the mix is a third faster, which the noise of the shared one had hidden, and 4 KiB is unchanged.
+Quoting from 8 KiB gains about 2% more on the mix and loses about 3% on 4 KiB, both within the spread of the runs.
 
 We expected a threshold of 16 KiB to leave small agents alone. It did not, since a busy place puts many in one record, and they paid 9 µs
 a hop for little. From 64 KiB that is within the noise. A cluster with a slow disk and CPU to spare would do better with 4 KiB.
