@@ -13,14 +13,21 @@ mod program;
 mod report;
 
 use std::process::ExitCode;
+use std::sync::LazyLock;
 
 use clap::Parser;
 
 #[global_allocator]
 static ALLOCATOR: waypoint_server::Allocator = waypoint_server::Allocator;
 
+/// The version and the commit, from `build.rs`.
+const RELEASE: &str = env!("WAYPOINT_RELEASE");
+
+static VERSION: LazyLock<String> =
+    LazyLock::new(|| format!("{RELEASE} ({})", waypoint_server::compatibility()));
+
 #[derive(Parser)]
-#[command(version, about)]
+#[command(version = VERSION.as_str(), about)]
 struct Options {
     #[command(flatten)]
     cluster: connection::ClusterOption,

@@ -14,6 +14,7 @@ pub mod api;
 mod batch;
 mod chart;
 mod error;
+mod health;
 mod launch;
 mod lost;
 mod members;

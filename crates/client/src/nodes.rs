@@ -21,9 +21,11 @@ use hyper_util::client::legacy::{self, Client as Http};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use tokio::time::{Instant, sleep, timeout};
 use waypoint_config::{Cluster, Token};
-use waypoint_node::{ClusterMap, Membership, NodeId};
+use waypoint_node::{ClusterMap, Membership, NodeId, PROTOCOL_VERSION};
 
-use crate::api::{CLUSTER_HEADER, Code, MAP_HEADER, Problem, Refusal, TIMEOUT_HEADER};
+use crate::api::{
+    CLUSTER_HEADER, Code, MAP_HEADER, PROTOCOL_HEADER, Problem, Refusal, TIMEOUT_HEADER,
+};
 use crate::chart::Chart;
 use crate::error::Result;
 use crate::request::{Request, Response, Setback};
@@ -182,10 +184,13 @@ impl Nodes {
             .uri(format!("{origin}{}", request.path))
             .header(AUTHORIZATION, &self.authorization)
             .header(CLUSTER_HEADER, &self.cluster)
+            .header(PROTOCOL_HEADER, u16::from(PROTOCOL_VERSION))
             .header(TIMEOUT_HEADER, format!("{:.3}", patience.as_secs_f64()))
             .body(Full::new(request.body.clone()))
             .map_err(|error| Setback::Refused(Problem::new(Code::Invalid, error.to_string())))?;
-        self.http.request(request).await.map_err(|error| explain(origin, &error))
+        let response = self.http.request(request).await.map_err(|error| explain(origin, &error))?;
+        check_protocol(response.headers())?;
+        Ok(response)
     }
 
     async fn until_a_probe_fails(self: &Arc<Self>, node: NodeId) {
@@ -239,6 +244,19 @@ fn connection_pool(tls: rustls::ClientConfig) -> Http<HttpsConnector<HttpConnect
         .pool_idle_timeout(IDLE_TIMEOUT)
         .pool_max_idle_per_host(IDLE_CONNECTIONS_MAX)
         .build(connector.enable_http1().wrap_connector(tcp))
+}
+
+/// A node with an incompatible binary is cut off from its peers, but still answers clients, and would
+/// refuse their programs as invalid. So it counts as down. The first releases named no protocol.
+fn check_protocol(headers: &HeaderMap) -> std::result::Result<(), Setback> {
+    let theirs = headers.get(PROTOCOL_HEADER);
+    let is_compatible = theirs.is_some_and(|theirs| *theirs == PROTOCOL_VERSION.to_string());
+    if is_compatible || !headers.contains_key(MAP_HEADER) {
+        return Ok(());
+    }
+    Err(Setback::Silent(format!(
+        "it does not speak version {PROTOCOL_VERSION} of the protocol; run the same release on both"
+    )))
 }
 
 fn explain(origin: &str, error: &legacy::Error) -> Setback {

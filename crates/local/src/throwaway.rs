@@ -104,6 +104,12 @@ impl Throwaway {
         (0..self.nodes.len()).try_for_each(|node| self.reap(node))
     }
 
+    /// SIGTERM, and returns when the process is gone.
+    pub fn stop(&mut self, node: usize) -> Result<(), Error> {
+        self.signal(node, Signal::TERM)?;
+        self.reap(node)
+    }
+
     pub fn restart(&mut self, node: usize) -> Result<(), Error> {
         self.kill(node)?;
         self.start_node(node)

@@ -127,6 +127,9 @@ pub struct Status {
     pub is_congested: bool,
     /// Then it answers no peer, so only its own clients can learn of this.
     pub is_disk_full: bool,
+    pub is_stopping: bool,
+    /// The name of the binary that it runs.
+    pub release: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -58,5 +58,5 @@ pub use map::{
     PlaceEntry, Seating,
 };
 pub use node::Node;
-pub use packet::{Lane, MalformedPacket, Packet};
+pub use packet::{Lane, MalformedPacket, PROTOCOL_VERSION, Packet};
 pub use settings::Settings;

@@ -12,8 +12,8 @@ use crate::map::{NodeId, Report};
 use crate::mesh::Relayed;
 use crate::rejoin::{Answer, Position};
 
-/// The first byte of an encoded packet.
-const PROTOCOL_VERSION: u8 = 2;
+/// The first byte of an encoded packet. It changes whenever packets, frames or the code in them do.
+pub const PROTOCOL_VERSION: u8 = 2;
 
 /// Each lane between two nodes is ordered by itself, and may lose packets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -55,6 +55,8 @@ pub struct Envelope {
     pub is_hearing: bool,
     /// Whether the sender would rather not lead.
     pub is_short_of_disk: bool,
+    /// Whether the sender is about to stop.
+    pub is_stopping: bool,
     pub burden: Burden,
     /// The bytes of appends sent to the receiver so far, or 0 in a lane that could overtake them.
     pub appends_sent: u64,

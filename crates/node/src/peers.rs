@@ -35,6 +35,7 @@ pub struct Peers {
     /// Removals that the map does not show yet.
     removed: Vec<NodeId>,
     room: Room,
+    is_stopping: bool,
     burden: Burden,
     neighbours: BTreeMap<NodeId, Neighbour>,
     next_tick: Moment,
@@ -54,6 +55,7 @@ struct Neighbour {
     alive_since: Moment,
     control_sent_at: Moment,
     is_short_of_disk: bool,
+    is_stopping: bool,
     burden: Burden,
     window: Window,
 }
@@ -92,6 +94,7 @@ impl Peers {
             map_version: 0,
             removed: Vec::new(),
             room: Room::Plenty,
+            is_stopping: false,
             burden: Burden::default(),
             neighbours,
             next_tick,
@@ -158,6 +161,18 @@ impl Peers {
         }
     }
 
+    pub fn announce_stop(&mut self) {
+        self.is_stopping = true;
+        self.neighbours().collect::<Vec<_>>().into_iter().for_each(|node| self.greet(node));
+    }
+
+    pub fn is_stopping(&self, node: NodeId) -> bool {
+        match self.neighbours.get(&node) {
+            Some(neighbour) => neighbour.is_stopping,
+            None => node == self.me && self.is_stopping,
+        }
+    }
+
     fn ticks_of_grace(&self) -> u32 {
         let interval_us = self.settings.ping_interval.as_micros().max(1);
         // The first tick may come at once.
@@ -179,6 +194,8 @@ impl Peers {
         neighbour.hearing_ticks = grace;
         neighbour.burden = envelope.burden;
         neighbour.is_short_of_disk = envelope.is_short_of_disk;
+        // Lanes overtake each other, and an incarnation never changes its mind.
+        neighbour.is_stopping |= envelope.is_stopping;
         let is_for_me = envelope.receiver == Some(self.incarnation);
         let has_revived = is_for_me && envelope.is_hearing && neighbour.alive_ticks == 0;
         if has_revived {
@@ -368,6 +385,7 @@ impl Peers {
                 receiver: neighbour.incarnation,
                 is_hearing: neighbour.hearing_ticks > 0,
                 is_short_of_disk: self.room != Room::Plenty,
+                is_stopping: self.is_stopping,
                 burden: self.burden,
                 appends_sent: if lane == Lane::Normal { neighbour.window.sent } else { 0 },
                 appends_seen: neighbour.window.seen,

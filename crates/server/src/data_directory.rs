@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! identity.json   which node of which cluster this is; written once, before anything else
+//! release         the binary that last started from this log
 //! log/            the shared log
 //! damaged-1/      a log that could not be trusted, kept until the operator deletes it
 //! ```
@@ -23,10 +24,11 @@ use crate::error::ServeError;
 
 const IDENTITY_FILE: &str = "identity.json";
 const IDENTITY_DRAFT_FILE: &str = "identity.json.new";
+const RELEASE_FILE: &str = "release";
 const LOG_DIRECTORY: &str = "log";
 
 /// The version of the layout and of the log's contents.
-const FORMAT: u32 = 3;
+pub const FORMAT: u32 = 3;
 
 /// A process that was killed a moment ago holds its lock until the kernel has freed its memory.
 const LOCK_PATIENCE: Duration = Duration::from_secs(2);
@@ -60,8 +62,12 @@ impl Identity {
 
     fn right_checksum(&self) -> String {
         let Identity { format, cluster, node, .. } = self;
-        format!("{:016x}", XxHash3_64::oneshot(format!("{format} {cluster} {node}").as_bytes()))
+        checksum(&format!("{format} {cluster} {node}"))
     }
+}
+
+fn checksum(text: &str) -> String {
+    format!("{:016x}", XxHash3_64::oneshot(text.as_bytes()))
 }
 
 /// A data directory that is this node's, and that no other process can claim while this lives.
@@ -118,6 +124,30 @@ impl DataDirectory {
 
     pub fn log_path(&self) -> PathBuf {
         self.path.join(LOG_DIRECTORY)
+    }
+
+    /// It is only a hint, so it is not synced, and a full disk may do without it.
+    pub fn note_release(&self, release: &str) {
+        if self.last_release().as_deref() != Some(release) {
+            let line = format!("{release} {}\n", checksum(release));
+            let _ = fs::write(self.path.join(RELEASE_FILE), line);
+        }
+    }
+
+    fn last_release(&self) -> Option<String> {
+        let line = fs::read_to_string(self.path.join(RELEASE_FILE)).ok()?;
+        let (release, sum) = line.trim_end().rsplit_once(' ')?;
+        (sum == checksum(release)).then(|| release.to_owned())
+    }
+
+    /// Only the binary that last ran on a log may call it damaged. To another, a change of format that
+    /// nobody numbered would look the same, and a rolling upgrade would set every log aside in turn.
+    pub fn check_release(&self, release: &str, reason: &str) -> Result<(), ServeError> {
+        let Some(release) = self.last_release().filter(|last| last != release) else {
+            return Ok(());
+        };
+        let (path, reason) = (self.path.clone(), reason.to_owned());
+        Err(ServeError::DataOfAnotherRelease { path, release, reason })
     }
 
     /// Leaves an empty log in its place. Nothing is deleted: should the other replicas be damaged too,
@@ -214,6 +244,33 @@ mod tests {
         assert!(matches!(claim(path, "d", "n0"), Err(ServeError::DataOfAnotherCluster { .. })));
         assert!(matches!(claim(path, "c", "n1"), Err(ServeError::DataOfAnotherNode { .. })));
         drop(claim(path, "c", "n0").unwrap());
+    }
+
+    #[test]
+    fn another_format_is_refused_and_left_as_it_was() {
+        let root = tempfile::tempdir().unwrap();
+        let data = claim(root.path(), "c", "n0").unwrap();
+        let mut newer = Identity { format: FORMAT + 1, ..Identity::new("c".into(), "n0".into()) };
+        newer.checksum = Some(newer.right_checksum());
+        data.write_identity(&newer).unwrap();
+        drop(data);
+        let refusal = claim(root.path(), "c", "n0");
+        assert!(matches!(refusal, Err(ServeError::DataOfAnotherVersion { .. })));
+        assert!(!root.path().join("damaged-1").exists());
+    }
+
+    #[test]
+    fn only_the_release_that_last_ran_may_call_a_log_damaged() {
+        let root = tempfile::tempdir().unwrap();
+        let data = claim(root.path(), "c", "n0").unwrap();
+        data.note_release("old");
+        data.check_release("old", "").unwrap();
+        let refusal = data.check_release("new", "");
+        assert!(matches!(refusal, Err(ServeError::DataOfAnotherRelease { .. })));
+        // Damage to the hint itself must not keep a node from healing.
+        let hint = root.path().join(RELEASE_FILE);
+        fs::write(&hint, fs::read_to_string(&hint).unwrap().replace("old", "odd")).unwrap();
+        data.check_release("old", "").unwrap();
     }
 
     #[test]

@@ -82,12 +82,15 @@ impl Driver {
         }
     }
 
-    /// Returns after [`Input::Stop`], when the log is closed.
+    /// Returns after [`Input::Stop`] or [`Input::StopWanted`], when the log is closed.
     pub fn run(mut self) {
         let mut batch = Vec::new();
         loop {
             self.node.advance(self.clock.now());
             self.dispatch_outputs();
+            if self.node.may_stop() {
+                return self.log.finish();
+            }
 
             memory::tend();
             let deadline = self.node.next_deadline().and_then(|moment| self.clock.instant(moment));
@@ -125,6 +128,7 @@ impl Driver {
             }
             Input::CheckpointsWanted(groups) => self.node.handle_checkpoints_wanted(groups),
             Input::Room(room) => self.node.handle_room(now, room),
+            Input::StopWanted => self.node.handle_stop_wanted(now),
             Input::Stop => {}
         }
     }
@@ -150,7 +154,7 @@ impl Driver {
                 Output::Store { number, writes } => self.log.store(number, writes),
                 Output::Map(map) => self.adopt(map),
                 Output::StartFrom(map) => self.start_from(&map),
-                Output::Forked => process::halt(
+                Output::Forked => process::halt_for_good(
                     "it was started as a place's only replica, but the cluster has grown since its \
                      data and its cluster.json were written. Nothing that it has confirmed since it \
                      started is in the cluster. Move its data aside, give it another node's \

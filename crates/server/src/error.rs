@@ -5,6 +5,7 @@ use std::path::PathBuf;
 
 use waypoint_node::StartError;
 
+use crate::data_directory::FORMAT;
 use crate::log::LogError;
 use crate::transport::TransportError;
 
@@ -43,10 +44,16 @@ pub enum ServeError {
     DataOfAnotherNode { path: PathBuf, node: String },
     /// The data directory was written by a release with another layout.
     #[error(
-        "the data directory {path} is in format {format}, which this version cannot read; \
-         run the version that wrote it"
+        "the data directory {path} is in format {format} and this binary reads format {FORMAT}, so \
+         it was left as it is; run the release that wrote it"
     )]
     DataOfAnotherVersion { path: PathBuf, format: u32 },
+    /// The log cannot be read, and another binary was the last to run on it.
+    #[error(
+        "this binary cannot read the log in {path} ({reason}), so it was left as it is. It last ran \
+         under {release}: start that release again, which will tell whether the log is damaged"
+    )]
+    DataOfAnotherRelease { path: PathBuf, release: String, reason: String },
     /// The data is damaged, and no other replica could make up for it.
     #[error(
         "the data in {path} cannot be trusted: {reason}. It is the only copy of some places, so it \
@@ -69,6 +76,7 @@ pub enum ServeError {
 
 impl ServeError {
     /// Whether the operator asked for something that cannot work, as opposed to the work failing.
+    /// A supervisor should not try such a start again.
     pub fn is_bad_input(&self) -> bool {
         !matches!(
             self,

@@ -19,10 +19,16 @@ pub enum Input {
     Transport(Event),
     Synced(WriteNumber),
     JobDone(JobDone),
-    Request { id: RequestId, request: Request, responder: oneshot::Sender<Response> },
+    Request {
+        id: RequestId,
+        request: Request,
+        responder: oneshot::Sender<Response>,
+    },
     CancelRequest(RequestId),
     CheckpointsWanted(Vec<GroupId>),
     Room(Room),
+    /// Hand over what is led here, and then stop.
+    StopWanted,
     Stop,
 }
 

@@ -10,8 +10,8 @@
 //! ```
 //!
 //! The node has one thread to itself, and the log another. The transport and the HTTP API are tasks
-//! on a small `tokio` runtime. Stopping cleanly saves nothing: a node must survive being killed at
-//! any moment, so that is the only way of starting again that there is.
+//! on a small `tokio` runtime. Stopping cleanly hands over the node's leads, but saves nothing: a node
+//! must survive being killed at any moment, so that is the only way of starting again that there is.
 
 mod clock;
 mod data_directory;
@@ -35,5 +35,5 @@ pub use handle::NodeHandle;
 pub use log::LogError;
 pub use memory::{Allocator, allow_huge_pages};
 pub use process::raise_open_file_limit;
-pub use serve::serve;
+pub use serve::{compatibility, serve};
 pub use usage::Usage;

@@ -60,6 +60,12 @@ pub fn halt(reason: impl Display) -> ! {
     std::process::exit(1);
 }
 
+/// The same, with the status that tells a supervisor not to start it again.
+pub fn halt_for_good(reason: impl Display) -> ! {
+    tracing::error!("this node stops: {reason}");
+    std::process::exit(2);
+}
+
 /// Makes the calling thread yield to the others. Only Linux gives each thread its own priority.
 pub fn lower_thread_priority(niceness: i32) {
     if cfg!(target_os = "linux") {

@@ -9,10 +9,10 @@ use std::time::Instant;
 
 use tokio::runtime::{self, Runtime};
 use waypoint_config::{Cluster, is_loopback};
-use waypoint_node::{ClusterMap, Node, NodeEntry, NodeId, Settings, StartError};
+use waypoint_node::{ClusterMap, Node, NodeEntry, NodeId, PROTOCOL_VERSION, Settings, StartError};
 
 use crate::clock::Clock;
-use crate::data_directory::{Copies, DataDirectory, Identity};
+use crate::data_directory::{self, Copies, DataDirectory, Identity};
 use crate::driver::{Driver, Workers};
 use crate::error::ServeError;
 use crate::handle::NodeHandle;
@@ -29,9 +29,19 @@ use crate::usage::Meters;
 const NETWORK_THREADS_MAX: usize = 4;
 const STEP_THREADS_MAX: usize = 8;
 
+/// What two binaries must have in common to share a cluster and a data directory.
+pub fn compatibility() -> String {
+    format!("protocol {PROTOCOL_VERSION}, data format {}", data_directory::FORMAT)
+}
+
 /// Runs the node named `name` of the cluster in `cluster_directory`, with all of its state under
-/// `data_path`, until SIGTERM or SIGINT.
-pub fn serve(cluster_directory: &Path, name: &str, data_path: &Path) -> Result<(), ServeError> {
+/// `data_path`, until SIGTERM or SIGINT. `release` names this binary.
+pub fn serve(
+    cluster_directory: &Path,
+    name: &str,
+    data_path: &Path,
+    release: &str,
+) -> Result<(), ServeError> {
     process::start_logging();
     process::raise_open_file_limit();
     let cluster = Cluster::open(cluster_directory)?;
@@ -43,7 +53,7 @@ pub fn serve(cluster_directory: &Path, name: &str, data_path: &Path) -> Result<(
 
     let cores = share_of_cores(cluster.map(), id);
     let runtime = network_runtime(cores)?;
-    let outcome = runtime.block_on(run(&cluster, id, &data, cores));
+    let outcome = runtime.block_on(run(&cluster, id, &data, cores, release));
     runtime.shutdown_background();
     outcome
 }
@@ -53,11 +63,14 @@ async fn run(
     id: NodeId,
     data: &DataDirectory,
     cores: usize,
+    release: &str,
 ) -> Result<(), ServeError> {
     let stop = StopSignals::catch()?;
     let map = Arc::new(cluster.map().clone());
     let clock = Clock::start();
-    let (log, node) = recover(&map, id, data, &clock)?;
+    let (log, node) = recover(&map, id, data, &clock, release)?;
+    data.note_release(release);
+    let node = node.with_release(release);
     let (maps, map) = tokio::sync::watch::channel(Arc::clone(node.map()));
 
     // The ports open only now, so that peers and clients turn elsewhere while a long log is read.
@@ -90,17 +103,22 @@ async fn run(
         pace: Pace::new(Instant::now()),
         responders: Default::default(),
     };
-    let thread = process::spawn_vital("node", move || driver.run())?;
+    let (stopped, has_stopped) = tokio::sync::oneshot::channel();
+    process::spawn_vital("node", move || {
+        driver.run();
+        let _ = stopped.send(());
+    })?;
     tracing::info!("{id} is serving");
 
     let api = tokio::spawn(api.serve(handle));
-    let outcome = tokio::select! {
-        () = stop.wait() => Ok(()),
-        () = removed.notified() => Err(StartError::Removed(id).into()),
+    let (input, outcome) = tokio::select! {
+        () = stop.wait() => (Input::StopWanted, Ok(())),
+        () = removed.notified() => (Input::Stop, Err(StartError::Removed(id).into())),
     };
+    // The network goes on running meanwhile, for handing over needs it.
+    inbox.push(input);
+    let _ = has_stopped.await;
     api.abort();
-    inbox.push(Input::Stop);
-    let _ = thread.join();
     tracing::info!("{id} has stopped");
     outcome
 }
@@ -112,12 +130,14 @@ fn recover(
     id: NodeId,
     data: &DataDirectory,
     clock: &Clock,
+    release: &str,
 ) -> Result<(Log<Directory>, Node), ServeError> {
     let reason = match start_from_log(map, id, data, clock) {
         Err(ServeError::LogUnreadable { source: LogError::Damaged(reason), .. }) => reason,
         Err(ServeError::Node(error @ StartError::DamagedGroup { .. })) => error.to_string(),
         outcome => return outcome,
     };
+    data.check_release(release, &reason)?;
     data.set_log_aside(&reason)?;
     start_from_log(map, id, data, clock)
 }

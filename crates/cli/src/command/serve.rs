@@ -19,6 +19,6 @@ pub struct Serve {
 impl Serve {
     pub fn run(self) -> Result<(), Error> {
         let data = self.data.unwrap_or_else(|| self.directory.join(&self.node));
-        Ok(waypoint_server::serve(&self.directory, &self.node, &data)?)
+        Ok(waypoint_server::serve(&self.directory, &self.node, &data, crate::RELEASE)?)
     }
 }

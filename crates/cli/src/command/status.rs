@@ -1,5 +1,7 @@
 //! `waypoint status`: the cluster in numbers, as JSON or as tables for people.
 
+use std::collections::BTreeMap;
+
 use waypoint_client::api::{self, NodeStatus, PlaceStatus};
 
 use crate::connection::ClusterOption;
@@ -14,9 +16,12 @@ pub struct Status {
     /// Print JSON, with nulls for what cannot be reached
     #[arg(long)]
     json: bool,
-    /// First wait until every open place serves
+    /// First wait until every open place serves, which it may do with a node down
     #[arg(long)]
     wait: bool,
+    /// First wait until it is safe to stop a node: all are up and recovered, and no replica is moving
+    #[arg(long)]
+    wait_healthy: bool,
     /// List every node and place, however many there are
     #[arg(long)]
     all: bool,
@@ -28,7 +33,10 @@ impl Status {
             if self.wait {
                 client.wait_for_service().await?;
             }
-            let status = client.status().await?;
+            let status = match self.wait_healthy {
+                true => client.wait_until_healthy().await?,
+                false => client.status().await?,
+            };
             if self.json {
                 return output::write(&output::json_line(&status)?);
             }
@@ -38,7 +46,7 @@ impl Status {
 }
 
 fn describe(mut status: api::Status, rows_max: usize) -> String {
-    let mut summary = summary(&status);
+    let mut summary = summary(&status) + &versions(&status.nodes) + &stalls(&status, rows_max);
     for PlaceStatus { name, .. } in status.places.iter().filter(|place| place.halted) {
         summary += &format!(
             "{name} has HALTED: its disks have forgotten what it had committed. Restore them, or \
@@ -49,7 +57,8 @@ fn describe(mut status: api::Status, rows_max: usize) -> String {
         status.nodes.sort_by_key(|node| (node.up && !node.disk_full, node.recovering == Some(0)));
     }
     let nodes = status.nodes.iter().map(|node| node_row(node, &status.places));
-    let nodes = table(["NODE", "REGION", "STATE", "LEADS", "REPLICAS"], 3, nodes, rows_max);
+    let nodes =
+        table(["NODE", "REGION", "STATE", "VERSION", "LEADS", "REPLICAS"], 4, nodes, rows_max);
     if status.places.len() > rows_max {
         let load = |place: &PlaceStatus| std::cmp::Reverse((place.in_doubt, place.agents));
         status.places.sort_by_key(|place| (place.leader.is_some(), load(place)));
@@ -87,17 +96,45 @@ fn summary(status: &api::Status) -> String {
     )
 }
 
-fn node_row(node: &NodeStatus, places: &[PlaceStatus]) -> [String; 5] {
-    let state = match (node.up, node.recovering) {
+/// Only during an upgrade, since a long table hides most nodes.
+fn versions(nodes: &[NodeStatus]) -> String {
+    let mut counts: BTreeMap<&str, usize> = BTreeMap::new();
+    for version in nodes.iter().filter_map(|node| node.version.as_deref()) {
+        *counts.entry(version).or_default() += 1;
+    }
+    if counts.len() < 2 {
+        return String::new();
+    }
+    let counts = counts.iter().map(|(version, count)| format!("{version} on {count}"));
+    format!("versions differ: {}\n", counts.collect::<Vec<_>>().join(", "))
+}
+
+/// Hops in doubt show at their sources, which are well. This names the places that they wait for.
+fn stalls(status: &api::Status, rows_max: usize) -> String {
+    let stall = |place: &PlaceStatus| {
+        let nodes = status.nodes.iter().filter(|node| place.replicas.contains(&node.name));
+        let states: Vec<_> = nodes.map(|node| format!("{} {}", node.name, state(node))).collect();
+        format!("hops to {} wait, for it has no leader: {}\n", place.name, states.join(", "))
+    };
+    status.places.iter().filter(|place| place.leader.is_none()).take(rows_max).map(stall).collect()
+}
+
+fn state(node: &NodeStatus) -> String {
+    match (node.up, node.recovering) {
         _ if node.disk_full => "disk full".to_owned(),
+        _ if node.stopping => "stopping".to_owned(),
         (false, _) => "down".to_owned(),
         (true, Some(replicas @ 1..)) => format!("recovering {replicas}"),
         (true, _) => "up".to_owned(),
-    };
+    }
+}
+
+fn node_row(node: &NodeStatus, places: &[PlaceStatus]) -> [String; 6] {
+    let version = node.version.clone().unwrap_or_else(|| "-".to_owned());
     let leads = places.iter().filter(|place| place.leader.as_ref() == Some(&node.name)).count();
     let replicas = places.iter().filter(|place| place.replicas.contains(&node.name)).count();
     let region = node.region.clone().unwrap_or_default();
-    [node.name.clone(), region, state, leads.to_string(), replicas.to_string()]
+    [node.name.clone(), region, state(node), version, leads.to_string(), replicas.to_string()]
 }
 
 fn place_row(place: &PlaceStatus) -> [String; 9] {
@@ -159,10 +196,9 @@ mod tests {
     fn a_long_table_keeps_what_is_in_trouble() {
         let node = |name: &str, up| NodeStatus {
             name: name.into(),
-            region: None,
             up,
             recovering: Some(0),
-            disk_full: false,
+            ..NodeStatus::default()
         };
         let place = |name: &str, leader: Option<&str>| PlaceStatus {
             name: name.into(),
@@ -177,8 +213,8 @@ mod tests {
             ..api::Status::default()
         };
         let expected = "\
-NODE  STATE  LEADS  REPLICAS
-n1    down       0         2
+NODE  STATE  VERSION  LEADS  REPLICAS
+n1    down   -            0         2
 … and 1 more (--all lists them)
 
 PLACE    LEADER  REPLICAS  AGENTS  CAPACITY  IN DOUBT  MAILBOXES  SERVERS
@@ -187,6 +223,7 @@ depot-1  none    n1             -         -         -          -        -
 
 nodes up 1/2, places led 1/2, agents 7, in doubt -
 hops -, refusals -, code fetches - (since each node started)
+hops to depot-1 wait, for it has no leader: n1 down
 ";
         assert_eq!(describe(status, 1), expected);
     }

@@ -23,3 +23,4 @@ mod retire;
 mod storm;
 mod tables;
 mod tokens;
+mod upgrade;

@@ -192,7 +192,7 @@ fn a_founder_that_has_forgotten_all_growth_stops_before_its_history_reaches_the_
     cluster.kill_nodes([0]);
     std::fs::remove_dir_all(directory.join("n0")).unwrap();
     std::fs::write(&description, first).unwrap();
-    run(&mut waypoint(&["serve", text(&directory), "n0"]), "").fails(1, "the cluster has grown");
+    run(&mut waypoint(&["serve", text(&directory), "n0"]), "").fails(2, "the cluster has grown");
 
     std::fs::remove_dir_all(directory.join("n0")).unwrap();
     std::fs::write(&description, latest).unwrap();

@@ -31,6 +31,8 @@ pub const CLUSTER_HEADER: &str = "waypoint-cluster";
 pub const TIMEOUT_HEADER: &str = "waypoint-timeout";
 /// In a response: the version of the cluster map that its node has.
 pub const MAP_HEADER: &str = "waypoint-map";
+/// In a response, and perhaps in a request: the version of the protocol that its sender speaks.
+pub const PROTOCOL_HEADER: &str = "waypoint-protocol";
 
 /// Of a batch, a launch or a table. Each hop carries the first two.
 pub const NAME_BYTES_MAX: usize = 256;

@@ -1,7 +1,7 @@
 //! A cluster in numbers. `None` stands for what could not be reached.
 
 use serde::{Deserialize, Serialize};
-use waypoint_node::{ClusterMap, Counters, LedPlace, Membership, PlaceEntry};
+use waypoint_node::{ClusterMap, Counters, LedPlace, Membership, NodeEntry, PlaceEntry};
 use waypoint_place::{Standing, Summary};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -21,6 +21,11 @@ pub struct NodeStatus {
     pub recovering: Option<u64>,
     /// It runs, but takes no part in the cluster until its disk has room.
     pub disk_full: bool,
+    /// It has been told to stop, and is handing over the places that it leads.
+    #[serde(default)]
+    pub stopping: bool,
+    /// Of the binary that it runs.
+    pub version: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -118,10 +123,7 @@ impl Status {
             if node.membership == Membership::Removed {
                 continue;
             }
-            let recovering = view.map(|view| view.recovering);
-            let (up, disk_full) = (view.is_some(), view.is_some_and(|view| view.is_disk_full));
-            let (name, region) = (node.name.clone(), node.region.clone());
-            nodes.push(NodeStatus { name, region, up, recovering, disk_full });
+            nodes.push(NodeStatus::new(node, view));
         }
         let places = (map.places.iter().zip(leaders))
             .filter(|(place, _)| {
@@ -129,6 +131,20 @@ impl Status {
             })
             .map(|(place, leader)| PlaceStatus::new(map, place, leader));
         Status { nodes, places: places.collect(), totals: Totals::sum(views) }
+    }
+}
+
+impl NodeStatus {
+    fn new(node: &NodeEntry, view: Option<&waypoint_node::Status>) -> NodeStatus {
+        NodeStatus {
+            name: node.name.clone(),
+            region: node.region.clone(),
+            up: view.is_some(),
+            recovering: view.map(|view| view.recovering),
+            disk_full: view.is_some_and(|view| view.is_disk_full),
+            stopping: view.is_some_and(|view| view.is_stopping),
+            version: view.map(|view| view.release.clone()),
+        }
     }
 }
 

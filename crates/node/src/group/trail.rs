@@ -89,10 +89,13 @@ impl Group {
 
     fn may_trail(&self, shared: &Shared) -> bool {
         let is_sound = |node| {
-            shared.peers.is_alive(node) && self.progress(node).state == ProgressState::Replicate
+            shared.peers.is_alive(node)
+                && !shared.peers.is_stopping(node)
+                && self.progress(node).state == ProgressState::Replicate
         };
         self.leading_term().is_some()
             && !self.is_transferring()
+            && !shared.peers.is_stopping(shared.me)
             && self.seating.arrival.is_none()
             && self.trail.rests_until <= shared.now.moment
             && matches!(&self.followers[..], [a, b] if is_sound(a.node) && is_sound(b.node))

@@ -1,4 +1,4 @@
-//! Handing over the lead to the heir that `balance` names.
+//! Handing over the lead to the heir that `balance` names, or `node::stop`.
 //!
 //! The place proposes nothing while Raft brings the heir level and has it stand, so a transfer stops
 //! it for about three syncs. What was offered to it meanwhile is dropped, and offered again as soon as
@@ -36,6 +36,10 @@ pub struct Transfer {
 }
 
 impl Transfer {
+    fn is_under_way(&self) -> bool {
+        self.heir.is_some() || self.ends_at.is_some()
+    }
+
     pub fn begin_tenure(&mut self) {
         (self.meter, self.rounds_led, self.heir) = (Meter::default(), 0, None);
         self.timeouts = 0;
@@ -60,7 +64,7 @@ impl Group {
         transfer.rounds_led = transfer.rounds_led.saturating_add(1);
         let home = *self.replicas.first()?;
         let is_settled = load == 0 && home == shared.me && shared.room == Room::Plenty;
-        let is_leaving = transfer.heir.is_some() || transfer.ends_at.is_some();
+        let is_leaving = transfer.is_under_way();
         let is_too_soon = transfer.rounds_led < ROUNDS_LED_MIN && load > 0;
         if is_settled || is_leaving || is_too_soon || shared.now.moment < transfer.not_before {
             return None;
@@ -72,6 +76,17 @@ impl Group {
 
     pub fn name_heir(&mut self, heir: NodeId) {
         self.transfer.heir = Some(heir);
+    }
+
+    pub fn is_handing_over(&self) -> bool {
+        self.transfer.is_under_way()
+    }
+
+    /// None, after a try that has just failed: an election costs less than a second timeout.
+    pub fn heirs_before_stop(&self, shared: &Shared) -> impl Iterator<Item = NodeId> {
+        self.heirs(shared).filter(|_| {
+            self.transfer.timeouts == 0 || self.transfer.not_before <= shared.now.moment
+        })
     }
 
     fn heirs(&self, shared: &Shared) -> impl Iterator<Item = NodeId> {
@@ -86,7 +101,10 @@ impl Group {
         let progress = self.progress(node);
         let is_keeping_up = progress.state == ProgressState::Replicate
             || progress.matched == self.raw.raft.raft_log.last_index();
-        alive_since + shared.settings.stable_after <= shared.now.moment
+        let is_stable = alive_since + shared.settings.stable_after <= shared.now.moment;
+        // In a rolling restart, the heirs of a node that stops have only just come back themselves.
+        (is_stable || shared.peers.is_stopping(shared.me))
+            && !shared.peers.is_stopping(node)
             && !shared.peers.is_short_of_disk(node)
             && is_keeping_up
     }

@@ -14,6 +14,7 @@ impl Node {
         self.has_input = false;
         self.fire_timers();
         self.balance();
+        self.hand_over_leads();
         self.hand_out_slots();
         // Commits come first, so that what they send to places on this node is in time for its turn.
         self.deliver_locally();
@@ -47,6 +48,7 @@ impl Node {
             self.requests.next_deadline(),
             self.steward_deadline(),
             self.survey_deadline(),
+            self.stop_deadline(),
             self.has_questions().then_some(self.ask_at),
             shared.peers.next_deadline(),
             shared.router.next_deadline(now),

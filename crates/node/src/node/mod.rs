@@ -6,6 +6,7 @@ mod moves;
 mod receive;
 mod remap;
 mod rumour;
+mod stop;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -17,6 +18,7 @@ use self::moves::Moves;
 use self::receive::Question;
 use self::remap::Chores;
 use self::rumour::Rumour;
+use self::stop::Stopping;
 use crate::balance::Balancer;
 use crate::code::Code;
 use crate::disk::{BlobKey, GroupId, Room, Stored, Write, WriteNumber};
@@ -50,6 +52,8 @@ pub struct Node {
     ask_at: Moment,
     /// What other nodes' rejoining replicas have asked since the last call of `advance`.
     questions: Vec<Question>,
+    stopping: Option<Stopping>,
+    release: String,
     has_input: bool,
 }
 
@@ -105,9 +109,16 @@ impl Node {
             recovering: BTreeSet::new(),
             ask_at: shared.now.moment,
             questions: Vec::new(),
+            stopping: None,
+            release: String::new(),
             has_input: true,
             shared,
         }
+    }
+
+    /// Names the binary, for [`Status`] alone.
+    pub fn with_release(self, release: &str) -> Node {
+        Node { release: release.to_owned(), ..self }
     }
 
     pub fn map(&self) -> &Arc<ClusterMap> {
@@ -233,6 +244,8 @@ impl Node {
             retained_bytes: shared.totals.retained_bytes as u64,
             is_congested: shared.is_congested(),
             is_disk_full: shared.room == Room::Full,
+            is_stopping: self.stopping.is_some(),
+            release: self.release.clone(),
         }
     }
 

@@ -8,7 +8,8 @@ use axum::http::header::{AUTHORIZATION, CONTENT_TYPE, WWW_AUTHENTICATE};
 use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, Uri};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use waypoint_client::api::{CLUSTER_HEADER, Code, MAP_HEADER, Problem, Refusal};
+use waypoint_client::api::{CLUSTER_HEADER, Code, MAP_HEADER, PROTOCOL_HEADER, Problem, Refusal};
+use waypoint_node::PROTOCOL_VERSION;
 
 use super::body::{JSON, json};
 use super::caller::Caller;
@@ -49,6 +50,7 @@ pub async fn guard(
     let (method, uri) = (request.method().clone(), request.uri().clone());
     let mut response = in_our_shape(next.run(request).await, method, uri).await.into_response();
     response.headers_mut().insert(MAP_HEADER, gateway.node.map().version.into());
+    response.headers_mut().insert(PROTOCOL_HEADER, u16::from(PROTOCOL_VERSION).into());
     Ok(response)
 }
 
@@ -81,6 +83,14 @@ async fn in_our_shape(response: Response, method: Method, uri: Uri) -> Answered 
 fn admit(gateway: &Gateway, headers: &HeaderMap) -> Result<Caller, Problem> {
     if headers.get(CLUSTER_HEADER).is_some_and(|meant| meant != &gateway.cluster) {
         return Err(Problem::new(Code::WrongCluster, "this node belongs to another cluster"));
+    }
+    if headers.get(PROTOCOL_HEADER).is_some_and(|theirs| *theirs != PROTOCOL_VERSION.to_string()) {
+        // Not for good, since this node may be the odd one out.
+        let message = format!(
+            "it speaks version {PROTOCOL_VERSION} of the protocol and this client does not; run the \
+             same release on both"
+        );
+        return Err(Problem::new(Code::Unavailable, message));
     }
     let credentials = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
     match credentials.and_then(|text| text.split_once(' ')) {

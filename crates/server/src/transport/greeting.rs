@@ -8,10 +8,10 @@ use std::io;
 use bytes::{Buf, BufMut};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use waypoint_config::ClusterId;
-use waypoint_node::{Lane, NodeId};
+use waypoint_node::{Lane, NodeId, PROTOCOL_VERSION};
 
-/// It changes whenever frames or packets do. The greeting itself never changes.
-pub(super) const VERSION: u32 = 2;
+/// The greeting itself never changes.
+pub(super) const VERSION: u32 = PROTOCOL_VERSION as u32;
 const MAGIC: u64 = u64::from_be_bytes(*b"waypoint");
 const GREETING_BYTES: usize = 8 + 4 + 16 + 4 + 1;
 

@@ -55,13 +55,15 @@ pub(super) fn spawn<P: Payload>(
 
 impl<P: Payload> Link<P> {
     async fn run(&self) {
-        let mut backoff = Backoff::default();
+        let (mut backoff, mut was_wrong) = (Backoff::default(), false);
         loop {
             self.outbox.wait_for_packets().await;
             let returned = self.peer.returned.notified();
             // Each stage is boxed, so that a link holds memory only for the one that it is in.
             let Err(error) = Box::pin(self.connect_and_send(&mut backoff)).await else { continue };
-            self.log_failure(&error, backoff.is_fresh());
+            // A peer that comes back with the wrong binary was away first.
+            self.log_failure(&error, backoff.is_fresh() || !was_wrong);
+            was_wrong = error.kind() == io::ErrorKind::InvalidData;
             self.report_unreachable();
             let _ = timeout(backoff.next_wait(), returned).await;
         }

@@ -1,0 +1,70 @@
+//! Whether the cluster can spare a node.
+//!
+//! That every place serves is not enough. Two replicas of three serve too, and a replica that has
+//! restarted takes no part until both of the others have answered it. So stopping a node before the
+//! last one has recovered stops the places that the two share, until it is back.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use waypoint_node::{ClusterMap, Membership};
+
+use crate::api::Status;
+use crate::{Client, Result};
+
+const LOOK_INTERVAL: Duration = Duration::from_millis(200);
+/// An ordinary restart is over by then.
+const REPORT_AFTER: Duration = Duration::from_secs(2);
+const NAMES_MAX: usize = 5;
+
+impl Client {
+    /// Returns once any one node could be stopped, with the status that showed it.
+    pub async fn wait_until_healthy(&self) -> Result<Status> {
+        let started = Instant::now();
+        loop {
+            let status = self.status().await?;
+            match ailment(&status).or(unfinished_change(&self.map().await)) {
+                Some(_) if started.elapsed() < REPORT_AFTER => {}
+                Some(awaited) => self.report_waiting(&awaited),
+                None => return self.wait_for_service().await.map(|()| status),
+            }
+            sleep(LOOK_INTERVAL).await;
+        }
+    }
+}
+
+/// What to wait for. Causes come before their effects.
+fn ailment(Status { nodes, places, .. }: &Status) -> Option<String> {
+    let of_nodes = |is_ill: fn(&crate::api::NodeStatus) -> bool, cure| {
+        awaited(nodes.iter().filter(|node| is_ill(node)).map(|node| &node.name), cure)
+    };
+    let idle = places.iter().filter(|place| place.leader.is_none() || place.halted);
+    of_nodes(|node| !node.up, "to be up or removed")
+        .or_else(|| of_nodes(|node| node.stopping, "to stop and come back"))
+        .or_else(|| of_nodes(|node| node.disk_full, "to have room on disk"))
+        .or_else(|| of_nodes(|node| node.recovering != Some(0), "to recover"))
+        .or_else(|| awaited(idle.map(|place| &place.name), "to serve"))
+}
+
+/// A seat that is changing hands, or whose node was removed, is a replica that is down.
+fn unfinished_change(map: &ClusterMap) -> Option<String> {
+    let seated = map.groups().flat_map(|group| map.replicas(group));
+    let mut memberships = seated.map(|node| map.membership(*node));
+    let is_joining = map.nodes.iter().any(|node| node.membership == Membership::Joining);
+    let is_changing = is_joining
+        || map.arrivals().next().is_some()
+        || memberships.any(|membership| membership != Membership::Member);
+    is_changing.then(|| "replicas to move, after a node was added or removed".to_owned())
+}
+
+fn awaited<'a>(names: impl Iterator<Item = &'a String>, cure: &str) -> Option<String> {
+    let names: Vec<&str> = names.map(String::as_str).collect();
+    match names.len() {
+        0 => None,
+        1..=NAMES_MAX => Some(format!("{} {cure}", names.join(", "))),
+        count => {
+            let first = names[..NAMES_MAX].join(", ");
+            Some(format!("{first} and {} more {cure}", count - NAMES_MAX))
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! Making a planned stop cheap: the node hands over the places that it leads, and then goes.
+//!
+//! This is a courtesy, and nothing relies on it. It stores nothing, the node may be killed at any
+//! point of it, and the next start is a recovery like any other. Meanwhile the node serves as usual,
+//! and tells its neighbours that it is stopping, so that they hand it no lead and let no follower trail.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use waypoint_place::Moment;
+
+use super::Node;
+use crate::disk::GroupId;
+use crate::interface::Now;
+use crate::map::NodeId;
+
+/// The places that it still leads after this long hold an election, as after a crash.
+const HANDING_OVER_MAX: Duration = Duration::from_secs(3);
+/// It stays this long after the last handover, to vote for the heir and redirect what is on its way.
+const LINGER: Duration = Duration::from_millis(150);
+
+pub struct Stopping {
+    give_up_at: Moment,
+    stop_at: Moment,
+    /// How many places each neighbour has been given, so that they share the load.
+    handed: BTreeMap<NodeId, usize>,
+}
+
+impl Node {
+    /// The host means to stop the node, and will wait until [`Node::may_stop`].
+    pub fn handle_stop_wanted(&mut self, now: Now) {
+        self.note_input(now);
+        let peers = &mut self.shared.peers;
+        peers.announce_stop();
+        let has_company = peers.neighbours().any(|node| peers.is_alive(node));
+        self.stopping.get_or_insert(Stopping {
+            give_up_at: now.moment + HANDING_OVER_MAX,
+            stop_at: if has_company { now.moment + LINGER } else { now.moment },
+            handed: BTreeMap::new(),
+        });
+    }
+
+    /// As of the last call of `advance`.
+    pub fn may_stop(&self) -> bool {
+        self.stop_deadline().is_some_and(|deadline| deadline <= self.shared.now.moment)
+    }
+
+    pub(super) fn stop_deadline(&self) -> Option<Moment> {
+        self.stopping.as_ref().map(|stopping| stopping.stop_at.min(stopping.give_up_at))
+    }
+
+    pub(super) fn hand_over_leads(&mut self) {
+        let Some(stopping) = &mut self.stopping else { return };
+        let led: Vec<GroupId> = self.shared.led.iter().copied().collect();
+        for id in led {
+            let Some(group) = self.groups.get_mut(&id) else { continue };
+            if !group.is_handing_over() {
+                let heirs = group.heirs_before_stop(&self.shared);
+                let Some(heir) = heirs.min_by_key(|node| stopping.handed.get(node)) else {
+                    continue;
+                };
+                *stopping.handed.entry(heir).or_default() += 1;
+                group.name_heir(heir);
+                self.dirty.push(id);
+            }
+            stopping.stop_at = self.shared.now.moment + LINGER;
+        }
+    }
+}
