@@ -24,6 +24,8 @@ pub struct Tenure {
     /// The same, so that a command that is sent again is not queued again.
     calls: BTreeSet<(NodeId, Call)>,
     tickets_issued: u64,
+    /// The one entry whose commit is being timed, and when it was proposed.
+    timed: Option<(u64, Moment)>,
 }
 
 impl Group {
@@ -164,9 +166,23 @@ impl Group {
             let programs = proposal.programs.into_iter().collect();
             self.propose(Entry { data: proposal.record, programs, index: 0, term: 0 });
             shared.counters.records += 1;
+            self.begin_timing(shared.now.moment);
         }
         self.send_outputs(shared);
         self.update_share(shared);
+    }
+
+    fn begin_timing(&mut self, now: Moment) {
+        if let Some(tenure) = &mut self.tenure {
+            tenure.timed.get_or_insert((self.raw.raft.raft_log.last_index(), now));
+        }
+    }
+
+    pub(super) fn end_timing(&mut self, shared: &mut Shared) {
+        let is_applied = |(index, _): &mut (u64, Moment)| *index <= self.applied.index;
+        if let Some((_, since)) = self.tenure.as_mut().and_then(|it| it.timed.take_if(is_applied)) {
+            shared.balancer.handicap.note_commit(shared.now.moment.since(since));
+        }
     }
 
     /// `RawNode::propose` would want the record as a vector, and so copy it.

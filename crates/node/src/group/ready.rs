@@ -38,6 +38,7 @@ impl Group {
         if !committed.is_empty() {
             committed.into_iter().for_each(|entry| self.apply(shared, entry));
             self.raw.advance_apply_to(self.applied.index);
+            self.end_timing(shared);
             self.handle_place_input(shared);
         }
     }

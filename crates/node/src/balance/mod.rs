@@ -12,7 +12,9 @@
 //! own excess keeps many nodes from swamping one that has just come back.
 //!
 //! Work is counted, not timed. A thread that batches looks busy at any load, and on a crowded machine
-//! its time says more about the scheduler. The price is that all nodes are taken to be equally fast.
+//! its time says more about the scheduler. A node that proves slow has its count weighed by a [`Handicap`].
+
+mod handicap;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -21,6 +23,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use waypoint_place::{Counters, Moment};
 
+use self::handicap::{EVEN_PERCENT, Handicap};
 use crate::disk::GroupId;
 use crate::map::NodeId;
 use crate::settings::Settings;
@@ -84,6 +87,16 @@ pub struct Burden {
     load: u32,
     /// The load at which it last shed, unless it has been idle since.
     ceiling: Option<u32>,
+    /// How far its handicap is above even. The load has been weighed by it already.
+    handicap_percent: u16,
+    commit_time_ms: u16,
+}
+
+impl Burden {
+    /// What a load that was counted elsewhere would add to this one.
+    fn weigh(&self, load: Load) -> Load {
+        load * (EVEN_PERCENT + u64::from(self.handicap_percent)) / EVEN_PERCENT
+    }
 }
 
 /// A place that this node leads, and is free to hand over.
@@ -100,6 +113,7 @@ pub struct Lead {
 #[derive(Default)]
 pub struct Balancer {
     pub meter: Meter,
+    pub handicap: Handicap,
     round_began_at: Moment,
     /// Load that has been handed to each neighbour, and that its own word does not show yet.
     handed: BTreeMap<NodeId, Load>,
@@ -129,11 +143,20 @@ impl Balancer {
 
     pub fn burden(&self) -> Burden {
         let narrow = |load| u32::try_from(load).unwrap_or(u32::MAX);
-        Burden { load: narrow(self.load()), ceiling: self.ceiling.map(narrow) }
+        Burden {
+            load: narrow(self.load()),
+            ceiling: self.ceiling.map(narrow),
+            handicap_percent: (self.handicap.percent() - EVEN_PERCENT) as u16,
+            commit_time_ms: self.handicap.commit_time().as_millis().try_into().unwrap_or(u16::MAX),
+        }
     }
 
     fn load(&self) -> Load {
-        self.meter.load
+        self.weigh(self.meter.load)
+    }
+
+    fn weigh(&self, load: Load) -> Load {
+        load * self.handicap.percent() / EVEN_PERCENT
     }
 
     /// Gives the places to hand over, and to whom. `burdens` are those of the living neighbours.
@@ -143,6 +166,8 @@ impl Balancer {
         burdens: &BTreeMap<NodeId, Burden>,
         settings: &Settings,
     ) -> Vec<(GroupId, NodeId)> {
+        let times = burdens.values().map(|it| Duration::from_millis(it.commit_time_ms.into()));
+        self.handicap.end_round(times.collect(), self.queue >= settings.busy_agents);
         let mut loads = self.estimate(burdens);
         let own = self.load();
         let mean = (own + loads.values().sum::<Load>()) / (loads.len() as u64 + 1);
@@ -164,15 +189,16 @@ impl Balancer {
             };
             let heir = if goes_home {
                 lead.home
-            } else if may_shed && let Some(heir) = self.shed_to(&lead, &loads, mean) {
+            } else if may_shed && let Some(heir) = self.shed_to(&lead, &loads, burdens, mean) {
                 self.ceiling = Some(own);
                 heir
             } else {
                 continue;
             };
             self.meter.load = self.meter.load.saturating_sub(lead.load);
-            *self.handed.entry(heir).or_default() += lead.load;
-            *loads.entry(heir).or_default() += lead.load;
+            let added = weigh_at(heir, &lead, burdens);
+            *self.handed.entry(heir).or_default() += added;
+            *loads.entry(heir).or_default() += added;
             moves.push((lead.group, heir));
         }
         moves
@@ -188,16 +214,28 @@ impl Balancer {
         loads
     }
 
-    fn shed_to(&self, lead: &Lead, loads: &BTreeMap<NodeId, Load>, mean: Load) -> Option<NodeId> {
-        let own = self.load();
-        if lead.is_tied || lead.load <= own / TRIFLE_DIVISOR || own < mean + lead.load / 2 {
+    fn shed_to(
+        &self,
+        lead: &Lead,
+        loads: &BTreeMap<NodeId, Load>,
+        burdens: &BTreeMap<NodeId, Burden>,
+        mean: Load,
+    ) -> Option<NodeId> {
+        let (own, relief) = (self.load(), self.weigh(lead.load));
+        if lead.is_tied || relief <= own / TRIFLE_DIVISOR || own < mean + relief / 2 {
             return None;
         }
         let heirs = lead.heirs.iter().filter_map(|node| Some((*loads.get(node)?, *node)));
-        let has_room = |(load, _): &(Load, NodeId)| load + lead.load + own / MARGIN_DIVISOR <= own;
+        let has_room = |(load, node): &(Load, NodeId)| {
+            load + weigh_at(*node, lead, burdens) + own / MARGIN_DIVISOR <= own
+        };
         let best = heirs.filter(has_room).min_by_key(|(load, node)| (*node != lead.home, *load));
         best.map(|(_, node)| node)
     }
+}
+
+fn weigh_at(node: NodeId, lead: &Lead, burdens: &BTreeMap<NodeId, Burden>) -> Load {
+    burdens.get(&node).map_or(lead.load, |burden| burden.weigh(lead.load))
 }
 
 fn is_welcome_home(
@@ -206,7 +244,7 @@ fn is_welcome_home(
     burdens: &BTreeMap<NodeId, Burden>,
 ) -> bool {
     let ceiling = burdens.get(&lead.home).and_then(|burden| burden.ceiling);
-    let load = loads.get(&lead.home).copied().unwrap_or(0) + lead.load;
+    let load = loads.get(&lead.home).copied().unwrap_or(0) + weigh_at(lead.home, lead, burdens);
     let has_room =
         ceiling.is_none_or(|ceiling| load <= Load::from(ceiling) * WELCOME_PERCENT / 100);
     lead.heirs.contains(&lead.home) && (lead.is_tied || has_room)
@@ -227,7 +265,7 @@ mod tests {
     }
 
     fn burden(load: Load) -> Burden {
-        Burden { load: load as u32, ceiling: Some(500) }
+        Burden { load: load as u32, ceiling: Some(500), ..Burden::default() }
     }
 
     /// Each place is its load and its home. Gives the number of each that moves, and where to.

@@ -1,0 +1,83 @@
+//! How much more a piece of work weighs on this node than on a sound one.
+//!
+//! Machines differ, and one may have a slow disk, a slow link or a greedy neighbour. Whichever it is,
+//! it shows in how long the node's own records take to commit. While that is far longer than at its
+//! neighbours, its handicap grows, so its load looks higher and it sheds places. The handicap then
+//! fades slowly, since the only way to learn that it could take more is to give it more.
+
+use std::time::Duration;
+
+pub const EVEN_PERCENT: u64 = 100;
+const PERCENT_MAX: u64 = 1600;
+/// In each round. It doubles in under a second, and halves in about twenty.
+const GROWTH_DIVISOR: u64 = 4;
+const FADING_DIVISOR: u64 = 100;
+/// A node lags if its commits take this many times as long as its neighbours', and at least so long.
+const LAG_FACTOR: u32 = 2;
+const LAG_MIN: Duration = Duration::from_millis(20);
+
+pub struct Handicap {
+    percent: u64,
+    /// Smoothed as a load is.
+    commit_time: Duration,
+    /// Of the commits that were timed in this round.
+    total: Duration,
+    count: u32,
+}
+
+impl Default for Handicap {
+    fn default() -> Handicap {
+        let none = Duration::ZERO;
+        Handicap { percent: EVEN_PERCENT, commit_time: none, total: none, count: 0 }
+    }
+}
+
+impl Handicap {
+    pub fn percent(&self) -> u64 {
+        self.percent
+    }
+
+    pub fn commit_time(&self) -> Duration {
+        self.commit_time
+    }
+
+    pub fn note_commit(&mut self, taken: Duration) {
+        self.total += taken;
+        self.count += 1;
+    }
+
+    /// `others` are the commit times of the neighbours. One that leads nothing has none.
+    pub fn end_round(&mut self, mut others: Vec<Duration>, has_queue: bool) {
+        let (total, count) = (std::mem::take(&mut self.total), std::mem::take(&mut self.count));
+        self.commit_time = (self.commit_time + total.checked_div(count).unwrap_or_default()) / 2;
+        others.retain(|time| !time.is_zero());
+        others.sort();
+        let usual = others.get(others.len().saturating_sub(1) / 2);
+        let lags = usual.is_some_and(|usual| self.commit_time > LAG_MIN.max(*usual * LAG_FACTOR));
+        self.percent = match lags && has_queue {
+            true => (self.percent + self.percent / GROWTH_DIVISOR).min(PERCENT_MAX),
+            false => (self.percent - self.percent / FADING_DIVISOR).max(EVEN_PERCENT),
+        };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn after(rounds: u32, own_ms: u64, others_ms: [u64; 3], handicap: &mut Handicap) -> u64 {
+        for _ in 0..rounds {
+            handicap.note_commit(Duration::from_millis(own_ms));
+            handicap.end_round(others_ms.map(Duration::from_millis).into(), true);
+        }
+        handicap.percent()
+    }
+
+    #[test]
+    fn it_grows_only_while_the_node_lags_behind_most_of_its_neighbours() {
+        let handicap = &mut Handicap::default();
+        assert_eq!(after(10, 300, [5, 200, 250], handicap), EVEN_PERCENT);
+        assert_eq!(after(30, 300, [20, 30, 400], handicap), PERCENT_MAX);
+        assert_eq!(after(400, 15, [2, 2, 2], handicap), EVEN_PERCENT);
+    }
+}
