@@ -8,6 +8,8 @@
 //! idle thread never does. So left alone, a node keeps a sample of every burst that it has seen.
 
 mod allocator;
+#[cfg(target_os = "linux")]
+mod trim;
 
 use std::cell::Cell;
 use std::time::{Duration, Instant};
@@ -21,11 +23,18 @@ const RELEASE_INTERVAL: Duration = Duration::from_secs(2);
 /// A node is busy while it logs this much in each such interval.
 const BUSY_BYTES_MIN: usize = 8 << 20;
 
+/// After a busy time, a thread trims when it has been quiet this long, and at each doubling of that.
+/// A node goes on freeing for a while: its outcomes when they are forgotten, and then its logs.
+const FIRST_TRIM_AFTER: Duration = Duration::from_secs(10);
+const LAST_TRIM_AFTER: Duration = Duration::from_secs(3600);
+
 /// `None` while the node is quiet.
 static BUSY_UNTIL: Mutex<Option<Instant>> = Mutex::new(None);
 
 thread_local! {
     static WAS_BUSY: Cell<bool> = const { Cell::new(false) };
+    /// When it fell quiet, and how long after that it is to trim next.
+    static NEXT_TRIM: Cell<Option<(Instant, Duration)>> = const { Cell::new(None) };
     static RELEASED_AT: Cell<Instant> = Cell::new(Instant::now());
 }
 
@@ -69,10 +78,12 @@ pub fn tend() {
     let is_busy = is_busy(now);
     if WAS_BUSY.replace(is_busy) != is_busy {
         allocator::keep_blocks(is_busy);
+        NEXT_TRIM.set(Some((now, FIRST_TRIM_AFTER)));
     }
     if is_busy || now < RELEASED_AT.get() + RELEASE_INTERVAL {
         return;
     }
+    trim_if_due(now);
     // SAFETY: it takes no pointer, may be called on any thread at any time, and touches only blocks
     // that are already free. Under another global allocator it finds none.
     #[allow(unsafe_code)]
@@ -80,6 +91,16 @@ pub fn tend() {
         libmimalloc_sys::mi_collect(true);
     }
     RELEASED_AT.set(Instant::now());
+}
+
+fn trim_if_due(now: Instant) {
+    let Some((quiet_at, wait)) = NEXT_TRIM.get() else { return };
+    if now >= quiet_at + wait {
+        #[cfg(target_os = "linux")]
+        trim::discard_free_blocks();
+        let wait = 2 * (now - quiet_at);
+        NEXT_TRIM.set((wait <= LAST_TRIM_AFTER).then_some((quiet_at, wait)));
+    }
 }
 
 fn is_busy(now: Instant) -> bool {
