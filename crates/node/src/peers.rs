@@ -9,12 +9,13 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::take;
+use std::time::Duration;
 
-use waypoint_place::Moment;
+use waypoint_place::{Moment, Timestamp};
 
 use crate::balance::Burden;
 use crate::disk::Room;
-use crate::interface::Output;
+use crate::interface::{Now, Output};
 use crate::map::NodeId;
 use crate::mesh::{Mesh, Relayed};
 use crate::packet::{Envelope, Incarnation, Item, Lane, Packet};
@@ -80,6 +81,13 @@ pub struct News {
     pub has_revived: bool,
     /// The packet is for this very incarnation of ours.
     pub is_for_me: bool,
+}
+
+/// Ticks drift towards whole intervals of the wall clock. Neighbours' pings then come together, and one
+/// wake-up serves them all. No tick is moved by much, so a clock that jumps does no harm.
+fn time_to_next_tick(wall_clock: Timestamp, interval: Duration) -> Duration {
+    let late = Duration::from_micros(wall_clock.0 % (interval.as_micros() as u64).max(1));
+    interval - late.min(interval / 16)
 }
 
 impl Peers {
@@ -229,14 +237,14 @@ impl Peers {
     }
 
     /// Pings where that is due, and gives the neighbours that have just died.
-    pub fn tick(&mut self, now: Moment) -> Vec<NodeId> {
+    pub fn tick(&mut self, Now { moment: now, wall_clock }: Now) -> Vec<NodeId> {
         let mut dead = Vec::new();
         if now < self.next_tick {
             return dead;
         }
         let was_paused = now.since(self.next_tick) >= self.settings.dead_after;
         let grace = self.ticks_of_grace();
-        self.next_tick = now + self.settings.ping_interval;
+        self.next_tick = now + time_to_next_tick(wall_clock, self.settings.ping_interval);
         for (&id, neighbour) in &mut self.neighbours {
             neighbour.hearing_ticks = neighbour.hearing_ticks.saturating_sub(1);
             match neighbour.alive_ticks {

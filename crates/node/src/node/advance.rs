@@ -66,7 +66,7 @@ impl Node {
 
     fn fire_timers(&mut self) {
         let now = self.shared.now.moment;
-        for peer in self.shared.peers.tick(now) {
+        for peer in self.shared.peers.tick(self.shared.now) {
             self.handle_death(peer);
         }
         while let Some(group) = self.timers.pop_due(now) {
