@@ -225,6 +225,11 @@ impl Packet {
         self.envelope.is_some() && self.item_count() == 0
     }
 
+    /// How many of its items the sender only passes on.
+    pub fn forwarded_count(&self, sender: NodeId) -> usize {
+        self.relayed.iter().filter(|relayed| relayed.from != sender).count()
+    }
+
     pub fn item_count(&self) -> usize {
         self.items.len() + self.relayed.len()
     }

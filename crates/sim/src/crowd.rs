@@ -2,7 +2,8 @@
 //!
 //! Each node is the first replica of one place, and has the same load whatever the size. There are no
 //! faults. The network counts what it carries: first idle, then while agents wander, and then idle
-//! again, once every node has met many others. None of those counts should depend on the size.
+//! again, once every node has met many others. None of those counts should depend on the size,
+//! but for the price of relays, which has a fixed bound.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -36,6 +37,8 @@ pub struct Crowd {
     pub nodes: u32,
     /// Each makes about ten hops a second.
     pub agents_per_node: u32,
+    /// Whether each node dials every other, however many there are.
+    pub is_direct: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -52,7 +55,10 @@ pub struct Costs {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Cost {
     pub packets: f64,
+    /// Each counts once, however it travels.
     pub items: f64,
+    /// How many of them crossed the network a second time, from a relay.
+    pub forwarded: f64,
     pub bytes: f64,
     /// Of the node that sent the most, over those of the average node.
     pub busiest_packets: f64,
@@ -66,7 +72,11 @@ struct Sample {
 
 impl Crowd {
     pub fn measure(self) -> Result<Costs, String> {
-        let sim = Sim::unobserved(Scenario::calm(self.nodes));
+        let mut scenario = Scenario::calm(self.nodes);
+        if self.is_direct {
+            scenario.settings.unrelayed_nodes_max = usize::MAX;
+        }
+        let sim = Sim::unobserved(scenario);
         let mut costs = Costs::default();
         sim.drive(async { self.tell(&sim).await.map(|measured| costs = measured) })?;
         Ok(costs)
@@ -139,6 +149,7 @@ impl Sample {
         Cost {
             packets: packets / divisor,
             items: sum(|sent| sent.items) / divisor,
+            forwarded: sum(|sent| sent.forwarded) / divisor,
             bytes: sum(|sent| sent.bytes) / divisor,
             busiest_packets: most * self.by_node.len() as f64 / packets,
         }

@@ -44,6 +44,9 @@ enum Command {
         /// Each makes about ten hops a second.
         #[arg(long, default_value_t = 1)]
         agents_per_node: u32,
+        /// Use no relays, however large the cluster.
+        #[arg(long)]
+        direct: bool,
     },
     /// Replays one seed, and prints what happens.
     Trace {
@@ -60,9 +63,9 @@ fn main() -> ExitCode {
             survey(from..from.saturating_add(seeds), threads.unwrap_or(cores), violations)
         }
         Command::Fuzz { seeds, from, detail } => fuzz(from..from.saturating_add(seeds), detail),
-        Command::Crowd { nodes, agents_per_node } => {
-            nodes.into_iter().all(|nodes| crowd(Crowd { nodes, agents_per_node }))
-        }
+        Command::Crowd { nodes, agents_per_node, direct } => nodes
+            .into_iter()
+            .all(|nodes| crowd(Crowd { nodes, agents_per_node, is_direct: direct })),
         Command::Trace { seed, detail } => {
             let violation = waypoint_sim::run(seed, detail).violation;
             println!("seed {seed}: {}", violation.as_deref().unwrap_or("every promise was kept"));
@@ -94,14 +97,15 @@ fn crowd(crowd: Crowd) -> bool {
     };
     let (rate, seconds) = (costs.hops_per_node_second, began.elapsed().as_secs_f64());
     println!("{nodes} nodes, each with {rate:.1} hops a second, simulated in {seconds:.2} s");
-    println!("  {:<36} {:>8} {:>8} {:>8} {:>14}", "", "packets", "items", "bytes", "busiest/mean");
+    println!("{:37} packets    items  relayed    bytes  busiest/mean", "");
     for (what, cost) in [
         ("a hop", costs.per_hop),
         ("a second of an idle node, at first", costs.fresh),
         ("the same, afterwards", costs.afterwards),
     ] {
-        let waypoint_sim::Cost { packets, items, bytes, busiest_packets } = cost;
-        println!("  {what:<36} {packets:>8.2} {items:>8.2} {bytes:>8.0} {busiest_packets:>14.2}");
+        let waypoint_sim::Cost { packets, items, forwarded, bytes, busiest_packets } = cost;
+        print!("  {what:<34} {packets:>8.2} {items:>8.2} {forwarded:>8.2}");
+        println!(" {bytes:>8.0} {busiest_packets:>13.2}");
     }
     true
 }

@@ -32,7 +32,9 @@ pub struct Host {
 #[derive(Clone, Copy, Default)]
 pub struct Traffic {
     pub packets: u64,
+    /// Its own, and those that it relays for others.
     pub items: u64,
+    pub forwarded: u64,
     pub bytes: u64,
 }
 

@@ -166,7 +166,8 @@ impl World {
         self.log.digest(&buffer);
         let sent = &mut self.host(from).sent;
         sent.packets += 1;
-        sent.items += packet.item_count() as u64;
+        sent.items += (packet.item_count() - packet.forwarded_count(from)) as u64;
+        sent.forwarded += packet.forwarded_count(from) as u64;
         sent.bytes += buffer.len() as u64;
         let bytes = Bytes::from(buffer);
         let copies = self.network.carry(self.agenda.now, (from, to, lane), bytes.len());
