@@ -1,0 +1,21 @@
+# Upgrades
+
+Writing [docs/operations.md](../docs/operations.md) meant doing each procedure under a checked night. Its last table has the figures.
+
+**When may the next node stop?** `status --wait` returns with a node down. Stopping a second one then held hops for 2.6 s, which was as long
+as it stayed away. Scripts rely on `--wait` during outages, so `--wait-healthy` is a new flag. It asks about the whole cluster. Asking only
+about one node's neighbours would allow several to stop at once, but would also let a binary that cannot start roll on past its first victim.
+
+**Handing over on SIGTERM** reuses the balancer's transfers, and stores nothing. The node also tells its neighbours, which otherwise hand
+places straight back, or wait for it as their partner. An heir need not have been up for 3 s, since in a rolling restart none has. The gain on
+loopback is small, because a killed node's connections break at once: the longest hop was 21 and 22 ms, against 38 and 78 ms with SIGKILL.
+
+**A wrong guess:** that an incompatible binary was harmless once its peers and its data directory refused it. Started on an empty disk, it still
+answered clients, called the night's program invalid, and so ended the night. Nodes and clients now name their protocol in a header, and
+each treats a mismatch as a node that is down. Its peers also logged a mismatch only if it was a link's first failure, which after a restart it is not.
+
+**A format that changes without its number** would look like damage, and each node in turn would set a good log aside. A test that pins the formats
+would catch only the changes that it knows of. So the data directory names the release that last ran, and no other may call the log damaged. The price is that
+real damage met during an upgrade needs one start of the old binary. Builds are told apart by commit, so uncommitted changes get no protection.
+
+**A node that has forked** exited with 1, and a supervisor would have restarted it to serve its second history again. It now exits with 2.
