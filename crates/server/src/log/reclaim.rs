@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 use waypoint_node::{GroupId, Room};
 
 use super::abridge::read_value;
+use super::anchors::Anchors;
 use super::files::Files;
 use super::frame::Draft;
 use super::{Log, LogError};
@@ -144,6 +145,8 @@ impl<F: Files> Log<F> {
     /// Moves all that is live to new files and removes the others, for as long as `may_go_on`.
     pub fn shrink(&mut self, mut may_go_on: impl FnMut() -> bool) -> Result<(), LogError> {
         self.remove_spares()?;
+        // They point into the files that are about to go.
+        self.anchors = Anchors::default();
         if !self.must_overwrite {
             self.begin_segment()?;
         }
