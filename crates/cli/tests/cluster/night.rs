@@ -39,6 +39,17 @@ fn a_night_of_talkers_round_a_hub_is_right_while_nodes_are_frozen() {
     assert_eq!(summary["talk_times"]["count"], summary["hops"]);
 }
 
+#[test]
+fn a_night_with_a_release_keeps_to_its_places_and_accounts_for_each_node() {
+    let line = "night --json --agents 200 --release 50 --only depot-1,depot-5 --settle 0.1";
+    let summary = right_night(run(&mut waypoint(&words(line)), ""), 200);
+    assert_eq!(summary["places"], 2);
+    assert!(summary["released_at_seconds"].is_number(), "{summary}");
+    assert!(summary["footprint_settled"]["disk_in_use_bytes"].as_u64() > Some(0), "{summary}");
+    let nodes = summary["by_node"].as_array().unwrap();
+    assert_eq!(nodes.iter().map(|node| &node["name"]).collect::<Vec<_>>(), ["n0", "n1", "n2"]);
+}
+
 /// Stops the nodes even if the test fails.
 struct Up(Cluster);
 
