@@ -235,6 +235,10 @@ fn draw_map(random: &mut Random) -> ClusterMap {
     ClusterMap { initial_tables, ..ClusterMap::new(nodes, places, capacity) }
 }
 
+pub fn default_settings_with_relays() -> Settings {
+    Settings { unrelayed_nodes_max: 0, relays_to_neighbours: true, ..Settings::default() }
+}
+
 /// Each bound is shrunk in half of the seeds, until a small run reaches it.
 fn draw_settings(random: &mut Random) -> Settings {
     let mut settings = Settings::default();

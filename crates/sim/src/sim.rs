@@ -34,6 +34,8 @@ const VERDICTLESS_SEEDS: std::ops::Range<u64> = 7_500_000..8_000_000;
 
 /// The seeds of this block keep the default settings, for which recovery has a time limit.
 const TIMED_SEEDS: std::ops::Range<u64> = 19_000_000..20_000_000;
+/// These relay, as a large cluster does by default.
+const TIMED_RELAYING_SEEDS: std::ops::Range<u64> = 19_700_000..20_000_000;
 
 pub struct Sim {
     pub scenario: Scenario,
@@ -59,6 +61,9 @@ impl Sim {
         scenario.workloads.extend(later.map(|(_, workload)| workload));
         if TIMED_SEEDS.contains(&seed) {
             scenario.keep_default_settings();
+            if TIMED_RELAYING_SEEDS.contains(&seed) {
+                scenario.settings = crate::scenario::default_settings_with_relays();
+            }
         } else if (seed / SEEDS_PER_MOOD) % 2 == 1 {
             scenario.whip_into_frenzy();
         }

@@ -10,6 +10,7 @@ use waypoint_node::Settings;
 use waypoint_place::{PlaceId, Sequence};
 
 use super::{Checked, require};
+use crate::scenario::default_settings_with_relays;
 use crate::sim::Sim;
 
 const RESOLVED_WITHIN: Duration = Duration::from_secs(10);
@@ -29,7 +30,7 @@ type Hops = BTreeSet<(PlaceId, Sequence)>;
 
 /// Call it at the healing. The promise is made for the default settings only.
 pub async fn watch(sim: &Sim) -> Checked {
-    if sim.scenario.settings != Settings::default() {
+    if ![Settings::default(), default_settings_with_relays()].contains(&sim.scenario.settings) {
         return Ok(());
     }
     let (healed_at, mut has_seen_doubt) = (sim.now(), false);
