@@ -18,6 +18,10 @@ use crate::schedule::{Timers, backoff};
 /// pause between a place's retries.
 const DEMAND_LASTS: Duration = Duration::from_secs(3);
 
+/// Through relays, asking three replicas takes twelve packets. In a cluster that is merely overloaded
+/// every retry begins a search, and at the usual pace those would be most of its work.
+const RELAYED_SEARCH_FACTOR: u32 = 4;
+
 pub struct Router {
     search_interval: Duration,
     /// By [`slot`].
@@ -152,8 +156,10 @@ impl Router {
                 continue;
             };
             route.search = Some(tries + 1);
-            route.next_search_at = now + self.search_interval;
-            self.searches.set(place, now + backoff(self.search_interval, tries / 4));
+            let factor = if peers.mesh.reaches(route.leader) { RELAYED_SEARCH_FACTOR } else { 1 };
+            route.next_search_at = now + self.search_interval * factor;
+            let pause = backoff(self.search_interval, tries / 4).max(self.search_interval * factor);
+            self.searches.set(place, now + pause);
             map.replicas(place).iter().for_each(|node| peers.send(*node, Item::WhoLeads(place)));
         }
     }

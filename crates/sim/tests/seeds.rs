@@ -11,6 +11,7 @@ const LOSING_SEEDS: Range<u64> = 7_499_990..7_500_010;
 const LATER_SEEDS: Range<u64> = 2000..2010;
 const FULL_DISK_SEEDS: Range<u64> = 9_000_000..9_000_030;
 const TIMED_SEEDS: Range<u64> = 19_000_000..19_000_015;
+const TIMED_RELAYING_SEEDS: Range<u64> = 19_700_000..19_700_015;
 const MEMBER_SEEDS: Range<u64> = 5_000_000..5_000_025;
 const REGIONAL_SEEDS: Range<u64> = 5_500_000..5_500_015;
 const THREADS: usize = 2;
@@ -37,6 +38,7 @@ fn the_first_seeds_go_on_from_hollow_states_and_split_packets() {
         "thinning: restart from a hollow checkpoint",
         "thinning: election won by a hollow replica",
         "network: packet with bodies",
+        "node: item relayed",
     ] {
         assert!(paths[path].0 > 0, "no seed reaches {path}");
     }
@@ -54,7 +56,7 @@ fn full_disks_break_no_promise() {
 
 #[test]
 fn hops_in_doubt_resolve_soon_after_the_healing() {
-    require_no_violation(TIMED_SEEDS);
+    require_no_violation(TIMED_SEEDS.chain(TIMED_RELAYING_SEEDS));
 }
 
 #[test]

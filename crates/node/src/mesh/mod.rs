@@ -106,8 +106,12 @@ impl Mesh {
 
     /// Whether to [`Mesh::send`] it, if it is small and not for a neighbour.
     pub fn carries(&self, to: NodeId, item: &Item) -> bool {
+        self.reaches(to) && role(item).is_some()
+    }
+
+    pub fn reaches(&self, to: NodeId) -> bool {
         let size = self.grid.region_size(self.me).max(self.grid.region_size(to));
-        size > self.settings.unrelayed_nodes_max && role(item).is_some()
+        size > self.settings.unrelayed_nodes_max
     }
 
     pub fn send(&mut self, to: NodeId, item: Item, bytes: usize) {

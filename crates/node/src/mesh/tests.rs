@@ -89,7 +89,8 @@ fn silence_tries_every_way_and_an_answer_keeps_one_for_a_while() {
 #[test]
 fn a_slow_relay_is_passed_over_until_it_is_quick_again() {
     let mesh = &mut mesh(N0, &[]);
-    assert_eq!([0, 5, 20].map(|ms| ask(mesh, ms, &[N1])), [N1, N1, N3]);
+    assert_eq!([0; 6].map(|ms| ask(mesh, ms, &[N1])), [N1; 6]);
+    assert_eq!([5, 20].map(|ms| ask(mesh, ms, &[N1])), [N1, N3]);
     for (ms, way) in [(1000, N3), (1001, N1)] {
         mesh.receive(at(ms), N3, relayed(N4, N0, verdict()));
         assert_eq!(ask(mesh, ms, &[]), way);
@@ -100,10 +101,10 @@ fn a_slow_relay_is_passed_over_until_it_is_quick_again() {
 fn broken_relays_are_given_up_at_once() {
     let mesh = &mut mesh(N0, &[]);
     for way in [N1, N3] {
-        assert_eq!(ask(mesh, 0, &[]), way);
+        assert_eq!(ask(mesh, 0, &[N1, N3]), way);
         assert_eq!(mesh.handle_unreachable(at(0), way), [N4]);
     }
-    assert_eq!(ask(mesh, 0, &[]), N4);
+    assert_eq!(ask(mesh, 0, &[N1, N3]), N4);
 }
 
 #[test]

@@ -6,8 +6,10 @@ use waypoint_place::Moment;
 
 use crate::map::NodeId;
 
-/// A relay that is in use is checked this often.
+/// A relay that is in use is checked no more often than this.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// Nor before it has been considered this many times, or checks would be most of a quiet link's traffic.
+const USES_PER_CHECK_MIN: u32 = 6;
 /// The second relay is taken when the first takes twice as long, and this much more.
 const SLOWNESS_SLACK: Duration = Duration::from_millis(10);
 /// A relay that takes this long is not used. It is long, for a cluster that is merely overloaded must
@@ -30,15 +32,19 @@ pub struct Link {
     round_trip: Duration,
     unanswered_since: Option<Moment>,
     next_check_at: Moment,
+    uses_since_check: u32,
     is_broken: bool,
 }
 
 impl Link {
     /// Says whether a check should be sent, and takes it that one is.
     pub fn begin_check(&mut self, now: Moment) -> bool {
-        let is_due = self.next_check_at <= now;
+        self.uses_since_check = self.uses_since_check.saturating_add(1);
+        let is_doubtful = self.is_broken || self.unanswered_since.is_some();
+        let is_due = self.next_check_at <= now
+            && (is_doubtful || self.uses_since_check >= USES_PER_CHECK_MIN);
         if is_due {
-            self.next_check_at = now + CHECK_INTERVAL;
+            (self.next_check_at, self.uses_since_check) = (now + CHECK_INTERVAL, 0);
             self.unanswered_since.get_or_insert(now);
         }
         is_due
