@@ -215,18 +215,25 @@ impl ClusterMap {
         ranked.max().map(|(_, place, from)| (place, Arrival { node, from: Some(from) }))
     }
 
+    /// Whether it was to leave, and has handed on all that it had. It is never given a seat again.
+    pub(crate) fn is_drained(&self, node: NodeId) -> bool {
+        self.membership(node) == Membership::Leaving
+            && self.is_still(node)
+            && self.groups_at(node).next().is_none()
+    }
+
+    fn is_still(&self, node: NodeId) -> bool {
+        self.arrivals().all(|(_, it)| it.node != node && it.from != Some(node))
+    }
+
     fn conclude_memberships(&mut self, loads: &[Load]) {
         let is_growing = self.groups().any(|it| self.replicas(it).len() < self.seats_wanted());
         for node in self.node_ids() {
-            let is_still =
-                || self.arrivals().all(|(_, it)| it.node != node && it.from != Some(node));
             let has_its_share =
                 || !is_growing && self.seat_to_take(node, self.groups(), loads).is_none();
             let next = match self.membership(node) {
-                Membership::Joining if is_still() && has_its_share() => Membership::Member,
-                Membership::Leaving if is_still() && self.groups_at(node).next().is_none() => {
-                    Membership::Removed
-                }
+                Membership::Joining if self.is_still(node) && has_its_share() => Membership::Member,
+                Membership::Leaving if self.is_drained(node) => Membership::Removed,
                 unchanged => unchanged,
             };
             self.nodes[node.0 as usize].membership = next;
