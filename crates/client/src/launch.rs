@@ -3,7 +3,8 @@
 //! Each home has a queue, and at most one request's worth of it is out at a time. What fails goes
 //! back to the front. Launches with one id share a home, and a node sends only the first of them in
 //! a request, so the first line for an id always wins. A home that is down or busy holds up only
-//! its own queue, until that fills the window and no more input is read.
+//! its own queue, until that fills the window and no more input is read. The queue of a home that is
+//! out of reach is *parked* outside the window, so that the others go on for far longer.
 
 use std::collections::VecDeque;
 use std::pin::pin;
@@ -25,6 +26,9 @@ use crate::{Client, Error, Program, Result};
 /// Of launches that have been read and not acknowledged.
 const WINDOW_MAX: usize = 32_768;
 const WINDOW_BYTES_MAX: usize = 64 << 20;
+/// Of those, together with the parked ones.
+const HELD_MAX: usize = 16 * WINDOW_MAX;
+const HELD_BYTES_MAX: usize = 4 * WINDOW_BYTES_MAX;
 /// A request, or a home's share of one, is full once it has reached either of these.
 const REQUEST_MAX: usize = 2048;
 const REQUEST_BYTES_MAX: usize = 2 << 20;
@@ -67,7 +71,9 @@ struct Launcher {
     homes: Vec<Home>,
     requests: JoinSet<()>,
     read: u64,
-    window: Size,
+    /// Read and not acknowledged, and the part of that which is parked.
+    held: Size,
+    parked: Size,
 }
 
 #[derive(Default)]
@@ -81,6 +87,9 @@ struct Home {
     accepted: usize,
     /// The next request offers twice what the last got in, so little is sent in vain to a busy home.
     quota: usize,
+    /// Of its queue and its request.
+    size: Size,
+    is_parked: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -108,7 +117,8 @@ impl Client {
             homes: self.directory().homes().map(new_home).collect(),
             requests: JoinSet::new(),
             read: 0,
-            window: Size::default(),
+            held: Size::default(),
+            parked: Size::default(),
         };
         produce(|outlet| launcher.run(launches, inbox, outlet))
     }
@@ -126,10 +136,10 @@ impl Launcher {
         // How the input ended, once it has.
         let mut ending = None;
         loop {
-            if let Some(ending) = ending.take_if(|_| self.window.count == 0) {
+            if let Some(ending) = ending.take_if(|_| self.held.count == 0) {
                 return ending;
             }
-            let has_room = self.window.count < WINDOW_MAX && self.window.bytes < WINDOW_BYTES_MAX;
+            let has_room = self.has_room();
             tokio::select! {
                 biased;
                 Some(news) = inbox.recv() => {
@@ -149,6 +159,12 @@ impl Launcher {
         }
     }
 
+    fn has_room(&self) -> bool {
+        let (held, parked) = (self.held, self.parked);
+        held.count < HELD_MAX.min(WINDOW_MAX + parked.count)
+            && held.bytes < HELD_BYTES_MAX.min(WINDOW_BYTES_MAX + parked.bytes)
+    }
+
     async fn admit(&mut self, launch: Launch) -> Result<()> {
         self.read += 1;
         let (client, number) = (&self.courier.client, self.read);
@@ -160,7 +176,11 @@ impl Launcher {
         if home.out == 0 && home.queue.is_empty() {
             self.agenda.add(pending.home);
         }
-        self.window.add(&pending);
+        self.held.add(&pending);
+        home.size.add(&pending);
+        if home.is_parked {
+            self.parked.add(&pending);
+        }
         home.queue.push_back(pending);
         Ok(())
     }
@@ -195,12 +215,16 @@ impl Launcher {
             match fate {
                 Ok(()) => {
                     home.accepted += 1;
-                    self.window.remove(&pending);
+                    home.set_parked(false, &mut self.parked);
+                    home.size.remove(&pending);
+                    self.held.remove(&pending);
                     self.agenda.succeed(id);
                     acknowledged
                         .push(Acknowledged { number: pending.number, id: pending.launch.id });
                 }
                 Err(setback) => {
+                    let is_out_of_reach = matches!(setback.code(), None | Some(Code::Unavailable));
+                    home.set_parked(is_out_of_reach, &mut self.parked);
                     home.failed.push(pending);
                     home.setback = Some(setback);
                 }
@@ -218,6 +242,19 @@ impl Launcher {
 }
 
 impl Home {
+    fn set_parked(&mut self, is_parked: bool, parked: &mut Size) {
+        let Size { count, bytes } = self.size;
+        match (std::mem::replace(&mut self.is_parked, is_parked), is_parked) {
+            (false, true) => {
+                *parked = Size { count: parked.count + count, bytes: parked.bytes + bytes }
+            }
+            (true, false) => {
+                *parked = Size { count: parked.count - count, bytes: parked.bytes - bytes }
+            }
+            _ => {}
+        }
+    }
+
     fn take_share(&mut self) -> Vec<Pending> {
         let (mut share, mut size) = (Vec::new(), Size::default());
         while size.count < self.quota
