@@ -30,6 +30,7 @@ mod encoded;
 mod group;
 mod interface;
 mod job;
+mod lag;
 mod map;
 mod mesh;
 mod node;

@@ -81,9 +81,11 @@ pub struct Settings {
     /// What waits for code beyond this is dropped, and its sender tries again.
     pub parked_bytes_max: usize,
 
-    /// With more agents under way than this, the node starts no launches.
+    /// With more agents under way than this, the node starts only a trickle of launches.
     pub agents_under_way_max: usize,
-    /// Nor with more bytes than this waiting to be synced.
+    /// In a cluster with regions, an agent on offer is not among those until it has waited this long.
+    pub wide_area_transit: Duration,
+    /// The same with more bytes than this waiting to be synced.
     pub unsynced_bytes_max: usize,
     /// With more than this held by agents and waiting launches, it records no launches either.
     pub load_bytes_max: usize,
@@ -143,6 +145,7 @@ impl Default for Settings {
             code_kept_for: Duration::from_secs(60),
             parked_bytes_max: 64 << 20,
             agents_under_way_max: 2000,
+            wide_area_transit: Duration::from_millis(150),
             unsynced_bytes_max: 64 << 20,
             load_bytes_max: 1 << 30,
             turns_per_advance_max: 64,

@@ -12,6 +12,7 @@ use crate::disk::{GroupId, Room, WriteNumber};
 use crate::group::Promptness;
 use crate::interface::{Counters, Now, Output, RequestId, Response};
 use crate::job::{Job, Work};
+use crate::lag::Lags;
 use crate::map::{ClusterMap, KEEPER, NodeId};
 use crate::mesh::Grid;
 use crate::packet::Item;
@@ -50,6 +51,7 @@ pub struct Shared {
     pub counters: Counters,
     pub totals: Totals,
     pub promptness: Promptness,
+    pub lags: Lags,
 
     /// The groups whose places this node leads.
     pub led: BTreeSet<GroupId>,
@@ -116,6 +118,11 @@ impl Shared {
             is_congested: self.is_congested(),
             is_short_of_room: self.is_short_of_room(),
             is_short_of_disk: self.room != Room::Plenty,
+            is_impaired: self.balancer.is_impaired(),
+            transit: match self.map.region_of_node(self.me) {
+                Some(_) => self.settings.wide_area_transit,
+                None => Duration::ZERO,
+            },
         }
     }
 

@@ -37,7 +37,7 @@ pub use command::{
 pub use directory::{Directory, Listing, Standing};
 pub use ids::{AgentId, Era, LaunchKey, Moment, Name, PlaceId, Sequence, SessionId, Timestamp};
 pub use long::{Step, Stepped};
-pub use message::{Body, Cargo, Claim, Message, Verdict};
+pub use message::{Advice, Body, Cargo, Claim, Message, Verdict};
 pub use place::{Context, Counters, Output, Place, Proposal};
 pub use resident::{Limits, Terms};
 pub use state::{CensusOrder, Malformed, Phase, State, Summary};

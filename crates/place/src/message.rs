@@ -29,8 +29,17 @@ pub enum Body {
     Probe { floor: Sequence, claim: Claim, cargo_bytes: u64, attempt: u32 },
     /// The answer to a probe that is no verdict: send the cargo.
     Want { attempt: u32 },
-    /// `is_crowded` is advice to slow launches down.
-    Verdict { verdict: Verdict, is_crowded: bool },
+    /// The answer that ends the doubt.
+    Verdict { verdict: Verdict, advice: Advice },
+}
+
+/// What the destination says of itself, for the pacing of launches.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Advice {
+    /// It is over half full.
+    pub is_crowded: bool,
+    /// It is slow, and fewer launches would not mend that.
+    pub is_impaired: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

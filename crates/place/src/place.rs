@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -27,12 +28,16 @@ pub struct Context<'a> {
     /// Whether the node has enough agents under way to keep it working. Its homes then hold their
     /// launches back, and take few more.
     pub is_saturated: bool,
-    /// Whether it has far more than that. No launch starts here then, from any home.
+    /// Whether it has far more than that. Only a trickle of launches starts here then, from any home.
     pub is_congested: bool,
     /// Whether the node is short of memory or disk. No launch is recorded here then.
     pub is_short_of_room: bool,
     /// Whether it is disk that it lacks. Arrivals are refused as full then, too.
     pub is_short_of_disk: bool,
+    /// Whether the node's disk or link makes it far slower than its neighbours.
+    pub is_impaired: bool,
+    /// How long a verdict may take for distance alone, with no queue anywhere.
+    pub transit: Duration,
 }
 
 pub enum Output {

@@ -25,6 +25,7 @@ use waypoint_place::{Counters, Moment};
 
 use self::handicap::{EVEN_PERCENT, Handicap};
 use crate::disk::GroupId;
+use crate::lag;
 use crate::map::NodeId;
 use crate::settings::Settings;
 
@@ -38,6 +39,8 @@ const MARGIN_DIVISOR: u64 = 16;
 /// surge or a stall of the whole cluster looks at first like a difference between them.
 const ROUNDS_BEFORE_SHEDDING: u32 = 3;
 const ROUNDS_BEFORE_GOING_HOME: u32 = 8;
+/// A very slow node has rounds in which nothing commits, and so nothing is timed.
+const ROUNDS_IMPAIRED: u32 = 12;
 /// A node takes its places back up to this share of the load at which it shed them.
 const WELCOME_PERCENT: u64 = 67;
 /// A place with less than this fraction of its node's load is not worth an election.
@@ -114,6 +117,8 @@ pub struct Lead {
 pub struct Balancer {
     pub meter: Meter,
     pub handicap: Handicap,
+    /// For how many more rounds it takes itself to be slow for some other reason than its load.
+    impaired_rounds: u32,
     round_began_at: Moment,
     /// Load that has been handed to each neighbour, and that its own word does not show yet.
     handed: BTreeMap<NodeId, Load>,
@@ -149,6 +154,24 @@ impl Balancer {
             handicap_percent: (self.handicap.percent() - EVEN_PERCENT) as u16,
             commit_time_ms: self.handicap.commit_time().as_millis().try_into().unwrap_or(u16::MAX),
         }
+    }
+
+    pub fn is_impaired(&self) -> bool {
+        self.impaired_rounds > 0
+    }
+
+    /// A node that is overloaded is slow too. But it has much to do, and no less than its neighbours.
+    pub fn judge_self(&mut self, burdens: &BTreeMap<NodeId, Burden>, settings: &Settings) {
+        let times = burdens.values().map(|it| Duration::from_millis(it.commit_time_ms.into()));
+        let total: Load = burdens.values().map(|it| Load::from(it.load)).sum();
+        let mean = total / burdens.len().max(1) as u64;
+        let is_light = self.meter.load < (settings.busy_load / 4).max(mean * 3 / 4);
+        self.impaired_rounds = match (is_light, lag::is_outlier(self.handicap.commit_time(), times))
+        {
+            (false, _) => 0,
+            (true, true) => ROUNDS_IMPAIRED,
+            (true, false) => self.impaired_rounds.saturating_sub(1),
+        };
     }
 
     fn load(&self) -> Load {
@@ -302,6 +325,20 @@ mod tests {
                 balancer.plan(vec![lead], &BTreeMap::from([(A, burden(300))]), &settings()),
                 []
             );
+        }
+    }
+
+    #[test]
+    fn a_node_is_impaired_if_it_is_far_slower_than_its_neighbours_and_not_from_work() {
+        let burdens =
+            [A, B].map(|node| (node, Burden { commit_time_ms: 20, ..burden(1000) })).into();
+        for (load, lag_ms, is_impaired) in [(500, 200, true), (1000, 200, false), (500, 40, false)]
+        {
+            let mut balancer = Balancer { meter: Meter { cost: 0, load }, ..Balancer::default() };
+            balancer.handicap.note_commit(Duration::from_millis(lag_ms));
+            balancer.handicap.end_round(Vec::new(), false);
+            balancer.judge_self(&burdens, &settings());
+            assert_eq!(balancer.is_impaired(), is_impaired, "{load}, {lag_ms}");
         }
     }
 

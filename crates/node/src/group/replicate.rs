@@ -3,12 +3,13 @@
 //! There is a heartbeat only for a living follower that lacks entries or the commit index, and that
 //! no append has gone to lately. Its answer makes Raft send whatever is needed.
 
-use raft::Progress;
+use raft::{Progress, ProgressState};
 use waypoint_place::Moment;
 
 use super::snapshot::Sending;
 use super::{Group, wire};
-use crate::map::NodeId;
+use crate::lag::Stopwatch;
+use crate::map::{KEEPER, NodeId};
 use crate::packet::{Item, RaftMessage};
 use crate::schedule::backoff;
 use crate::shared::Shared;
@@ -26,12 +27,21 @@ pub struct Follower {
     progress: (u64, u64),
     pub snapshot: Option<Sending>,
     pub snapshots_lost: u32,
+    stopwatch: Stopwatch,
 }
 
 impl Follower {
     pub fn new(node: NodeId) -> Follower {
         let sent_at = Moment::default();
-        Follower { node, sent_at, stalls: 0, progress: (0, 0), snapshot: None, snapshots_lost: 0 }
+        Follower {
+            node,
+            sent_at,
+            stalls: 0,
+            progress: (0, 0),
+            snapshot: None,
+            snapshots_lost: 0,
+            stopwatch: Stopwatch::default(),
+        }
     }
 }
 
@@ -83,6 +93,7 @@ impl Group {
             self.held_by_all = matched.fold(self.raw.raft.raft_log.committed, u64::min);
         }
         let trail = self.tend_trail(shared);
+        self.time_replication(shared);
         let positions = 0..self.followers.len();
         let tend = |position: usize| {
             let node = self.followers[position].node;
@@ -98,6 +109,24 @@ impl Group {
             }
         };
         positions.filter_map(tend).chain(trail).min()
+    }
+
+    fn time_replication(&mut self, shared: &mut Shared) {
+        let (now, is_leader) = (shared.now.moment, self.is_raft_leader());
+        // The keeper's replicas are far apart on purpose.
+        if !is_leader || self.id.place() == KEEPER {
+            return self.followers.iter_mut().for_each(|it| it.stopwatch = Stopwatch::default());
+        }
+        for position in 0..self.followers.len() {
+            let Progress { next_idx, matched, state, .. } =
+                *self.progress(self.followers[position].node);
+            let Follower { node, stopwatch, .. } = &mut self.followers[position];
+            if state != ProgressState::Replicate || !shared.peers.is_alive(*node) {
+                *stopwatch = Stopwatch::default();
+            } else if let Some(taken) = stopwatch.lap(now, next_idx - 1, matched) {
+                shared.lags.note_acknowledgement(*node, taken);
+            }
+        }
     }
 
     fn tend_heartbeat(&mut self, shared: &mut Shared, position: usize) -> Option<Moment> {

@@ -6,8 +6,9 @@
 //! that stays has its third copy within [`TICKS_MAX`] ticks.
 //!
 //! A commit no longer waits for the faster of two followers, but for a chosen one. So when the partner
-//! is much slower than partners usually are, the two change roles. With anything else amiss, nobody
-//! trails, and Raft sends as it always does.
+//! is much slower than partners usually are, or steadily slower than the other follower, the two
+//! change roles. With anything else amiss, nobody trails,
+//! and Raft sends as it always does.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -81,7 +82,9 @@ impl Group {
         if !self.may_trail(shared) {
             self.end_trailing();
         } else if self.trail.roles.is_none() && self.have_all_been_sent_the_committed() {
-            self.cast(Roles { partner: self.followers[0].node, trailing: self.followers[1].node });
+            let (a, b) = (self.followers[0].node, self.followers[1].node);
+            let (partner, trailing) = if shared.lags.is_slower(a, b) { (b, a) } else { (a, b) };
+            self.cast(Roles { partner, trailing });
         }
         let patience_ends_at = self.tend_partner(shared);
         [patience_ends_at, self.tend_ticks(shared)].into_iter().flatten().min()
@@ -112,6 +115,12 @@ impl Group {
         self.trail.roles = Some(roles);
     }
 
+    fn change_roles(&mut self, shared: &mut Shared, roles: Roles) {
+        shared.counters.partners_changed += 1;
+        self.end_trailing();
+        self.cast(roles);
+    }
+
     pub(super) fn end_trailing(&mut self) {
         let Some(Roles { trailing, .. }) = self.trail.roles.take() else { return };
         self.trail.awaited = None;
@@ -135,9 +144,7 @@ impl Group {
             shared.promptness.note(now.since(since).min(patience));
             self.trail.awaited = None;
             if matched < index {
-                shared.counters.partners_changed += 1;
-                self.end_trailing();
-                self.cast(Roles { partner: trailing, trailing: partner });
+                self.change_roles(shared, Roles { partner: trailing, trailing: partner });
                 return self.tend_partner(shared);
             }
         }
@@ -169,6 +176,11 @@ impl Group {
     }
 
     fn tick(&mut self, shared: &mut Shared) {
+        if let Some(Roles { partner, trailing }) = self.trail.roles
+            && shared.lags.is_slower(partner, trailing)
+        {
+            self.change_roles(shared, Roles { partner: trailing, trailing: partner });
+        }
         let is_full = self.trail.marks.len() >= TICKS_MAX - 1;
         let oldest = self.trail.marks.pop_front_if(|_| is_full);
         let applied = self.applied.index;

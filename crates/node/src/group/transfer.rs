@@ -71,7 +71,10 @@ impl Group {
         }
         // A node that is first for one place only is that depot's own machine.
         let is_tied = self.id.place() == KEEPER || shared.first_seats.get(&home) == Some(&1);
-        Some(Lead { group: self.id, load, heirs: self.heirs(shared).collect(), home, is_tied })
+        // A slow node does little, and so may look as if it had room. Only an idle place, which has no
+        // way to learn that the node is quick again, may go back to it.
+        let heirs = self.heirs(shared).filter(|node| load == 0 || !shared.lags.is_laggard(*node));
+        Some(Lead { group: self.id, load, heirs: heirs.collect(), home, is_tied })
     }
 
     pub fn name_heir(&mut self, heir: NodeId) {

@@ -92,9 +92,11 @@ impl Node {
         let Some(length) = shared.balancer.end_round(now, queue) else { return };
         let end_round = |id| self.groups.get_mut(id)?.end_round(shared, length);
         let leads: Vec<Lead> = shared.led.iter().filter_map(end_round).collect();
+        let burdens = shared.peers.burdens();
+        shared.balancer.judge_self(&burdens, &shared.settings);
         // A node that is short of disk refuses arrivals, so it gives up all that it can.
         let moves = match shared.room {
-            Room::Plenty => shared.balancer.plan(leads, &shared.peers.burdens(), &shared.settings),
+            Room::Plenty => shared.balancer.plan(leads, &burdens, &shared.settings),
             _ => leads.iter().filter_map(|lead| Some((lead.group, *lead.heirs.first()?))).collect(),
         };
         shared.peers.set_burden(shared.balancer.burden());

@@ -127,18 +127,21 @@ impl Node {
 
     pub(super) fn survey_deadline(&self) -> Option<Moment> {
         let is_surveyor = match self.shared.is_keeper_lost {
-            true => self.remaining_nodes().find(|it| !self.shared.map.is_drained(*it)) == Some(self.shared.me),
+            true => {
+                self.remaining_nodes().find(|it| !self.shared.map.is_drained(*it))
+                    == Some(self.shared.me)
+            }
             false => self.shared.needs_arranging && self.shared.led.contains(&KEEPER.into()),
         };
         is_surveyor.then_some(self.members.survey_at)
     }
 
     pub(super) fn survey(&mut self) {
-if self.shared.is_keeper_lost {
-// The lost keepers may have told these to exit, and told nobody else.
-let drained = self.remaining_nodes().filter(|it| self.shared.map.is_drained(*it));
-self.learn_removals(&drained.collect::<Vec<_>>());
-}
+        if self.shared.is_keeper_lost {
+            // The lost keepers may have told these to exit, and told nobody else.
+            let drained = self.remaining_nodes().filter(|it| self.shared.map.is_drained(*it));
+            self.learn_removals(&drained.collect::<Vec<_>>());
+        }
         let (now, settings) = (self.shared.now.moment, &self.shared.settings);
         self.members.survey_at = now + settings.search_interval;
         let remaining: BTreeSet<NodeId> = self.remaining_nodes().collect();

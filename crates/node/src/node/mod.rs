@@ -280,6 +280,7 @@ fn share(settings: Settings, me: NodeId, map: Arc<ClusterMap>, seed: [u8; 32], n
         counters: Default::default(),
         totals: Default::default(),
         promptness: Default::default(),
+        lags: Default::default(),
         led: BTreeSet::new(),
         runnable: Line::default(),
         retained: VecDeque::new(),

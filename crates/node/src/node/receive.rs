@@ -103,6 +103,7 @@ impl Node {
     }
 
     pub(super) fn handle_death(&mut self, peer: NodeId) {
+        self.shared.lags.forget(peer);
         self.shared.router.handle_unreachable(self.shared.now.moment, peer);
         // Tending them is enough: each looks at who is alive.
         self.with_groups_of(peer, |_, _| {});

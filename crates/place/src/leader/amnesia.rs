@@ -36,7 +36,7 @@ pub(super) fn reminder(committed: &State, offer: &Message) -> Option<Output> {
     let inbound = inbound(committed, offer).filter(|_| matches!(offer.body, Body::Probe { .. }))?;
     let is_settled = inbound.known(offer.from, offer.sequence) == Known::Settled;
     let (sequence, verdict) = is_settled.then(|| inbound.latest(offer.from))??;
-    let body = Body::Verdict { verdict, is_crowded: false };
+    let body = Body::Verdict { verdict, advice: Default::default() };
     let message = Message { from: offer.to, to: offer.from, sequence, body };
     Some(Output::Send { message, is_retry: false })
 }

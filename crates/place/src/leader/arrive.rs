@@ -5,9 +5,10 @@ use std::time::Duration;
 use waypoint_machine::RefusalReason;
 
 use super::draft::Held;
+use super::throttle::trickle_gap;
 use super::{Input, Leader};
 use crate::ids::{Era, Moment, PlaceId, Sequence};
-use crate::message::{Body, Cargo, Claim, Message, Verdict};
+use crate::message::{Advice, Body, Cargo, Claim, Message, Verdict};
 use crate::place::{Context, Output};
 use crate::record::Change;
 use crate::state::{Inbound, Known, Lifecycle, State};
@@ -27,6 +28,9 @@ pub struct Admission {
     /// Until then, some place that agents go to from here is taken to be over half full.
     crowded_until: Moment,
     next_paced_launch: Moment,
+    /// A congested node lets a launch in now and then, or a few large agents that never end would
+    /// keep all others out for ever.
+    next_trickle: Moment,
 }
 
 impl Admission {
@@ -44,11 +48,15 @@ impl Admission {
         let is_jammed = is_crowded(state) && context.now < self.blocked_until;
         let is_paced = is_crowded(state) || context.now < self.crowded_until;
         let is_too_soon = is_paced && context.now < self.next_paced_launch;
-        !(context.is_congested || is_jammed || is_too_soon || state.residents.in_doubt() >= half)
+        let is_shut =
+            context.is_short_of_room || (context.is_congested && context.now < self.next_trickle);
+        !(is_shut || is_jammed || is_too_soon || state.residents.in_doubt() >= half)
     }
 
     /// A little unused allowance is kept, since launches come in bursts.
-    fn count_launch(&mut self, state: &State, now: Moment) {
+    fn count_launch(&mut self, state: &State, context: Context<'_>) {
+        let now = context.now;
+        self.next_trickle = now + trickle_gap(context);
         let gap = UPPER_HALF_FILL_TIME.div_f64(state.capacity.div_ceil(2).max(1) as f64);
         let earliest = Moment(now.0.saturating_sub(CROWDING_MEMORY.as_micros() as u64));
         self.next_paced_launch = self.next_paced_launch.clamp(earliest, now) + gap;
@@ -82,7 +90,8 @@ impl Leader {
         message: Message,
     ) {
         if let Some(Known::Decided(verdict)) = known(committed, &message) {
-            let message = answer(&message, Body::Verdict { verdict, is_crowded: false });
+            let advice = Advice { is_crowded: false, is_impaired: context.is_impaired };
+            let message = answer(&message, Body::Verdict { verdict, advice });
             return self.outputs.push_back(Output::Send { message, is_retry: false });
         }
         // A verdict that is still on its way to being committed will be told when it is.
@@ -99,7 +108,7 @@ impl Leader {
                         let message = answer(&message, Body::Want { attempt });
                         self.outputs.push_back(Output::Send { message, is_retry: false });
                     }
-                    refusal => self.pronounce(&message, floor, claim, refusal),
+                    refusal => self.pronounce(context, &message, floor, claim, refusal),
                 }
             }
             Body::Offer { ref cargo, .. } => {
@@ -137,6 +146,7 @@ impl Leader {
 
     pub(super) fn pronounce(
         &mut self,
+        context: Context<'_>,
         offer: &Message,
         floor: Sequence,
         claim: Claim,
@@ -144,8 +154,9 @@ impl Leader {
     ) {
         let Message { from, to: at, sequence, .. } = *offer;
         self.draft.change(Change::Decide { at, from, sequence, floor, verdict });
-        let is_crowded = is_crowded(self.draft.state());
-        self.draft.hold(Held::Verdict(answer(offer, Body::Verdict { verdict, is_crowded })));
+        let advice =
+            Advice { is_crowded: is_crowded(self.draft.state()), is_impaired: context.is_impaired };
+        self.draft.hold(Held::Verdict(answer(offer, Body::Verdict { verdict, advice })));
         let counters = self.draft.counters();
         match (claim, verdict) {
             (Claim::Hop, Verdict::Accepted) => counters.hops += 1,
@@ -166,12 +177,12 @@ impl Leader {
             return;
         }
         let verdict = self.judge(context, message.to, claim);
-        self.pronounce(&message, floor, claim, verdict);
+        self.pronounce(context, &message, floor, claim, verdict);
         match message.body {
             _ if verdict != Verdict::Accepted => {}
             Body::Offer { cargo: Cargo::Agent(traveller), .. } => {
                 if claim == Claim::Launch {
-                    self.admission.count_launch(self.draft.state(), context.now);
+                    self.admission.count_launch(self.draft.state(), context);
                 }
                 self.receive_agent(context, traveller.arrive());
             }

@@ -20,7 +20,11 @@ use crate::tables::Tables;
 
 /// With this many records under way, changes gather in the next one. That is the place's own group
 /// commit: the busier it is, the larger its records.
-const RECORDS_UNDER_WAY_MAX: usize = 4;
+const RECORDS_AT_ONCE_MAX: usize = 4;
+/// But a commit that takes long because the replicas are far apart must not be waited for twice. So
+/// further records follow at this distance, up to a bound.
+const RECORD_GAP: Duration = Duration::from_millis(5);
+const RECORDS_UNDER_WAY_MAX: usize = 16;
 /// No more work is taken on while the open record is over either of these.
 const OPEN_BYTES_MAX: usize = 2 << 20;
 const OPEN_CHANGES_MAX: usize = 4096;
@@ -64,6 +68,7 @@ pub struct Draft {
     due: Option<Moment>,
     /// Oldest first, each with its encoded length.
     proposed: VecDeque<(Record, usize)>,
+    proposed_at: Moment,
 }
 
 impl Draft {
@@ -75,6 +80,7 @@ impl Draft {
             open: Record::default(),
             due: None,
             proposed: VecDeque::new(),
+            proposed_at: Moment(0),
         }
     }
 
@@ -142,12 +148,19 @@ impl Draft {
     }
 
     pub fn next_deadline(&self, now: Moment) -> Option<Moment> {
-        self.due.filter(|_| self.proposed.len() < RECORDS_UNDER_WAY_MAX).map(|due| due.max(now))
+        let due = self.due?.max(now);
+        match self.proposed.len() {
+            ..RECORDS_AT_ONCE_MAX => Some(due),
+            RECORDS_AT_ONCE_MAX..RECORDS_UNDER_WAY_MAX => {
+                Some(due.max(self.proposed_at + RECORD_GAP))
+            }
+            _ => None,
+        }
     }
 
     pub fn poll_proposal(&mut self, now: Moment) -> Option<Proposal> {
         self.next_deadline(now).filter(|due| *due <= now)?;
-        self.due = None;
+        (self.due, self.proposed_at) = (None, now);
         let mut open = std::mem::take(&mut self.open);
         let record = open.encode();
         let programs = std::mem::take(&mut open.programs);

@@ -13,6 +13,7 @@ mod draft;
 mod retire;
 mod scan;
 mod schedule;
+mod throng;
 mod throttle;
 mod transmit;
 
@@ -107,7 +108,7 @@ impl Leader {
     /// Launches on offer do not count: enough of them would refuse each other for ever.
     pub fn agents_under_way(&self) -> usize {
         let arrivals = self.queued_offers.len() - self.queued_launches;
-        self.transmitter.fresh_agents() + self.scheduler.len() + arrivals
+        self.transmitter.queueing_agents() + self.scheduler.len() + arrivals
     }
 
     pub fn programs_not_proposed(&self) -> impl Iterator<Item = ProgramHash> + '_ {
@@ -142,8 +143,8 @@ impl Leader {
                     attempt,
                 ));
             }
-            Body::Verdict { verdict, is_crowded } => {
-                self.settle(context.now, from, sequence, verdict, is_crowded)
+            Body::Verdict { verdict, advice } => {
+                self.settle(context.now, from, sequence, verdict, advice)
             }
         }
     }
@@ -249,7 +250,7 @@ impl Leader {
         }
         for event in &events {
             if let Event::Outbound { to, sequence } = *event {
-                self.outputs.extend(self.transmitter.offer(committed, context.now, to, sequence));
+                self.outputs.extend(self.transmitter.offer(committed, context, to, sequence));
             }
         }
         if events.contains(&Event::News) {

@@ -5,7 +5,7 @@
 //! that it has offered to others, so a bottleneck anywhere is soon felt by every home.
 //!
 //! A launch takes some commits to show in any count. So after saturation the allowance starts small,
-//! and doubles only while it is used up.
+//! and doubles only while it is used up, and no sooner than a queue could have shown.
 
 use std::time::Duration;
 
@@ -20,13 +20,14 @@ pub struct Throttle {
     allowance: usize,
     left: usize,
     renewal: Moment,
+    next_growth: Moment,
     next_trickle: Moment,
 }
 
 impl Throttle {
     pub fn new() -> Throttle {
         let (allowance, now) = (FIRST_ALLOWANCE, Moment(0));
-        Throttle { allowance, left: allowance, renewal: now, next_trickle: now }
+        Throttle { allowance, left: allowance, renewal: now, next_growth: now, next_trickle: now }
     }
 
     pub fn renew(&mut self, context: Context<'_>) {
@@ -38,8 +39,11 @@ impl Throttle {
             self.allowance = 0;
             self.left = self.trickle(context);
         } else {
-            let growth = if self.left == 0 { 2 } else { 1 };
-            self.allowance = (growth * self.allowance).max(1);
+            if self.left == 0 && self.next_growth <= context.now {
+                (self.allowance, self.next_growth) =
+                    (2 * self.allowance, context.now + context.transit);
+            }
+            self.allowance = self.allowance.max(1);
             self.left = self.allowance;
         }
     }
@@ -58,7 +62,12 @@ impl Throttle {
         if context.now < self.next_trickle {
             return 0;
         }
-        self.next_trickle = context.now + PERIOD * context.directory.homes().count() as u32;
+        self.next_trickle = context.now + trickle_gap(context);
         1
     }
+}
+
+/// If each home lets one launch through so often, one goes in each period.
+pub fn trickle_gap(context: Context<'_>) -> Duration {
+    PERIOD * context.directory.homes().count() as u32
 }

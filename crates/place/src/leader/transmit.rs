@@ -12,9 +12,10 @@ use std::time::Duration;
 use waypoint_machine::RefusalReason;
 
 use super::Leader;
+use super::throng::{Share, Throng};
 use crate::ids::{AgentId, Moment, PlaceId, Sequence};
 use crate::letter::Letter;
-use crate::message::{Body, Cargo, Claim, Message, Verdict};
+use crate::message::{Advice, Body, Cargo, Claim, Message, Verdict};
 use crate::place::{Context, Output};
 use crate::record::Change;
 use crate::resident::{Boundary, Form, Traveller, Wait};
@@ -26,12 +27,6 @@ const UNANNOUNCED_BYTES_MAX: usize = 256 << 10;
 const UNANNOUNCED_TO_FULL_BYTES_MAX: usize = 1 << 10;
 const FIRST_RETRY_AFTER: Duration = Duration::from_millis(500);
 const RETRY_AFTER_MAX: Duration = Duration::from_secs(2);
-/// An agent that has been retried this often no longer counts as work under way, or a place that is
-/// down would hold up every launch.
-const FRESH_ATTEMPTS_MAX: u32 = 3;
-/// But for so long after one of those has had its verdict, silence is taken for a long queue, and they
-/// do count. Otherwise launches would go on adding to the queue.
-const SLOWNESS_MEMORY: Duration = Duration::from_secs(10);
 /// An agent counts once more for each so many bytes. Fewer large ones keep a node busy, and those that
 /// only wait end up in checkpoints and at the third replica.
 const WEIGHT_STEP_BYTES: usize = 4 << 10;
@@ -47,8 +42,7 @@ pub struct Transmitter {
     timers: BTreeSet<(Moment, Key)>,
     /// No first try that lacks a timer is due before this.
     untimed_due: Option<Moment>,
-    fresh_agents: usize,
-    slow_until: Moment,
+    throng: Throng,
     /// The places whose last verdict on an agent was that they are full.
     full: BTreeSet<PlaceId>,
 }
@@ -61,13 +55,7 @@ struct Attempts {
     probes_before_cargo: u32,
     /// How many agents it counts as, in the work under way.
     weight: u8,
-    is_given_up: bool,
-}
-
-impl Attempts {
-    fn fresh_weight(&self) -> usize {
-        if self.is_given_up { 0 } else { self.weight.into() }
-    }
+    share: Share,
 }
 
 fn weight(cargo: &Cargo) -> u8 {
@@ -83,41 +71,31 @@ impl Transmitter {
         let mut transmitter = Transmitter::default();
         for (to, sequence, item) in committed.outbox.iter() {
             let weight = u8::from(matches!(item, Item::Hop(_)));
+            let share = transmitter.throng.add_overdue(to, weight);
             transmitter.track(
                 (to, sequence),
-                Attempts {
-                    due: now,
-                    probes: 0,
-                    probes_before_cargo: 0,
-                    weight,
-                    is_given_up: false,
-                },
+                Attempts { due: now, probes: 0, probes_before_cargo: 0, weight, share },
             );
         }
         transmitter
     }
 
-    pub fn fresh_agents(&self) -> usize {
-        self.fresh_agents
+    pub fn queueing_agents(&self) -> usize {
+        self.throng.agents()
     }
 
     pub fn next_deadline(&self) -> Option<Moment> {
-        self.timers.first().map(|(due, _)| *due).into_iter().chain(self.untimed_due).min()
+        let timer = self.timers.first().map(|(due, _)| *due);
+        [timer, self.untimed_due, self.throng.next_deadline()].into_iter().flatten().min()
     }
 
     fn track(&mut self, key: Key, attempts: Attempts) {
         self.timers.insert((attempts.due, key));
-        self.track_untimed(key, attempts);
-    }
-
-    fn track_untimed(&mut self, key: Key, attempts: Attempts) {
-        self.fresh_agents += attempts.fresh_weight();
         self.unsettled.insert(key, attempts);
     }
 
     fn untrack(&mut self, key: Key) -> Option<Attempts> {
         let attempts = self.unsettled.remove(&key)?;
-        self.fresh_agents -= attempts.fresh_weight();
         if self.unsettled.is_empty() {
             (self.timers, self.untimed_due) = (BTreeSet::new(), None);
         }
@@ -129,7 +107,7 @@ impl Transmitter {
     pub fn offer(
         &mut self,
         committed: &State,
-        now: Moment,
+        context: Context<'_>,
         to: PlaceId,
         sequence: Sequence,
     ) -> Option<Output> {
@@ -139,17 +117,12 @@ impl Transmitter {
         let unannounced_max =
             if is_unwelcome { UNANNOUNCED_TO_FULL_BYTES_MAX } else { UNANNOUNCED_BYTES_MAX };
         let is_large = cargo.size_bytes() > unannounced_max;
-        let (due, weight) = (now + FIRST_RETRY_AFTER, weight(&cargo));
+        let (due, weight) = (context.now + FIRST_RETRY_AFTER, weight(&cargo));
+        let share = self.throng.add(context, to, weight);
         self.untimed_due.get_or_insert(due);
-        self.track_untimed(
+        self.unsettled.insert(
             key,
-            Attempts {
-                due,
-                probes: u32::from(is_large),
-                probes_before_cargo: 0,
-                weight,
-                is_given_up: false,
-            },
+            Attempts { due, probes: u32::from(is_large), probes_before_cargo: 0, weight, share },
         );
         let message =
             if is_large { probe(committed, key, &cargo, 1) } else { offer(committed, key, cargo) };
@@ -181,6 +154,7 @@ impl Transmitter {
     }
 
     pub fn retry(&mut self, committed: &State, now: Moment, outputs: &mut VecDeque<Output>) {
+        self.throng.advance(now);
         if self.untimed_due.take_if(|due| *due <= now).is_some() {
             self.timers.extend(self.unsettled.iter().map(|(key, attempts)| (attempts.due, *key)));
         }
@@ -189,12 +163,14 @@ impl Transmitter {
                 return;
             };
             let attempts = self.untrack(key).expect("each timer has its attempts");
+            self.throng.remove(attempts.share);
             // A fence empties a channel without any verdicts.
             let Some(cargo) = cargo(committed, key) else { continue };
             let probes = attempts.probes.saturating_add(1);
             let pause = FIRST_RETRY_AFTER.saturating_mul(probes).min(RETRY_AFTER_MAX);
-            let is_given_up = probes >= FRESH_ATTEMPTS_MAX && now >= self.slow_until;
-            self.track(key, Attempts { due: now + pause, probes, is_given_up, ..attempts });
+            self.throng.hear_nothing(now, key.0, probes);
+            let share = self.throng.add_overdue(key.0, attempts.weight);
+            self.track(key, Attempts { due: now + pause, probes, share, ..attempts });
             outputs.push_back(Output::Send {
                 message: probe(committed, key, &cargo, probes),
                 is_retry: true,
@@ -255,12 +231,11 @@ impl Leader {
         to: PlaceId,
         sequence: Sequence,
         verdict: Verdict,
-        is_crowded: bool,
+        advice: Advice,
     ) {
         let Some(attempts) = self.transmitter.untrack((to, sequence)) else { return };
-        if attempts.probes >= FRESH_ATTEMPTS_MAX {
-            self.transmitter.slow_until = now + SLOWNESS_MEMORY;
-        }
+        self.transmitter.throng.remove(attempts.share);
+        self.transmitter.throng.hear_verdict(now, to, attempts.probes, advice.is_impaired);
         let was_full = verdict == Verdict::Refused(RefusalReason::Full);
         let item = self.draft.state().outbox.get(to, sequence);
         if was_full {
@@ -269,7 +244,9 @@ impl Leader {
             self.transmitter.full.remove(&to);
         }
         match item {
-            Some(Item::Hop(_)) => self.admission.hear_of_neighbour(now, was_full, is_crowded),
+            Some(Item::Hop(_)) => {
+                self.admission.hear_of_neighbour(now, was_full, advice.is_crowded)
+            }
             Some(Item::Launch(_)) => self.dispatcher.hear_verdict(now, to, was_full),
             _ => {}
         }

@@ -117,3 +117,18 @@ fn a_saturated_home_records_launches_but_lets_them_go_only_at_a_trickle() {
     world.pass(0.3);
     assert_eq!(world.summary(A).agents, 500);
 }
+
+#[test]
+fn a_place_that_is_congested_for_good_still_lets_a_trickle_of_launches_start() {
+    let mut world = World::new();
+    world.set_congested(true);
+    let first = world.new_launch(Limits::default(), "def main():\n    sleep(100)\n", "[]");
+    for number in 0..500 {
+        let launch = LaunchKey { batch: "batch".into(), id: number.to_string().as_str().into() };
+        let terms = Arc::new(Terms { launch, ..Terms::clone(&first.terms) });
+        let launch = Command::Launch(NewLaunch { terms, ..first.clone() });
+        assert_eq!(world.ask(HOME, launch), Reply::Done);
+    }
+    world.pass(2.0);
+    assert!((10..=101).contains(&world.summary(A).agents), "{:?}", world.summary(A));
+}

@@ -169,7 +169,7 @@ fn a_full_place_refuses_a_large_offer_unseen() {
 fn a_successor_does_not_take_its_predecessors_verdict_for_its_own() {
     let mut world = launched(ONE_TRY);
     let lost = world.intercept(A, B);
-    let body = Body::Verdict { verdict: Verdict::Accepted, is_crowded: false };
+    let body = Body::Verdict { verdict: Verdict::Accepted, advice: Default::default() };
     world.hand(A, &Message { from: B, to: PlaceId(7), sequence: lost.sequence, body });
     assert_eq!(result(&world.finish()), json!([true, "b"]));
 }

@@ -47,6 +47,7 @@ pub struct World {
 struct Surroundings {
     now: Moment,
     is_saturated: bool,
+    is_congested: bool,
     /// How far ahead the wall clock of each place is.
     skews: [Duration; 3],
     directory: Arc<Directory>,
@@ -61,7 +62,9 @@ impl Surroundings {
             directory: &self.directory,
             programs: &self.programs,
             is_saturated: self.is_saturated,
-            is_congested: false,
+            is_congested: self.is_congested,
+            is_impaired: false,
+            transit: Duration::ZERO,
             is_short_of_room: false,
             is_short_of_disk: false,
         }
@@ -87,6 +90,7 @@ impl World {
             around: Surroundings {
                 now: Moment(0),
                 is_saturated: false,
+                is_congested: false,
                 skews: Default::default(),
                 directory,
                 programs: HashMap::default(),
@@ -237,6 +241,10 @@ impl World {
         let end = self.after(seconds);
         while self.proceed(end) {}
         self.around.now = end;
+    }
+
+    pub fn set_congested(&mut self, is_congested: bool) {
+        self.around.is_congested = is_congested;
     }
 
     pub fn set_saturated(&mut self, is_saturated: bool) {
