@@ -22,6 +22,7 @@ mod scenario;
 mod sim;
 mod story;
 mod survey;
+pub mod wide;
 mod workloads;
 mod world;
 

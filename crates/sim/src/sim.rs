@@ -87,8 +87,13 @@ impl Sim {
         if LOSING_SEEDS.contains(&seed) {
             scenario.add_losses(&mut random);
         }
-        let mut world = World::new(&scenario, random.fork(), detail);
-        world.network.gags_verdicts = VERDICTLESS_SEEDS.contains(&seed);
+        let sim = Sim::of(scenario, random, detail);
+        sim.world().network.gags_verdicts = VERDICTLESS_SEEDS.contains(&seed);
+        sim
+    }
+
+    pub fn of(scenario: Scenario, mut random: Random, detail: Detail) -> Sim {
+        let world = World::new(&scenario, random.fork(), detail);
         Sim { scenario, world: RefCell::new(world), random: RefCell::new(random) }
     }
 

@@ -8,7 +8,7 @@ use waypoint_place::{Moment, Timestamp};
 
 use crate::random::Random;
 
-const WALL_CLOCK_AT_START_US: u64 = 1_800_000_000_000_000;
+pub const WALL_CLOCK_AT_START_US: u64 = 1_800_000_000_000_000;
 
 pub struct Clock {
     rate_percent: u64,
@@ -23,6 +23,10 @@ impl Clock {
             steady_offset_us: 0,
             wall_offset_us: WALL_CLOCK_AT_START_US + random.scale(1..=1_000_000),
         }
+    }
+
+    pub fn make_true(&mut self) {
+        (self.rate_percent, self.wall_offset_us) = (100, WALL_CLOCK_AT_START_US);
     }
 
     /// A steady clock means nothing from one process to the next. It may even start from nought.

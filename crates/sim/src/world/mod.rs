@@ -130,6 +130,11 @@ impl World {
         self.agenda.now
     }
 
+    /// What a true clock shows.
+    pub fn wall_clock(&self) -> Duration {
+        Duration::from_micros(clock::WALL_CLOCK_AT_START_US) + self.now()
+    }
+
     pub fn host(&mut self, node: NodeId) -> &mut Host {
         &mut self.hosts[node.0 as usize]
     }

@@ -20,6 +20,8 @@ pub struct Network {
     /// Whether it is their verdicts instead, so that an agent in doubt has in truth gone on.
     pub gags_verdicts: bool,
     pub weather: Vec<Weather>,
+    /// Added to all that goes from one node to another.
+    pub distances: BTreeMap<(NodeId, NodeId), Duration>,
     latency_max_us: u64,
     random: Random,
     /// When the last packet in each lane arrives.
@@ -54,6 +56,7 @@ impl Network {
         let (cuts, cut_off_places, gagged_places, weather, lanes) = Default::default();
         Network {
             gags_verdicts: false,
+            distances: BTreeMap::new(),
             cuts,
             cut_off_places,
             gagged_places,
@@ -92,6 +95,7 @@ impl Network {
         let random = &mut self.random;
         let last = self.lanes.entry((from, to, lane)).or_default();
         let latency = random.micros(self.latency_max_us / 8..=self.latency_max_us);
+        let latency = latency + self.distances.get(&(from, to)).copied().unwrap_or_default();
         let sending = Duration::from_micros(size_bytes as u64 / BYTES_PER_MICROSECOND);
         *last = (*last).max(now + latency) + sending;
         let mut copies = vec![*last - now];

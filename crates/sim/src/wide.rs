@@ -1,0 +1,220 @@
+//! Timed trials over a wide area: three regions, each depot on a node of its own, and couriers that
+//! are launched at a steady rate whatever becomes of the earlier ones.
+//!
+//! The seeds ask whether anything wrong can happen. These ask how long things take, so the clocks are
+//! true, distances are fixed, and at most one thing is amiss. Work takes no time here: what is
+//! measured is the waiting that the protocols themselves cause.
+
+use std::cell::RefCell;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::{Either, select, try_join_all};
+use serde_json::json;
+use waypoint_node::{ClusterMap, NodeId, Request, Response, Settings};
+use waypoint_place::{Command, LaunchKey, Limits, NewLaunch, PlaceId, Reply, Terms};
+
+use crate::Detail;
+use crate::check::Checked;
+use crate::programs::{self, Release, source};
+use crate::random::Random;
+use crate::scenario::{Pace, ROOMY, Scenario, regional_entry};
+use crate::sim::Sim;
+
+const REGIONS: u32 = 3;
+const NODES: u32 = 12;
+pub const NEAR_ROUND_TRIP: Duration = Duration::from_millis(20);
+pub const FAR_ROUND_TRIP: Duration = Duration::from_millis(70);
+/// The mean, for each takes from an eighth of [`PACE`]'s time to all of it.
+pub const SYNC: Duration = Duration::from_micros(1125);
+const PACE: Pace = Pace { packet_us: 200, sync_us: 2000, job_us: 1000, turn_us: 100 };
+/// The depot that is slow, or one of the region that is cut off.
+const VICTIM: NodeId = NodeId(1);
+/// For leaders to be elected, and for the last couriers to finish.
+const MARGIN: Duration = Duration::from_secs(4);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Trouble {
+    None,
+    RegionCutOff,
+    /// Added to each of one node's syncs.
+    SlowDisk(Duration),
+    /// Added to all that one node sends.
+    SlowLink(Duration),
+}
+
+#[derive(Clone, Debug)]
+pub struct Trial {
+    pub seed: u64,
+    pub settings: Settings,
+    pub trouble: Trouble,
+    pub launches_per_second: u32,
+    pub hops: usize,
+    pub cargo_bytes: usize,
+    /// The trouble begins with the launches, and those of the first half are not measured.
+    pub length: Duration,
+}
+
+/// Of the couriers whose homes and stops all avoid the trouble. Each list is sorted.
+#[derive(Debug, Default)]
+pub struct Timings {
+    pub near_hops: Vec<Duration>,
+    pub far_hops: Vec<Duration>,
+    /// From a launch to its first step.
+    pub starts: Vec<Duration>,
+    pub unfinished: usize,
+}
+
+struct Courier {
+    key: LaunchKey,
+    home: PlaceId,
+    /// It starts at the first.
+    stops: Vec<PlaceId>,
+    due: Duration,
+    is_measured: bool,
+}
+
+impl Trial {
+    pub fn run(&self) -> Result<Timings, String> {
+        let mut random = Random::new(self.seed);
+        let nodes = (0..NODES).map(|number| regional_entry(number, number, number % REGIONS));
+        let map = Arc::new(ClusterMap::new(nodes.collect(), NODES, ROOMY));
+        let couriers = self.draw_couriers(&map, &mut random);
+        let settings = self.settings.clone();
+        let scenario = Scenario { map, settings, pace: PACE, ..Scenario::draw(&mut random) };
+        let sim = Sim::of(scenario, random, Detail::Nothing);
+        let unfinished = couriers.iter().filter(|courier| courier.is_measured).count();
+        let timings = RefCell::new(Timings { unfinished, ..Timings::default() });
+        sim.drive(self.tell(&sim, &couriers, &timings))?;
+        let mut timings = timings.into_inner();
+        for times in [&mut timings.near_hops, &mut timings.far_hops, &mut timings.starts] {
+            times.sort();
+        }
+        Ok(timings)
+    }
+
+    fn draw_couriers(&self, map: &ClusterMap, random: &mut Random) -> Vec<Courier> {
+        let (count, directory) =
+            (self.launches_per_second * self.length.as_secs() as u32, map.directory());
+        let is_troubled = |place: &PlaceId| match self.trouble {
+            Trouble::None => false,
+            Trouble::RegionCutOff => map.region_of_place(*place) == map.region_of_node(VICTIM),
+            Trouble::SlowDisk(_) | Trouble::SlowLink(_) => map.replicas(*place)[0] == VICTIM,
+        };
+        let draw = |number: u32| {
+            let key = LaunchKey { batch: "couriers".into(), id: number.to_string().into() };
+            let mut stop = random.below(NODES as usize) as u32;
+            let next = |_| {
+                stop = (stop + 1 + random.below(NODES as usize - 1) as u32) % NODES;
+                PlaceId(stop)
+            };
+            let (home, stops): (_, Vec<_>) =
+                (directory.home_of(&key), (0..=self.hops).map(next).collect());
+            let is_measured = number >= count / 2 && !stops.iter().chain([&home]).any(is_troubled);
+            Courier { key, home, stops, due: MARGIN + self.length * number / count, is_measured }
+        };
+        (0..count).map(draw).collect()
+    }
+
+    async fn tell(&self, sim: &Sim, couriers: &[Courier], timings: &RefCell<Timings>) -> Checked {
+        let code = programs::release(source!("courier"), 0);
+        lay_out(sim)?;
+        let modules: Vec<_> = code.modules.iter().map(|module| module.bytes().clone()).collect();
+        for node in sim.nodes() {
+            let (manifest, modules) = (code.manifest.clone(), modules.clone());
+            sim.ask(node, Request::PutProgram { manifest, modules }, MARGIN).await;
+        }
+        sim.sleep(MARGIN.saturating_sub(sim.now())).await;
+        self.make_trouble(sim);
+        let all = try_join_all(couriers.iter().map(|it| self.send(sim, &code, it, timings)));
+        match select(pin!(all), pin!(sim.sleep(self.length + MARGIN))).await {
+            Either::Left((sent, _)) => sent.map(drop),
+            Either::Right(_) => Ok(()),
+        }
+    }
+
+    fn make_trouble(&self, sim: &Sim) {
+        let (map, mut world) = (sim.map(), sim.world());
+        let is_inside = |node| map.region_of_node(node) == map.region_of_node(VICTIM);
+        match self.trouble {
+            Trouble::None => {}
+            Trouble::RegionCutOff => {
+                let across = pairs().filter(|(from, to)| is_inside(*from) != is_inside(*to));
+                world.network.cuts.extend(across);
+            }
+            Trouble::SlowDisk(slowness) => world.host(VICTIM).disk.slowness = slowness,
+            Trouble::SlowLink(delay) => {
+                let links = world.network.distances.iter_mut();
+                links.filter(|((from, _), _)| *from == VICTIM).for_each(|(_, time)| *time += delay);
+            }
+        }
+    }
+
+    /// Its client is beside its home, as a real one finds it.
+    async fn send(
+        &self,
+        sim: &Sim,
+        code: &Release,
+        courier: &Courier,
+        timings: &RefCell<Timings>,
+    ) -> Checked {
+        sim.sleep(courier.due.saturating_sub(sim.now())).await;
+        let (map, launched_at) = (sim.map(), sim.world().wall_clock());
+        let ask = async |command| {
+            let request = Request::Command { place: courier.home, command };
+            sim.ask(map.replicas(courier.home)[0], request, self.length + MARGIN).await
+        };
+        while ask(self.launch(code, courier)).await != Some(Response::Reply(Reply::Done)) {
+            sim.sleep(NEAR_ROUND_TRIP).await;
+        }
+        while courier.is_measured {
+            let follow = Command::Follow { launch: courier.key.clone(), from: 0 };
+            if let Some(Response::Reply(Reply::Progress { outcome: Some(outcome), .. })) =
+                ask(follow).await
+            {
+                let result = outcome.result.as_ref().map_err(|report| format!("{report:?}"))?;
+                let times: Vec<f64> = serde_json::from_str(result).map_err(|it| it.to_string())?;
+                timings.borrow_mut().note(&map, courier, launched_at, &times);
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    fn launch(&self, code: &Release, courier: &Courier) -> Command {
+        let (launch, program) = (courier.key.clone(), code.manifest.hash());
+        let terms = Arc::new(Terms { launch, program, limits: Limits::default(), tables: None });
+        let stops: Vec<_> = courier.stops[1..].iter().map(|it| format!("depot-{}", it.0)).collect();
+        let arguments = json!([stops, self.cargo_bytes]).to_string().into();
+        Command::Launch(NewLaunch { terms, start: courier.stops[0], arguments })
+    }
+}
+
+fn pairs() -> impl Iterator<Item = (NodeId, NodeId)> {
+    (0..NODES).flat_map(|from| (0..NODES).map(move |to| (NodeId(from), NodeId(to))))
+}
+
+fn lay_out(sim: &Sim) -> Checked {
+    let (map, mut world) = (sim.map(), sim.world());
+    for (from, to) in pairs() {
+        let is_near = map.region_of_node(from) == map.region_of_node(to);
+        let round_trip = if is_near { NEAR_ROUND_TRIP } else { FAR_ROUND_TRIP };
+        world.network.distances.insert((from, to), round_trip / 2);
+    }
+    world.hosts.iter_mut().for_each(|host| host.clock.make_true());
+    map.node_ids().try_for_each(|node| world.start(node))
+}
+
+impl Timings {
+    fn note(&mut self, map: &ClusterMap, courier: &Courier, launched_at: Duration, times: &[f64]) {
+        let times: Vec<Duration> = times.iter().copied().map(Duration::from_secs_f64).collect();
+        self.unfinished -= 1;
+        self.starts.push(times[0].saturating_sub(launched_at));
+        for (stops, times) in courier.stops.windows(2).zip(times.windows(2)) {
+            let is_near = map.region_of_place(stops[0]) == map.region_of_place(stops[1]);
+            let hops = if is_near { &mut self.near_hops } else { &mut self.far_hops };
+            hops.push(times[1].saturating_sub(times[0]));
+        }
+    }
+}
