@@ -39,7 +39,7 @@ const MARGIN_DIVISOR: u64 = 16;
 /// surge or a stall of the whole cluster looks at first like a difference between them.
 const ROUNDS_BEFORE_SHEDDING: u32 = 3;
 const ROUNDS_BEFORE_GOING_HOME: u32 = 8;
-/// A very slow node has rounds in which nothing commits, and so nothing is timed.
+/// A node that is seldom used has rounds in which nothing is timed.
 const ROUNDS_IMPAIRED: u32 = 12;
 /// A node takes its places back up to this share of the load at which it shed them.
 const WELCOME_PERCENT: u64 = 67;
@@ -152,7 +152,13 @@ impl Balancer {
             load: narrow(self.load()),
             ceiling: self.ceiling.map(narrow),
             handicap_percent: (self.handicap.percent() - EVEN_PERCENT) as u16,
-            commit_time_ms: self.handicap.commit_time().as_millis().try_into().unwrap_or(u16::MAX),
+            commit_time_ms: self
+                .handicap
+                .commit_time()
+                .as_micros()
+                .div_ceil(1000)
+                .try_into()
+                .unwrap_or(u16::MAX),
         }
     }
 

@@ -4,6 +4,7 @@
 //! earlier leaders are too, until Raft's term or role changes in any way.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use raft::eraftpb::{self, MessageType};
 use waypoint_place::{Command, Message, Moment, Output, PlaceId, Stepped, Ticket};
@@ -175,6 +176,15 @@ impl Group {
     fn begin_timing(&mut self, now: Moment) {
         if let Some(tenure) = &mut self.tenure {
             tenure.timed.get_or_insert((self.raw.raft.raft_log.last_index(), now));
+        }
+    }
+
+    /// A commit that has outlasted a whole round is news already.
+    pub(super) fn note_stall(&self, shared: &mut Shared, round: Duration) {
+        let timed = self.tenure.as_ref().and_then(|it| it.timed);
+        let taken = timed.map(|(_, since)| shared.now.moment.since(since));
+        if let Some(taken) = taken.filter(|taken| *taken >= round) {
+            shared.balancer.handicap.note_commit(taken);
         }
     }
 

@@ -58,7 +58,8 @@ impl Group {
     }
 
     /// For a place that this node leads. Describes it, if it is free to move.
-    pub fn end_round(&mut self, shared: &Shared, length: Duration) -> Option<Lead> {
+    pub fn end_round(&mut self, shared: &mut Shared, length: Duration) -> Option<Lead> {
+        self.note_stall(shared, length);
         let transfer = &mut self.transfer;
         let load = transfer.meter.end_round(length);
         transfer.rounds_led = transfer.rounds_led.saturating_add(1);

@@ -27,7 +27,7 @@ fn relayed(from: NodeId, to: NodeId, item: Item) -> Relayed {
 }
 
 fn verdict() -> Item {
-    let body = Body::Verdict { verdict: Verdict::Accepted, is_crowded: false };
+    let body = Body::Verdict { verdict: Verdict::Accepted, advice: Default::default() };
     let message = Message { from: PlaceId(4), to: PlaceId(0), sequence: Sequence(1), body };
     Item::Place { term: 1, message }
 }

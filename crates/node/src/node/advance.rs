@@ -90,8 +90,9 @@ impl Node {
         let shared = &mut self.shared;
         let (now, queue) = (shared.now.moment, shared.totals.agents_under_way);
         let Some(length) = shared.balancer.end_round(now, queue) else { return };
+        let led: Vec<GroupId> = shared.led.iter().copied().collect();
         let end_round = |id| self.groups.get_mut(id)?.end_round(shared, length);
-        let leads: Vec<Lead> = shared.led.iter().filter_map(end_round).collect();
+        let leads: Vec<Lead> = led.iter().filter_map(end_round).collect();
         let burdens = shared.peers.burdens();
         shared.balancer.judge_self(&burdens, &shared.settings);
         // A node that is short of disk refuses arrivals, so it gives up all that it can.

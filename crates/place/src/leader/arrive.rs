@@ -108,7 +108,7 @@ impl Leader {
                         let message = answer(&message, Body::Want { attempt });
                         self.outputs.push_back(Output::Send { message, is_retry: false });
                     }
-                    refusal => self.pronounce(context, &message, floor, claim, refusal),
+                    refusal => self.pronounce(&message, floor, claim, refusal),
                 }
             }
             Body::Offer { ref cargo, .. } => {
@@ -146,7 +146,6 @@ impl Leader {
 
     pub(super) fn pronounce(
         &mut self,
-        context: Context<'_>,
         offer: &Message,
         floor: Sequence,
         claim: Claim,
@@ -154,8 +153,7 @@ impl Leader {
     ) {
         let Message { from, to: at, sequence, .. } = *offer;
         self.draft.change(Change::Decide { at, from, sequence, floor, verdict });
-        let advice =
-            Advice { is_crowded: is_crowded(self.draft.state()), is_impaired: context.is_impaired };
+        let advice = Advice { is_crowded: is_crowded(self.draft.state()), is_impaired: false };
         self.draft.hold(Held::Verdict(answer(offer, Body::Verdict { verdict, advice })));
         let counters = self.draft.counters();
         match (claim, verdict) {
@@ -177,7 +175,7 @@ impl Leader {
             return;
         }
         let verdict = self.judge(context, message.to, claim);
-        self.pronounce(context, &message, floor, claim, verdict);
+        self.pronounce(&message, floor, claim, verdict);
         match message.body {
             _ if verdict != Verdict::Accepted => {}
             Body::Offer { cargo: Cargo::Agent(traveller), .. } => {

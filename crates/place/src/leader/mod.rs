@@ -244,7 +244,13 @@ impl Leader {
         let (held, counters) = self.draft.commit(record, committed, &mut events);
         for held in held {
             self.outputs.push_back(match held {
-                Held::Verdict(message) => Output::Send { message, is_retry: false },
+                Held::Verdict(mut message) => {
+                    // It may be this very commit that has shown the node to be slow.
+                    if let Body::Verdict { advice, .. } = &mut message.body {
+                        advice.is_impaired = context.is_impaired;
+                    }
+                    Output::Send { message, is_retry: false }
+                }
                 Held::Reply(ticket, reply) => Output::Reply { ticket, reply },
             });
         }

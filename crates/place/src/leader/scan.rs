@@ -14,7 +14,6 @@ use crate::ids::{Name, PlaceId};
 use crate::letter::Letter;
 use crate::long::{RemoteScan, Work};
 use crate::message::{Body, Cargo, Claim, Message, Verdict};
-use crate::place::Context;
 use crate::record::Change;
 use crate::resident::Wakeup;
 use crate::tables::{QUICK_SCAN_BYTES_MAX, Transaction, is_write};
@@ -80,19 +79,14 @@ impl Leader {
         is_long
     }
 
-    pub(super) fn finish_remote_scan(
-        &mut self,
-        context: Context<'_>,
-        call: RemoteScan,
-        answer: Answer,
-    ) {
+    pub(super) fn finish_remote_scan(&mut self, call: RemoteScan, answer: Answer) {
         let RemoteScan { offer, reply_to, .. } = call;
         self.long_scans -= 1;
         self.scanned_offers.remove(&(offer.from, offer.sequence));
         if let Body::Offer { floor, .. } = offer.body
             && self.is_undecided(&offer)
         {
-            self.pronounce(context, &offer, floor, Claim::Letter, Verdict::Accepted);
+            self.pronounce(&offer, floor, Claim::Letter, Verdict::Accepted);
             let letter =
                 Letter::Wakeup { resident: reply_to.resident, wakeup: Wakeup::Answer(answer) };
             self.draft.change(Change::Mail { to: reply_to.place, letter: Box::new(letter) });

@@ -234,7 +234,7 @@ impl Leader {
             _ if stepped.tenure != self.scheduler.tenure => {}
             Done::Agent(stepped) => self.finish_long(context, *stepped),
             Done::Read { ticket, answers } => self.finish_read(ticket, answers),
-            Done::RemoteScan { call, answer } => self.finish_remote_scan(context, *call, answer),
+            Done::RemoteScan { call, answer } => self.finish_remote_scan(*call, answer),
         }
     }
 
