@@ -168,7 +168,10 @@ impl Trial {
         while ask(self.launch(code, courier)).await != Some(Response::Reply(Reply::Done)) {
             sim.sleep(NEAR_ROUND_TRIP).await;
         }
-        while courier.is_measured {
+        if !courier.is_measured {
+            return Ok(());
+        }
+        loop {
             let follow = Command::Follow { launch: courier.key.clone(), from: 0 };
             if let Some(Response::Reply(Reply::Progress { outcome: Some(outcome), .. })) =
                 ask(follow).await
@@ -176,10 +179,9 @@ impl Trial {
                 let result = outcome.result.as_ref().map_err(|report| format!("{report:?}"))?;
                 let times: Vec<f64> = serde_json::from_str(result).map_err(|it| it.to_string())?;
                 timings.borrow_mut().note(&map, courier, launched_at, &times);
-                break;
+                return Ok(());
             }
         }
-        Ok(())
     }
 
     fn launch(&self, code: &Release, courier: &Courier) -> Command {
