@@ -12,6 +12,7 @@ mod allocator;
 mod trim;
 
 use std::cell::Cell;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -28,11 +29,17 @@ const BUSY_BYTES_MIN: usize = 8 << 20;
 const FIRST_TRIM_AFTER: Duration = Duration::from_secs(10);
 const LAST_TRIM_AFTER: Duration = Duration::from_secs(3600);
 
+/// Light work scatters buffers too, so each time that this much has been logged the trims begin again.
+const TRIMMED_WORK_BYTES: usize = 256 << 10;
+
+static LOGGED_BYTES: AtomicUsize = AtomicUsize::new(0);
 /// `None` while the node is quiet.
 static BUSY_UNTIL: Mutex<Option<Instant>> = Mutex::new(None);
 
 thread_local! {
     static WAS_BUSY: Cell<bool> = const { Cell::new(false) };
+    /// How many times [`TRIMMED_WORK_BYTES`] had been logged when it last looked.
+    static WORK_SEEN: Cell<usize> = const { Cell::new(0) };
     /// When it fell quiet, and how long after that it is to trim next.
     static NEXT_TRIM: Cell<Option<(Instant, Duration)>> = const { Cell::new(None) };
     static RELEASED_AT: Cell<Instant> = Cell::new(Instant::now());
@@ -54,6 +61,7 @@ impl Gauge {
         if now > self.since + RELEASE_INTERVAL {
             *self = Gauge::start();
         }
+        LOGGED_BYTES.fetch_add(logged_bytes, Ordering::Relaxed);
         self.bytes += logged_bytes;
         if self.bytes >= BUSY_BYTES_MIN {
             *self = Gauge::start();
@@ -94,6 +102,10 @@ pub fn tend() {
 }
 
 fn trim_if_due(now: Instant) {
+    let work = LOGGED_BYTES.load(Ordering::Relaxed) / TRIMMED_WORK_BYTES;
+    if WORK_SEEN.replace(work) != work {
+        NEXT_TRIM.set(Some((now, FIRST_TRIM_AFTER)));
+    }
     let Some((quiet_at, wait)) = NEXT_TRIM.get() else { return };
     if now >= quiet_at + wait {
         #[cfg(target_os = "linux")]
