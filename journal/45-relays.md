@@ -32,7 +32,8 @@ the start of the cluster. Packets are Waypoint's own, pings included. Routes are
 At 600 nodes a bound on direct connections only turns memory into handshakes: three for each hop, with the searches that the delays
 set off. At 128 the two are level in speed, and relays need a fifth of the connections. So relays stay, for regions of more than 48
 nodes. That threshold is a judgement: it is where a node would have as many peers as it has in a grid of 600. Smaller clusters send as
-they did, and are spared the second leg. The bound on connections stays too, for large agents, which still go direct.
+they did, and are spared the second leg (16 nodes made 155,000 to 166,000 hops/s in three runs, and 50,000 in an earlier one, at
+the same CPU a hop, while something else was using the machine). The bound on connections stays too, for large agents, which still go direct.
 
 ## What it costs
 
@@ -43,6 +44,10 @@ they did, and are spared the second leg. The bound on connections stays too, for
   messages per hop do not grow beyond that, but they are **not** the same as with 16 nodes. Idle traffic is.
 - A relay that freezes, or whose link turns slow, is noticed by each sender only at its next check of it: after six uses, and a second.
   What was sent through a frozen one meanwhile waits for its place's retry, half a second later. One whose process dies is given up at once.
+- Over a wide area, regions large enough to relay would miss two goals. The simulator's wide-area trials are too small to relay, so I ran
+  them once with relays forced on. A near hop's p99 under load was 46.8 ms against a limit of 46.7. With one node's link slowed by 40 ms, far
+  hops that avoid it had a p99 of 108 ms against 84. Probably that relay is never passed over: between regions its rival is a far one,
+  and so is not twice as fast. The trials with a lone hop, a slow disk and a region cut off passed.
 
 With 128 nodes, the `mix` at 10,000 hops/s, and two nodes killed, no hop took over 67 ms.
 
