@@ -4,9 +4,9 @@ use waypoint_sim::{Cost, Costs, Crowd};
 
 /// The offer and the verdict.
 const FORWARDED_PER_HOP_MAX: f64 = 2.0;
-/// At worst, each offer takes a check of its relay with it, and that is answered in a packet of its own.
-const CHECK_ITEMS_PER_HOP_MAX: f64 = 2.0;
-const CHECK_PACKETS_PER_HOP_MAX: f64 = 1.0;
+/// At worst, one offer in six takes a check of its relay with it, which is answered in a packet of its own.
+const CHECK_ITEMS_PER_HOP_MAX: f64 = 2.0 / 6.0;
+const CHECK_PACKETS_PER_HOP_MAX: f64 = 1.0 / 6.0;
 
 fn measure(nodes: u32, is_direct: bool) -> Costs {
     Crowd { nodes, agents_per_node: 1, is_direct }.measure().unwrap()
