@@ -15,7 +15,8 @@ answered clients, called the night's program invalid, and so ended the night. No
 each treats a mismatch as a node that is down. Its peers also logged a mismatch only if it was a link's first failure, which after a restart it is not.
 
 **A format that changes without its number** would look like damage, and each node in turn would set a good log aside. A test that pins the formats
-would catch only the changes that it knows of. So the data directory names the release that last ran, and no other may call the log damaged. The price is that
-real damage met during an upgrade needs one start of the old binary. Builds are told apart by commit, so uncommitted changes get no protection.
+would catch only the changes that it knows of. So the data directory names the release that last ran, and no other may set aside a log whose checksums are right.
+At first that held for any damage, and a disk that failed before an upgrade kept its node down until someone started the old binary. Now a wrong checksum is
+taken for damage by any release. The price is that a change to the frames themselves has only its number to protect it. Builds are told apart by commit, so uncommitted changes get no protection.
 
 **A node that has forked** exited with 1, and a supervisor would have restarted it to serve its second history again. It now exits with 2.

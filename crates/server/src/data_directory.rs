@@ -140,8 +140,9 @@ impl DataDirectory {
         (sum == checksum(release)).then(|| release.to_owned())
     }
 
-    /// Only the binary that last ran on a log may call it damaged. To another, a change of format that
-    /// nobody numbered would look the same, and a rolling upgrade would set every log aside in turn.
+    /// For a log whose checksums are right, but whose contents cannot be used. Only the binary that last
+    /// ran on it may call that damage. To another, a change of format that nobody numbered would look
+    /// the same, and a rolling upgrade would set every log aside in turn.
     pub fn check_release(&self, release: &str, reason: &str) -> Result<(), ServeError> {
         let Some(release) = self.last_release().filter(|last| last != release) else {
             return Ok(());

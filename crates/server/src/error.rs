@@ -48,7 +48,7 @@ pub enum ServeError {
          it was left as it is; run the release that wrote it"
     )]
     DataOfAnotherVersion { path: PathBuf, format: u32 },
-    /// The log cannot be read, and another binary was the last to run on it.
+    /// The log is whole but cannot be used, and another binary was the last to run on it.
     #[error(
         "this binary cannot read the log in {path} ({reason}), so it was left as it is. It last ran \
          under {release}: start that release again, which will tell whether the log is damaged"

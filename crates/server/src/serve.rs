@@ -132,12 +132,18 @@ fn recover(
     clock: &Clock,
     release: &str,
 ) -> Result<(Log<Directory>, Node), ServeError> {
+    let unless_upgraded = |reason: String| data.check_release(release, &reason).map(|()| reason);
     let reason = match start_from_log(map, id, data, clock) {
+        // A wrong checksum is the disk's doing, whichever binary finds it.
         Err(ServeError::LogUnreadable { source: LogError::Damaged(reason), .. }) => reason,
-        Err(ServeError::Node(error @ StartError::DamagedGroup { .. })) => error.to_string(),
+        Err(ServeError::LogUnreadable { source: error @ LogError::Senseless, .. }) => {
+            unless_upgraded(error.to_string())?
+        }
+        Err(ServeError::Node(error @ StartError::DamagedGroup { .. })) => {
+            unless_upgraded(error.to_string())?
+        }
         outcome => return outcome,
     };
-    data.check_release(release, &reason)?;
     data.set_log_aside(&reason)?;
     start_from_log(map, id, data, clock)
 }
@@ -180,5 +186,72 @@ fn network_runtime(cores: usize) -> io::Result<Runtime> {
             .on_thread_park(memory::tend)
             .enable_all()
             .build(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use waypoint_config::InitOptions;
+    use waypoint_node::{GroupId, Write};
+
+    use super::*;
+
+    const NONSENSE: &[u8] = b"no binary can read this checkpoint";
+
+    struct Machine {
+        map: Arc<ClusterMap>,
+        data: DataDirectory,
+        _root: tempfile::TempDir,
+    }
+
+    impl Machine {
+        /// The release "old" has run here, and has stored [`NONSENSE`].
+        fn new() -> Machine {
+            let root = tempfile::tempdir().unwrap();
+            let cluster = Cluster::init(&root.path().join("c"), &InitOptions::new(3, 1)).unwrap();
+            let identity = Identity::new("c".into(), "n0".into());
+            let data = DataDirectory::claim(&root.path().join("n0"), &identity, Copies::Elsewhere);
+            let map = Arc::new(cluster.map().clone());
+            let machine = Machine { map, data: data.unwrap(), _root: root };
+            machine.data.note_release("old");
+            let (group, data) = (GroupId(0), NONSENSE.into());
+            let write = Write::Checkpoint { group, index: 1, term: 1, data, discards_log: true };
+            let mut log = machine.start("old").unwrap();
+            log.write_and_sync(&[write]).unwrap();
+            log.seal().unwrap();
+            machine
+        }
+
+        fn start(&self, release: &str) -> Result<Log<Directory>, ServeError> {
+            recover(&self.map, NodeId(0), &self.data, &Clock::start(), release).map(|(log, _)| log)
+        }
+
+        fn has_set_log_aside(&self) -> bool {
+            self.data.path().join("damaged-1").exists()
+        }
+    }
+
+    #[test]
+    fn a_new_release_leaves_a_whole_log_that_it_cannot_read() {
+        let machine = Machine::new();
+        assert!(matches!(machine.start("new"), Err(ServeError::DataOfAnotherRelease { .. })));
+        assert!(!machine.has_set_log_aside());
+        assert!(machine.start("old").is_ok() && machine.has_set_log_aside());
+    }
+
+    #[test]
+    fn a_new_release_heals_a_damaged_disk() {
+        let machine = Machine::new();
+        for file in fs::read_dir(machine.data.log_path()).unwrap() {
+            let path = file.unwrap().path();
+            let mut bytes = fs::read(&path).unwrap();
+            if let Some(at) = bytes.windows(NONSENSE.len()).position(|it| it == NONSENSE) {
+                bytes[at] ^= 1;
+                fs::write(&path, bytes).unwrap();
+            }
+        }
+        assert!(machine.start("new").is_ok() && machine.has_set_log_aside());
     }
 }

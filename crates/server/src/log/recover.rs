@@ -50,7 +50,7 @@ pub fn recover(files: &mut impl Files) -> Result<(Replay, Stored), LogError> {
         replay.values.insert(key, read_value(files, replay.segments.iter(), location)?.1);
     }
     let stored = item::stored_of(std::mem::take(&mut replay.values));
-    Ok((replay, stored.ok_or_else(|| LogError::Damaged("an item makes no sense".to_owned()))?))
+    Ok((replay, stored.ok_or(LogError::Senseless)?))
 }
 
 impl Replay {

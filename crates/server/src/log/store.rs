@@ -26,6 +26,9 @@ pub enum LogError {
     /// What was synced is no longer there.
     #[error("it is damaged: {0}")]
     Damaged(String),
+    /// Every checksum is right, so the disk has kept what it was given.
+    #[error("an item makes no sense")]
+    Senseless,
     /// Nothing was stored, and the same can be tried again.
     #[error("the disk is full")]
     Full,
