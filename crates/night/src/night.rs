@@ -70,7 +70,8 @@ impl Night {
     async fn work(&self, batches: &Batches) -> Result<Summary, Error> {
         let mut setting = self.prepare().await?;
         let programs = Programs::upload_first(&self.client, &self.code).await?;
-        let checker = Arc::new(Checker::new(self.workload.clone()));
+        let checker = Checker::new(self.workload.clone()).allowing_salted_ids(self.is_confined);
+        let checker = Arc::new(checker);
         let disk_bandwidth = self.measure_disk(setting.nodes).await?;
         if let Some(time) = self.settle {
             self.progress.stage("letting the nodes settle");

@@ -30,6 +30,7 @@ pub struct Checker {
     /// By depot, then by SKU.
     chains: Vec<Mutex<Vec<Chain>>>,
     verdict: Mutex<Verdict>,
+    allows_salted_ids: bool,
 }
 
 #[derive(Default)]
@@ -90,8 +91,14 @@ impl Checker {
             ended: (0..workload.agents.div_ceil(64)).map(|_| AtomicU64::new(0)).collect(),
             chains: (0..workload.depots().len()).map(open_depot).collect(),
             verdict: Mutex::default(),
+            allows_salted_ids: false,
             workload,
         }
+    }
+
+    /// Only a night that chooses its homes launches under such ids.
+    pub fn allowing_salted_ids(self, allows_salted_ids: bool) -> Checker {
+        Checker { allows_salted_ids, ..self }
     }
 
     /// Checks the JSON that a launch returned. Only one that followed its route has a journey.
@@ -184,7 +191,9 @@ impl Checker {
 
     /// Returns the agent's number, if this is its first outcome.
     fn mark_ended(&self, id: &str) -> Result<u64, Violation> {
-        let agent = workload::agent_of_launch(id).filter(|agent| *agent < self.workload.agents);
+        let salted = || workload::agent_of_salted_launch(id).filter(|_| self.allows_salted_ids);
+        let agent = workload::agent_of_launch(id).or_else(salted);
+        let agent = agent.filter(|agent| *agent < self.workload.agents);
         let agent = agent.ok_or_else(|| Violation::NeverLaunched { id: id.to_owned() })?;
         let (word, bit) = self.ended_bit(agent);
         if word.fetch_or(bit, Ordering::Relaxed) & bit != 0 {

@@ -216,6 +216,17 @@ fn a_table_that_ends_elsewhere() {
 }
 
 #[test]
+fn an_outcome_under_an_id_that_was_altered() {
+    for (id, allows_salt, violations) in [("a1-7", false, 1), ("a1-7", true, 0), ("a1-x", true, 1)]
+    {
+        let checker = Checker::new(Night::before_any_agent().workload);
+        let checker = checker.allowing_salted_ids(allows_salt);
+        checker.check_failure(id, "KeyError");
+        assert_eq!(checker.take_verdict().violations.count, violations, "{id}");
+    }
+}
+
+#[test]
 fn agents_and_hops_left_behind() {
     let checker = Checker::new(Night::before_any_agent().workload);
     checker.check_place_is_empty("depot-0", 0, 0);

@@ -240,9 +240,14 @@ pub fn salted_launch_id(agent: u64, salt: u32) -> String {
     format!("a{agent}-{salt}")
 }
 
-/// The inverse of [`launch_id`] and [`salted_launch_id`].
+/// The inverse of [`salted_launch_id`].
+pub fn agent_of_salted_launch(id: &str) -> Option<u64> {
+    let (plain, salt) = id.split_once('-')?;
+    canonical_number(salt).and(agent_of_launch(plain))
+}
+
+/// The inverse of [`launch_id`].
 pub fn agent_of_launch(id: &str) -> Option<u64> {
-    let id = id.split_once('-').map_or(id, |(plain, _salt)| plain);
     canonical_number(id.strip_prefix('a')?)
 }
 
