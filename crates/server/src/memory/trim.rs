@@ -18,13 +18,16 @@ const BLOCK_BYTES_MAX: usize = 512 << 10;
 /// Of each size, several pages' worth are taken.
 const BLOCKS_PER_SIZE_MAX: usize = 256;
 const BYTES_PER_SIZE_MAX: usize = 16 << 20;
+/// The least of the reserved huge pages that `mimalloc` uses if its environment tells it to.
+const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 /// It reaches this thread's pages, and those that no thread has. It takes some milliseconds.
 pub fn discard_free_blocks() {
     let mut size_bytes = BLOCK_BYTES_MIN;
     while size_bytes <= BLOCK_BYTES_MAX {
         let count = BLOCKS_PER_SIZE_MAX.min(BYTES_PER_SIZE_MAX / size_bytes);
-        // SAFETY: each block is ours from `mi_malloc` until `mi_free`, which takes null too.
+        // SAFETY: each block is ours from `mi_malloc` until `mi_free`, and is freed once. `mimalloc`
+        // keeps nothing of its own in the bytes that were asked for, and expects nothing of them.
         unsafe {
             let blocks: Vec<_> = (0..count).map(|_| mi_malloc(size_bytes)).collect();
             for block in blocks.into_iter().filter(|block| !block.is_null()) {
@@ -39,10 +42,16 @@ pub fn discard_free_blocks() {
 /// The block must be the caller's, and hold nothing. Its whole pages read as zeros afterwards.
 unsafe fn discard(block: *mut c_void, size_bytes: usize) {
     let page_bytes = rustix::param::page_size();
-    let start = (block.addr() + size_of::<usize>()).next_multiple_of(page_bytes);
+    let mut start = (block.addr() + size_of::<usize>()).next_multiple_of(page_bytes);
+    // Given the start of a reserved huge page, Linux 5.18 to 6.0 discards all of it, with the blocks
+    // of others. Any other address in one is refused.
+    if start.is_multiple_of(HUGE_PAGE_BYTES) {
+        start += page_bytes;
+    }
     let end = (block.addr() + size_bytes) / page_bytes * page_bytes;
     if start < end {
-        // SAFETY: the range lies within the block. If it fails, the memory merely stays.
+        // SAFETY: the range is whole pages within the block, so the kernel rounds nothing. The mapping
+        // is private and anonymous, so this is as if we wrote zeros. If it fails, the memory stays.
         let _ = unsafe { madvise(block.with_addr(start), end - start, Advice::LinuxDontNeed) };
     }
 }
