@@ -100,10 +100,7 @@ def main():
     assert_eq!(result(&world.finish()), json!(10_000_000));
 }
 
-#[test]
-fn a_saturated_home_records_launches_but_lets_them_go_only_at_a_trickle() {
-    let mut world = World::new();
-    world.set_saturated(true);
+fn launch_500_sleepers(world: &mut World) {
     let first = world.new_launch(Limits::default(), "def main():\n    sleep(100)\n", "[]");
     for number in 0..500 {
         let launch = LaunchKey { batch: "batch".into(), id: number.to_string().as_str().into() };
@@ -111,6 +108,13 @@ fn a_saturated_home_records_launches_but_lets_them_go_only_at_a_trickle() {
         let launch = Command::Launch(NewLaunch { terms, ..first.clone() });
         assert_eq!(world.ask(HOME, launch), Reply::Done);
     }
+}
+
+#[test]
+fn a_saturated_home_records_launches_but_lets_them_go_only_at_a_trickle() {
+    let mut world = World::new();
+    world.set_saturated(true);
+    launch_500_sleepers(&mut world);
     world.pass(1.0);
     assert!((45..=55).contains(&world.summary(A).agents), "{:?}", world.summary(A));
     world.set_saturated(false);
@@ -122,13 +126,7 @@ fn a_saturated_home_records_launches_but_lets_them_go_only_at_a_trickle() {
 fn a_place_that_is_congested_for_good_still_lets_a_trickle_of_launches_start() {
     let mut world = World::new();
     world.set_congested(true);
-    let first = world.new_launch(Limits::default(), "def main():\n    sleep(100)\n", "[]");
-    for number in 0..500 {
-        let launch = LaunchKey { batch: "batch".into(), id: number.to_string().as_str().into() };
-        let terms = Arc::new(Terms { launch, ..Terms::clone(&first.terms) });
-        let launch = Command::Launch(NewLaunch { terms, ..first.clone() });
-        assert_eq!(world.ask(HOME, launch), Reply::Done);
-    }
+    launch_500_sleepers(&mut world);
     world.pass(2.0);
     assert!((10..=101).contains(&world.summary(A).agents), "{:?}", world.summary(A));
 }
