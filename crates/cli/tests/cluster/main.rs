@@ -15,6 +15,7 @@ mod lost;
 mod members;
 mod night;
 mod overload;
+mod parking;
 mod references;
 mod regions;
 mod release;
