@@ -36,7 +36,7 @@ pub struct Throng {
 #[derive(Clone, Copy)]
 enum Excuse {
     Silent,
-    Impaired,
+    Impaired { said_at: Moment },
 }
 
 /// What one offer has added, to be given back when it is settled or retried.
@@ -89,14 +89,17 @@ impl Throng {
     }
 
     pub fn hear_nothing(&mut self, now: Moment, from: PlaceId, probes: u32) {
-        if probes >= PROBES_BEFORE_SILENCE && now >= self.slow_until {
+        let is_only_slow = now < self.slow_until
+            || matches!(self.excuses.get(&from),
+                Some(Excuse::Impaired { said_at }) if now.since(*said_at) < SLOWNESS_MEMORY);
+        if probes >= PROBES_BEFORE_SILENCE && !is_only_slow {
             self.excuses.insert(from, Excuse::Silent);
         }
     }
 
     pub fn hear_verdict(&mut self, now: Moment, from: PlaceId, probes: u32, is_impaired: bool) {
         if is_impaired {
-            self.excuses.insert(from, Excuse::Impaired);
+            self.excuses.insert(from, Excuse::Impaired { said_at: now });
             return;
         }
         self.excuses.remove(&from);
@@ -108,8 +111,32 @@ impl Throng {
     fn parts_of(&self, to: PlaceId, weight: u8) -> u16 {
         match self.excuses.get(&to) {
             None => u16::from(weight) * PARTS_PER_AGENT,
-            Some(Excuse::Impaired) => weight.into(),
+            Some(Excuse::Impaired { .. }) => weight.into(),
             Some(Excuse::Silent) => 0,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const SLOW: PlaceId = PlaceId(1);
+
+    /// How many agents 64 overdue offers count as, so long after the last verdict.
+    fn overdue_after(silence: Duration) -> usize {
+        let mut throng = Throng::default();
+        throng.hear_verdict(Moment(0), SLOW, PROBES_BEFORE_SILENCE, true);
+        for _ in 0..2 * PARTS_PER_AGENT {
+            throng.hear_nothing(Moment(0) + silence, SLOW, PROBES_BEFORE_SILENCE);
+            throng.add_overdue(SLOW, 1);
+        }
+        throng.agents()
+    }
+
+    #[test]
+    fn a_long_queue_at_an_impaired_place_counts_for_as_long_as_it_gives_verdicts() {
+        assert_eq!(overdue_after(Duration::from_secs(1)), 2);
+        assert_eq!(overdue_after(SLOWNESS_MEMORY), 0);
     }
 }
