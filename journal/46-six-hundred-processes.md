@@ -27,6 +27,7 @@ These were found by reading. None was timed by itself.
 
 - The keeper's leader told every node of a new map, and each then fetched it from there: bytes that grow with the square of the size. It now goes down a
   tree with 16 branches (`node/rumour.rs`). Neighbours tell each other as before, which covers a dead branch.
+  That failed for an idle region with no keeper, which has no neighbour outside itself: one of its nodes now calls on a keeper about every two seconds.
 - While seats moved, the steward asked every node for a report ten times a second. It now asks for 640 a second at most. With 600 nodes each step of
   a move therefore takes up to a second.
 - A recovering node called on a new stranger every 300 ms in search of a newer map, and each call was a handshake. The pause now grows with the cluster, to 4.8 s.

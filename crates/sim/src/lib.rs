@@ -16,6 +16,8 @@ mod clients;
 mod crowd;
 mod faults;
 mod fuzz;
+#[cfg(test)]
+mod idle;
 mod programs;
 mod random;
 mod scenario;

@@ -81,6 +81,7 @@ impl Node {
             self.call_on_next_node();
         }
         self.introduce_self();
+        self.call_on_keeper();
         self.requests.advance(&mut self.shared);
         self.shared.retry_fetches();
         self.shared.router.advance(now, &self.shared.map, &mut self.shared.peers);

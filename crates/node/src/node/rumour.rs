@@ -7,8 +7,12 @@
 //!
 //! A node that has just changed the map often has something to say to everybody. So the word of a
 //! stranger is acted on only if the tree has had its chance.
+//!
+//! Neighbours are of one region, but for the keepers. An idle region that has no keeper would never
+//! hear of a map that the tree failed to bring, so its nodes take turns to call on the keepers.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use waypoint_place::Moment;
 
@@ -19,12 +23,17 @@ use crate::packet::Item;
 /// How many nodes each tells. In a cluster of no more than this, the keeper's leader tells them all.
 const BRANCHES: u32 = 16;
 const ROOTS: Range<u32> = 0..BRANCHES;
+/// Between the calls of a whole region.
+const CALL_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Rumour {
     /// When this node first heard of a map newer than its own.
     heard_at: Option<Moment>,
     next_ask_at: Moment,
+    next_turn_at: Moment,
+    turns: usize,
+    called: Option<NodeId>,
 }
 
 fn children_of(node: NodeId) -> Range<u32> {
@@ -45,6 +54,29 @@ impl Node {
         }
     }
 
+    /// A keeper answers only if its map is newer. There is no timer, since the node wakes to ping.
+    pub(super) fn call_on_keeper(&mut self) {
+        let (shared, rumour) = (&mut self.shared, &mut self.rumour);
+        if shared.now.moment < rumour.next_turn_at {
+            return;
+        }
+        rumour.next_turn_at = shared.now.moment + CALL_INTERVAL;
+        let map = &shared.map;
+        let is_near = |node: &NodeId| map.region_of_node(*node) == map.region_of_node(shared.me);
+        if map.keepers.iter().any(is_near) {
+            return;
+        }
+        let region: Vec<NodeId> =
+            map.node_ids().filter(|it| is_near(it) && !shared.removed.contains(it)).collect();
+        let Some(position) = region.iter().position(|node| *node == shared.me) else { return };
+        rumour.turns += 1;
+        if rumour.turns % region.len() == position {
+            // Always the same one, so that each keeper has a third of the connections.
+            rumour.called = map.keepers.iter().copied().cycle().nth(position);
+            rumour.called.into_iter().for_each(|keeper| shared.peers.greet(keeper));
+        }
+    }
+
     /// A packet has said which version its sender has.
     pub(super) fn compare_maps(&mut self, from: NodeId, version: u64) {
         if version > self.shared.map.version {
@@ -60,6 +92,7 @@ impl Node {
         let (now, interval) = (shared.now.moment, shared.settings.search_interval);
         let is_overdue = now.since(*self.rumour.heard_at.get_or_insert(now)) >= interval;
         let is_usual_source = ROOTS.contains(&shared.me.0)
+            || self.rumour.called == Some(from)
             || children_of(from).contains(&shared.me.0)
             || shared.peers.neighbours().any(|neighbour| neighbour == from);
         if (is_usual_source || is_overdue) && self.rumour.next_ask_at <= now {

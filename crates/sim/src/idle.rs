@@ -1,0 +1,40 @@
+//! What must reach every node of a cluster in which nothing else is going on.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use waypoint_node::{ClusterMap, Edit, NodeId, Request, Response};
+
+use crate::check::require;
+use crate::scenario::{ROOMY, Scenario, regional_entry};
+use crate::sim::Sim;
+use crate::world::Stop;
+
+/// Three nodes to a region, so that most regions have no keeper, and share no group with any other.
+const NODES: u32 = 36;
+
+fn cluster_of_regions() -> Sim {
+    let nodes = (0..NODES).map(|number| regional_entry(number, number, number / 3));
+    let map = Arc::new(ClusterMap::new(nodes.collect(), NODES, ROOMY));
+    Sim::unobserved(Scenario { map, ..Scenario::calm(NODES) })
+}
+
+#[test]
+fn a_new_map_reaches_a_region_whose_branch_of_the_tree_is_dead() {
+    let (sim, branch) = (&cluster_of_regions(), NodeId(1));
+    let told = sim.drive(async {
+        sim.nodes().into_iter().try_for_each(|node| sim.world().start(node))?;
+        sim.sleep(Duration::from_secs(5)).await;
+        sim.world().stop(branch, Stop::PowerLost)?;
+        let edit = Request::EditMap(Edit::AddTable("late".into()));
+        let response = sim.ask(NodeId(0), edit, Duration::from_secs(5)).await;
+        require!(matches!(response, Some(Response::Map(_))), "the edit got {response:?}");
+        sim.sleep(Duration::from_secs(10)).await;
+        for id in sim.nodes().into_iter().filter(|node| *node != branch) {
+            let version = sim.world().host(id).node().map(|node| node.map().version);
+            require!(version == Some(sim.map().version), "{id} has only map {version:?}");
+        }
+        Ok(())
+    });
+    assert_eq!(told, Ok(()));
+}
