@@ -34,6 +34,8 @@ pub struct Scenario {
     pub pace: Pace,
     pub storm: Duration,
     pub faults: Vec<Fault>,
+    /// Of their own random stream, if nodes are also stopped on purpose.
+    pub planned_stops_seed: Option<u64>,
     /// How many faults may be under way at once.
     pub saboteurs: u64,
     pub fault_gap_max_ms: u64,
@@ -63,6 +65,7 @@ impl Scenario {
             retiring: Vec::new(),
             member_changes: 0,
             has_losses: false,
+            planned_stops_seed: None,
             place_names: map.places.iter().map(|place| place.listing.name.clone()).collect(),
             map: Arc::new(map),
             settings: draw_settings(random),

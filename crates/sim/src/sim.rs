@@ -37,6 +37,9 @@ const TIMED_SEEDS: std::ops::Range<u64> = 19_000_000..20_000_000;
 /// These relay, as a large cluster does by default.
 const TIMED_RELAYING_SEEDS: std::ops::Range<u64> = 19_700_000..20_000_000;
 
+/// Nodes are also stopped on purpose in this part of every hundred thousand seeds, whatever the block.
+const STOPPING_SEEDS: std::ops::Range<u64> = 50_000..60_000;
+
 pub struct Sim {
     pub scenario: Scenario,
     world: RefCell<World>,
@@ -86,6 +89,9 @@ impl Sim {
         }
         if LOSING_SEEDS.contains(&seed) {
             scenario.add_losses(&mut random);
+        }
+        if STOPPING_SEEDS.contains(&(seed % 100_000)) {
+            scenario.planned_stops_seed = Some(!seed.rotate_left(16));
         }
         let sim = Sim::of(scenario, random, detail);
         sim.world().network.gags_verdicts = VERDICTLESS_SEEDS.contains(&seed);

@@ -27,7 +27,7 @@ pub async fn tell(sim: &Sim) -> Checked {
     let storm = try_join_all((0..scenario.saboteurs).map(|_| faults::sabotage(sim)));
     let mut work = pin!(work(sim, &ledger));
     let storm = pin!(async {
-        storm.await?;
+        try_join(storm, faults::stop_nodes_on_purpose(sim)).await?;
         sim.sleep(scenario.storm.saturating_sub(sim.now())).await;
         sim.tell(format_args!("the storm is over"));
         Checked::Ok(())

@@ -14,6 +14,8 @@ const TIMED_SEEDS: Range<u64> = 19_000_000..19_000_015;
 const TIMED_RELAYING_SEEDS: Range<u64> = 19_700_000..19_700_015;
 const MEMBER_SEEDS: Range<u64> = 5_000_000..5_000_025;
 const REGIONAL_SEEDS: Range<u64> = 5_500_000..5_500_015;
+const STOPPING_SEEDS: [Range<u64>; 3] =
+    [50_000..50_015, 5_550_000..5_550_005, 19_750_000..19_750_005];
 const THREADS: usize = 2;
 
 fn require_no_violation(seeds: impl Iterator<Item = u64> + Send) {
@@ -47,6 +49,15 @@ fn the_first_seeds_go_on_from_hollow_states_and_split_packets() {
 #[test]
 fn nodes_that_come_and_go_break_no_promise() {
     require_no_violation(MEMBER_SEEDS.chain(REGIONAL_SEEDS));
+}
+
+#[test]
+fn planned_stops_break_no_promise() {
+    let survey = survey(STOPPING_SEEDS.into_iter().flatten(), THREADS, 1);
+    assert_eq!(survey.violations.first_key_value(), None);
+    for path in ["planned stop: no lead left", "planned stop: some lead left"] {
+        assert!(survey.paths[path].0 > 0, "no seed reaches {path}");
+    }
 }
 
 #[test]

@@ -6,6 +6,7 @@
 mod disk;
 mod network;
 mod operator;
+mod planned;
 mod process;
 
 use std::time::Duration;
@@ -13,6 +14,7 @@ use std::time::Duration;
 use futures_util::future::LocalBoxFuture;
 use waypoint_node::NodeId;
 
+pub use self::planned::stop_nodes_on_purpose;
 use crate::check::Checked;
 use crate::random::Random;
 use crate::sim::Sim;

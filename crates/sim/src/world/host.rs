@@ -165,6 +165,10 @@ impl World {
         Ok(())
     }
 
+    pub fn is_paused(&self, node: NodeId) -> bool {
+        self.hosts[node.0 as usize].process.as_ref().is_some_and(|it| self.now() < it.paused_until)
+    }
+
     /// Its inputs wait for it, and its disk and clocks go on.
     pub fn pause(&mut self, node: NodeId, duration: Duration) {
         let until = self.now() + duration;

@@ -91,6 +91,7 @@ enum Input {
     Request(RequestId, Request),
     Cancel(RequestId),
     CheckpointsWanted,
+    StopWanted,
     Room(Room),
 }
 
@@ -225,6 +226,10 @@ impl World {
 
     pub fn want_checkpoints(&mut self, node: NodeId) {
         self.give(node, Input::CheckpointsWanted);
+    }
+
+    pub fn want_stop(&mut self, node: NodeId) {
+        self.give(node, Input::StopWanted);
     }
 
     /// Each node's own view, for the report of a run that is stuck.

@@ -80,6 +80,7 @@ impl World {
                 Input::Job(job) => node.handle_job_done(now, job.run()),
                 Input::Cancel(request_id) => node.cancel_request(request_id),
                 Input::Room(room) => node.handle_room(now, room),
+                Input::StopWanted => node.handle_stop_wanted(now),
                 Input::CheckpointsWanted => {
                     node.handle_checkpoints_wanted(host.disk.durable.groups.keys().copied());
                 }
