@@ -1,9 +1,9 @@
-//! What must reach every node of a cluster in which nothing else is going on.
+//! What must happen in a cluster in which nothing else is going on.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use waypoint_node::{ClusterMap, Edit, NodeId, Request, Response};
+use waypoint_node::{ClusterMap, Edit, Node, NodeId, Request, Response};
 
 use crate::check::require;
 use crate::scenario::{ROOMY, Scenario, regional_entry};
@@ -34,6 +34,28 @@ fn a_new_map_reaches_a_region_whose_branch_of_the_tree_is_dead() {
             let version = sim.world().host(id).node().map(|node| node.map().version);
             require!(version == Some(sim.map().version), "{id} has only map {version:?}");
         }
+        Ok(())
+    });
+    assert_eq!(told, Ok(()));
+}
+
+#[test]
+fn a_node_that_is_asked_to_stop_soon_leads_nothing_and_leaves_no_place_unled() {
+    let sim = &Sim::unobserved(Scenario::calm(5));
+    let leads = |id| sim.world().host(id).status().map_or(0, |status| status.led.len());
+    let told = sim.drive(async {
+        sim.nodes().into_iter().try_for_each(|node| sim.world().start(node))?;
+        sim.sleep(Duration::from_secs(5)).await;
+        let (stopping, all) = (NodeId(0), sim.nodes().into_iter().map(leads).sum::<usize>());
+        require!(leads(stopping) > 0, "it has nothing to hand over");
+        sim.world().want_stop(stopping);
+        let limit = sim.now() + Duration::from_millis(400);
+        while !sim.world().host(stopping).node().is_some_and(Node::may_stop) {
+            require!(sim.now() < limit, "it lingers");
+            sim.sleep(Duration::from_millis(1)).await;
+        }
+        let led: Vec<usize> = sim.nodes().into_iter().map(leads).collect();
+        require!(led[0] == 0 && led.iter().sum::<usize>() == all, "the nodes lead {led:?}");
         Ok(())
     });
     assert_eq!(told, Ok(()));
