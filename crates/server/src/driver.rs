@@ -99,7 +99,7 @@ impl Driver {
             if batch.iter().any(|input| matches!(input, Input::Stop)) {
                 return self.log.finish();
             }
-            self.pace.begin_round(Instant::now());
+            self.pace.begin_round(Instant::now(), self.node.commit_time());
             let now = self.clock.now();
             for input in batch.drain(..) {
                 self.handle(now, input);

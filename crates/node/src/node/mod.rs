@@ -10,6 +10,7 @@ mod stop;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use waypoint_place::{Moment, PlaceId, State};
 
@@ -123,6 +124,11 @@ impl Node {
 
     pub fn map(&self) -> &Arc<ClusterMap> {
         &self.shared.map
+    }
+
+    /// How long the records of the places that it leads have lately taken to commit.
+    pub fn commit_time(&self) -> Duration {
+        self.shared.balancer.handicap.commit_time()
     }
 
     fn note_input(&mut self, now: Now) {
