@@ -60,6 +60,7 @@ On one machine, the night of 16 nodes at 4 KiB ran at 190,500 and 151,001 hops/s
 beside other work, at 109 to 112 µs of CPU a hop in all four. Overloaded with 60,000 agents in flight, it ran at 100, 136, 184 and 194 thousand,
 against 112, 161 and 185 before. The two slowest of the new runs had hops of 2.5 and 4.8 s in their tails, against 1.2 s at most before.
 The machine was too busy to tell noise from a cause. One suspect is a node that stalls, takes itself for impaired, and so lets launches go on.
+On a machine that ran nothing else it did not recur: three such nights at `dd479e6` ran at 165 to 167 thousand, with no hop over 0.47 s.
 
 **Not shown.** The slow disk and link add delay; neither has its bandwidth capped. An election may still choose a slow replica. A home whose
 queue fills with 16,384 launches that start in a cut region takes no others.
