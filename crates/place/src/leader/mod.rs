@@ -194,6 +194,7 @@ impl Leader {
                 break;
             }
         }
+        self.record_creep(context);
         if self.draft.state().is_ready_to_bequeath() {
             // The time left of its timeouts counts from now, however long it has been idle.
             self.draft.change(Change::Clock(self.clock.now()));
@@ -201,6 +202,19 @@ impl Leader {
         self.dispatcher.advance(&mut self.draft, context);
         self.transmitter.retry(committed, context.now, &mut self.outputs);
         self.answer_watchers(committed, context.now, false);
+    }
+
+    /// It only rides on other records: an idle place stays silent, and load does not move its lead.
+    fn record_creep(&mut self, context: Context<'_>) {
+        let state = self.draft.state();
+        if self.can_work()
+            && self.draft.has_open_record()
+            && state.next_alarm().is_some()
+            && self.clock.has_crept_past(state.clock, context)
+        {
+            self.draft.change_at_leisure(Change::Clock(self.clock.now()), context.now);
+            self.take_events();
+        }
     }
 
     fn can_work(&self) -> bool {

@@ -88,3 +88,20 @@ fn a_late_change_of_capacity_does_not_undo_a_newer_one() {
     assert!(matches!(world.ask(A, unopened), Reply::Rejected(Rejection::Invalid(_))));
     assert_eq!(world.summary(A).capacity, 3);
 }
+
+/// The place's clock is then far ahead of the wall's, and no one leader lasts for the whole sleep.
+#[test]
+fn a_sleeper_at_a_busy_place_wakes_though_the_clock_went_back_and_the_lead_keeps_moving() {
+    let mut world = World::new();
+    world.set_clock_ahead(A, 5 * 3600);
+    world.launch(Limits::default(), "def main():\n    sleep(2)\n");
+    world.pass(0.1);
+    world.set_clock_ahead(A, 0);
+    assert_eq!(world.summary(A).agents, 1);
+    for _ in 0..5 {
+        world.fail_over(A);
+        world.pass(1.0);
+        world.row(A, "count");
+    }
+    assert_eq!(world.summary(A).agents, 0);
+}
