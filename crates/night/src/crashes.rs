@@ -74,18 +74,17 @@ impl CrashPlan {
             sleep_until(next.into()).await;
             let (victims, fault) = if Some(next) == all {
                 all = None;
-                ((0..nodes.names.len()).collect(), Fault::Kill)
+                (nodes.alive(), Fault::Kill)
             } else if Some(next) == one {
                 one = self.every.map(|every| next + every);
-                (vec![random.usize(..nodes.names.len())], Fault::Kill)
+                (nodes.if_running(random.usize(..nodes.names.len())), Fault::Kill)
             } else if Some(next) == frozen {
                 frozen = self.freeze_every.map(|every| next + every);
-                (vec![random.usize(..nodes.names.len())], Fault::Freeze)
+                (nodes.if_running(random.usize(..nodes.names.len())), Fault::Freeze)
             } else {
                 nodes.restart(|due| due <= next)?;
                 continue;
             };
-            let victims = nodes.running_among(victims);
             if !victims.is_empty() {
                 // If it runs out, the sample before stands.
                 let _ = timeout(LAST_SAMPLE_TIMEOUT, meter.sample()).await;
@@ -183,8 +182,15 @@ impl Nodes {
         self.down.borrow().values().map(|(due, _)| *due).min()
     }
 
-    fn running_among(&self, nodes: Vec<usize>) -> Vec<usize> {
-        nodes.into_iter().filter(|node| !self.down.borrow().contains_key(node)).collect()
+    fn if_running(&self, node: usize) -> Vec<usize> {
+        if self.down.borrow().contains_key(&node) { Vec::new() } else { vec![node] }
+    }
+
+    /// Those that are frozen too: they die with the rest, and must then be started, not woken.
+    fn alive(&self) -> Vec<usize> {
+        let down = self.down.borrow();
+        let is_dead = |node: &usize| matches!(down.get(node), Some((_, Fault::Kill)));
+        (0..self.names.len()).filter(|node| !is_dead(node)).collect()
     }
 
     fn names_of(&self, nodes: &[usize]) -> Vec<String> {
