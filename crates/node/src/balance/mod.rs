@@ -8,8 +8,9 @@
 //! - A place goes *home*, to its first replica, unless that would bring that node near the load at
 //!   which it last had to shed. So a cluster that keeps up is led as its map says.
 //!
-//! The gap between the two rules keeps a place from going back and forth. Shedding no more than its
-//! own excess keeps many nodes from swamping one that has just come back.
+//! The gap between the two rules keeps a place from going back and forth, though not always: with its
+//! thresholds shrunk, the simulator has seen a lead move every second (seed 2613558). That costs only
+//! time. Shedding no more than its own excess keeps many nodes from swamping one that has just come back.
 //!
 //! Work is counted, not timed. A thread that batches looks busy at any load, and on a crowded machine
 //! its time says more about the scheduler. A node that proves slow has its count weighed by a [`Handicap`].
