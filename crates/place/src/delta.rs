@@ -15,7 +15,7 @@ const STRIDE_BYTES_MIN: usize = 128;
 /// About a millisecond.
 const LOOKUPS_MAX: usize = 1 << 17;
 /// Equal stretches are compared this much at a time.
-const CHUNK_BYTES: usize = 256;
+const COMPARED_AT_ONCE: usize = 64;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Delta(Vec<Piece>);
@@ -102,16 +102,21 @@ impl<'a> Search<'a> {
     }
 }
 
-fn common_prefix(left: &[u8], right: &[u8]) -> usize {
-    let chunks = left.chunks_exact(CHUNK_BYTES).zip(right.chunks_exact(CHUNK_BYTES));
-    let whole = chunks.take_while(|(left, right)| left == right).count() * CHUNK_BYTES;
-    let bytes = left[whole..].iter().zip(&right[whole..]);
-    whole + bytes.take_while(|(left, right)| left == right).count()
+/// How many bytes are the same at the start of both.
+pub fn common_prefix(left: &[u8], right: &[u8]) -> usize {
+    let runs = left.as_chunks::<COMPARED_AT_ONCE>().0.iter().zip(right.as_chunks().0);
+    let same = COMPARED_AT_ONCE * runs.take_while(|(left, right)| left == right).count();
+    let rest = left[same..].iter().zip(&right[same..]);
+    same + rest.take_while(|(left, right)| left == right).count()
 }
 
-fn common_suffix(left: &[u8], right: &[u8]) -> usize {
-    let bytes = left.iter().rev().zip(right.iter().rev());
-    bytes.take_while(|(left, right)| left == right).count()
+/// How many are the same at the end.
+pub fn common_suffix(left: &[u8], right: &[u8]) -> usize {
+    let runs = left.as_rchunks::<COMPARED_AT_ONCE>().1.iter().rev();
+    let runs = runs.zip(right.as_rchunks().1.iter().rev());
+    let same = COMPARED_AT_ONCE * runs.take_while(|(left, right)| left == right).count();
+    let rest = left.iter().rev().zip(right.iter().rev()).skip(same);
+    same + rest.take_while(|(left, right)| left == right).count()
 }
 
 #[cfg(test)]

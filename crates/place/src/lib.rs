@@ -34,6 +34,7 @@ pub use command::{
     Command, Document, NewLaunch, Occupancy, Once, Outcome, Rejection, Reply, Report, Results,
     Ticket,
 };
+pub use delta::{common_prefix, common_suffix};
 pub use directory::{Directory, Listing, Standing};
 pub use ids::{AgentId, Era, LaunchKey, Moment, Name, PlaceId, Sequence, SessionId, Timestamp};
 pub use long::{Step, Stepped};

@@ -168,9 +168,11 @@ impl Group {
         let has_work = self.is_raft_leader()
             && (self.trail.roles.is_some_and(is_behind)
                 || self.trail.thinned.max(self.held_by_all) < self.applied.index);
-        match has_work {
-            true => _ = self.trail.tick_at.get_or_insert(now + shared.settings.trail_tick),
-            false => (self.trail.tick_at, _) = (None, self.trail.marks.clear()),
+        if has_work {
+            self.trail.tick_at.get_or_insert(now + shared.settings.trail_tick);
+        } else {
+            self.trail.tick_at = None;
+            self.trail.marks.clear();
         }
         self.trail.tick_at
     }

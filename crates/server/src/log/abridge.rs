@@ -13,6 +13,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use waypoint_place::{common_prefix, common_suffix};
 
 use super::anchors::{Anchor, STRIDE_BYTES};
 use super::files::Files;
@@ -138,12 +139,12 @@ impl<F: Files> Source<'_, F> {
         let read = self.read(offset - back_bytes, back_bytes + read_bytes);
         let (earlier, later) = read.split_at_checked(back_bytes)?;
         let (back_bytes, mut on_bytes) =
-            (same_at_end(earlier, before), same_at_start(later, after));
+            (common_suffix(earlier, before), common_prefix(later, after));
         let mut compared_bytes = read_bytes;
         while on_bytes == compared_bytes && on_bytes < after.len() {
             read_bytes = (after.len() - on_bytes).min(2 * read_bytes).min(READ_BYTES_MAX);
             compared_bytes += read_bytes;
-            on_bytes += same_at_start(self.read(offset + on_bytes, read_bytes), &after[on_bytes..]);
+            on_bytes += common_prefix(self.read(offset + on_bytes, read_bytes), &after[on_bytes..]);
         }
         (on_bytes > 0).then_some((back_bytes, on_bytes))
     }
@@ -155,23 +156,6 @@ impl<F: Files> Source<'_, F> {
         let read_bytes = self.files.read_if_cached(&self.segment.name, offset, into);
         &into[..read_bytes]
     }
-}
-
-const COMPARED_AT_ONCE: usize = 64;
-
-fn same_at_start(left: &[u8], right: &[u8]) -> usize {
-    let runs = left.as_chunks::<COMPARED_AT_ONCE>().0.iter().zip(right.as_chunks().0);
-    let same = COMPARED_AT_ONCE * runs.take_while(|(left, right)| left == right).count();
-    let rest = left[same..].iter().zip(&right[same..]);
-    same + rest.take_while(|(left, right)| left == right).count()
-}
-
-fn same_at_end(left: &[u8], right: &[u8]) -> usize {
-    let runs = left.as_rchunks::<COMPARED_AT_ONCE>().1.iter().rev();
-    let runs = runs.zip(right.as_rchunks().1.iter().rev());
-    let same = COMPARED_AT_ONCE * runs.take_while(|(left, right)| left == right).count();
-    let rest = left.iter().rev().zip(right.iter().rev()).skip(same);
-    same + rest.take_while(|(left, right)| left == right).count()
 }
 
 /// The recipe with the fields, and what is left of the data.
