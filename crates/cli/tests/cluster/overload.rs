@@ -51,6 +51,8 @@ def main(number):
             hoard = hoard + hoard
 ";
     let cluster = Cluster::start(3, 1);
+    // The keeper's first election is counted too, and no place waits for it. An edit of the map does.
+    cluster.run(&["table", "create", "unused"], "").succeeds();
     // A place may change leaders at first, until its first replica leads.
     wait_until("n0 leads", || cluster.status()["places"][0]["leader"] == "n0");
     let before = elections(&cluster);
