@@ -5,9 +5,9 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::{ModuleHash, ProgramHash};
-use waypoint_place::PlaceId;
+use waypoint_place::{Place, PlaceId};
 
-use crate::map::NodeId;
+use crate::map::{ClusterMap, NodeId};
 
 /// A Raft group. A place's has the number of the place.
 #[derive(
@@ -112,6 +112,26 @@ pub struct Checkpoint {
 }
 
 impl Stored {
+    /// For a binary that did not write this, before it writes anything. A node takes these parts on trust:
+    /// without its map it would go back to an older one and drop the replicas that it has gained
+    /// since, and it reads a record only when it is too late to refuse.
+    pub fn find_unreadable(&self) -> Option<String> {
+        let blob = |key| self.blobs.get(&key);
+        if blob(BlobKey::Map).is_some_and(|bytes| ClusterMap::decode(bytes).is_none()) {
+            return Some("its cluster map cannot be read".to_owned());
+        }
+        if blob(BlobKey::Removed).is_some_and(|it| postcard::from_bytes::<Vec<NodeId>>(it).is_err())
+        {
+            return Some("its list of removed nodes cannot be read".to_owned());
+        }
+        let is_unreadable =
+            |it: &&Entry| !it.data.is_empty() && !Place::can_read(&it.data, &it.programs);
+        self.groups.iter().find_map(|(id, group)| {
+            let entry = group.entries.iter().find(is_unreadable)?;
+            Some(format!("entry {} of place {} cannot be read", entry.index, id.0))
+        })
+    }
+
     pub fn apply(&mut self, write: Write) {
         match write {
             Write::Entries { group, entries } => {

@@ -134,6 +134,10 @@ impl DataDirectory {
         }
     }
 
+    pub fn is_new_release(&self, release: &str) -> bool {
+        self.last_release().is_some_and(|last| last != release)
+    }
+
     fn last_release(&self) -> Option<String> {
         let line = fs::read_to_string(self.path.join(RELEASE_FILE)).ok()?;
         let (release, sum) = line.trim_end().rsplit_once(' ')?;

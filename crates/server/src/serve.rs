@@ -133,7 +133,7 @@ fn recover(
     release: &str,
 ) -> Result<(Log<Directory>, Node), ServeError> {
     let unless_upgraded = |reason: String| data.check_release(release, &reason).map(|()| reason);
-    let reason = match start_from_log(map, id, data, clock) {
+    let reason = match start_from_log(map, id, data, clock, release) {
         // A wrong checksum is the disk's doing, whichever binary finds it.
         Err(ServeError::LogUnreadable { source: LogError::Damaged(reason), .. }) => reason,
         Err(ServeError::LogUnreadable { source: error @ LogError::Senseless, .. }) => {
@@ -145,7 +145,7 @@ fn recover(
         outcome => return outcome,
     };
     data.set_log_aside(&reason)?;
-    start_from_log(map, id, data, clock)
+    start_from_log(map, id, data, clock, release)
 }
 
 fn start_from_log(
@@ -153,6 +153,7 @@ fn start_from_log(
     id: NodeId,
     data: &DataDirectory,
     clock: &Clock,
+    release: &str,
 ) -> Result<(Log<Directory>, Node), ServeError> {
     let no_randomness = |error: getrandom::Error| io::Error::other(error.to_string());
     let (mut seed, log_seed) = ([0; 32], getrandom::u64().map_err(no_randomness)?);
@@ -162,6 +163,11 @@ fn start_from_log(
     let replicas = map.places.iter().filter(|place| place.replicas.contains(&id)).count();
     let (log, stored) = Log::open(Directory::open(&path)?, Space::for_replicas(replicas), log_seed)
         .map_err(|source| ServeError::LogUnreadable { path, source })?;
+    if data.is_new_release(release)
+        && let Some(reason) = stored.find_unreadable()
+    {
+        data.check_release(release, &reason)?;
+    }
     let node = Node::new(Settings::default(), id, Arc::clone(map), stored, seed, clock.now())?;
     Ok((log, node))
 }
@@ -194,7 +200,7 @@ mod tests {
     use std::fs;
 
     use waypoint_config::InitOptions;
-    use waypoint_node::{GroupId, Write};
+    use waypoint_node::{BlobKey, Entry, GroupId, Write};
 
     use super::*;
 
@@ -209,6 +215,17 @@ mod tests {
     impl Machine {
         /// The release "old" has run here, and has stored [`NONSENSE`].
         fn new() -> Machine {
+            let (group, data) = (GroupId(0), NONSENSE.into());
+            Machine::with(&[Write::Checkpoint {
+                group,
+                index: 1,
+                term: 1,
+                data,
+                discards_log: true,
+            }])
+        }
+
+        fn with(writes: &[Write]) -> Machine {
             let root = tempfile::tempdir().unwrap();
             let cluster = Cluster::init(&root.path().join("c"), &InitOptions::new(3, 1)).unwrap();
             let identity = Identity::new("c".into(), "n0".into());
@@ -216,10 +233,8 @@ mod tests {
             let map = Arc::new(cluster.map().clone());
             let machine = Machine { map, data: data.unwrap(), _root: root };
             machine.data.note_release("old");
-            let (group, data) = (GroupId(0), NONSENSE.into());
-            let write = Write::Checkpoint { group, index: 1, term: 1, data, discards_log: true };
             let mut log = machine.start("old").unwrap();
-            log.write_and_sync(&[write]).unwrap();
+            log.write_and_sync(writes).unwrap();
             log.seal().unwrap();
             machine
         }
@@ -239,6 +254,22 @@ mod tests {
         assert!(matches!(machine.start("new"), Err(ServeError::DataOfAnotherRelease { .. })));
         assert!(!machine.has_set_log_aside());
         assert!(machine.start("old").is_ok() && machine.has_set_log_aside());
+    }
+
+    #[test]
+    fn a_new_release_does_not_start_on_a_map_or_a_record_that_it_cannot_read() {
+        let (group, data) = (GroupId(0), || NONSENSE.into());
+        let entry = Entry { index: 1, term: 1, data: data(), programs: Vec::new() };
+        for write in [
+            Write::PutBlob { key: BlobKey::Map, data: data() },
+            Write::PutBlob { key: BlobKey::Removed, data: data() },
+            Write::Entries { group, entries: vec![entry] },
+        ] {
+            let committed = Write::HardState { group, term: 1, vote: None, commit: 1 };
+            let machine = Machine::with(&[write, committed]);
+            assert!(matches!(machine.start("new"), Err(ServeError::DataOfAnotherRelease { .. })));
+            assert!(!machine.has_set_log_aside());
+        }
     }
 
     #[test]
