@@ -19,4 +19,12 @@ would catch only the changes that it knows of. So the data directory names the r
 At first that held for any damage, and a disk that failed before an upgrade kept its node down until someone started the old binary. Now a wrong checksum is
 taken for damage by any release. The price is that a change to the frames themselves has only its number to protect it. Builds are told apart by commit, so uncommitted changes get no protection.
 
+**That protection had holes,** which a review found. It covered checkpoints and code only. A stored map that could not be read was passed over for
+the one in `cluster.json`, and the replicas that the node had gained since were dropped. A record that could not be read was a panic, after the new release
+had put its name on the directory. A new release now reads both before it writes anything.
+
+**The formats are pinned after all** (`crates/formats`). Golden bytes would catch only the changes that their samples know of, but `serde` can be made to list
+every struct and variant that a type can hold. `serde-reflection` was not tried, since it wants each nested enum named to it, which is the same weakness, and most are private. Images
+are encoded by hand, so for them there is a sample: one saved agent, with its modules.
+
 **A node that has forked** exited with 1, and a supervisor would have restarted it to serve its second history again. It now exits with 2.

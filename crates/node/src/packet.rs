@@ -294,3 +294,22 @@ impl Item {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use waypoint_formats::Format;
+
+    use super::*;
+    use crate::map::ClusterMap;
+
+    #[test]
+    fn packets_are_as_pinned() {
+        let format = Format::default().with_fact("protocol", PROTOCOL_VERSION);
+        format.with::<Packet>().assert_pinned("packets");
+    }
+
+    #[test]
+    fn maps_are_as_pinned() {
+        Format::default().with::<ClusterMap>().assert_pinned("maps");
+    }
+}

@@ -129,3 +129,16 @@ pub fn thin(record: &Bytes, committed: &State) -> Thinned {
     kept.iter().for_each(|image| thinned.extend_from_slice(image));
     Thinned { record: thinned.into(), has_images: kept_bytes > 0 }
 }
+
+#[cfg(test)]
+mod tests {
+    use waypoint_formats::Format;
+
+    use super::*;
+
+    #[test]
+    fn records_and_states_are_as_pinned() {
+        let format = Format::default().with_fact("version", state::FORMAT_VERSION);
+        format.with::<Change>().with::<State>().assert_pinned("places");
+    }
+}

@@ -186,3 +186,26 @@ macro_rules! show_in_hexadecimal {
 }
 
 show_in_hexadecimal!(ModuleHash, ProgramHash);
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use waypoint_formats::Format;
+
+    use super::*;
+    use crate::bytecode::Unit;
+    use crate::types::Type;
+
+    /// Modules and images name a built-in type by its position, and a native by its name.
+    #[test]
+    fn modules_are_as_pinned() {
+        let natives: BTreeSet<&str> = crate::native_names().collect();
+        let natives = blake3::hash(Vec::from_iter(natives).join(" ").as_bytes());
+        (Format::default().with::<Manifest>().with::<Contents>().with::<Unit>())
+            .with_fact("magic", MAGIC)
+            .with_fact("built-in types", Type::ALL)
+            .with_fact("names of natives", natives)
+            .assert_pinned("modules");
+    }
+}

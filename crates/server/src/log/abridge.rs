@@ -35,7 +35,7 @@ pub const READ_BYTES_MAX: usize = 64 << 10;
 
 /// An abridged value is this, and then all the bytes that are not quoted.
 #[derive(Serialize, Deserialize)]
-struct Recipe {
+pub(super) struct Recipe {
     whole: Digest,
     quotations: Vec<Quotation>,
 }

@@ -5,6 +5,7 @@ mod abridged;
 mod disk;
 mod failed_sync;
 mod model;
+mod pinned;
 
 use std::ops::Range;
 

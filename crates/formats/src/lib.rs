@@ -1,0 +1,100 @@
+//! For tests: notices a change to what is stored or sent.
+//!
+//! `postcard` writes no names and no tags, so one more field, or two variants in another order, makes a
+//! new format. The compiler has nothing against it, and every test passes, for a test runs one binary.
+//! So each crate that has a format lists every struct and variant that can be reached from its roots,
+//! and holds that list against the one in `pinned/`.
+//!
+//! This sees shapes only. It cannot tell that a field has come to mean something else.
+
+mod trace;
+
+use std::collections::BTreeSet;
+use std::path::Path;
+
+use serde::Deserialize;
+
+const REPIN_VARIABLE: &str = "WAYPOINT_REPIN";
+
+/// A line for each fact that another binary relies on.
+#[derive(Default)]
+pub struct Format {
+    lines: BTreeSet<String>,
+}
+
+impl Format {
+    /// Adds the type, and all that it can hold.
+    pub fn with<T: Deserialize<'static>>(mut self) -> Format {
+        self.lines.extend(trace::lines_of::<T>());
+        self
+    }
+
+    pub fn with_fact(mut self, name: &str, value: impl std::fmt::Debug) -> Format {
+        self.lines.insert(format!("({name}) {value:?}"));
+        self
+    }
+
+    /// Panics unless it is what `pinned/NAME.txt` says.
+    pub fn assert_pinned(self, name: &str) {
+        let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("pinned/{name}.txt"));
+        if is_repinning() {
+            let text: String = self.lines.iter().map(|line| format!("{line}\n")).collect();
+            std::fs::write(&path, text).expect("the pin can be written");
+        }
+        let text = std::fs::read_to_string(&path).expect("the pin can be read");
+        let pinned: BTreeSet<String> = text.lines().map(str::to_owned).collect();
+        let gone = pinned.difference(&self.lines).map(|line| format!("- {line}\n"));
+        let new = self.lines.difference(&pinned).map(|line| format!("+ {line}\n"));
+        let changes: String = gone.chain(new).collect();
+        assert!(changes.is_empty(), "the format `{name}` has changed:\n{changes}{}", advice());
+    }
+}
+
+/// Whether the tests are to record the formats as they now are.
+pub fn is_repinning() -> bool {
+    std::env::var_os(REPIN_VARIABLE).is_some()
+}
+
+pub fn advice() -> String {
+    format!(
+        "Unless only names have changed, older binaries cannot share a cluster with this one: raise \
+         PROTOCOL_VERSION if it is sent, and the data directory's FORMAT if it is stored. Records, \
+         states, maps, modules and images are both. Then run `{REPIN_VARIABLE}=1 cargo test pinned`."
+    )
+}
+
+#[cfg(test)]
+mod tests {
+    #![allow(dead_code, reason = "only their shapes are read")]
+
+    use std::collections::BTreeMap;
+
+    use super::*;
+
+    #[derive(Deserialize)]
+    enum Outer {
+        Nothing,
+        Pair(u8, Option<Inner>),
+    }
+
+    #[derive(Deserialize)]
+    enum Inner {
+        Id(Id),
+        Tree { branches: BTreeMap<String, (bool, Outer)> },
+    }
+
+    #[derive(Deserialize)]
+    struct Id([i64; 3]);
+
+    #[test]
+    fn every_variant_is_reached_however_deep_it_lies() {
+        let expected = [
+            "Id = (i64 * 3)",
+            "Inner 0 Id = Id",
+            "Inner 1 Tree = branches: {str, (bool, Outer)}",
+            "Outer 0 Nothing = ()",
+            "Outer 1 Pair = u8, Inner?",
+        ];
+        assert_eq!(Vec::from_iter(Format::default().with::<Outer>().lines), expected);
+    }
+}
