@@ -24,6 +24,8 @@ const RECORDS_AT_ONCE_MAX: usize = 4;
 /// But a commit that takes long because the replicas are far apart must not be waited for twice. So
 /// further records follow at this distance, up to a bound.
 const RECORD_GAP: Duration = Duration::from_millis(5);
+/// Over a wide area the gap is most of what a hop waits beyond its trips, of which a relay adds one.
+const WIDE_AREA_RECORD_GAP: Duration = Duration::from_millis(3);
 const RECORDS_UNDER_WAY_MAX: usize = 16;
 /// No more work is taken on while the open record is over either of these.
 const OPEN_BYTES_MAX: usize = 2 << 20;
@@ -69,10 +71,11 @@ pub struct Draft {
     /// Oldest first, each with its encoded length.
     proposed: VecDeque<(Record, usize)>,
     proposed_at: Moment,
+    record_gap: Duration,
 }
 
 impl Draft {
-    pub fn new(mut state: State) -> Draft {
+    pub fn new(mut state: State, is_wide_area: bool) -> Draft {
         state.tables.catch_up();
         Draft {
             state,
@@ -81,6 +84,7 @@ impl Draft {
             due: None,
             proposed: VecDeque::new(),
             proposed_at: Moment(0),
+            record_gap: if is_wide_area { WIDE_AREA_RECORD_GAP } else { RECORD_GAP },
         }
     }
 
@@ -157,7 +161,7 @@ impl Draft {
         match self.proposed.len() {
             ..RECORDS_AT_ONCE_MAX => Some(due),
             RECORDS_AT_ONCE_MAX..RECORDS_UNDER_WAY_MAX => {
-                Some(due.max(self.proposed_at + RECORD_GAP))
+                Some(due.max(self.proposed_at + self.record_gap))
             }
             _ => None,
         }

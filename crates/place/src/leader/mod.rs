@@ -78,7 +78,7 @@ impl Input {
 
 impl Leader {
     pub fn new(committed: &State, context: Context<'_>, seed: [u8; 32]) -> Leader {
-        let mut draft = Draft::new(committed.clone());
+        let mut draft = Draft::new(committed.clone(), !context.transit.is_zero());
         // The record in which that agent left was committed, so more disks were lost than allowed.
         if committed.is_too_thin_for(committed) {
             draft.change(Change::Halt);
