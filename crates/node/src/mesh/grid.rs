@@ -55,6 +55,10 @@ impl Grid {
         self.cell(node).is_some_and(|cell| self.regions[cell.region][cell.position].is_some())
     }
 
+    pub fn region(&self, node: NodeId) -> Option<usize> {
+        self.cell(node).map(|cell| cell.region)
+    }
+
     pub fn region_size(&self, node: NodeId) -> usize {
         self.cell(node).map_or(0, |cell| self.regions[cell.region].len())
     }

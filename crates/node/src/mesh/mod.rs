@@ -6,15 +6,17 @@
 //! size, over links that stay warm and whose packets fill up. What is large goes direct, and so does
 //! a pair with much to say. A verdict that nobody waits for waits a moment for a packet to ride in.
 //!
-//! Nothing is sent again from here: all that is relayed may be lost, repeated or reordered in any
-//! case. This only sees to it that the next try has a better chance (`ways.rs`):
+//! Nothing here promises delivery: all that is relayed may be lost, repeated or reordered in any
+//! case. This only sees to it that the next try has a better chance (`ways.rs`), and comes soon:
 //!
-//! - Relays in use are timed, and the faster of a pair's two is taken if the gap is wide.
+//! - Relays in use are timed, and one that is clearly slower than others of its region is passed over.
+//! - An offer that a silent relay has been given is sent again by the other (`spares.rs`).
 //! - A node that does not answer is tried by the other relay, and then directly.
 //! - A relay that cannot reach a node says so, to those that have lately sent through it.
 //! - An answer goes back the way that the question came, since that way works.
 
 mod grid;
+mod spares;
 #[cfg(test)]
 mod tests;
 mod ways;
@@ -26,6 +28,7 @@ use serde::{Deserialize, Serialize};
 use waypoint_place::{Body, Cargo, Message, Moment, Verdict};
 
 pub use self::grid::Grid;
+use self::spares::{Spare, Spares};
 use self::ways::{Correspondent, Link, Way, is_second_better};
 use crate::map::{KEEPER, NodeId};
 use crate::packet::Item;
@@ -51,6 +54,9 @@ pub struct Mesh {
     settings: Settings,
     grid: Grid,
     links: BTreeMap<NodeId, Link>,
+    /// By region, the middle one of the round trips to its relays.
+    usual_round_trips: BTreeMap<Option<usize>, Duration>,
+    spares: Spares,
     correspondents: BTreeMap<NodeId, Correspondent>,
     /// When something was last passed on, by its receiver and its sender.
     passed_on: BTreeMap<(NodeId, NodeId), Moment>,
@@ -97,7 +103,18 @@ fn is_verdict_awaited(item: &Item) -> bool {
 impl Mesh {
     pub fn new(me: NodeId, settings: Settings) -> Mesh {
         let (grid, links, correspondents, passed_on, unrouted, loads) = Default::default();
-        Mesh { me, settings, grid, links, correspondents, passed_on, unrouted, loads }
+        Mesh {
+            me,
+            spares: Spares::new(settings.verdict_wait),
+            settings,
+            grid,
+            links,
+            usual_round_trips: BTreeMap::new(),
+            correspondents,
+            passed_on,
+            unrouted,
+            loads,
+        }
     }
 
     pub fn adopt(&mut self, grid: Grid) {
@@ -140,13 +157,16 @@ impl Mesh {
     fn hear(&mut self, now: Moment, by: NodeId, from: NodeId, item: &Item) -> bool {
         match (item, role(item)) {
             (Item::Check(sent_at), _) => self.tell(now, from, Item::Checked(*sent_at)),
-            (Item::Checked(sent_at), _) => self.link(from).handle_checked(now, *sent_at),
+            (Item::Checked(sent_at), _) => self.handle_checked(now, from, *sent_at),
             (Item::CannotReach(node), _) if self.grid.has(*node) => {
                 // If it is dead, dialling it says so at once. If not, that is the way to it.
                 self.correspondent(*node).take_detour(now, Way::Direct);
                 return true;
             }
-            (_, Some(Role::Answer)) => self.correspondent(from).hear_answer(),
+            (_, Some(Role::Answer)) => {
+                self.spares.hear_answer(item);
+                self.correspondent(from).hear_answer();
+            }
             (_, Some(_)) => {
                 self.correspondent(from).hear_question(now, by, is_verdict_awaited(item))
             }
@@ -155,9 +175,23 @@ impl Mesh {
         role(item).is_some()
     }
 
+    fn handle_checked(&mut self, now: Moment, relay: NodeId, sent_at: Moment) {
+        self.link(relay).handle_checked(now, sent_at);
+        let region = self.grid.region(relay);
+        let alike = self.links.iter().filter(|(node, _)| self.grid.region(**node) == region);
+        let mut times: Vec<Duration> = alike.filter_map(|(_, link)| link.round_trip()).collect();
+        times.sort_unstable();
+        self.usual_round_trips.insert(region, times[(times.len() - 1) / 2]);
+    }
+
+    fn usual_round_trip(&self, relay: NodeId) -> Duration {
+        self.usual_round_trips.get(&self.grid.region(relay)).copied().unwrap_or_default()
+    }
+
     /// Gives the nodes beyond it for which something may have been lost.
     pub fn handle_unreachable(&mut self, now: Moment, peer: NodeId) -> Vec<NodeId> {
         self.links.entry(peer).and_modify(Link::handle_unreachable);
+        self.spares.hasten(now, peer);
         let senders = (peer, NodeId(0))..=(peer, NodeId(u32::MAX));
         let senders: Vec<_> = self.passed_on.extract_if(senders, |_, _| true).collect();
         for ((_, sender), at) in senders {
@@ -175,8 +209,14 @@ impl Mesh {
         now: Moment,
         has_packet: impl Fn(NodeId) -> bool,
     ) -> BTreeMap<NodeId, Load> {
+        while let Some(spare) = self.spares.pop_due(now) {
+            self.follow_up(now, spare);
+        }
         for (to, item, bytes) in std::mem::take(&mut self.unrouted) {
             let next = self.route(now, to, &item, bytes);
+            if next != to {
+                self.spares.keep(now, to, next, &item, bytes);
+            }
             let is_accepted =
                 matches!(body(&item), Some(Body::Verdict { verdict: Verdict::Accepted, .. }));
             let may_wait = is_accepted && !self.correspondent(to).is_eager(now);
@@ -187,7 +227,33 @@ impl Mesh {
     }
 
     pub fn next_deadline(&self) -> Option<Moment> {
-        self.loads.values().map(|(due, _)| *due).min()
+        self.loads.values().map(|(due, _)| *due).chain(self.spares.next_deadline()).min()
+    }
+
+    /// An offer's verdict is late, or the check that this set off is too.
+    fn follow_up(&mut self, now: Moment, spare: Spare) {
+        let Spare { relay, sent_at, .. } = spare;
+        if self.link(relay).has_received(sent_at) {
+            return;
+        }
+        if spare.is_late {
+            return self.send_by_other_relay(now, spare);
+        }
+        if self.link(relay).begin_check_behind(now, sent_at) {
+            self.tell(now, relay, Item::Check(now));
+        }
+        let usual = self.usual_round_trip(relay);
+        let due = self.link(relay).check_overdue_at(usual);
+        self.spares.put(Spare { is_late: true, ..spare }, due);
+    }
+
+    fn send_by_other_relay(&mut self, now: Moment, spare: Spare) {
+        let Spare { to, relay, item, bytes, .. } = spare;
+        let mut relays = self.grid.relays(self.me, to).into_iter().flatten();
+        if let Some(other) = relays.find(|other| *other != relay && self.is_usable(now, *other)) {
+            self.correspondent(to).await_answer(now, other);
+            self.load(now, other, Relayed { from: self.me, to, may_wait: false, item }, bytes);
+        }
     }
 
     /// The next node on its way.
@@ -201,7 +267,9 @@ impl Mesh {
         }
         let next = match self.correspondent(to).way(now) {
             Way::BetterRelay if !is_hot => self.relays(now, to)[0],
-            Way::OtherRelay if !is_hot => self.relays(now, to)[1],
+            Way::RelayOtherThan(tried) if !is_hot => {
+                self.relays(now, to).into_iter().flatten().find(|relay| *relay != tried)
+            }
             _ => None,
         };
         let next = next.unwrap_or(to);
@@ -220,13 +288,24 @@ impl Mesh {
         let Some(relays) = self.grid.relays(self.me, to) else { return [None; 2] };
         // One that is passed over is still checked, or it could never come back into favour.
         self.check(now, relays[0]);
-        let delays = relays.map(|relay| self.link(relay).delay(now));
+        let delays = relays.map(|relay| self.excess_delay(now, relay));
         let mut usable = [0, 1].map(|which| delays[which].map(|_| relays[which]));
         if delays[0].is_none() || is_second_better(delays) {
             self.check(now, relays[1]);
             usable.reverse();
+        } else if self.grid.region(self.me) != self.grid.region(to)
+            && self.link(relays[1]).round_trip().is_none()
+        {
+            // Or the only relay of some region that has been timed would pass for usual, however slow.
+            self.check(now, relays[1]);
         }
         usable
+    }
+
+    /// Between regions one relay is near and the other far, and yet the whole way is as long by either.
+    /// So their round trips cannot be compared as they are.
+    fn excess_delay(&mut self, now: Moment, relay: NodeId) -> Option<Duration> {
+        Some(self.link(relay).delay(now)?.saturating_sub(self.usual_round_trip(relay)))
     }
 
     fn check(&mut self, now: Moment, relay: NodeId) {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use waypoint_place::{PlaceId, Sequence};
+use waypoint_place::{Claim, PlaceId, Sequence};
 
 use super::*;
 
@@ -131,4 +131,55 @@ fn a_verdict_waits_for_company_and_goes_back_the_way_that_the_question_came() {
 fn a_removed_node_is_not_heard_through_a_relay_and_nor_is_what_needs_an_envelope() {
     assert_eq!(mesh(N4, &[N0]).receive(at(0), N1, relayed(N0, N4, QUESTION)), None);
     assert_eq!(mesh(N4, &[]).receive(at(0), N1, relayed(N0, N4, Item::Removed)), None);
+}
+
+/// It stands for an offer, which is treated alike.
+fn probe() -> Item {
+    let body = Body::Probe { floor: Sequence(0), claim: Claim::Hop, cargo_bytes: 0, attempt: 1 };
+    let message = Message { from: PlaceId(0), to: PlaceId(4), sequence: Sequence(1), body };
+    Item::Place { term: 1, message }
+}
+
+fn sent(mesh: &mut Mesh, ms: u64) -> Vec<(NodeId, Item)> {
+    let loads = mesh.take_loads(at(ms), |_| false).into_iter();
+    loads.flat_map(|(next, load)| load.into_iter().map(move |(it, _)| (next, it.item))).collect()
+}
+
+fn mesh_that_has_probed() -> Mesh {
+    let mut mesh = mesh(N0, &[]);
+    mesh.send(N4, probe(), 10);
+    assert_eq!(sent(&mut mesh, 0), [(N1, probe())]);
+    mesh
+}
+
+#[test]
+fn what_a_silent_relay_was_given_goes_once_by_the_other() {
+    let mesh = &mut mesh_that_has_probed();
+    assert_eq!(mesh.next_deadline(), Some(at(65)));
+    assert_eq!(sent(mesh, 65), [(N1, Item::Check(at(65)))]);
+    assert_eq!(sent(mesh, 85), [(N3, probe())]);
+    assert_eq!(mesh.next_deadline(), None);
+}
+
+#[test]
+fn a_slow_destination_is_sent_no_second_copy() {
+    let mesh = &mut mesh_that_has_probed();
+    assert_eq!(sent(mesh, 65), [(N1, Item::Check(at(65)))]);
+    mesh.receive(at(66), N1, relayed(N1, N0, Item::Checked(at(65))));
+    assert_eq!(sent(mesh, 85), []);
+    assert_eq!(mesh.next_deadline(), None);
+}
+
+#[test]
+fn a_verdict_in_time_leaves_nothing_to_do() {
+    let mesh = &mut mesh_that_has_probed();
+    mesh.receive(at(50), N1, relayed(N4, N0, verdict()));
+    assert_eq!(mesh.next_deadline(), None);
+}
+
+#[test]
+fn a_retry_avoids_the_relay_that_was_tried_though_that_has_since_become_the_worse() {
+    let mesh = &mut mesh(N0, &[]);
+    assert_eq!([0; 6].map(|ms| ask(mesh, ms, &[N1])), [N1; 6]);
+    assert_eq!(ask(mesh, 500, &[N1]), N3);
 }

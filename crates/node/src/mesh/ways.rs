@@ -10,8 +10,10 @@ use crate::map::NodeId;
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Nor before it has been considered this many times, or checks would be most of a quiet link's traffic.
 const USES_PER_CHECK_MIN: u32 = 6;
-/// The second relay is taken when the first takes twice as long, and this much more.
+/// The second relay is taken when the first is twice as far behind the usual, and this much more.
 const SLOWNESS_SLACK: Duration = Duration::from_millis(10);
+/// A check is overdue after twice the usual round trip, and this much more.
+const CHECK_SLACK: Duration = Duration::from_millis(20);
 /// A relay that takes this long is not used. It is long, for a cluster that is merely overloaded must
 /// not take to dialling everybody.
 const USELESS_DELAY: Duration = Duration::from_secs(2);
@@ -29,8 +31,11 @@ const VOLUME_WINDOW: Duration = Duration::from_secs(1);
 /// The link to a relay.
 #[derive(Default)]
 pub struct Link {
-    round_trip: Duration,
+    round_trip: Option<Duration>,
     unanswered_since: Option<Moment>,
+    checked_at: Moment,
+    /// It has received all that was sent to it before this.
+    confirmed_until: Moment,
     next_check_at: Moment,
     uses_since_check: u32,
     is_broken: bool,
@@ -44,15 +49,41 @@ impl Link {
         let is_due = self.next_check_at <= now
             && (is_doubtful || self.uses_since_check >= USES_PER_CHECK_MIN);
         if is_due {
-            (self.next_check_at, self.uses_since_check) = (now + CHECK_INTERVAL, 0);
-            self.unanswered_since.get_or_insert(now);
+            self.note_check(now);
         }
         is_due
     }
 
+    /// The same, when something that it was given at that time has had no answer.
+    pub fn begin_check_behind(&mut self, now: Moment, sent_at: Moment) -> bool {
+        let is_due = self.checked_at <= sent_at;
+        if is_due {
+            self.note_check(now);
+        }
+        is_due
+    }
+
+    fn note_check(&mut self, now: Moment) {
+        (self.checked_at, self.next_check_at) = (now, now + CHECK_INTERVAL);
+        self.uses_since_check = 0;
+        self.unanswered_since.get_or_insert(now);
+    }
+
+    pub fn check_overdue_at(&self, usual: Duration) -> Moment {
+        self.checked_at + 2 * usual + CHECK_SLACK
+    }
+
+    pub fn has_received(&self, sent_at: Moment) -> bool {
+        sent_at < self.confirmed_until && !self.is_broken
+    }
+
+    pub fn round_trip(&self) -> Option<Duration> {
+        self.round_trip
+    }
+
     pub fn handle_checked(&mut self, now: Moment, sent_at: Moment) {
-        (self.round_trip, self.unanswered_since) = (now.since(sent_at), None);
-        self.is_broken = false;
+        (self.round_trip, self.unanswered_since) = (Some(now.since(sent_at)), None);
+        (self.confirmed_until, self.is_broken) = (sent_at.min(now), false);
     }
 
     pub fn handle_unreachable(&mut self) {
@@ -62,10 +93,12 @@ impl Link {
     /// `None` if it is of no use.
     pub fn delay(&self, now: Moment) -> Option<Duration> {
         let waited = self.unanswered_since.map_or(Duration::ZERO, |since| now.since(since));
-        Some(self.round_trip.max(waited)).filter(|delay| !self.is_broken && *delay < USELESS_DELAY)
+        let delay = self.round_trip.unwrap_or_default().max(waited);
+        (!self.is_broken && delay < USELESS_DELAY).then_some(delay)
     }
 }
 
+/// Each is given by how much longer it takes than is usual for its region, if it is of any use.
 pub fn is_second_better([first, second]: [Option<Duration>; 2]) -> bool {
     second.is_some_and(|second| first.is_none_or(|first| first > 2 * second + SLOWNESS_SLACK))
 }
@@ -74,7 +107,8 @@ pub fn is_second_better([first, second]: [Option<Duration>; 2]) -> bool {
 pub enum Way {
     #[default]
     BetterRelay,
-    OtherRelay,
+    /// It names the node that was tried, for by now that may no longer count as the better.
+    RelayOtherThan(NodeId),
     Direct,
 }
 
@@ -98,12 +132,13 @@ impl Correspondent {
     pub fn way(&mut self, now: Moment) -> Way {
         self.detour.take_if(|(_, until)| *until <= now);
         let way = self.detour.map_or(Way::BetterRelay, |(way, _)| way);
+        let Some((since, tried)) = self.awaited else { return way };
         let (patience, next) = match way {
-            Way::BetterRelay => (FIRST_PATIENCE, Way::OtherRelay),
-            Way::OtherRelay => (LATER_PATIENCE, Way::Direct),
+            Way::BetterRelay => (FIRST_PATIENCE, Way::RelayOtherThan(tried)),
+            Way::RelayOtherThan(_) => (LATER_PATIENCE, Way::Direct),
             Way::Direct => (LATER_PATIENCE, Way::BetterRelay),
         };
-        if self.awaited.is_none_or(|(since, _)| now.since(since) < patience) {
+        if now.since(since) < patience {
             return way;
         }
         self.take_detour(now, next);
