@@ -1,5 +1,5 @@
-//! Timed trials over a wide area: three regions, each depot on a node of its own, and couriers that
-//! are launched at a steady rate whatever becomes of the earlier ones.
+//! Timed trials, mostly over a wide area: each depot on a node of its own, and couriers that are
+//! launched at a steady rate whatever becomes of the earlier ones.
 //!
 //! The seeds ask whether anything wrong can happen. These ask how long things take, so the clocks are
 //! true, distances are fixed, and at most one thing is amiss. Work takes no time here: what is
@@ -10,7 +10,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures_util::future::{Either, select, try_join_all};
+use futures_util::future::{Either, select, try_join, try_join_all};
 use serde_json::json;
 use waypoint_node::{ClusterMap, NodeId, Request, Response, Settings};
 use waypoint_place::{Command, LaunchKey, Limits, NewLaunch, PlaceId, Reply, Terms};
@@ -19,11 +19,10 @@ use crate::Detail;
 use crate::check::Checked;
 use crate::programs::{self, Release, source};
 use crate::random::Random;
-use crate::scenario::{Pace, ROOMY, Scenario, regional_entry};
+use crate::scenario::{Pace, ROOMY, Scenario, node_entry, regional_entry};
 use crate::sim::Sim;
+use crate::world::Stop;
 
-const REGIONS: u32 = 3;
-const NODES: u32 = 12;
 pub const NEAR_ROUND_TRIP: Duration = Duration::from_millis(20);
 pub const FAR_ROUND_TRIP: Duration = Duration::from_millis(70);
 /// The mean, for each takes from an eighth of [`PACE`]'s time to all of it.
@@ -33,6 +32,42 @@ const PACE: Pace = Pace { packet_us: 200, sync_us: 2000, job_us: 1000, turn_us: 
 const VICTIM: NodeId = NodeId(1);
 /// For leaders to be elected, and for the last couriers to finish.
 const MARGIN: Duration = Duration::from_secs(4);
+/// Of the popularity of depots, by Zipf's law.
+const SKEW: f64 = 0.8;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Layout {
+    pub nodes: u32,
+    /// Three regions, or else one room, in which distance counts for nothing.
+    pub is_wide: bool,
+    /// Whether the first depots are far busier than the last.
+    pub is_skewed: bool,
+}
+
+impl Layout {
+    /// Too small to use relays.
+    pub const DOZEN: Layout = Layout { nodes: 12, is_wide: true, is_skewed: false };
+
+    fn map(self) -> ClusterMap {
+        let entry = |number| match self.is_wide {
+            true => regional_entry(number, number, number % 3),
+            false => node_entry(number),
+        };
+        ClusterMap::new((0..self.nodes).map(entry).collect(), self.nodes, ROOMY)
+    }
+
+    fn draw_stop_after(self, stop: u32, random: &mut Random) -> u32 {
+        if !self.is_skewed {
+            return (stop + 1 + random.below(self.nodes as usize - 1) as u32) % self.nodes;
+        }
+        // The inverse of the law's integral, from half a rank before the first to half after the last.
+        let integral = |rank: f64| rank.powf(1.0 - SKEW);
+        let (low, high) = (integral(0.5), integral(f64::from(self.nodes) + 0.5));
+        let share = random.below(1 << 30) as f64 / f64::from(1 << 30);
+        let next = ((low + share * (high - low)).powf(1.0 / (1.0 - SKEW)) - 0.5) as u32;
+        if next == stop { self.draw_stop_after(stop, random) } else { next }
+    }
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Trouble {
@@ -42,6 +77,20 @@ pub enum Trouble {
     SlowDisk(Duration),
     /// Added to all that one node sends.
     SlowLink(Duration),
+    /// One node's process dies, and its peers' connections break.
+    Kill,
+    /// One node falls silent. To the others, a freeze is the same.
+    PowerLoss,
+}
+
+impl Trouble {
+    fn stop(self) -> Option<Stop> {
+        match self {
+            Trouble::Kill => Some(Stop::Killed),
+            Trouble::PowerLoss => Some(Stop::PowerLost),
+            _ => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug)]
@@ -53,6 +102,7 @@ pub struct Trial {
     pub hops: usize,
     pub cargo_bytes: usize,
     /// The trouble begins with the launches, and those of the first half are not measured.
+    /// But a node that stops does so just after that half.
     pub length: Duration,
 }
 
@@ -64,6 +114,8 @@ pub struct Timings {
     /// From a launch to its first step.
     pub starts: Vec<Duration>,
     pub unfinished: usize,
+    /// If a node stops, couriers that visit its place count too. Their hops there and on are only here.
+    pub victim_hops: Vec<Duration>,
 }
 
 struct Courier {
@@ -73,53 +125,68 @@ struct Courier {
     stops: Vec<PlaceId>,
     due: Duration,
     is_measured: bool,
+    /// Its hops to and from this place are counted apart.
+    troubled_stop: Option<PlaceId>,
 }
 
 impl Trial {
     pub fn run(&self) -> Result<Timings, String> {
+        self.run_on(Layout::DOZEN)
+    }
+
+    pub fn run_on(&self, layout: Layout) -> Result<Timings, String> {
         let mut random = Random::new(self.seed);
-        let nodes = (0..NODES).map(|number| regional_entry(number, number, number % REGIONS));
-        let map = Arc::new(ClusterMap::new(nodes.collect(), NODES, ROOMY));
-        let couriers = self.draw_couriers(&map, &mut random);
+        let map = Arc::new(layout.map());
+        let couriers = self.draw_couriers(layout, &map, &mut random);
         let settings = self.settings.clone();
         let scenario = Scenario { map, settings, pace: PACE, ..Scenario::draw(&mut random) };
         let sim = Sim::of(scenario, random, Detail::Nothing);
+        // The checks after each turn look at every place.
+        sim.world().is_observed = layout.nodes <= Layout::DOZEN.nodes;
+        if layout.is_wide {
+            set_distances(&sim);
+        }
         let unfinished = couriers.iter().filter(|courier| courier.is_measured).count();
         let timings = RefCell::new(Timings { unfinished, ..Timings::default() });
         sim.drive(self.tell(&sim, &couriers, &timings))?;
         let mut timings = timings.into_inner();
-        for times in [&mut timings.near_hops, &mut timings.far_hops, &mut timings.starts] {
+        let Timings { near_hops, far_hops, starts, victim_hops, .. } = &mut timings;
+        for times in [near_hops, far_hops, starts, victim_hops] {
             times.sort();
         }
         Ok(timings)
     }
 
-    fn draw_couriers(&self, map: &ClusterMap, random: &mut Random) -> Vec<Courier> {
+    fn draw_couriers(&self, layout: Layout, map: &ClusterMap, random: &mut Random) -> Vec<Courier> {
         let (count, directory) =
             (self.launches_per_second * self.length.as_secs() as u32, map.directory());
         let is_troubled = |place: &PlaceId| match self.trouble {
             Trouble::None => false,
             Trouble::RegionCutOff => map.region_of_place(*place) == map.region_of_node(VICTIM),
-            Trouble::SlowDisk(_) | Trouble::SlowLink(_) => map.replicas(*place)[0] == VICTIM,
+            _ => map.replicas(*place)[0] == VICTIM,
         };
         let draw = |number: u32| {
             let key = LaunchKey { batch: "couriers".into(), id: number.to_string().into() };
-            let mut stop = random.below(NODES as usize) as u32;
+            let mut stop = random.below(layout.nodes as usize) as u32;
             let next = |_| {
-                stop = (stop + 1 + random.below(NODES as usize - 1) as u32) % NODES;
+                stop = layout.draw_stop_after(stop, random);
                 PlaceId(stop)
             };
             let (home, stops): (_, Vec<_>) =
                 (directory.home_of(&key), (0..=self.hops).map(next).collect());
-            let is_measured = number >= count / 2 && !stops.iter().chain([&home]).any(is_troubled);
-            Courier { key, home, stops, due: MARGIN + self.length * number / count, is_measured }
+            let is_spared = self.trouble.stop().is_some() || !stops.iter().any(is_troubled);
+            let is_measured = number >= count / 2 && is_spared && !is_troubled(&home);
+            let troubled_stop = stops.iter().copied().find(is_troubled);
+            let due = MARGIN + self.length * number / count;
+            Courier { key, home, stops, due, is_measured, troubled_stop }
         };
         (0..count).map(draw).collect()
     }
 
     async fn tell(&self, sim: &Sim, couriers: &[Courier], timings: &RefCell<Timings>) -> Checked {
         let code = programs::release(source!("courier"), 0);
-        lay_out(sim)?;
+        sim.world().hosts.iter_mut().for_each(|host| host.clock.make_true());
+        sim.nodes().into_iter().try_for_each(|node| sim.world().start(node))?;
         let modules: Vec<_> = code.modules.iter().map(|module| module.bytes().clone()).collect();
         for node in sim.nodes() {
             let (manifest, modules) = (code.manifest.clone(), modules.clone());
@@ -128,19 +195,26 @@ impl Trial {
         sim.sleep(MARGIN.saturating_sub(sim.now())).await;
         self.make_trouble(sim);
         let all = try_join_all(couriers.iter().map(|it| self.send(sim, &code, it, timings)));
+        let all = try_join(all, self.stop_victim(sim));
         match select(pin!(all), pin!(sim.sleep(self.length + MARGIN))).await {
             Either::Left((sent, _)) => sent.map(drop),
             Either::Right(_) => Ok(()),
         }
     }
 
+    async fn stop_victim(&self, sim: &Sim) -> Checked {
+        let Some(how) = self.trouble.stop() else { return Ok(()) };
+        sim.sleep(self.length * 9 / 16).await;
+        sim.world().stop(VICTIM, how)
+    }
+
     fn make_trouble(&self, sim: &Sim) {
         let (map, mut world) = (sim.map(), sim.world());
         let is_inside = |node| map.region_of_node(node) == map.region_of_node(VICTIM);
         match self.trouble {
-            Trouble::None => {}
+            Trouble::None | Trouble::Kill | Trouble::PowerLoss => {}
             Trouble::RegionCutOff => {
-                let across = pairs().filter(|(from, to)| is_inside(*from) != is_inside(*to));
+                let across = pairs(&map).filter(|(from, to)| is_inside(*from) != is_inside(*to));
                 world.network.cuts.extend(across);
             }
             Trouble::SlowDisk(slowness) => world.host(VICTIM).disk.slowness = slowness,
@@ -193,19 +267,17 @@ impl Trial {
     }
 }
 
-fn pairs() -> impl Iterator<Item = (NodeId, NodeId)> {
-    (0..NODES).flat_map(|from| (0..NODES).map(move |to| (NodeId(from), NodeId(to))))
+fn pairs(map: &ClusterMap) -> impl Iterator<Item = (NodeId, NodeId)> {
+    map.node_ids().flat_map(|from| map.node_ids().map(move |to| (from, to)))
 }
 
-fn lay_out(sim: &Sim) -> Checked {
+fn set_distances(sim: &Sim) {
     let (map, mut world) = (sim.map(), sim.world());
-    for (from, to) in pairs() {
+    for (from, to) in pairs(&map) {
         let is_near = map.region_of_node(from) == map.region_of_node(to);
         let round_trip = if is_near { NEAR_ROUND_TRIP } else { FAR_ROUND_TRIP };
         world.network.distances.insert((from, to), round_trip / 2);
     }
-    world.hosts.iter_mut().for_each(|host| host.clock.make_true());
-    map.node_ids().try_for_each(|node| world.start(node))
 }
 
 impl Timings {
@@ -215,7 +287,11 @@ impl Timings {
         self.starts.push(times[0].saturating_sub(launched_at));
         for (stops, times) in courier.stops.windows(2).zip(times.windows(2)) {
             let is_near = map.region_of_place(stops[0]) == map.region_of_place(stops[1]);
-            let hops = if is_near { &mut self.near_hops } else { &mut self.far_hops };
+            let hops = match courier.troubled_stop {
+                Some(stop) if stops.contains(&stop) => &mut self.victim_hops,
+                _ if is_near => &mut self.near_hops,
+                _ => &mut self.far_hops,
+            };
             hops.push(times[1].saturating_sub(times[0]));
         }
     }
