@@ -31,6 +31,16 @@ fn a_night_is_right_after_every_node_is_killed_at_once() {
 }
 
 #[test]
+fn a_node_that_is_frozen_when_every_node_is_killed_starts_again_with_the_rest() {
+    let line = "night --json --agents 200 --rate 1000 --freeze-every 3 --crash-all-at 4";
+    let summary = right_night(run(&mut waypoint(&words(line)), ""), 200);
+    let restarts = summary["by_node"].as_array().unwrap().iter().map(|node| &node["restarts"]);
+    assert_eq!(restarts.collect::<Vec<_>>(), [1, 1, 1], "{summary}");
+    assert_eq!(summary["crashes"][0]["fault"], "freeze");
+    assert_eq!(summary["crashes"][1]["nodes"], json!(["n0", "n1", "n2"]));
+}
+
+#[test]
 fn a_night_of_talkers_round_a_hub_is_right_while_nodes_are_frozen() {
     let variant = "--talk --hub 0.33 --rows 20000 --batch-size 50";
     let line = format!("night --json --agents 200 --rate 1000 --freeze-every 3 {variant}");
