@@ -8,14 +8,15 @@
 //! - A place goes *home*, to its first replica, unless that would bring that node near the load at
 //!   which it last had to shed. So a cluster that keeps up is led as its map says.
 //!
-//! The gap between the two rules keeps a place from going back and forth, though not always: with its
-//! thresholds shrunk, the simulator has seen a lead move every second (seed 2613558). That costs only
-//! time. Shedding no more than its own excess keeps many nodes from swamping one that has just come back.
+//! The gap between the two rules usually keeps a place from going back and forth, and [`Pauses`] slows
+//! one that does. Shedding no more than its own excess keeps many nodes from swamping one that has
+//! just come back.
 //!
 //! Work is counted, not timed. A thread that batches looks busy at any load, and on a crowded machine
 //! its time says more about the scheduler. A node that proves slow has its count weighed by a [`Handicap`].
 
 mod handicap;
+mod pause;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -25,6 +26,7 @@ use serde::{Deserialize, Serialize};
 use waypoint_place::{Counters, Moment};
 
 use self::handicap::{EVEN_PERCENT, Handicap};
+use self::pause::Pauses;
 use crate::disk::GroupId;
 use crate::lag;
 use crate::map::NodeId;
@@ -129,6 +131,7 @@ pub struct Balancer {
     queue: usize,
     /// For how many rounds each place could have gone home.
     homesick: BTreeMap<GroupId, u32>,
+    pauses: Pauses,
 }
 
 impl Balancer {
@@ -207,6 +210,7 @@ impl Balancer {
             if is_overloaded { self.rounds_overloaded.saturating_add(1) } else { 0 };
         let may_shed = self.rounds_overloaded >= ROUNDS_BEFORE_SHEDDING;
         let was_homesick = std::mem::take(&mut self.homesick);
+        self.pauses.end_round();
 
         // The heaviest first, so that it takes few elections.
         leads.sort_by_key(|lead| Reverse(lead.load));
@@ -221,6 +225,7 @@ impl Balancer {
                 lead.home
             } else if may_shed && let Some(heir) = self.shed_to(&lead, &loads, burdens, mean) {
                 self.ceiling = Some(own);
+                self.pauses.begin(lead.group);
                 heir
             } else {
                 continue;
@@ -252,7 +257,8 @@ impl Balancer {
         mean: Load,
     ) -> Option<NodeId> {
         let (own, relief) = (self.load(), self.weigh(lead.load));
-        if lead.is_tied || relief <= own / TRIFLE_DIVISOR || own < mean + relief / 2 {
+        let must_stay = lead.is_tied || !self.pauses.is_over(lead.group);
+        if must_stay || relief <= own / TRIFLE_DIVISOR || own < mean + relief / 2 {
             return None;
         }
         let heirs = lead.heirs.iter().filter_map(|node| Some((*loads.get(node)?, *node)));
@@ -281,95 +287,4 @@ fn is_welcome_home(
 }
 
 #[cfg(test)]
-mod tests {
-    use waypoint_place::PlaceId;
-
-    use super::*;
-
-    const ME: NodeId = NodeId(0);
-    const A: NodeId = NodeId(1);
-    const B: NodeId = NodeId(2);
-
-    fn settings() -> Settings {
-        Settings { busy_load: 100, busy_agents: 10, ..Settings::default() }
-    }
-
-    fn burden(load: Load) -> Burden {
-        Burden { load: load as u32, ceiling: Some(500), ..Burden::default() }
-    }
-
-    /// Each place is its load and its home. Gives the number of each that moves, and where to.
-    fn plan(loads: [Load; 3], places: &[(Load, NodeId)], is_tied: bool) -> Vec<(u32, NodeId)> {
-        let meter = Meter { cost: 0, load: loads[0] };
-        let rounds_overloaded = ROUNDS_BEFORE_SHEDDING;
-        let mut balancer = Balancer { meter, rounds_overloaded, queue: 10, ..Balancer::default() };
-        let leads = places.iter().zip(0..).map(|(&(load, home), number)| Lead {
-            group: PlaceId(number).into(),
-            load,
-            heirs: vec![A, B],
-            home,
-            is_tied,
-        });
-        let burdens = BTreeMap::from([(A, burden(loads[1])), (B, burden(loads[2]))]);
-        let moves = balancer.plan(leads.collect(), &burdens, &settings());
-        moves.into_iter().map(|(group, heir)| (group.place().0, heir)).collect()
-    }
-
-    #[test]
-    fn a_busy_node_sheds_its_excess_and_no_more() {
-        assert_eq!(plan([600, 310, 290], &[(100, ME); 6], false), [(0, B), (1, A)]);
-    }
-
-    #[test]
-    fn a_passing_surge_moves_nothing_and_nor_does_a_load_without_a_queue() {
-        let mut balancer = Balancer::default();
-        let surges = [600, 600, 300, 600, 600].map(|load| (load, 10));
-        for (load, queue) in surges.into_iter().chain([(600, 9); 5]) {
-            (balancer.meter.load, balancer.queue) = (load, queue);
-            let group = PlaceId(0).into();
-            let lead = Lead { group, load: 100, heirs: vec![A], home: ME, is_tied: false };
-            assert_eq!(
-                balancer.plan(vec![lead], &BTreeMap::from([(A, burden(300))]), &settings()),
-                []
-            );
-        }
-    }
-
-    #[test]
-    fn a_node_is_impaired_if_it_is_far_slower_than_its_neighbours_and_not_from_work() {
-        let burdens =
-            [A, B].map(|node| (node, Burden { commit_time_ms: 20, ..burden(1000) })).into();
-        for (load, lag_ms, is_impaired) in [(500, 200, true), (1000, 200, false), (500, 40, false)]
-        {
-            let mut balancer = Balancer { meter: Meter { cost: 0, load }, ..Balancer::default() };
-            balancer.handicap.note_commit(Duration::from_millis(lag_ms));
-            balancer.handicap.end_round(Vec::new(), false);
-            balancer.judge_self(&burdens, &settings());
-            assert_eq!(balancer.is_impaired(), is_impaired, "{load}, {lag_ms}");
-        }
-    }
-
-    #[test]
-    fn a_hub_stays_and_the_others_leave() {
-        let places = [(50, ME), (900, ME), (50, ME)];
-        assert_eq!(plan([1000, 200, 210], &places, false), [(0, A), (2, B)]);
-    }
-
-    #[test]
-    fn a_calm_node_and_a_small_difference_move_nothing() {
-        assert_eq!(plan([90, 0, 0], &[(10, ME); 9], false), []);
-        assert_eq!(plan([1040, 980, 980], &[(10, ME), (10, A)], false), []);
-    }
-
-    #[test]
-    fn a_place_goes_home_once_there_is_room() {
-        assert_eq!(plan([400, 400, 400], &[(0, A)], false), []);
-        assert_eq!(plan([0, 0, 0], &[(0, A), (0, ME)], false), [(0, A)]);
-    }
-
-    #[test]
-    fn a_tied_place_is_led_at_home_whatever_the_load() {
-        assert_eq!(plan([900, 0, 0], &[(100, ME)], true), []);
-        assert_eq!(plan([100, 900, 0], &[(100, A)], true), [(0, A)]);
-    }
-}
+mod tests;

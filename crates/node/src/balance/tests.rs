@@ -1,0 +1,117 @@
+
+use waypoint_place::PlaceId;
+
+use super::*;
+
+const ME: NodeId = NodeId(0);
+const A: NodeId = NodeId(1);
+const B: NodeId = NodeId(2);
+
+fn settings() -> Settings {
+    Settings { busy_load: 100, busy_agents: 10, ..Settings::default() }
+}
+
+fn burden(load: Load) -> Burden {
+    Burden { load: load as u32, ceiling: Some(500), ..Burden::default() }
+}
+
+/// Each place is its load and its home. Gives the number of each that moves, and where to.
+fn plan(loads: [Load; 3], places: &[(Load, NodeId)], is_tied: bool) -> Vec<(u32, NodeId)> {
+    let meter = Meter { cost: 0, load: loads[0] };
+    let rounds_overloaded = ROUNDS_BEFORE_SHEDDING;
+    let mut balancer = Balancer { meter, rounds_overloaded, queue: 10, ..Balancer::default() };
+    let leads = places.iter().zip(0..).map(|(&(load, home), number)| Lead {
+        group: PlaceId(number).into(),
+        load,
+        heirs: vec![A, B],
+        home,
+        is_tied,
+    });
+    let burdens = BTreeMap::from([(A, burden(loads[1])), (B, burden(loads[2]))]);
+    let moves = balancer.plan(leads.collect(), &burdens, &settings());
+    moves.into_iter().map(|(group, heir)| (group.place().0, heir)).collect()
+}
+
+#[test]
+fn a_busy_node_sheds_its_excess_and_no_more() {
+    assert_eq!(plan([600, 310, 290], &[(100, ME); 6], false), [(0, B), (1, A)]);
+}
+
+#[test]
+fn a_passing_surge_moves_nothing_and_nor_does_a_load_without_a_queue() {
+    let mut balancer = Balancer::default();
+    let surges = [600, 600, 300, 600, 600].map(|load| (load, 10));
+    for (load, queue) in surges.into_iter().chain([(600, 9); 5]) {
+        (balancer.meter.load, balancer.queue) = (load, queue);
+        let group = PlaceId(0).into();
+        let lead = Lead { group, load: 100, heirs: vec![A], home: ME, is_tied: false };
+        assert_eq!(balancer.plan(vec![lead], &BTreeMap::from([(A, burden(300))]), &settings()), []);
+    }
+}
+
+#[test]
+fn a_node_is_impaired_if_it_is_far_slower_than_its_neighbours_and_not_from_work() {
+    let burdens = [A, B].map(|node| (node, Burden { commit_time_ms: 20, ..burden(1000) })).into();
+    for (load, lag_ms, is_impaired) in [(500, 200, true), (1000, 200, false), (500, 40, false)] {
+        let mut balancer = Balancer { meter: Meter { cost: 0, load }, ..Balancer::default() };
+        balancer.handicap.note_commit(Duration::from_millis(lag_ms));
+        balancer.handicap.end_round(Vec::new(), false);
+        balancer.judge_self(&burdens, &settings());
+        assert_eq!(balancer.is_impaired(), is_impaired, "{load}, {lag_ms}");
+    }
+}
+
+/// For ten minutes, a node seems overloaded and a place comes back so long after each shedding.
+fn count_sheddings(rounds_away: u32) -> u32 {
+    let mut balancer = Balancer { queue: 10, ..Balancer::default() };
+    let burdens = BTreeMap::from([(A, burden(100))]);
+    let (mut count, mut back_in_round) = (0, 0);
+    for round in 0..2400 {
+        balancer.meter.load = 600;
+        let group = PlaceId(0).into();
+        let lead = Lead { group, load: 100, heirs: vec![A], home: ME, is_tied: false };
+        let leads = if round < back_in_round { Vec::new() } else { vec![lead] };
+        if !balancer.plan(leads, &burdens, &settings()).is_empty() {
+            (count, back_in_round) = (count + 1, round + rounds_away);
+        }
+    }
+    count
+}
+
+#[test]
+fn a_lead_that_keeps_coming_straight_back_is_shed_ever_more_seldom() {
+    for rounds_away in [1, 8, 20] {
+        let count = count_sheddings(rounds_away);
+        assert!((10..=15).contains(&count), "{count} times, if away for {rounds_away} rounds");
+    }
+}
+
+/// As at a slow node, which is tried with more whenever its handicap has faded.
+#[test]
+fn a_lead_that_was_long_away_is_shed_again_at_once() {
+    assert_eq!(count_sheddings(80), 30);
+}
+
+#[test]
+fn a_hub_stays_and_the_others_leave() {
+    let places = [(50, ME), (900, ME), (50, ME)];
+    assert_eq!(plan([1000, 200, 210], &places, false), [(0, A), (2, B)]);
+}
+
+#[test]
+fn a_calm_node_and_a_small_difference_move_nothing() {
+    assert_eq!(plan([90, 0, 0], &[(10, ME); 9], false), []);
+    assert_eq!(plan([1040, 980, 980], &[(10, ME), (10, A)], false), []);
+}
+
+#[test]
+fn a_place_goes_home_once_there_is_room() {
+    assert_eq!(plan([400, 400, 400], &[(0, A)], false), []);
+    assert_eq!(plan([0, 0, 0], &[(0, A), (0, ME)], false), [(0, A)]);
+}
+
+#[test]
+fn a_tied_place_is_led_at_home_whatever_the_load() {
+    assert_eq!(plan([900, 0, 0], &[(100, ME)], true), []);
+    assert_eq!(plan([100, 900, 0], &[(100, A)], true), [(0, A)]);
+}
