@@ -1,4 +1,3 @@
-
 use waypoint_place::PlaceId;
 
 use super::*;

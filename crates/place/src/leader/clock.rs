@@ -3,6 +3,8 @@
 //! While the wall clock is behind what the place has already seen, the place's runs on at half speed.
 //! So sleepers still wake, and the two meet again. A new leader knows only the time that was committed, so
 //! what has crept by is recorded too, or leads that moved often enough would keep a sleeper from ever waking.
+//! It rides on other records. An idle place makes one for it, soon after its leader began and then less
+//! often, so that a short tenure counts for something and a long one costs little.
 
 use std::time::Duration;
 
@@ -13,15 +15,25 @@ use crate::place::Context;
 const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(5);
 /// Less than this is not worth a change in a record.
 const UNRECORDED_CREEP_MIN_MICROS: u64 = 20_000;
+/// The gap between an idle place's records is the length of the tenure so far, within these bounds.
+const RECORD_GAP_MIN: Duration = Duration::from_millis(250);
+const RECORD_GAP_MAX: Duration = Duration::from_secs(5);
 
 pub struct Clock {
     reading: Timestamp,
     read_at: Moment,
+    led_since: Moment,
+    /// When what has crept by is worth a record of its own. `None` unless it is ahead of the wall's.
+    record_at: Option<Moment>,
 }
 
 impl Clock {
     pub fn new(committed: Timestamp, context: Context<'_>) -> Clock {
-        Clock { reading: committed.max(context.wall_clock), read_at: context.now }
+        let reading = committed.max(context.wall_clock);
+        let mut clock =
+            Clock { reading, read_at: context.now, led_since: context.now, record_at: None };
+        clock.observe(context);
+        clock
     }
 
     pub fn now(&self) -> Timestamp {
@@ -32,6 +44,21 @@ impl Clock {
         let crept = context.now.0.saturating_sub(self.read_at.0).div_ceil(2);
         self.reading = context.wall_clock.max(Timestamp(self.reading.0.saturating_add(crept)));
         self.read_at = context.now;
+        let is_ahead = self.has_crept_past(context.wall_clock, context);
+        self.record_at = is_ahead.then(|| self.record_at.unwrap_or_else(|| self.after_gap()));
+    }
+
+    fn after_gap(&self) -> Moment {
+        self.read_at + self.read_at.since(self.led_since).clamp(RECORD_GAP_MIN, RECORD_GAP_MAX)
+    }
+
+    /// Says whether a record of its own is due, and takes it that one is made.
+    pub fn begin_record(&mut self) -> bool {
+        let is_due = self.record_at.is_some_and(|due| due <= self.read_at);
+        if is_due {
+            self.record_at = Some(self.after_gap());
+        }
+        is_due
     }
 
     /// Whether a new leader with this wall clock would be set back, knowing only what is `recorded`.
@@ -45,8 +72,10 @@ impl Clock {
         self.reading = self.reading.max(seen);
     }
 
-    pub fn moment_of(&self, due: Timestamp) -> Moment {
-        self.read_at
-            + Duration::from_micros(due.0.saturating_sub(self.reading.0)).min(LOOK_AGAIN_AFTER)
+    /// When to look again, while an alarm is set for `due`.
+    pub fn next_deadline(&self, due: Timestamp) -> Moment {
+        let left = Duration::from_micros(due.0.saturating_sub(self.reading.0));
+        let look_at = self.read_at + left.min(LOOK_AGAIN_AFTER);
+        self.record_at.map_or(look_at, |record_at| record_at.min(look_at))
     }
 }

@@ -204,17 +204,22 @@ impl Leader {
         self.answer_watchers(committed, context.now, false);
     }
 
-    /// It only rides on other records: an idle place stays silent, and load does not move its lead.
+    /// A place at which nobody waits for a time stays silent.
     fn record_creep(&mut self, context: Context<'_>) {
         let state = self.draft.state();
-        if self.can_work()
-            && self.draft.has_open_record()
-            && state.next_alarm().is_some()
-            && self.clock.has_crept_past(state.clock, context)
-        {
-            self.draft.change_at_leisure(Change::Clock(self.clock.now()), context.now);
-            self.take_events();
+        if !self.can_work() || state.next_alarm().is_none() {
+            return;
         }
+        let is_due = self.clock.begin_record();
+        if !self.clock.has_crept_past(state.clock, context) {
+            return;
+        }
+        if is_due {
+            self.draft.change(Change::Clock(self.clock.now()));
+        } else if self.draft.has_open_record() {
+            self.draft.change_at_leisure(Change::Clock(self.clock.now()), context.now);
+        }
+        self.take_events();
     }
 
     fn can_work(&self) -> bool {
@@ -285,7 +290,7 @@ impl Leader {
 
     pub fn next_deadline(&self, now: Moment) -> Option<Moment> {
         let has_work = !self.inputs.is_empty() || self.scheduler.can_start(self.draft.state());
-        let alarm = self.draft.state().next_alarm().map(|due| self.clock.moment_of(due));
+        let alarm = self.draft.state().next_alarm().map(|due| self.clock.next_deadline(due));
         let work = if has_work { Some(now) } else { alarm };
         let watcher = self.watchers.iter().map(|watcher| watcher.due).min();
         if self.is_halted() {

@@ -105,3 +105,42 @@ fn a_sleeper_at_a_busy_place_wakes_though_the_clock_went_back_and_the_lead_keeps
     }
     assert_eq!(world.summary(A).agents, 0);
 }
+
+/// It is asleep at a place whose clock is five hours ahead of the wall's.
+fn world_with_a_sleeper_ahead(seconds: u32) -> World {
+    let mut world = World::new();
+    world.set_clock_ahead(A, 5 * 3600);
+    world.launch(Limits::default(), &format!("def main():\n    sleep({seconds})\n"));
+    world.pass(0.1);
+    world.set_clock_ahead(A, 0);
+    world
+}
+
+/// Each tenure counts for half its length, less the most that may go unrecorded.
+#[test]
+fn a_sleeper_at_an_idle_place_wakes_though_the_clock_went_back_and_the_lead_keeps_moving() {
+    for (tenure_seconds, counted_seconds) in [(0.5, 0.125), (3.0, 0.75), (45.0, 20.0)] {
+        let mut world = world_with_a_sleeper_ahead(100);
+        let mut passed_seconds = 0.0;
+        for _ in 0..(100.0 / counted_seconds) as u32 + 1 {
+            world.fail_over(A);
+            world.think(A);
+            world.pass(tenure_seconds);
+            passed_seconds += tenure_seconds;
+            assert!(passed_seconds >= 199.0 || world.summary(A).agents == 1, "it woke early");
+        }
+        assert_eq!(world.summary(A).agents, 0, "with tenures of {tenure_seconds} s");
+    }
+}
+
+#[test]
+fn an_idle_place_records_its_clock_only_while_that_is_ahead_and_somebody_waits() {
+    let mut on_time = World::new();
+    on_time.launch(Limits::default(), "def main():\n    sleep(1000)\n");
+    for mut world in [on_time, world_with_a_sleeper_ahead(1)] {
+        world.pass(60.0);
+        let stored_bytes = world.stored_bytes();
+        world.pass(600.0);
+        assert_eq!(world.stored_bytes(), stored_bytes);
+    }
+}
