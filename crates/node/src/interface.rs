@@ -117,7 +117,7 @@ pub struct Status {
     pub replicas: u64,
     /// How many of its replicas have yet to catch up and sync. Until then its disk counts as bad.
     pub recovering: u64,
-    /// The places that it leads. Should two nodes claim one, the higher term is right.
+    /// The places that it leads, the keeper among them. Should two nodes claim one, the higher term is right.
     pub led: Vec<LedPlace>,
     pub counters: Counters,
     /// How many programs it holds.

@@ -79,7 +79,7 @@ fn describe(mut status: api::Status, rows_max: usize) -> String {
 }
 
 fn summary(status: &api::Status) -> String {
-    let api::Status { nodes, places, totals } = status;
+    let api::Status { nodes, places, totals, .. } = status;
     let up = nodes.iter().filter(|node| node.up).count();
     let led = places.iter().filter(|place| place.leader.is_some()).count();
     let sum = |field: fn(&PlaceStatus) -> Option<u64>| {

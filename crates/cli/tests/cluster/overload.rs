@@ -51,10 +51,11 @@ def main(number):
             hoard = hoard + hoard
 ";
     let cluster = Cluster::start(3, 1);
-    // The keeper's first election is counted too, and no place waits for it. An edit of the map does.
-    cluster.run(&["table", "create", "unused"], "").succeeds();
-    // A place may change leaders at first, until its first replica leads.
-    wait_until("n0 leads", || cluster.status()["places"][0]["leader"] == "n0");
+    // The place and the map may each change leaders at first, until its first replica leads.
+    wait_until("n0 leads both", || {
+        let status = cluster.status();
+        status["places"][0]["leader"] == "n0" && status["map_leader"] == "n0"
+    });
     let before = elections(&cluster);
     cluster.launch(source, "hogs", &launches(3, "depot-0"));
     let outcomes = cluster.outcomes("hogs");

@@ -1,13 +1,16 @@
 //! A cluster in numbers. `None` stands for what could not be reached.
 
 use serde::{Deserialize, Serialize};
-use waypoint_node::{ClusterMap, Counters, LedPlace, Membership, NodeEntry, PlaceEntry};
+use waypoint_node::{ClusterMap, Counters, KEEPER, LedPlace, Membership, NodeEntry, PlaceEntry};
 use waypoint_place::{Standing, Summary};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Status {
     pub nodes: Vec<NodeStatus>,
     pub places: Vec<PlaceStatus>,
+    /// The keeper that leads the cluster map.
+    #[serde(default)]
+    pub map_leader: Option<String>,
     pub totals: Totals,
 }
 
@@ -109,12 +112,16 @@ impl Status {
     /// From each node's own view, by node. A node that is beyond the end of `views` has none.
     pub fn gather(map: &ClusterMap, views: &[Option<waypoint_node::Status>]) -> Status {
         let mut leaders: Vec<Option<(&str, &LedPlace)>> = vec![None; map.places.len()];
-        let mut nodes = Vec::new();
+        let (mut nodes, mut map_leader) = (Vec::new(), None);
         for (index, node) in map.nodes.iter().enumerate() {
             let view = views.get(index).and_then(Option::as_ref);
             for led in view.iter().flat_map(|view| &view.led) {
+                let leader = match led.place {
+                    KEEPER => Some(&mut map_leader),
+                    place => leaders.get_mut(place.0 as usize),
+                };
                 // A deposed leader may not know it yet.
-                if let Some(leader) = leaders.get_mut(led.place.0 as usize)
+                if let Some(leader) = leader
                     && leader.is_none_or(|(_, other)| other.term < led.term)
                 {
                     *leader = Some((&node.name, led));
@@ -130,7 +137,8 @@ impl Status {
                 matches!(place.listing.standing, Standing::Open | Standing::Retiring)
             })
             .map(|(place, leader)| PlaceStatus::new(map, place, leader));
-        Status { nodes, places: places.collect(), totals: Totals::sum(views) }
+        let map_leader = map_leader.map(|(name, _)| name.to_owned());
+        Status { nodes, places: places.collect(), map_leader, totals: Totals::sum(views) }
     }
 }
 

@@ -13,7 +13,7 @@ use super::{Group, wire};
 use crate::disk::Entry;
 use crate::interface::LedPlace;
 use crate::job::Work;
-use crate::map::{KEEPER, NodeId};
+use crate::map::NodeId;
 use crate::packet::{Call, Item};
 use crate::shared::Shared;
 
@@ -61,7 +61,7 @@ impl Group {
     }
 
     pub fn led_place(&self) -> Option<LedPlace> {
-        let term = self.leading_term().filter(|_| self.id.place() != KEEPER)?;
+        let term = self.leading_term()?;
         Some(LedPlace { place: self.id.place(), term, summary: self.place.summary() })
     }
 

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use waypoint_machine::{Answer, TableOperation};
-use waypoint_node::{NodeId, Request, Response, Status};
+use waypoint_node::{KEEPER, NodeId, Request, Response, Status};
 use waypoint_place::{Command, PlaceId, Reply, Summary};
 
 use super::batches::{CANCELLED_BATCH, KEPT_BATCH};
@@ -111,7 +111,7 @@ async fn wait_until(sim: &Sim, condition: impl Fn(&[Status]) -> bool) {
 fn is_at_rest(sim: &Sim, statuses: &[Status]) -> bool {
     let (map, mut led_places) = (sim.map(), 0);
     for status in statuses {
-        for led in &status.led {
+        for led in status.led.iter().filter(|led| led.place != KEEPER) {
             let Summary { capacity, rows, .. } = led.summary;
             let is_empty = led.summary == Summary { capacity, rows, ..Summary::default() };
             if !is_empty || map.replicas(led.place).first() != Some(&status.node) {
