@@ -15,7 +15,7 @@ use crate::map::NodeId;
 const AVERAGED_COUNT: u32 = 32;
 const AVERAGED_SPAN: Duration = Duration::from_secs(2);
 /// What has taken this long is noted without waiting for its end, and none is noted as longer.
-const TIME_MAX: Duration = Duration::from_millis(500);
+pub const TIME_MAX: Duration = Duration::from_millis(500);
 /// A smaller difference may be only the scheduler's.
 const NOISE: Duration = Duration::from_millis(5);
 
@@ -23,15 +23,26 @@ const NOISE: Duration = Duration::from_millis(5);
 #[derive(Default)]
 pub struct Stopwatch(Option<(u64, Moment)>);
 
+pub struct Lap {
+    /// No longer than the limit.
+    pub taken: Duration,
+    /// The limit came first.
+    pub is_overdue: bool,
+}
+
 impl Stopwatch {
     /// Entries up to `begun` are under way, and those up to `done` are over.
-    pub fn lap(&mut self, now: Moment, begun: u64, done: u64) -> Option<Duration> {
-        let ended =
-            self.0.take_if(|(index, since)| *index <= done || now.since(*since) >= TIME_MAX);
+    pub fn lap(&mut self, now: Moment, begun: u64, done: u64, limit: Duration) -> Option<Lap> {
+        let ended = self.0.take_if(|(index, since)| *index <= done || now.since(*since) >= limit);
         if done < begun {
             self.0.get_or_insert((begun, now));
         }
-        ended.map(|(_, since)| now.since(since).min(TIME_MAX))
+        let (index, since) = ended?;
+        Some(Lap { taken: now.since(since).min(limit), is_overdue: done < index })
+    }
+
+    pub fn started_at(&self) -> Option<Moment> {
+        self.0.map(|(_, since)| since)
     }
 }
 
@@ -70,10 +81,14 @@ fn blend(average: &mut Duration, taken: Duration) {
     *average = (earlier * (count - 1) + taken) / count;
 }
 
-/// Whether it is far above the middle one of those that have been timed.
-pub fn is_outlier(lag: Duration, all: impl Iterator<Item = Duration>) -> bool {
-    let mut timed: Vec<Duration> = all.filter(|lag| !lag.is_zero()).collect();
+/// The middle one of those that have been timed.
+pub fn usual(all: impl IntoIterator<Item = Duration>) -> Option<Duration> {
+    let mut timed: Vec<Duration> = all.into_iter().filter(|lag| !lag.is_zero()).collect();
     timed.sort_unstable();
-    let middle = timed.get(timed.len().saturating_sub(1) / 2);
-    middle.is_some_and(|middle| lag > 2 * *middle + 4 * NOISE)
+    timed.get(timed.len().saturating_sub(1) / 2).copied()
+}
+
+/// Whether it is far above what is usual.
+pub fn is_outlier(lag: Duration, all: impl Iterator<Item = Duration>) -> bool {
+    usual(all).is_some_and(|usual| lag > 2 * usual + 4 * NOISE)
 }

@@ -7,12 +7,15 @@
 
 use std::time::Duration;
 
+use crate::lag;
+
 pub const EVEN_PERCENT: u64 = 100;
 const PERCENT_MAX: u64 = 1600;
 /// In each round. It doubles in under a second, and halves in about twenty.
 const GROWTH_DIVISOR: u64 = 4;
 const FADING_DIVISOR: u64 = 100;
 /// A node lags if its commits take this many times as long as its neighbours', and at least so long.
+/// That is sooner than `lag::is_outlier` says so, for here agents must be queueing as well.
 const LAG_FACTOR: u32 = 2;
 const LAG_MIN: Duration = Duration::from_millis(20);
 
@@ -47,13 +50,11 @@ impl Handicap {
     }
 
     /// `others` are the commit times of the neighbours. One that leads nothing has none.
-    pub fn end_round(&mut self, mut others: Vec<Duration>, has_queue: bool) {
+    pub fn end_round(&mut self, others: Vec<Duration>, has_queue: bool) {
         let (total, count) = (std::mem::take(&mut self.total), std::mem::take(&mut self.count));
         self.commit_time = (self.commit_time + total.checked_div(count).unwrap_or_default()) / 2;
-        others.retain(|time| !time.is_zero());
-        others.sort();
-        let usual = others.get(others.len().saturating_sub(1) / 2);
-        let lags = usual.is_some_and(|usual| self.commit_time > LAG_MIN.max(*usual * LAG_FACTOR));
+        let usual = lag::usual(others);
+        let lags = usual.is_some_and(|usual| self.commit_time > LAG_MIN.max(usual * LAG_FACTOR));
         self.percent = match lags && has_queue {
             true => (self.percent + self.percent / GROWTH_DIVISOR).min(PERCENT_MAX),
             false => (self.percent - self.percent / FADING_DIVISOR).max(EVEN_PERCENT),

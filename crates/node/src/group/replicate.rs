@@ -8,7 +8,7 @@ use waypoint_place::Moment;
 
 use super::snapshot::Sending;
 use super::{Group, wire};
-use crate::lag::Stopwatch;
+use crate::lag::{self, Stopwatch};
 use crate::map::{KEEPER, NodeId};
 use crate::packet::{Item, RaftMessage};
 use crate::schedule::backoff;
@@ -123,8 +123,8 @@ impl Group {
             let Follower { node, stopwatch, .. } = &mut self.followers[position];
             if state != ProgressState::Replicate || !shared.peers.is_alive(*node) {
                 *stopwatch = Stopwatch::default();
-            } else if let Some(taken) = stopwatch.lap(now, next_idx - 1, matched) {
-                shared.lags.note_acknowledgement(*node, taken);
+            } else if let Some(lap) = stopwatch.lap(now, next_idx - 1, matched, lag::TIME_MAX) {
+                shared.lags.note_acknowledgement(*node, lap.taken);
             }
         }
     }

@@ -17,6 +17,7 @@ use raft::ProgressState;
 use waypoint_place::Moment;
 
 use super::{Group, wire};
+use crate::lag::Stopwatch;
 use crate::map::NodeId;
 use crate::packet::{Item, RaftMessage};
 use crate::shared::Shared;
@@ -34,8 +35,8 @@ const REST: Duration = Duration::from_secs(2);
 #[derive(Default)]
 pub struct Trail {
     roles: Option<Roles>,
-    /// An entry that the partner has yet to acknowledge, and when it was first seen waiting.
-    awaited: Option<(u64, Moment)>,
+    /// Of the partner's acknowledgements.
+    stopwatch: Stopwatch,
     tick_at: Option<Moment>,
     /// One for each of the last ticks, oldest first.
     marks: VecDeque<Mark>,
@@ -57,7 +58,8 @@ struct Mark {
     sent: u64,
 }
 
-/// How long the partners of all of a node's groups take to acknowledge.
+/// How long the partners of all of a node's groups take to acknowledge. `Lags` would not do: it
+/// follows each node quickly, and a partner that slows down would raise its own allowance.
 #[derive(Default)]
 pub struct Promptness {
     usual: Duration,
@@ -123,7 +125,7 @@ impl Group {
 
     pub(super) fn end_trailing(&mut self) {
         let Some(Roles { trailing, .. }) = self.trail.roles.take() else { return };
-        self.trail.awaited = None;
+        self.trail.stopwatch = Stopwatch::default();
         self.trail.marks.iter_mut().for_each(|mark| mark.sent = 0);
         self.raw.raft.adjust_max_inflight_msgs(wire::raft_id(trailing), self.appends_in_flight_max);
         if self.is_raft_leader() && self.has_replica_at(trailing) {
@@ -137,20 +139,15 @@ impl Group {
         let (now, matched) = (shared.now.moment, self.progress(partner).matched);
         let patience = shared.promptness.usual * PATIENCE_FACTOR;
         let patience = patience.max(shared.settings.partner_patience_min);
-        if let Some((index, since)) = self.trail.awaited {
-            if matched < index && now < since + patience {
-                return Some(since + patience);
-            }
-            shared.promptness.note(now.since(since).min(patience));
-            self.trail.awaited = None;
-            if matched < index {
+        let last_index = self.raw.raft.raft_log.last_index();
+        if let Some(lap) = self.trail.stopwatch.lap(now, last_index, matched, patience) {
+            shared.promptness.note(lap.taken);
+            if lap.is_overdue {
                 self.change_roles(shared, Roles { partner: trailing, trailing: partner });
                 return self.tend_partner(shared);
             }
         }
-        let last_index = self.raw.raft.raft_log.last_index();
-        self.trail.awaited = (matched < last_index).then_some((last_index, now));
-        self.trail.awaited.map(|_| now + patience)
+        self.trail.stopwatch.started_at().map(|since| since + patience)
     }
 
     /// Entries are thinned for a follower that is away, too. Its backlog then takes little memory,
