@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use waypoint_machine::{ProgramHash, TableOperation};
+use waypoint_machine::{BUDGET_EXCEEDED, ProgramHash, TableOperation};
 
 use crate::command::Report;
 use crate::ids::{AgentId, LaunchKey, PlaceId, ResidentId};
@@ -130,7 +130,7 @@ impl Doom {
             Doom::MainFailed => ("Cancelled", "the launch's first agent failed"),
             Doom::LaunchEnded => ("Cancelled", "the launch has ended"),
             Doom::TooManyAgents => (
-                "BudgetExceeded",
+                BUDGET_EXCEEDED,
                 "the launch has too many agents at once: join some, or raise --max-children",
             ),
             Doom::PlaceLost => (
@@ -141,13 +141,13 @@ impl Doom {
                 "PlaceLost",
                 "some of the launch's messages or output were lost with a place, so all of it was stopped; any state shown may be stale",
             ),
-            Doom::TooMuchOutput => ("BudgetExceeded", "the launch has printed too much"),
+            Doom::TooMuchOutput => (BUDGET_EXCEEDED, "the launch has printed too much"),
             Doom::MailboxFull => (
-                "BudgetExceeded",
+                BUDGET_EXCEEDED,
                 "the agent's mailbox is full: receive sooner, or raise --max-mailbox",
             ),
             Doom::TooMuchKept => (
-                "BudgetExceeded",
+                BUDGET_EXCEEDED,
                 "the launch's ended agents have left too much: return less, or raise --max-memory",
             ),
         }

@@ -13,7 +13,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 pub use natives::NATIVES;
-pub use report::{Failure, FrameReport};
+pub use report::{BUDGET_EXCEEDED, Failure, FrameReport};
 pub use request::{Answer, Ending, Problem, RefusalReason, Request, TableOperation, add_json};
 
 use crate::error::{Result, fault, raise};

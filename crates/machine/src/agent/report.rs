@@ -21,7 +21,8 @@ const TRACEBACK_ENTRIES_MAX: usize = 100;
 /// As in CPython.
 const REPEATS_SHOWN_MAX: usize = 3;
 
-const BUDGET_EXCEEDED: &str = "BudgetExceeded";
+/// The kind of every failure that comes of a limit, whether the machine keeps it or the place.
+pub const BUDGET_EXCEEDED: &str = "BudgetExceeded";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Failure {

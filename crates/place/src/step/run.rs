@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use waypoint_machine::{
-    Answer, Budget, Ending, Failure, ImageError, Machine, Output, Problem, RefusalReason, Request,
-    Stop, TableOperation,
+    Answer, BUDGET_EXCEEDED, Budget, Ending, Failure, ImageError, Machine, Output, Problem,
+    RefusalReason, Request, Stop, TableOperation,
 };
 
 use super::failure::dropped;
@@ -27,8 +27,6 @@ const REQUEST_FUEL: u64 = 100;
 const BYTES_PER_FUEL: usize = 8;
 /// Within a step the clock moves with the fuel, and slower than any real machine would make it.
 const FUEL_PER_MICROSECOND: u64 = 1000;
-
-const BUDGET_EXCEEDED: &str = "BudgetExceeded";
 
 struct Run<'a> {
     step: &'a AgentStep,
