@@ -3,18 +3,10 @@
 Nobody here waits for anything but an end, so the launch ends whoever is lost.
 """
 
-from waypoint import AgentFailed, agent, go, here, me, random, receive, send, sleep, spawn, travel
+from waypoint import AgentFailed, agent, here, me, random, receive, send, sleep, spawn, travel
 
+from roaming import wander
 from trail import Trail
-
-
-def wander(place):
-    source = here()
-    while not (verdict := go(place)):
-        assert verdict.reason in ("full", "retired") and here() == source
-        if verdict.permanent:
-            return
-        sleep(0.2 + random())
 
 
 def walk(launch, name, route, towns, pause, talks):

@@ -3,18 +3,10 @@
 Their mailboxes stay where they were born, so every handle here outlives its home.
 """
 
-from waypoint import go, here, me, random, receive, ref, send, sleep, spawn, travel
+from waypoint import me, random, receive, ref, send, sleep, spawn, travel
 
+from roaming import wander
 from trail import Trail
-
-
-def wander(place):
-    source = here()
-    while not (verdict := go(place)):
-        assert verdict.reason in ("full", "retired") and here() == source
-        if verdict.permanent:
-            return
-        sleep(0.2 + random())
 
 
 class Tally:

@@ -7,6 +7,7 @@ use waypoint_compiler::Sources;
 use waypoint_machine::{Budget, Manifest, Module, Program};
 
 const TRAIL: &str = include_str!("../agents/trail.py");
+const ROAMING: &str = include_str!("../agents/roaming.py");
 
 #[derive(Clone, Copy)]
 pub struct Source {
@@ -43,6 +44,7 @@ fn build(source: Source, version: u64) -> Release {
     let files = [
         (main.clone(), source.text.to_owned()),
         ("trail.py".to_owned(), TRAIL.to_owned()),
+        ("roaming.py".to_owned(), ROAMING.to_owned()),
         ("release.py".to_owned(), format!("VERSION = {version}\n")),
     ];
     let built = waypoint_compiler::build(&Sources::in_memory(&main, files), Budget::default());
