@@ -139,13 +139,15 @@ pub struct LedPlace {
     pub summary: Summary,
 }
 
-/// Since the node started. The first five count what it committed as a leader.
+/// Since the node started. The first six count what it committed as a leader.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counters {
     pub hops: u64,
     pub refusals: u64,
     pub steps: u64,
     pub long_steps: u64,
+    /// Those that a home took for a machine that was lent to it.
+    pub steps_at_home: u64,
     pub letters: u64,
     /// Records that it proposed.
     pub records: u64,
@@ -171,6 +173,7 @@ impl Counters {
         self.refusals += place.refusals;
         self.steps += place.steps;
         self.long_steps += place.long_steps;
+        self.steps_at_home += place.steps_at_home;
         self.letters += place.letters;
     }
 }

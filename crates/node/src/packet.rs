@@ -13,7 +13,7 @@ use crate::mesh::Relayed;
 use crate::rejoin::{Answer, Position};
 
 /// The first byte of an encoded packet. It changes whenever packets, frames or the code in them do.
-pub const PROTOCOL_VERSION: u8 = 3;
+pub const PROTOCOL_VERSION: u8 = 4;
 
 /// Each lane between two nodes is ordered by itself, and may lose packets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -27,6 +27,8 @@ pub enum Letter {
     Sightings(Vec<(LaunchKey, Sightings)>),
     /// From a retiring place to its successor.
     Estate(Box<Estate>),
+    /// A `Wakeup` for a machine that has taken steps at its home, with its image after the last.
+    GiveBack { resident: ResidentId, image: Bytes, wakeup: Wakeup },
 }
 
 /// What one step has to tell the home.
@@ -69,6 +71,7 @@ pub enum Post {
     Await {
         agent: AgentId,
         awaited: Awaited,
+        loan: Option<Box<Loan>>,
     },
     /// `unreceived` counts the messages left in its inbox.
     Ended {
@@ -79,6 +82,15 @@ pub enum Post {
     /// The machine is about to end because its launch is cancelled. A place can hear of a cancelled
     /// batch before the home does, and no other agent may take that end for a failure and go on.
     Cancelled,
+}
+
+/// A copy of a waiting machine, with which its home may take its next steps.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Loan {
+    pub program: ProgramHash,
+    pub image: Bytes,
+    /// Whether the home has taken any, so that the image at the machine's own place is out of date.
+    pub is_ahead: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -175,7 +187,11 @@ impl Post {
             | Post::Await { awaited: Awaited::Reply { call: parcel, .. }, .. } => parcel.len(),
             _ => 0,
         };
-        size_of::<Post>() + contents
+        let lent = match self {
+            Post::Await { loan: Some(loan), .. } => loan.image.len(),
+            _ => 0,
+        };
+        size_of::<Post>() + contents + lent
     }
 }
 
@@ -187,14 +203,10 @@ impl Letter {
     }
 
     pub fn size_bytes(&self) -> usize {
-        use waypoint_machine::Answer::{Json, Parcel};
         let contents = match self {
             Letter::Posts(letter) => letter.posts.iter().map(Post::size_bytes).sum(),
-            Letter::Wakeup { wakeup: Wakeup::Messages(all), .. } => {
-                all.iter().map(Bytes::len).sum()
-            }
-            Letter::Wakeup { wakeup: Wakeup::Answer(Parcel(parcel)), .. } => parcel.len(),
-            Letter::Wakeup { wakeup: Wakeup::Answer(Json(text)), .. } => text.len(),
+            Letter::Wakeup { wakeup, .. } => wakeup.size_bytes(),
+            Letter::GiveBack { image, wakeup, .. } => image.len() + wakeup.size_bytes(),
             Letter::TableCall { operation: TableOperation::Put { value, .. }, .. } => value.len(),
             Letter::Estate(estate) => estate.size_bytes(),
             Letter::Dooms { dooms, .. } => dooms.len() * size_of::<Target>(),

@@ -71,6 +71,8 @@ pub struct Counters {
     pub steps: u64,
     /// Those that were too long for the place's own thread.
     pub long_steps: u64,
+    /// Those that a home took for a machine that was lent to it.
+    pub steps_at_home: u64,
     pub letters: u64,
 }
 
@@ -80,6 +82,7 @@ impl std::ops::AddAssign for Counters {
         self.refusals += other.refusals;
         self.steps += other.steps;
         self.long_steps += other.long_steps;
+        self.steps_at_home += other.steps_at_home;
         self.letters += other.letters;
     }
 }

@@ -11,7 +11,7 @@ use waypoint_machine::{Answer, ProgramHash};
 use crate::command::{Document, NewLaunch, Once};
 use crate::delta::Delta;
 use crate::ids::{Era, LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId, Timestamp};
-use crate::letter::Letter;
+use crate::letter::{Letter, Post};
 use crate::message::Verdict;
 use crate::resident::{Form, Resident, Wait};
 use crate::state::{CensusOrder, Lifecycle};
@@ -42,6 +42,10 @@ pub enum Change {
         to: PlaceId,
         letter: Box<Letter>,
     },
+
+    // The oldest of the lent machines that the last `Read` has woken.
+    StepAtHome(Vec<Post>),
+    GiveBack,
 
     // Channels.
     /// The verdict on an offer that came to `at`: this place, or one that it answers for.
@@ -126,6 +130,7 @@ impl Change {
             Change::Put { resident, .. } => resident.size_bytes(),
             Change::Revise { revision, .. } => revision.size_bytes(),
             Change::Mail { letter, .. } | Change::Read { letter, .. } => letter.size_bytes(),
+            Change::StepAtHome(posts) => posts.iter().map(Post::size_bytes).sum(),
             Change::Launch { launch, .. } => size_of::<NewLaunch>() + launch.arguments.len(),
             _ => 0,
         };

@@ -84,6 +84,8 @@ pub enum Wait {
     /// For exactly one letter from its launch's home.
     Home {
         home: PlaceId,
+        /// The home has a copy of the image, and may have taken further steps with it.
+        is_lent: bool,
     },
     /// For exactly one letter from a remote table.
     Table {
@@ -117,6 +119,17 @@ pub struct Traveller {
 impl Boundary {
     pub fn new(agent: AgentId, is_server: bool) -> Boundary {
         Boundary { agent, is_server, hops: 0, children: 0, inbox: VecDeque::new() }
+    }
+}
+
+impl Wakeup {
+    pub fn size_bytes(&self) -> usize {
+        match self {
+            Wakeup::Messages(all) => all.iter().map(Bytes::len).sum(),
+            Wakeup::Answer(Answer::Parcel(parcel)) => parcel.len(),
+            Wakeup::Answer(Answer::Json(text)) => text.len(),
+            _ => 0,
+        }
     }
 }
 

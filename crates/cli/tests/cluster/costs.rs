@@ -86,6 +86,15 @@ fn a_message_takes_two_letters_however_far_its_receiver_has_come() {
     }
 }
 
+/// The receiver's first answer comes from its own place, and shows that it can be lent.
+#[test]
+fn a_message_to_an_agent_that_only_talks_takes_two_letters_with_its_answer() {
+    let mut meter = Meter::start();
+    let silent = meter.cost(json!(["exchange", 1, 0, 1, false]));
+    let talking = meter.cost(json!(["exchange", 1, 20, 1, false]));
+    assert_eq!(talking.letters - silent.letters, 2 * 20 + 2);
+}
+
 #[test]
 fn an_agent_without_references_sends_only_its_result() {
     let mut meter = Meter::start();

@@ -192,6 +192,7 @@ impl Leader {
                     from: message.from,
                     letter: Box::new(letter),
                 });
+                self.run_woken_loans(context);
             }
             _ => {}
         }

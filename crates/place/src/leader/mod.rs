@@ -6,6 +6,7 @@
 
 mod amnesia;
 mod arrive;
+mod borrow;
 mod clock;
 mod command;
 mod dispatch;

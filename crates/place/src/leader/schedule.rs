@@ -118,7 +118,7 @@ impl Scheduler {
     }
 
     /// No two steps share a seed, and hashing it is left to the few that want randomness.
-    fn next_seed(&mut self) -> [u8; 32] {
+    pub fn next_seed(&mut self) -> [u8; 32] {
         self.steps += 1;
         let mut seed = self.seed;
         seed.iter_mut().zip(self.steps.to_le_bytes()).for_each(|(byte, count)| *byte ^= count);
@@ -187,6 +187,7 @@ impl Leader {
             seed: self.scheduler.next_seed(),
             doom: state.doom_of(&resident),
             resident,
+            is_at_home: false,
         }
     }
 

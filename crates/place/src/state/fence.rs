@@ -30,7 +30,7 @@ impl State {
             }
         }
         let orphaned = self.residents.iter().filter_map(|(id, resident)| match resident.wait {
-            Wait::Home { home } if home == lost => Some((id, Wakeup::Doomed(Doom::PlaceLost))),
+            Wait::Home { home, .. } if home == lost => Some((id, Wakeup::Doomed(Doom::PlaceLost))),
             Wait::Table { place } if place == lost => {
                 let message = "the table's place has been lost".to_owned();
                 Some((id, Wakeup::Answer(Answer::Error(Problem::Gone, message))))

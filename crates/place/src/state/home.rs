@@ -100,6 +100,10 @@ impl Home {
         self.batches.get(batch).map_or(0, |batch| batch.running.len() as u64)
     }
 
+    pub fn launch(&self, key: &LaunchKey) -> Option<&Launch> {
+        self.batches.get(&key.batch)?.running.get(&key.id)
+    }
+
     pub fn has_record_of(&self, key: &LaunchKey) -> bool {
         let batch = self.batches.get(&key.batch);
         batch.is_some_and(|it| it.running.contains_key(&key.id) || it.outcomes.contains(&key.id))
@@ -216,10 +220,7 @@ impl State {
 
     fn enqueue(&mut self, queued: Queued, events: &mut Vec<Event>) {
         let key = &queued.launch.terms.launch;
-        let launch = self
-            .homes
-            .get(&queued.home)
-            .and_then(|home| home.batches.get(&key.batch)?.running.get(&key.id));
+        let launch = self.homes.get(&queued.home).and_then(|home| home.launch(key));
         if self.dooms.cancelled_batches.contains(&key.batch)
             || launch.is_some_and(Launch::is_doomed)
         {
@@ -374,6 +375,7 @@ impl State {
         for (address, wakeup) in effects.wakeups {
             self.outbox.answer(address, wakeup, events);
         }
+        self.woken.extend(effects.woken.into_iter().map(|woken| (home, key.clone(), woken)));
         for (agent, due, is_set) in effects.alarms {
             let alarm = (due, Alarm::Receive { home, launch: key.clone(), agent });
             if is_set {

@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::inquest::Inquest;
+use super::loan::Woken;
 use super::mailbox::Member;
 use crate::command::{Outcome, Report};
 use crate::ids::{AgentId, Name, PlaceId, Timestamp};
@@ -27,6 +28,8 @@ const KEPT_BYTES_SPARE: u64 = 64 << 20;
 /// An outcome travels in one piece, so reports beyond this are cut down to their gist.
 const WHOLE_FAILURES_BYTES_MAX: u64 = 128 << 20;
 const GIST_BYTES_MAX: usize = 80;
+/// A launch with more agents than this is lent no more, which bounds the images that its home holds.
+const LENDERS_MAX: u64 = 4096;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Launch {
@@ -67,6 +70,8 @@ impl Correspondent {
 pub struct Effects {
     pub clock: Timestamp,
     pub wakeups: Vec<(Address, Wakeup)>,
+    /// In place of wakeups, for the machines that are lent.
+    pub woken: Vec<Woken>,
     /// Each with whether it is to be set or cleared.
     pub alarms: Vec<(AgentId, Timestamp, bool)>,
     pub dooms: Vec<(Option<AgentId>, Doom)>,
@@ -80,6 +85,7 @@ impl Effects {
         Effects {
             clock,
             wakeups: Vec::new(),
+            woken: Vec::new(),
             alarms: Vec::new(),
             dooms: Vec::new(),
             has_printed: false,
@@ -109,6 +115,10 @@ impl Launch {
 
     pub fn output(&self) -> &str {
         &self.output
+    }
+
+    pub fn limits(&self) -> Limits {
+        self.limits
     }
 
     pub fn is_doomed(&self) -> bool {
@@ -157,6 +167,20 @@ impl Launch {
             }
         }
         self.close_servers_if_alone(effects);
+    }
+
+    /// The posts of a step taken here. All of that machine's letters have been read, and it sends no
+    /// more until it is given back.
+    pub(super) fn read_unnumbered(
+        &mut self,
+        machine: AgentId,
+        address: Address,
+        posts: Vec<Post>,
+        effects: &mut Effects,
+    ) {
+        for post in posts {
+            self.read_post(machine, address, post, effects);
+        }
     }
 
     pub(super) fn close_servers_if_alone(&mut self, effects: &mut Effects) {
@@ -211,7 +235,11 @@ impl Launch {
             }
             Post::Send { to, message } => self.deposit(to, message, effects),
             Post::Reply { server, reply } => self.reply(server, reply, effects),
-            Post::Await { agent, awaited } => self.wait(agent, machine, address, awaited, effects),
+            Post::Await { agent, awaited, loan } => {
+                let has_room = self.live_agents + self.live_servers <= LENDERS_MAX;
+                let loan = loan.filter(|loan| has_room || loan.is_ahead);
+                self.wait(agent, machine, address, awaited, loan, effects)
+            }
             Post::Ended { agent, end, unreceived } => {
                 self.dead_letters += unreceived;
                 let kept_bytes = size_of::<Member>() + end.size_bytes();

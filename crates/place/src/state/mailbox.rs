@@ -11,8 +11,9 @@ use serde::{Deserialize, Serialize};
 use waypoint_machine::{Answer, Problem};
 
 use super::launch::{Effects, Launch};
+use super::loan::Woken;
 use crate::ids::{AgentId, Timestamp};
-use crate::letter::{Address, Awaited, Doom, End};
+use crate::letter::{Address, Awaited, Doom, End, Loan};
 use crate::resident::Wakeup;
 
 /// A receiver is handed up to this much at once, to spare it a round trip for each message.
@@ -41,6 +42,7 @@ struct Waiter {
     machine: AgentId,
     address: Address,
     wants: Wants,
+    loan: Option<Box<Loan>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -96,17 +98,19 @@ fn gone() -> Answer {
 impl Launch {
     /// Ends an agent's wait, if it is waiting.
     pub(super) fn wake(&mut self, agent: AgentId, wakeup: Wakeup, effects: &mut Effects) {
-        let Some(waiter) = self.members.get_mut(&agent).and_then(|member| member.waiter.take())
-        else {
-            return;
-        };
+        let Some(member) = self.members.get_mut(&agent) else { return };
+        let Some(waiter) = member.waiter.take() else { return };
         if let Wants::Message { due: Some(due) } = waiter.wants {
             effects.alarms.push((agent, due, false));
         }
         if let Some(machine) = self.machines.get_mut(&waiter.machine) {
             machine.calling = None;
         }
-        effects.wakeups.push((waiter.address, wakeup));
+        let (address, is_server) = (waiter.address, member.is_server);
+        match waiter.loan {
+            Some(loan) => effects.woken.push(Woken { agent, is_server, address, loan, wakeup }),
+            None => effects.wakeups.push((address, wakeup)),
+        }
     }
 
     fn answer(&mut self, agent: AgentId, answer: Answer, effects: &mut Effects) {
@@ -119,6 +123,7 @@ impl Launch {
         machine: AgentId,
         address: Address,
         awaited: Awaited,
+        loan: Option<Box<Loan>>,
         effects: &mut Effects,
     ) {
         let Some(member) = self.members.get_mut(&agent) else { return };
@@ -131,7 +136,7 @@ impl Launch {
             Awaited::Call => Wants::Call,
             Awaited::End { .. } | Awaited::Reply { .. } => Wants::Other,
         };
-        member.waiter = Some(Waiter { machine, address, wants });
+        member.waiter = Some(Waiter { machine, address, wants, loan });
         if let Some(doom) = self.doom.or(member.has_overflowed.then_some(Doom::MailboxFull)) {
             return self.wake(agent, Wakeup::Doomed(doom), effects);
         }

@@ -12,6 +12,7 @@ mod home;
 mod inbound;
 mod inquest;
 mod launch;
+mod loan;
 mod mailbox;
 mod outbox;
 mod outcomes;
@@ -30,6 +31,7 @@ pub use census::{CensusOrder, Phase, Sightings};
 use doom::Dooms;
 pub use home::{Home, Queue};
 pub use inbound::{Inbound, Known};
+use loan::WokenLoans;
 pub use outbox::{Item, Outbox};
 use residents::Residents;
 pub use retire::{Estate, Lifecycle};
@@ -41,7 +43,7 @@ use crate::letter::Letter;
 use crate::record::Change;
 
 /// The first byte of an encoded state or record.
-pub const FORMAT_VERSION: u8 = 2;
+pub const FORMAT_VERSION: u8 = 3;
 
 /// A copy is cheap enough for every checkpoint: tables, outcomes and images are shared.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -58,6 +60,7 @@ pub struct State {
     pub(crate) outbox: Outbox,
     /// Its own, and those of the retired places that it answers for.
     pub(crate) homes: BTreeMap<PlaceId, Home>,
+    pub(crate) woken: WokenLoans,
     pub(crate) queue: Queue,
     pub(crate) dooms: Dooms,
     pub(crate) census: Census,
@@ -132,6 +135,7 @@ impl State {
             alarms: BTreeSet::new(),
             outbox: Outbox::default(),
             homes: BTreeMap::from([(id, Home::default())]),
+            woken: WokenLoans::new(),
             queue: Queue::default(),
             dooms: Dooms::default(),
             census: Census::default(),
@@ -190,6 +194,9 @@ impl State {
     }
 
     pub(crate) fn apply(&mut self, change: Change, events: &mut Vec<Event>) {
+        // Only after these does the leader look for woken loans.
+        let may_leave_loans =
+            matches!(change, Change::Read { .. } | Change::StepAtHome(_) | Change::GiveBack);
         match change {
             Change::Clock(clock) => self.advance_clock(clock, events),
             Change::Write(write) => self.tables.write(write),
@@ -203,6 +210,8 @@ impl State {
                 self.census.notice_letter(&letter);
                 self.outbox.push(to, Item::Letter(letter), events);
             }
+            Change::StepAtHome(posts) => self.step_at_home(posts, events),
+            Change::GiveBack => self.give_back(events),
             Change::Decide { at, from, sequence, floor, verdict } => {
                 self.homes.entry(at).or_default().inbound.decide(from, sequence, floor, verdict);
             }
@@ -231,6 +240,9 @@ impl State {
             Change::OpenSession => self.sessions.open(),
             Change::Remember { once, answers } => self.sessions.remember(once, answers),
         }
+        if !may_leave_loans {
+            self.give_all_back(events);
+        }
     }
 
     fn read(&mut self, at: PlaceId, from: PlaceId, letter: Letter, events: &mut Vec<Event>) {
@@ -251,7 +263,10 @@ impl State {
             Letter::Wakeup { resident, wakeup } if at == self.id => {
                 self.wake_by_letter(resident, wakeup, events)
             }
-            Letter::Wakeup { .. } => {}
+            Letter::GiveBack { resident, image, wakeup } if at == self.id => {
+                self.take_back(resident, image, wakeup, events)
+            }
+            Letter::Wakeup { .. } | Letter::GiveBack { .. } => {}
             Letter::TableCall { reply_to, table, operation } => {
                 let tables = self.tables.catch_up();
                 let mut transaction = crate::tables::Transaction::new(tables);

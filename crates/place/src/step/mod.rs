@@ -4,6 +4,7 @@
 //! change. So it can be dropped, run again, or run on another thread while its place carries on.
 
 mod failure;
+mod lend;
 mod run;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -11,6 +12,7 @@ use std::sync::Arc;
 
 use waypoint_machine::{Answer, Program, TableOperation};
 
+pub use self::lend::HOME_FUEL;
 use crate::directory::Directory;
 use crate::ids::{AgentId, PlaceId, ResidentId, Timestamp};
 use crate::letter::{Doom, Letter, Post};
@@ -28,6 +30,8 @@ pub struct AgentStep {
     pub(crate) clock: Timestamp,
     pub(crate) seed: [u8; 32],
     pub(crate) doom: Option<Doom>,
+    /// The machine is lent, and this is its home's attempt. `place` is still the machine's own.
+    pub(crate) is_at_home: bool,
 }
 
 /// What an [`AgentStep`] did.
@@ -84,7 +88,7 @@ impl Reads {
 
 /// Why a step has no effects of its own.
 enum Dropped {
-    /// It has used up a trial allowance of fuel, not its budget.
+    /// It has used up a trial allowance of fuel, not its budget. Or it is at home, and needs its place.
     Unfinished,
     Failed(Box<waypoint_machine::Failure>),
 }

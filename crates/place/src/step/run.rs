@@ -7,6 +7,7 @@ use waypoint_machine::{
 };
 
 use super::failure::dropped;
+use super::lend::{HOME_FUEL, is_placeless};
 use super::{AgentStep, Dropped, Effects, Reads, TableCall};
 use crate::command::Report;
 use crate::directory::Standing;
@@ -34,6 +35,8 @@ struct Run<'a> {
     fuel: u64,
     /// Whether it is on the place's own thread.
     is_trial: bool,
+    /// Whether all its requests so far could have been made anywhere.
+    is_placeless: bool,
     effects: Effects,
     transaction: Transaction<'a>,
     reads: Reads,
@@ -67,6 +70,7 @@ pub(super) fn run(step: &AgentStep, allowance: u64) -> Result<(Effects, Reads), 
         machine,
         fuel,
         is_trial,
+        is_placeless: true,
         first_depth: effects.resident.boundaries.len(),
         effects,
         transaction: Transaction::new(&step.tables),
@@ -162,6 +166,9 @@ impl Run<'_> {
             self.effects.resident.form = Form::Image(image);
         }
         self.effects.resident.wait = wait;
+        if self.is_placeless && self.fuel - self.machine.fuel_left() <= HOME_FUEL {
+            self.step.lend(&mut self.effects);
+        }
         Ok(())
     }
 
@@ -212,6 +219,10 @@ impl Run<'_> {
     }
 
     fn request(&mut self, request: Request) -> Result<Next, Dropped> {
+        self.is_placeless &= is_placeless(&request);
+        if self.step.is_at_home && !self.is_placeless {
+            return Err(Dropped::Unfinished);
+        }
         self.charge(REQUEST_FUEL);
         let answer = match request {
             Request::Here => Answer::Text(self.step.directory.name(self.step.place).to_owned()),
@@ -240,10 +251,7 @@ impl Run<'_> {
             Request::Sleep { seconds } => {
                 return Ok(Next::Wait(Wait::Sleep { until: self.now().after_seconds(seconds) }));
             }
-            Request::Receive { timeout_seconds } => match self.innermost()?.inbox.is_empty() {
-                true => return self.ask_home(Awaited::Message { timeout_seconds }),
-                false => return Ok(Next::Wait(Wait::Over(Wakeup::Messages(Vec::new())))),
-            },
+            Request::Receive { timeout_seconds } => return self.receive(timeout_seconds),
             Request::Join { agent } => return self.join(AgentId::from_handle(&agent)),
             Request::Call { server, call } => {
                 return self
@@ -343,11 +351,26 @@ impl Run<'_> {
         Ok(agent)
     }
 
+    fn receive(&mut self, timeout_seconds: Option<f64>) -> Result<Next, Dropped> {
+        if self.innermost()?.inbox.is_empty() {
+            return self.ask_home(Awaited::Message { timeout_seconds });
+        }
+        // At home the next step follows at once: all stand or none does, so nobody can tell.
+        if self.step.is_at_home
+            && let Some(message) = self.innermost()?.inbox.pop_front()
+        {
+            self.machine.resume(Answer::Parcel(message));
+            return Ok(Next::Continue);
+        }
+        Ok(Next::Wait(Wait::Over(Wakeup::Messages(Vec::new()))))
+    }
+
     fn ask_home(&mut self, awaited: Awaited) -> Result<Next, Dropped> {
         let agent = self.innermost()?.agent;
-        self.post(Post::Await { agent, awaited });
+        self.post(Post::Await { agent, awaited, loan: None });
         Ok(Next::Wait(Wait::Home {
             home: self.step.directory.home_of(&self.step.resident.terms.launch),
+            is_lent: false,
         }))
     }
 

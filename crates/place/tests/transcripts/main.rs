@@ -6,6 +6,7 @@ mod boundaries;
 mod bounds;
 mod clients;
 mod handoff;
+mod loans;
 mod messages;
 mod retirement;
 mod scans;

@@ -59,3 +59,18 @@ pub fn relay(draw: &mut Draw<'_>) -> Plan {
     plan.marks("listener", "received", own_route.iter().cycle().take(numbers.len()));
     plan
 }
+
+pub fn partners(draw: &mut Draw<'_>) -> Plan {
+    let (route, place) = (draw.route(4), draw.place());
+    let burst = draw.random.scale(1..=16) as usize;
+    let marks_every = draw.random.scale(2..=20) as usize;
+    let timeout = draw.random.pick(&[None, Some(0.05), Some(2.0)]);
+    let count = burst * route.len();
+    let arguments = json!([route, burst, place, marks_every, timeout]);
+    let mut plan = Plan::new(source!("partners"), arguments, Ending::Returns(json!(count)));
+    plan.marks("main", "visit", &route);
+    if count >= marks_every {
+        plan.marks("partner", "counted", std::iter::repeat_n(&place, count / marks_every));
+    }
+    plan
+}

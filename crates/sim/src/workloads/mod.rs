@@ -40,7 +40,14 @@ pub const CASTAWAYS: Workload = travel::castaways;
 
 /// Each with the seeds that run it. A longer [`ALL`] would change what every seed draws, those
 /// that once failed included.
-pub const LATER: &[(Range<u64>, Workload)] = &[(2000..1_000_000, messages::relay)];
+pub const LATER: &[(Range<u64>, Workload)] = &[
+    (2000..1_000_000, messages::relay),
+    // Lent machines: under ordinary faults, and while places retire, move and are lost.
+    (60_000..70_000, messages::partners),
+    (2_060_000..2_070_000, messages::partners),
+    (5_060_000..5_070_000, messages::partners),
+    (7_060_000..7_070_000, travel::hermits),
+];
 
 /// One launch, and what it means.
 pub struct Plan {

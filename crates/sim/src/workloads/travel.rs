@@ -76,3 +76,7 @@ pub fn castaways(draw: &mut Draw<'_>) -> Plan {
         Ending::Castaway,
     )
 }
+
+pub fn hermits(draw: &mut Draw<'_>) -> Plan {
+    Plan { source: source!("hermits"), ..castaways(draw) }
+}

@@ -9,15 +9,17 @@ def wander(hops, stops):
         travel(stops[-1 - (left - 1) % len(stops)])
 
 
-def echo(hops, place):
+def echo(hops, place, needs_its_place=False):
     wander(hops, [f"depot-{(place + step) % 4}" for step in (1, 2, 3, 0)])
     while (sender := receive()) is not None:
+        if needs_its_place:
+            now()
         send(sender, "heard")
 
 
-def exchange(hops, rounds, place):
+def exchange(hops, rounds, place, needs_its_place=True):
     """Returns the seconds that each message and its answer took."""
-    receiver, seconds = spawn(echo, hops, place), []
+    receiver, seconds = spawn(echo, hops, place, needs_its_place), []
     for _ in range(rounds):
         start = now()
         send(receiver, me())
