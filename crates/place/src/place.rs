@@ -110,6 +110,18 @@ impl Place {
         self.committed.clone()
     }
 
+    /// Moves what lasts into new memory, and changes nothing else. It is for a place that is quiet.
+    ///
+    /// What was made in busy times lies scattered among much that has since been freed, and keeps the
+    /// allocator from giving any of that back. Copies that are made together lie together.
+    pub fn repack(&mut self) {
+        self.committed.tables.catch_up().repack();
+        self.committed = self.committed.clone();
+        if let Some(leader) = &mut self.leader {
+            leader.repack(&self.committed);
+        }
+    }
+
     pub fn is_leading(&self) -> bool {
         self.leader.is_some()
     }

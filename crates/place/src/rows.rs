@@ -85,6 +85,17 @@ impl Rows {
         }
     }
 
+    /// A copy that shares no page with this one, and has no room to spare.
+    pub fn repacked(&self) -> Rows {
+        let page =
+            |(lowest, page): &(Name, Arc<Page>)| (lowest.clone(), Arc::new(Page::clone(page)));
+        let volume = |(lowest, volume): &(Name, Arc<Parts<Page>>)| {
+            (lowest.clone(), Arc::new(volume.iter().map(page).collect()))
+        };
+        let volumes = self.volumes.iter().map(volume).collect();
+        Rows { volumes, paged_count: self.paged_count, large: self.large.clone() }
+    }
+
     fn put(&mut self, key: Name, value: &str) {
         if self.volumes.is_empty() {
             self.volumes.push((key.clone(), Arc::new(vec![(key.clone(), Arc::default())])));

@@ -59,6 +59,17 @@ impl Tables {
         self.tables.values().map(|rows| rows.len() as u64).sum()
     }
 
+    pub fn repack(&mut self) {
+        self.tables =
+            self.tables.iter().map(|(name, rows)| (name.clone(), rows.repacked())).collect();
+    }
+
+    /// Gives up its own pages for those of `other`, which must have the same rows.
+    pub fn share_pages_of(&mut self, other: &Tables) {
+        debug_assert!(self == other, "tables that differ would share their pages");
+        self.tables = other.tables.clone();
+    }
+
     pub fn write(&mut self, Write { table, key, value }: Write) {
         let Some(rows) = self.tables.get_mut(&table) else { return };
         rows.set(key, value);

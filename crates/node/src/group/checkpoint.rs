@@ -23,6 +23,8 @@ use crate::shared::Shared;
 const LOG_PER_CHECKPOINT: usize = 4;
 /// A group whose log is too small to be worth a checkpoint must be quiet this many times as long.
 const SMALL_LOG_PATIENCE: u32 = 6;
+/// To repack a place whose checkpoint is larger would hold up its node for several milliseconds.
+const REPACKED_BYTES_MAX: usize = 2 << 20;
 
 #[derive(Default)]
 pub struct Checkpoints {
@@ -168,6 +170,25 @@ impl Group {
                 discards_log: false,
             });
             shared.counters.checkpoints += 1;
+            self.repack_if_quiet(shared);
         }
+    }
+
+    /// Every spell of work ends with a checkpoint, so this needs no timer of its own.
+    fn repack_if_quiet(&mut self, shared: &Shared) {
+        let Checkpoints { bytes, applied_at, .. } = self.checkpoints;
+        if shared.now.moment < applied_at + shared.settings.quiet_after {
+            return;
+        }
+        if bytes <= REPACKED_BYTES_MAX {
+            self.place.repack();
+        }
+        self.checkpoints.programs = self.checkpoints.programs.clone();
+        self.checkpoints.logged = self.checkpoints.logged.clone();
+        self.raw.mut_store().repack();
+        self.raw.raft.maybe_free_inflight_buffers();
+        self.raw.raft.msgs.shrink_to_fit();
+        self.raw.raft.raft_log.unstable.entries.shrink_to_fit();
+        self.trail.repack();
     }
 }

@@ -60,6 +60,10 @@ impl Log {
         }
     }
 
+    pub fn repack(&mut self) {
+        self.entries.shrink_to_fit();
+    }
+
     /// Thins an applied entry, and says whether it still has images.
     pub fn thin(&mut self, index: u64, place: &Place) -> bool {
         let entry = &mut self.entries[(index - self.base.index - 1) as usize];

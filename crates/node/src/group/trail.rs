@@ -71,6 +71,12 @@ impl Promptness {
     }
 }
 
+impl Trail {
+    pub fn repack(&mut self) {
+        self.marks.shrink_to_fit();
+    }
+}
+
 impl Group {
     pub(super) fn is_trailing(&self, node: NodeId) -> bool {
         self.trail.roles.is_some_and(|roles| roles.trailing == node)

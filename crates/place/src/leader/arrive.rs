@@ -21,7 +21,7 @@ const CROWDING_MEMORY: Duration = Duration::from_millis(200);
 
 /// Whether to let a launch start. Two full places can refuse each other's agents for ever, so
 /// launches give way long before hops are refused.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Admission {
     /// Until then, some agent here is taken to be waiting for room elsewhere.
     blocked_until: Moment,

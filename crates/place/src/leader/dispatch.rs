@@ -18,6 +18,7 @@ const FIRST_PAUSE: Duration = Duration::from_millis(20);
 const PAUSE_MAX: Duration = Duration::from_millis(500);
 const ANNOUNCE_EVERY: Duration = Duration::from_millis(100);
 
+#[derive(Clone)]
 pub struct Dispatcher {
     /// Only for places that have launches waiting or on offer.
     gates: BTreeMap<PlaceId, Gate>,
@@ -32,6 +33,7 @@ pub struct Dispatcher {
 }
 
 /// A refusal closes it for a while and leaves it one launch wide. Acceptances widen it again.
+#[derive(Clone)]
 struct Gate {
     on_offer: usize,
     window: usize,

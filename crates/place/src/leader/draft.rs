@@ -88,6 +88,15 @@ impl Draft {
         }
     }
 
+    pub fn repack(&mut self, committed: &State) {
+        self.state = self.state.clone();
+        if self.open.changes.is_empty() && self.proposed.is_empty() {
+            self.state.tables.catch_up().share_pages_of(committed.tables.current());
+        }
+        self.events.shrink_to_fit();
+        self.proposed.shrink_to_fit();
+    }
+
     pub fn state(&self) -> &State {
         &self.state
     }

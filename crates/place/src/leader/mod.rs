@@ -106,6 +106,20 @@ impl Leader {
         self.draft.state()
     }
 
+    /// See [`Place::repack`](crate::Place::repack). A tree that has been emptied keeps its root, and a
+    /// queue keeps the room that it needed at its longest. Their copies do neither.
+    pub fn repack(&mut self, committed: &State) {
+        self.draft.repack(committed);
+        self.queued_offers = self.queued_offers.clone();
+        self.admission = self.admission.clone();
+        self.scheduler = self.scheduler.clone();
+        self.dispatcher = self.dispatcher.clone();
+        self.transmitter = self.transmitter.clone();
+        self.inputs.shrink_to_fit();
+        self.watchers.shrink_to_fit();
+        self.outputs.shrink_to_fit();
+    }
+
     /// Launches on offer do not count: enough of them would refuse each other for ever.
     pub fn agents_under_way(&self) -> usize {
         let arrivals = self.queued_offers.len() - self.queued_launches;

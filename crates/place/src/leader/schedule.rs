@@ -27,6 +27,7 @@ const TRIAL_FUEL: u64 = 100_000;
 const TRIAL_BYTES_MAX: usize = 6 << 20;
 const LONG_STEPS_AT_ONCE_MAX: usize = 4;
 
+#[derive(Clone)]
 pub struct Scheduler {
     /// Tells this leader's steps from those of an earlier one on the same node.
     tenure: u64,

@@ -24,7 +24,7 @@ const SLOWNESS_MEMORY: Duration = Duration::from_secs(10);
 /// Agents that set out within this of each other begin to count together.
 const COHORT_US: u64 = 20_000;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Throng {
     parts: usize,
     /// The parts that do not count yet, by when they will.

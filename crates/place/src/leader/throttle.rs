@@ -15,6 +15,7 @@ use crate::place::Context;
 const PERIOD: Duration = Duration::from_millis(20);
 const FIRST_ALLOWANCE: usize = 64;
 
+#[derive(Clone)]
 pub struct Throttle {
     /// Launches in each period.
     allowance: usize,

@@ -36,7 +36,7 @@ const RETRIES_PER_TURN_MAX: usize = 256;
 
 type Key = (PlaceId, Sequence);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Transmitter {
     unsettled: BTreeMap<Key, Attempts>,
     timers: BTreeSet<(Moment, Key)>,
