@@ -109,14 +109,14 @@ impl<F: Files> Writer<F> {
         }
     }
 
-    /// A log with nothing to do does not wake at all.
+    /// A log with nothing to do wakes only a few times more, to give back memory.
     fn patience(&self) -> Duration {
         if self.room != Room::Plenty {
             MEASURE_INTERVAL
         } else if self.log.is_mostly_garbage() || !self.log.is_sealed() {
             IDLE_AFTER
         } else {
-            Duration::MAX
+            memory::patience()
         }
     }
 

@@ -101,6 +101,15 @@ pub fn tend() {
     RELEASED_AT.set(Instant::now());
 }
 
+/// How long a thread that nothing else would wake may wait before it calls [`tend`] again.
+pub fn patience() -> Duration {
+    if WAS_BUSY.get() {
+        return RELEASE_INTERVAL;
+    }
+    let Some((quiet_at, wait)) = NEXT_TRIM.get() else { return Duration::MAX };
+    (quiet_at + wait).saturating_duration_since(Instant::now()).max(RELEASE_INTERVAL)
+}
+
 fn trim_if_due(now: Instant) {
     let work = LOGGED_BYTES.load(Ordering::Relaxed) / TRIMMED_WORK_BYTES;
     if WORK_SEEN.replace(work) != work {
