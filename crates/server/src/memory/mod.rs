@@ -9,6 +9,8 @@
 
 mod allocator;
 #[cfg(target_os = "linux")]
+mod park;
+#[cfg(target_os = "linux")]
 mod trim;
 
 use std::cell::Cell;
@@ -86,19 +88,25 @@ pub fn tend() {
     let is_busy = is_busy(now);
     if WAS_BUSY.replace(is_busy) != is_busy {
         allocator::keep_blocks(is_busy);
+        #[cfg(target_os = "linux")]
+        park::release_parked_blocks();
         NEXT_TRIM.set(Some((now, FIRST_TRIM_AFTER)));
     }
     if is_busy || now < RELEASED_AT.get() + RELEASE_INTERVAL {
         return;
     }
     trim_if_due(now);
+    release_empty_pages();
+    RELEASED_AT.set(Instant::now());
+}
+
+fn release_empty_pages() {
     // SAFETY: it takes no pointer, may be called on any thread at any time, and touches only blocks
     // that are already free. Under another global allocator it finds none.
     #[allow(unsafe_code)]
     unsafe {
         libmimalloc_sys::mi_collect(true);
     }
-    RELEASED_AT.set(Instant::now());
 }
 
 /// How long a thread that nothing else would wake may wait before it calls [`tend`] again.
@@ -118,7 +126,12 @@ fn trim_if_due(now: Instant) {
     let Some((quiet_at, wait)) = NEXT_TRIM.get() else { return };
     if now >= quiet_at + wait {
         #[cfg(target_os = "linux")]
-        trim::discard_free_blocks();
+        {
+            park::release_parked_blocks();
+            release_empty_pages();
+            park::park_free_blocks();
+            trim::discard_free_blocks();
+        }
         let wait = 2 * (now - quiet_at);
         NEXT_TRIM.set((wait <= LAST_TRIM_AFTER).then_some((quiet_at, wait)));
     }

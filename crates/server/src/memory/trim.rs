@@ -12,7 +12,7 @@ use libmimalloc_sys::{mi_free, mi_good_size, mi_malloc};
 use rustix::mm::{Advice, madvise};
 
 /// A smaller block has no whole page of the system's beside its link to the next free one.
-const BLOCK_BYTES_MIN: usize = 8 << 10;
+pub const BLOCK_BYTES_MIN: usize = 8 << 10;
 /// A larger block has a page to itself.
 const BLOCK_BYTES_MAX: usize = 512 << 10;
 /// Of each size, several pages' worth are taken.
@@ -40,7 +40,8 @@ pub fn discard_free_blocks() {
 }
 
 /// The block must be the caller's, and hold nothing. Its whole pages read as zeros afterwards.
-unsafe fn discard(block: *mut c_void, size_bytes: usize) {
+/// Says whether it has any.
+pub unsafe fn discard(block: *mut c_void, size_bytes: usize) -> bool {
     let page_bytes = rustix::param::page_size();
     let mut start = (block.addr() + size_of::<usize>()).next_multiple_of(page_bytes);
     // Given the start of a reserved huge page, Linux 5.18 to 6.0 discards all of it, with the blocks
@@ -54,6 +55,7 @@ unsafe fn discard(block: *mut c_void, size_bytes: usize) {
         // is private and anonymous, so this is as if we wrote zeros. If it fails, the memory stays.
         let _ = unsafe { madvise(block.with_addr(start), end - start, Advice::LinuxDontNeed) };
     }
+    start < end
 }
 
 #[cfg(test)]
