@@ -288,4 +288,18 @@ mod tests {
             assert_eq!(rows, earlier);
         }
     }
+
+    #[test]
+    fn repacked_rows_are_the_same_and_hold_none_of_the_old_pages() {
+        let mut rows = Rows::default();
+        for number in 0..1000 {
+            rows.set((number * 7 % 1000).to_string().into(), Some("v".repeat(number % 300).into()));
+        }
+        let repacked = rows.repacked();
+        assert_eq!((&repacked, repacked.len()), (&rows, 1000));
+        for (_, volume) in &rows.volumes {
+            assert_eq!(Arc::strong_count(volume), 1);
+            assert!(volume.iter().all(|(_, page)| Arc::strong_count(page) == 1));
+        }
+    }
 }

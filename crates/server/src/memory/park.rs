@@ -59,8 +59,7 @@ pub fn park_free_blocks() {
 
 fn take_free_blocks(block_bytes: usize) -> Vec<Run> {
     let is_next = |a: &*mut c_void, b: &*mut c_void| a.addr() + block_bytes == b.addr();
-    let run =
-        |blocks: &[*mut c_void]| Run { first: blocks[0], count: blocks.len(), block_bytes };
+    let run = |blocks: &[*mut c_void]| Run { first: blocks[0], count: blocks.len(), block_bytes };
     let (mut blocks, mut streak_start) = (Vec::new(), 0);
     while blocks.len() < BLOCKS_PER_SIZE_MAX {
         // SAFETY: it asks nothing of its caller.
