@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use rand_pcg::Pcg64Mcg;
 use rand_pcg::rand_core::{RngCore, SeedableRng};
-use waypoint_node::{Encoded, Packet};
+use waypoint_node::{Encoded, PROTOCOL_VERSION, Packet};
 use waypoint_sim::{Detail, is_stop_at_a_false_record, run_with_forgeries};
 
 /// A list reserves up to 1 MiB before it has read anything, and lists nest.
@@ -36,7 +36,7 @@ fn random_bytes_are_decoded_within_bounds() {
     };
     for round in 0..300_000 {
         let body = std::iter::repeat_with(&mut draw).take(round % 200);
-        decode_within_bounds([1].into_iter().chain(body).collect());
+        decode_within_bounds([PROTOCOL_VERSION].into_iter().chain(body).collect());
     }
 }
 
