@@ -98,6 +98,13 @@ fn a_slow_relay_is_passed_over_until_it_is_quick_again() {
 }
 
 #[test]
+fn silence_does_not_lead_back_to_a_relay_that_has_been_found_slow_meanwhile() {
+    let mesh = &mut mesh(N0, &[]);
+    assert_eq!([0, 0, 0, 0, 0, 300].map(|ms| ask(mesh, ms, &[N1])), [N1; 6]);
+    assert_eq!(ask(mesh, 900, &[N1]), N3);
+}
+
+#[test]
 fn broken_relays_are_given_up_at_once() {
     let mesh = &mut mesh(N0, &[]);
     for way in [N1, N3] {
