@@ -7,14 +7,16 @@ use hyper::Method;
 use tokio::time::sleep;
 use waypoint_node::{ClusterMap, Membership, NodeEntry, NodeId};
 
-use crate::api::{NewPlace, Removal, Remove, check_name};
-use crate::request::Request;
+use crate::api::{Condition, NewPlace, Removal, Remove, check_name};
+use crate::request::{Request, Setback};
 use crate::route::Route;
 use crate::{Client, Result};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(200);
 /// A roll call asks every node, which a short wait is not worth.
 const LOOKS_PER_ROLL_CALL: u32 = 10;
+/// How long a node that is leaving may wait for the keepers of the map.
+const LEAVER_PATIENCE: Duration = Duration::from_secs(4);
 
 /// What a removal could not put right.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -67,9 +69,15 @@ impl Client {
         check_name("a node's name", node)?;
         let request =
             Request::new(Method::POST, &["nodes", node, "remove"]).with(&Remove { force });
-        let (mut route, mut earlier) = (Route::anywhere(), None);
+        let (mut route, mut earlier, mut may_be_up) = (Route::anywhere(), None, !force);
         loop {
-            match self.call(&mut route, &request).await? {
+            let own_word = if may_be_up { self.ask_to_leave(node, &request).await? } else { None };
+            may_be_up = own_word.is_some();
+            let removal = match own_word {
+                Some(removal) => removal,
+                None => self.call(&mut route, &request).await?,
+            };
+            match removal {
                 Removal::Removed { lost, unreplaced } => return Ok(Removed { lost, unreplaced }),
                 Removal::Moving { replicas, down } => {
                     if earlier.replace(replicas) == Some(replicas) && !down.is_empty() {
@@ -79,6 +87,32 @@ impl Client {
                         ));
                     }
                 }
+            }
+            sleep(LOOK_INTERVAL).await;
+        }
+    }
+
+    /// Asks the node itself, for as long as it is up. Any other gives up the disk of a node that it cannot
+    /// hear, though the fault may be its own: one whose disk is full hears nobody.
+    async fn ask_to_leave(&self, name: &str, request: &Request) -> Result<Option<Removal>> {
+        loop {
+            let map = self.map().await;
+            let node = map.find_node(name).filter(|it| map.membership(*it) != Membership::Removed);
+            let Some(node) = node else { return Ok(None) };
+            let Ok(Some(Condition { disk_full: false })) = self.ask(node, "condition").await else {
+                return Ok(None);
+            };
+            let asking =
+                async { self.nodes.send(node, request, LEAVER_PATIENCE).await?.whole().await };
+            match asking.await {
+                Ok(removal) => return Ok(Some(removal)),
+                Err(Setback::Refused(problem)) if !problem.code.is_transient() => {
+                    return Err(problem.into());
+                }
+                Err(Setback::Refused(_)) => self.report_waiting(&format!(
+                    "{name}, which is up, to reach the others (stop it, to give up its disk)"
+                )),
+                Err(Setback::Silent(_)) => {}
             }
             sleep(LOOK_INTERVAL).await;
         }

@@ -105,7 +105,11 @@ impl Client {
     }
 
     /// Asks one node, once.
-    async fn ask<T: DeserializeOwned>(&self, node: NodeId, what: &str) -> Result<Option<T>> {
+    pub(crate) async fn ask<T: DeserializeOwned>(
+        &self,
+        node: NodeId,
+        what: &str,
+    ) -> Result<Option<T>> {
         let request = Request::new(Method::GET, &[what]);
         let asking =
             async { self.nodes.exchange(node, &request, NODE_TIMEOUT).await?.whole().await };

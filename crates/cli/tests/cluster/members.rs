@@ -1,7 +1,8 @@
 //! Nodes come and go, and places are added, while agents hop and count their visits.
 
 use std::collections::BTreeSet;
-use std::net::TcpListener;
+use std::net::{TcpListener, TcpStream};
+use std::path::Path;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use serde_json::Value;
@@ -130,6 +131,41 @@ fn a_new_node_takes_its_share_a_new_place_has_the_tables_and_a_live_node_hands_o
     cluster.run(&["node", "remove", "n0"], "").succeeds();
     leaver.finish().fails(1, "has been removed");
     finish_touring(&cluster, &["n1", "n2", "n3"]);
+}
+
+/// Gives the node addresses at which it meets no peer. Clients still reach it.
+fn restart_cut_off(cluster: &mut Cluster, node: usize, copy: &Path) {
+    cluster.kill_nodes([node]);
+    let directory = cluster.directory();
+    let description = std::fs::read(directory.join("cluster.json")).unwrap();
+    let mut description: Value = serde_json::from_slice(&description).unwrap();
+    let elsewhere = format!("127.0.0.1:{}", free_port());
+    for (id, entry) in description["map"]["nodes"].as_array_mut().unwrap().iter_mut().enumerate() {
+        let nowhere = format!("127.0.0.1:{}", id + 1);
+        entry["peer_address"] = if id == node { elsewhere.clone() } else { nowhere }.into();
+    }
+    std::fs::write(copy.join("cluster.json"), description.to_string()).unwrap();
+    std::os::unix::fs::symlink(directory.join("credentials"), copy.join("credentials")).unwrap();
+    cluster.nodes.start_node_in(node, copy).unwrap();
+    wait_until("it has started", || TcpStream::connect(&elsewhere).is_ok());
+    let http = description["map"]["nodes"][node]["http_address"].as_str().unwrap();
+    wait_until("it takes clients", || TcpStream::connect(http).is_ok());
+}
+
+#[test]
+fn the_disk_of_a_node_that_is_up_is_not_given_up_because_another_cannot_hear_it() {
+    let (copy, mut cluster) = (tempfile::tempdir().unwrap(), Cluster::start(4, 4));
+    wait_until("all have recovered", || is_settled(&cluster.status()));
+    restart_cut_off(&mut cluster, 3, copy.path());
+    let mut removing = Running::start(&mut cluster.command(&["node", "remove", "n3"]));
+    wait_until("it waits for n3", || {
+        assert!(removing.child.try_wait().unwrap().is_none(), "{}", removing.stderr());
+        removing.stderr().contains("waiting for n3, which is up")
+    });
+    assert_eq!(list(&cluster.status(), "nodes").len(), 4);
+    cluster.kill_nodes([3]);
+    removing.finish().succeeds();
+    assert_eq!(list(&cluster.status(), "nodes").len(), 3);
 }
 
 #[test]
