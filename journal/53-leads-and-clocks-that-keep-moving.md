@@ -29,6 +29,8 @@ With the clock's cures taken out, so that the seed fails as it did:
 | no pause | 141 | stuck at 96 s |
 | pause | 43 | every promise kept |
 
+The 16-node night at 4KiB, run alternately on a crowded machine, made 107, 128 and 146 thousand hops a second without the pause, and 134, 132 and 143 with it.
+
 A lead can still go to and fro about once a minute for as long as its nodes disagree.
 
 ## Twins that stayed apart
