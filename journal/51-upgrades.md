@@ -28,3 +28,6 @@ every struct and variant that a type can hold. `serde-reflection` was not tried,
 are encoded by hand, so for them there is a sample: one saved agent, with its modules.
 
 **A node that has forked** exited with 1, and a supervisor would have restarted it to serve its second history again. It now exits with 2.
+
+**`node remove` took one node's word that another was down.** It asks again every 200 ms, each time at any node, so one that was cut off or had a full disk
+would soon turn a handover into the loss of a disk. In a cluster of 64, one frozen relay made five live nodes look down. The command now asks the leaving node itself, for as long as that answers.
