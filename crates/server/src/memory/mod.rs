@@ -9,8 +9,6 @@
 
 mod allocator;
 #[cfg(target_os = "linux")]
-mod park;
-#[cfg(target_os = "linux")]
 mod trim;
 
 use std::cell::Cell;
@@ -89,7 +87,7 @@ pub fn tend() {
     if WAS_BUSY.replace(is_busy) != is_busy {
         allocator::keep_blocks(is_busy);
         #[cfg(target_os = "linux")]
-        park::release_parked_blocks();
+        trim::release_parked_blocks();
         NEXT_TRIM.set(Some((now, FIRST_TRIM_AFTER)));
     }
     if is_busy || now < RELEASED_AT.get() + RELEASE_INTERVAL {
@@ -127,10 +125,9 @@ fn trim_if_due(now: Instant) {
     if now >= quiet_at + wait {
         #[cfg(target_os = "linux")]
         {
-            park::release_parked_blocks();
+            trim::release_parked_blocks();
             release_empty_pages();
-            park::park_free_blocks();
-            trim::discard_free_blocks();
+            trim::park_free_blocks();
         }
         let wait = 2 * (now - quiet_at);
         NEXT_TRIM.set((wait <= LAST_TRIM_AFTER).then_some((quiet_at, wait)));

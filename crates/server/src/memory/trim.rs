@@ -1,47 +1,112 @@
 //! Gives back the free blocks that lie among blocks in use.
 //!
 //! `mimalloc` returns one of its pages, of up to 4 MiB, only when all of its blocks are free. After
-//! hours of work the few buffers that last are scattered, and each pins a page. It cannot be asked
+//! hours of work the few blocks that last are scattered, and each pins a page. It cannot be asked
 //! for the free blocks, but it can be made to hand them out, and their memory is then ours to discard.
+//!
+//! To free such a block again would write the allocator's link into it, and so bring its memory back.
+//! So the thread keeps them, *parked*, until it next trims or is busy.
 
 #![allow(unsafe_code)]
 
+use std::cell::RefCell;
 use std::ffi::c_void;
 
 use libmimalloc_sys::{mi_free, mi_good_size, mi_malloc};
 use rustix::mm::{Advice, madvise};
 
-/// A smaller block has no whole page of the system's beside its link to the next free one.
-pub const BLOCK_BYTES_MIN: usize = 8 << 10;
+const BLOCK_BYTES_MIN: usize = 16;
 /// A larger block has a page to itself.
 const BLOCK_BYTES_MAX: usize = 512 << 10;
-/// Of each size, several pages' worth are taken.
-const BLOCKS_PER_SIZE_MAX: usize = 256;
-const BYTES_PER_SIZE_MAX: usize = 16 << 20;
+/// Of each size, in case no streak comes.
+const BLOCKS_PER_SIZE_MAX: usize = 64 << 10;
+const BYTES_PER_SIZE_MAX: usize = 32 << 20;
 /// The least of the reserved huge pages that `mimalloc` uses if its environment tells it to.
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 
-/// It reaches this thread's pages, and those that no thread has. It takes some milliseconds.
-pub fn discard_free_blocks() {
-    let mut size_bytes = BLOCK_BYTES_MIN;
-    while size_bytes <= BLOCK_BYTES_MAX {
-        let count = BLOCKS_PER_SIZE_MAX.min(BYTES_PER_SIZE_MAX / size_bytes);
-        // SAFETY: each block is ours from `mi_malloc` until `mi_free`, and is freed once. `mimalloc`
-        // keeps nothing of its own in the bytes that were asked for, and expects nothing of them.
-        unsafe {
-            let blocks: Vec<_> = (0..count).map(|_| mi_malloc(size_bytes)).collect();
-            for block in blocks.into_iter().filter(|block| !block.is_null()) {
-                discard(block, size_bytes);
-                mi_free(block);
-            }
-            size_bytes = mi_good_size(size_bytes + 1);
+thread_local! {
+    static PARKED: RefCell<Vec<Run>> = const { RefCell::new(Vec::new()) };
+}
+
+/// Blocks from `mi_malloc` that lie end to end, and belong to this alone.
+struct Run {
+    first: *mut c_void,
+    count: usize,
+    block_bytes: usize,
+}
+
+impl Run {
+    /// Says whether it is long enough to give anything back.
+    fn discard(&self) -> bool {
+        // SAFETY: every byte is in one of its blocks, and they hold nothing. `mimalloc` keeps nothing
+        // of its own in the bytes that were asked for, and expects nothing of them.
+        unsafe { discard(self.first, self.count * self.block_bytes) }
+    }
+}
+
+impl Drop for Run {
+    fn drop(&mut self) {
+        for at in 0..self.count {
+            // SAFETY: each is the address of a block that is ours, and a run is dropped once.
+            unsafe { mi_free(self.first.wrapping_byte_add(at * self.block_bytes)) };
         }
     }
 }
 
+pub fn release_parked_blocks() {
+    drop(PARKED.take());
+}
+
+/// It reaches this thread's pages, and those that no thread has. It takes some milliseconds.
+pub fn park_free_blocks() {
+    let mut block_bytes = BLOCK_BYTES_MIN;
+    while block_bytes <= BLOCK_BYTES_MAX {
+        let mut runs = take_free_blocks(block_bytes);
+        runs.retain(Run::discard);
+        PARKED.with_borrow_mut(|parked| parked.append(&mut runs));
+        // SAFETY: it only does arithmetic.
+        block_bytes = unsafe { mi_good_size(block_bytes + 1) };
+    }
+}
+
+fn take_free_blocks(block_bytes: usize) -> Vec<Run> {
+    let is_next = |a: &*mut c_void, b: &*mut c_void| a.addr() + block_bytes == b.addr();
+    let run = |blocks: &[*mut c_void]| Run { first: blocks[0], count: blocks.len(), block_bytes };
+    let (mut blocks, mut streak_start) = (Vec::new(), 0);
+    while blocks.len() < BLOCKS_PER_SIZE_MAX.min(BYTES_PER_SIZE_MAX / block_bytes) {
+        // SAFETY: it asks nothing of its caller.
+        let block = unsafe { mi_malloc(block_bytes) };
+        if block.is_null() {
+            break;
+        }
+        if !blocks.last().is_some_and(|last| is_next(last, &block)) {
+            streak_start = blocks.len();
+        }
+        blocks.push(block);
+        if (blocks.len() - streak_start) * block_bytes >= streak_bytes(block_bytes) {
+            // These are not parked: freed, they take their whole page with them.
+            run(&blocks.split_off(streak_start)).discard();
+            break;
+        }
+    }
+    blocks.sort_unstable();
+    blocks.chunk_by(is_next).map(run).collect()
+}
+
+/// A new page hands out its blocks in order. So after nearly a page of them in order, the old pages
+/// are taken to have no more. Were the allocator's pages of other sizes, a trim would only do worse.
+fn streak_bytes(block_bytes: usize) -> usize {
+    let page_bytes = match block_bytes >> 10 {
+        ..=10 => 64 << 10,
+        11..=84 => 512 << 10,
+        _ => 4 << 20,
+    };
+    page_bytes / 8 * 7
+}
+
 /// The block must be the caller's, and hold nothing. Its whole pages read as zeros afterwards.
 /// Says whether it has any.
-pub unsafe fn discard(block: *mut c_void, size_bytes: usize) -> bool {
+unsafe fn discard(block: *mut c_void, size_bytes: usize) -> bool {
     let page_bytes = rustix::param::page_size();
     let mut start = (block.addr() + size_of::<usize>()).next_multiple_of(page_bytes);
     // Given the start of a reserved huge page, Linux 5.18 to 6.0 discards all of it, with the blocks
@@ -63,14 +128,39 @@ mod tests {
     use super::*;
 
     #[test]
+    fn holes_are_parked_and_blocks_in_use_keep_their_contents() {
+        let mut random = fastrand::Rng::with_seed(1);
+        let mut kept = Vec::new();
+        for _ in 0..3 {
+            let sizes = (0..20_000).map(|_| 1 + (random.usize(..8 << 10) >> random.u32(..8)));
+            let blocks: Vec<_> = sizes.map(|size| (unsafe { mi_malloc(size) }, size)).collect();
+            for (block, size) in blocks {
+                unsafe { block.cast::<u8>().write_bytes(7, size) };
+                match random.u8(..30) {
+                    0 => kept.push((block, size)),
+                    _ => unsafe { mi_free(block) },
+                }
+            }
+            release_parked_blocks();
+            park_free_blocks();
+            assert!(PARKED.with_borrow(Vec::len) > 100);
+        }
+        for (block, size) in kept {
+            let bytes = unsafe { std::slice::from_raw_parts(block.cast::<u8>(), size) };
+            assert!(bytes.iter().all(|byte| *byte == 7));
+            unsafe { mi_free(block) };
+        }
+    }
+
+    #[test]
     fn blocks_in_use_keep_their_contents() {
-        let sizes = (0..400).map(|step| BLOCK_BYTES_MIN + step / 8 * 3001);
+        let sizes = (0..400).map(|step| (8 << 10) + step / 8 * 3001);
         let blocks: Vec<_> = sizes.map(|size| (unsafe { mi_malloc(size) }, size)).collect();
         for (block, size) in &blocks {
             unsafe { block.cast::<u8>().write_bytes(7, *size) };
         }
         blocks.iter().step_by(2).for_each(|(block, _)| unsafe { mi_free(*block) });
-        discard_free_blocks();
+        park_free_blocks();
         for (block, size) in blocks.into_iter().skip(1).step_by(2) {
             let kept = unsafe { std::slice::from_raw_parts(block.cast::<u8>(), size) };
             assert!(kept.iter().all(|byte| *byte == 7));
