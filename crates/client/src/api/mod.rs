@@ -6,6 +6,7 @@ mod launch;
 mod lost;
 mod members;
 mod outcome;
+mod overview;
 mod problem;
 mod retire;
 mod status;
@@ -19,6 +20,7 @@ pub use members::{NewPlace, Removal, Remove};
 pub use outcome::{
     Cursor, Ending, Fault, Frame, Outcome, Page, Progress, Read, Report, State, Until,
 };
+pub use overview::{NodeHealth, NodeOverview, Overview, PlaceHealth, PlaceOverview, Sample};
 pub use problem::{Code, Problem, Refusal};
 pub use retire::{Retire, Retirement};
 pub use status::{Capacity, Condition, NodeStatus, PlaceStatus, Status, Totals, Usage};
