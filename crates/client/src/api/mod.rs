@@ -1,6 +1,7 @@
 //! What goes over HTTP, as `docs/api.md` describes it. The server and the client share these types
 //! and their checks, so the client can refuse bad input before it sends any.
 
+mod inspect;
 mod json;
 mod launch;
 mod lost;
@@ -13,6 +14,10 @@ mod status;
 mod table;
 mod token;
 
+pub use inspect::{
+    Agent, BatchProgress, Batches, Cause, FailedLaunch, Failures, HeldBytes, Inspection,
+    LaunchStatus, SourceFile, Stuck, Wait, WaitGroup, Waiting, describe_seconds,
+};
 pub use json::Json;
 pub use launch::{Launch, Launches, Limits, Upload, Uploaded, Verdict};
 pub use lost::{Loss, Losses};

@@ -1,0 +1,211 @@
+//! Looking at work under way: batches, one launch's agents, and the longest waits.
+//!
+//! Each answer is gathered from the places that answered in time. `unreachable` names the rest, and
+//! unless it is empty, every count is only a lower bound.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Frame, Outcome};
+
+/// Batches that have not been forgotten, by name.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Batches {
+    pub batches: Vec<BatchProgress>,
+    /// There may be more: ask again with this as `after`.
+    pub next: Option<String>,
+    pub unreachable: Vec<String>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct BatchProgress {
+    pub name: String,
+    /// The sum of the next three.
+    pub acknowledged: u64,
+    /// It includes those that have yet to start.
+    pub running: u64,
+    pub done: u64,
+    pub failed: u64,
+    /// When its first launch was recorded, in seconds since 1970.
+    pub began: f64,
+    /// From then until now, or until its last launch ended if none is running.
+    pub seconds: f64,
+    /// A home that was declared lost may have had launches of it, which are not counted.
+    pub partly_lost: bool,
+}
+
+/// Some of a batch's failed launches, earliest first.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Failures {
+    /// How many there are in all.
+    pub failed: u64,
+    pub failures: Vec<FailedLaunch>,
+    pub unreachable: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FailedLaunch {
+    pub id: String,
+    #[serde(rename = "type")]
+    pub kind: String,
+    /// Only its start.
+    pub message: String,
+    pub place: String,
+}
+
+/// One launch, as its home and the places saw it, each at its own moment.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Inspection {
+    pub batch: String,
+    pub id: String,
+    pub status: LaunchStatus,
+    pub home: String,
+    /// It has been cancelled or has failed, and its agents end at their next waits.
+    pub stopping: bool,
+    /// `main` comes first, and then those that most need attention.
+    pub agents: Vec<Agent>,
+    /// How many more agents it has: too many to list, on the move, or where nobody answers.
+    pub unlisted: u64,
+    /// The program's own files, while it runs.
+    pub sources: Vec<SourceFile>,
+    pub outcome: Option<Outcome>,
+    pub unreachable: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LaunchStatus {
+    Running,
+    Done,
+    Failed,
+    /// Its home does not answer.
+    Unknown,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Agent {
+    /// `main`, or eight hex digits.
+    pub id: String,
+    /// Whether it serves a `ref`.
+    pub server: bool,
+    /// For one in doubt, the source. For a launch that has not started, its home.
+    pub place: String,
+    pub hops: u64,
+    pub wait: Wait,
+    /// Outermost first, as of its last wait. Empty before its first step, and for all but the first few
+    /// agents of a place: ask for one by `agent`.
+    pub frames: Vec<Frame>,
+    /// It has been talking at its home, which could not show it, so its frames may be out of date.
+    pub stale: bool,
+    /// The last places that it has been at, oldest first.
+    pub path: Vec<String>,
+    /// The size of its saved state.
+    pub bytes: u64,
+    /// The variables that hold the most, largest first.
+    pub memory: Vec<HeldBytes>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HeldBytes {
+    pub function: String,
+    pub variable: String,
+    pub bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SourceFile {
+    pub file: String,
+    pub text: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Wait {
+    pub cause: Cause,
+    /// The place that it waits for, if any.
+    pub towards: Option<String>,
+    /// How long it has waited, if that is known.
+    pub seconds: Option<f64>,
+    /// The same as a time, in seconds since 1970.
+    pub since: Option<f64>,
+    /// It may have begun earlier, under another leader.
+    pub at_least: bool,
+    /// Until its timer or its timeout.
+    pub seconds_left: Option<f64>,
+    /// How many times in a row it has been refused.
+    pub refusals: u64,
+    /// All of this in a few words, such as "in doubt towards depot-3 for 4m 10s".
+    pub text: String,
+}
+
+/// What an agent waits for. The earlier in this list, the more likely that it needs an operator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cause {
+    /// The verdict on its hop.
+    InDoubt,
+    /// Its launch's home, to take what it has sent or to answer.
+    Home,
+    /// It has ended, and its home has yet to hear of that.
+    Reporting,
+    /// A table at another place.
+    Table,
+    /// Room at a place that has refused it as full.
+    Refused,
+    /// Its launch waits to be let in at its first place.
+    NotStarted,
+    /// Nothing: it is taking a step, or is in line for one.
+    Running,
+    /// The reply to a call through a `ref`.
+    Reply,
+    /// The end of another agent.
+    Join,
+    Message,
+    Timer,
+    /// An agent that runs inside it, by `agent(f)`, to leave or end.
+    Inner,
+    /// It is a server with nothing to do.
+    Call,
+}
+
+/// The waits that have lasted longer than `older_than` seconds.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Stuck {
+    pub older_than: f64,
+    /// Those that need attention come first. Then they are in the order of [`Cause`], longest first.
+    pub groups: Vec<WaitGroup>,
+    pub unreachable: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WaitGroup {
+    /// The longest of its waits. `towards` is null if it stands for several places.
+    pub wait: Wait,
+    /// What they have in common, such as "in doubt towards depot-3".
+    pub title: String,
+    pub count: u64,
+    /// Whether the cluster holds them up, rather than their own programs.
+    pub needs_attention: bool,
+    /// What an operator can do.
+    pub advice: Option<String>,
+    /// Longest first.
+    pub examples: Vec<Waiting>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Waiting {
+    pub batch: String,
+    pub id: String,
+    pub place: String,
+    pub seconds: f64,
+}
+
+/// A length of time for people, in two units at most.
+pub fn describe_seconds(seconds: f64) -> String {
+    let whole = seconds as u64;
+    match whole {
+        0 => format!("{}ms", (seconds * 1e3) as u64),
+        1..60 => format!("{whole}s"),
+        60..3600 => format!("{}m {}s", whole / 60, whole % 60),
+        3600..86_400 => format!("{}h {}m", whole / 3600, whole / 60 % 60),
+        _ => format!("{}d {}h", whole / 86_400, whole / 3600 % 24),
+    }
+}
