@@ -32,6 +32,7 @@ mod usage;
 
 pub use error::ServeError;
 pub use handle::NodeHandle;
+pub use http::openapi_document;
 pub use log::LogError;
 pub use memory::{Allocator, allow_huge_pages};
 pub use process::raise_open_file_limit;

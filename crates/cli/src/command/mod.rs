@@ -53,6 +53,8 @@ pub enum Command {
     Token(token::Token),
     /// Run a batch of reconciliation agents, time it, and check every answer
     Night(night::Night),
+    /// Print the OpenAPI document of the HTTP API
+    Openapi,
 }
 
 impl Command {
@@ -72,6 +74,7 @@ impl Command {
             Command::Place(place) => place.run(named),
             Command::Token(token) => token.run(named),
             Command::Night(night) => night.run(named),
+            Command::Openapi => crate::output::write(waypoint_server::openapi_document()),
         }
     }
 }

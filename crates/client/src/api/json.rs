@@ -8,6 +8,7 @@ use std::fmt;
 
 use serde::{Deserialize, Deserializer, Serialize, de};
 use serde_json::value::RawValue;
+use utoipa::ToSchema;
 
 use super::problem::{Code, Problem};
 
@@ -16,9 +17,10 @@ const NESTING_MAX: usize = 200;
 /// Python's limit on converting text to an integer.
 const INTEGER_DIGITS_MAX: usize = 4300;
 
-/// One JSON value, on one line.
-#[derive(Clone, Serialize)]
+/// Any JSON value, which passes exactly.
+#[derive(Clone, Serialize, ToSchema)]
 #[serde(transparent)]
+#[schema(value_type = Value)]
 pub struct Json(Box<RawValue>);
 
 impl Json {

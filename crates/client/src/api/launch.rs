@@ -1,35 +1,37 @@
 //! Programs, and launches of them.
 
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use super::{Code, Json, Problem, check_name, check_size, parse_object};
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Upload {
     /// Compiled modules in base64, each after those that it depends on.
     pub modules: Vec<String>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Uploaded {
     /// Its hash, in hexadecimal.
     pub program: String,
     pub has_main: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Launch {
     pub id: String,
     pub place: String,
-    /// An array.
+    /// The arguments of `main`.
     #[serde(default = "no_arguments")]
+    #[schema(value_type = Vec<Json>)]
     pub args: Json,
 }
 
 /// The budget of each agent of a launch. What is left out has its default.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Limits {
     pub fuel: Option<u64>,
@@ -38,10 +40,11 @@ pub struct Limits {
     pub mailbox: Option<u64>,
 }
 
-/// `L` is a [`Launch`], or a reference to one for a sender that must keep them.
-#[derive(Debug, Serialize, Deserialize)]
+// `L` is a `Launch`, or a reference to one for a sender that must keep them.
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Launches<L = Launch> {
+    /// What an upload gave.
     pub program: String,
     #[serde(default)]
     pub limits: Limits,
@@ -49,7 +52,7 @@ pub struct Launches<L = Launch> {
 }
 
 /// Without an error, the launch is durable.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Verdict {
     /// Its position in the request, from 0.
     pub index: usize,

@@ -2,11 +2,12 @@
 
 use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use super::{Json, Problem};
 
 /// It has `result` if it is done, and `error`, `place` and `state` if it failed.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Outcome {
     pub id: String,
     pub status: Ending,
@@ -24,21 +25,21 @@ pub struct Outcome {
     pub dead_letters: u64,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Ending {
     Done,
     Failed,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Report {
     pub error: Fault,
     pub place: String,
     pub state: State,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Fault {
     /// The exception's class, or `Unsupported`, `BudgetExceeded`, `Cancelled` or `PlaceLost`.
     #[serde(rename = "type")]
@@ -48,7 +49,7 @@ pub struct Fault {
 }
 
 /// Where an agent stood when it failed.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct State {
     /// Outermost first.
     pub frames: Vec<Frame>,
@@ -56,7 +57,7 @@ pub struct State {
     pub hops: u64,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Frame {
     pub file: String,
     pub line: u32,
@@ -67,13 +68,13 @@ pub struct Frame {
 }
 
 /// What one launch has printed since the last time, and its outcome once it has one.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Progress {
     pub output: String,
     pub outcome: Option<Outcome>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Read {
     pub cursors: Vec<Cursor>,
@@ -81,7 +82,7 @@ pub struct Read {
     pub until: Until,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Cursor {
     pub home: String,
@@ -90,7 +91,7 @@ pub struct Cursor {
 }
 
 /// When the reading of a home is finished.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Until {
     /// After the outcomes that it has now.
@@ -103,7 +104,7 @@ pub enum Until {
 }
 
 /// The next outcomes of one home. Its last page has `finished` or an `error`.
-#[derive(Debug, Default, Serialize, Deserialize)]
+#[derive(Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct Page {
     pub home: String,
     pub from: u64,

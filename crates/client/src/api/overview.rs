@@ -1,8 +1,9 @@
 //! The cluster at a glance, and its recent past. `None` stands for what could not be reached.
 
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Overview {
     /// When it was gathered, in seconds since 1970 by the clock of the node that answered.
     pub time: f64,
@@ -16,7 +17,7 @@ pub struct Overview {
     pub history: Vec<Sample>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct NodeOverview {
     pub name: String,
     pub health: NodeHealth,
@@ -24,7 +25,7 @@ pub struct NodeOverview {
     pub leads: Option<u64>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum NodeHealth {
     Up,
@@ -37,7 +38,7 @@ pub enum NodeHealth {
     Unreachable,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct PlaceOverview {
     pub name: String,
     pub health: PlaceHealth,
@@ -55,7 +56,7 @@ pub struct PlaceOverview {
     pub launches_running: Option<u64>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum PlaceHealth {
     /// It has a leader, and the nodes of all its replicas are up.
@@ -69,7 +70,7 @@ pub enum PlaceHealth {
 }
 
 /// One step of the history, summed over the nodes that answered.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Sample {
     /// When it began, in seconds since 1970.
     pub time: f64,

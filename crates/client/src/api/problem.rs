@@ -1,63 +1,100 @@
 //! Errors as the API gives them: a stable code, what happened, and what to do next.
+//!
+//! One table says everything about each code, and the OpenAPI document is made from it. Within `/v1`
+//! a code may be added, but never renamed, removed or given another status.
 
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema, thiserror::Error)]
 #[error("{message}")]
 pub struct Problem {
     pub code: Code,
+    /// What happened. Unlike the code, it may change.
     pub message: String,
+    /// What to do next.
     pub remedy: String,
 }
 
 /// The body of every response that is not a success.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Refusal {
     pub error: Problem,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Code {
-    /// The request is malformed, or cannot be carried out as it stands.
-    Invalid,
-    TooLarge,
-    /// The bearer token is missing, wrong or revoked.
-    Unauthorized,
-    /// The token is good, but not for this.
-    Forbidden,
-    /// The request names a cluster that is not this node's.
-    WrongCluster,
-    NoSuchRoute,
-    NoSuchPlace,
-    NoSuchTable,
-    NoSuchRow,
-    NoSuchLaunch,
-    /// This node does not have the program.
-    UnknownProgram,
-    /// The batch has been forgotten.
-    Forgotten,
-    /// The batch cannot be forgotten yet.
-    StillRunning,
-    /// Whether the write applied cannot be known.
-    SessionExpired,
-    /// The place that held some of the batch's launches has been declared lost.
-    PlaceLost,
-    /// The place has retired, or has been declared lost, and has no tables.
-    PlaceRetired,
-    /// The place cannot retire without dropping them.
-    HoldsRows,
-    /// The place has more of them than it can hand to a successor.
-    HoldsResults,
-    /// A later write of the session has applied.
-    Superseded,
-    /// Nothing was done, for lack of room.
-    Busy,
-    /// A place did not answer in time. The request may yet take effect.
-    Unavailable,
-    /// A fault in Waypoint, or a code that is newer than this build.
+macro_rules! codes {
+    ($($(#[$attribute:meta])? $code:ident, $status:literal, $meaning:literal, $remedy:literal;)*) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+        #[serde(rename_all = "snake_case")]
+        pub enum Code {
+            $(#[doc = $meaning] $(#[$attribute])? $code,)*
+        }
+
+        impl Code {
+            pub const ALL: &[Code] = &[$(Code::$code),*];
+
+            pub fn http_status(self) -> u16 {
+                match self { $(Code::$code => $status,)* }
+            }
+
+            pub fn meaning(self) -> &'static str {
+                match self { $(Code::$code => $meaning,)* }
+            }
+
+            pub fn remedy(self) -> &'static str {
+                match self { $(Code::$code => $remedy,)* }
+            }
+        }
+    };
+}
+
+codes! {
+    Invalid, 400, "The request is malformed, or cannot be carried out. Nothing was done.",
+        "correct the input, and send it again";
+    Unauthorized, 401, "The token is missing, wrong or revoked.",
+        "use the operator's token, or one from `waypoint token create`";
+    Forbidden, 403, "The token is an owner's, and this is not that owner's to do.",
+        "ask the cluster's operator";
+    NoSuchRoute, 404, "The API has no such path, or not with this method.",
+        "see docs/api.md for the methods and paths";
+    NoSuchPlace, 404, "The cluster has no place of that name.",
+        "`waypoint status` lists the places";
+    NoSuchTable, 404, "The place has no table of that name.",
+        "create it with `waypoint table create`";
+    NoSuchRow, 404, "The table has no row with that key.",
+        "check the place and the key";
+    NoSuchLaunch, 404, "The batch has no launch with that id.",
+        "check the batch and the id";
+    UnknownProgram, 409, "This node does not have the program.",
+        "upload the program to this node, and try again";
+    StillRunning, 409, "The batch cannot be forgotten yet.",
+        "wait for the batch to end, or cancel it";
+    Superseded, 409, "A later write of the session has applied.",
+        "number a session's writes upwards, and send one at a time";
+    HoldsRows, 409, "The place cannot retire without dropping rows.",
+        "move and delete the rows, or give `--drop-tables`";
+    HoldsResults, 409, "The place has more results than it can hand to a successor.",
+        "read the largest batches' results, and `waypoint forget` them first";
+    Forgotten, 410, "The batch has been forgotten, and its name cannot be used again.",
+        "use another name for the batch";
+    SessionExpired, 410, "Whether the write applied cannot be known.",
+        "read the rows to see whether the write applied";
+    PlaceLost, 410, "A place that held some of the batch's launches has been declared lost.",
+        "check the depots' tables, and launch what is missing in a new batch";
+    PlaceRetired, 410, "The place has retired or is lost, and its tables are gone.",
+        "`waypoint status` lists the places that remain";
+    TooLarge, 413, "A body, a value or a list is over its limit. Nothing was done.",
+        "send less at a time";
+    WrongCluster, 421, "The request names a cluster that is not this node's.",
+        "use this cluster's directory, or stop the other cluster";
+    Busy, 429, "Nothing was done, for lack of room.",
+        "try again after a pause";
+    Unavailable, 503, "A place did not answer in time. **The request may yet take effect.**",
+        "try again, at any node; `waypoint status` shows what is down";
+    // A client also reads a code that is newer than its build as this one.
     #[serde(other)]
-    Internal,
+    Internal, 500, "A fault in Waypoint.",
+        "please report this, with the node's log";
 }
 
 impl Problem {
@@ -71,63 +108,8 @@ impl Problem {
 }
 
 impl Code {
-    pub fn http_status(self) -> u16 {
-        match self {
-            Code::Invalid => 400,
-            Code::Unauthorized => 401,
-            Code::Forbidden => 403,
-            Code::NoSuchRoute
-            | Code::NoSuchPlace
-            | Code::NoSuchTable
-            | Code::NoSuchRow
-            | Code::NoSuchLaunch => 404,
-            Code::UnknownProgram
-            | Code::StillRunning
-            | Code::Superseded
-            | Code::HoldsRows
-            | Code::HoldsResults => 409,
-            Code::Forgotten | Code::SessionExpired | Code::PlaceLost | Code::PlaceRetired => 410,
-            Code::TooLarge => 413,
-            Code::WrongCluster => 421,
-            Code::Busy => 429,
-            Code::Internal => 500,
-            Code::Unavailable => 503,
-        }
-    }
-
     /// Whether the same request may succeed later.
     pub fn is_transient(self) -> bool {
         matches!(self, Code::Busy | Code::Unavailable)
-    }
-
-    fn remedy(self) -> &'static str {
-        match self {
-            Code::Invalid => "correct the input, and send it again",
-            Code::TooLarge => "send less at a time",
-            Code::Unauthorized => "use the operator's token, or one from `waypoint token create`",
-            Code::Forbidden => "ask the cluster's operator",
-            Code::WrongCluster => "use this cluster's directory, or stop the other cluster",
-            Code::NoSuchRoute => "see docs/api.md for the methods and paths",
-            Code::NoSuchPlace => "`waypoint status` lists the places",
-            Code::NoSuchTable => "create it with `waypoint table create`",
-            Code::NoSuchRow => "check the place and the key",
-            Code::NoSuchLaunch => "check the batch and the id",
-            Code::UnknownProgram => "upload the program to this node, and try again",
-            Code::Forgotten => "use another name for the batch",
-            Code::StillRunning => "wait for the batch to end, or cancel it",
-            Code::SessionExpired => "read the rows to see whether the write applied",
-            Code::PlaceLost => {
-                "check the depots' tables, and launch what is missing in a new batch"
-            }
-            Code::PlaceRetired => "`waypoint status` lists the places that remain",
-            Code::HoldsRows => "move and delete the rows, or give `--drop-tables`",
-            Code::HoldsResults => {
-                "read the largest batches' results, and `waypoint forget` them first"
-            }
-            Code::Superseded => "number a session's writes upwards, and send one at a time",
-            Code::Busy => "try again after a pause",
-            Code::Unavailable => "try again, at any node; `waypoint status` shows what is down",
-            Code::Internal => "please report this, with the node's log",
-        }
     }
 }

@@ -1,10 +1,11 @@
 //! A cluster in numbers. `None` stands for what could not be reached.
 
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 use waypoint_node::{ClusterMap, Counters, KEEPER, LedPlace, Membership, NodeEntry, PlaceEntry};
 use waypoint_place::{Standing, Summary};
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Status {
     pub nodes: Vec<NodeStatus>,
     pub places: Vec<PlaceStatus>,
@@ -14,7 +15,7 @@ pub struct Status {
     pub totals: Totals,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct NodeStatus {
     pub name: String,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -31,7 +32,7 @@ pub struct NodeStatus {
     pub version: Option<String>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct PlaceStatus {
     pub name: String,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -54,7 +55,7 @@ pub struct PlaceStatus {
 }
 
 /// Summed over the nodes that answered, each since it last started.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Totals {
     pub hops: Option<u64>,
     pub refusals: Option<u64>,
@@ -70,13 +71,13 @@ pub struct Totals {
 }
 
 /// What a node says of itself without asking any other.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Condition {
     pub disk_full: bool,
 }
 
 /// What one node's process has used since it started.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Usage {
     pub cpu_seconds: f64,
     /// Resident now.
@@ -99,7 +100,7 @@ pub struct Usage {
     pub code_fetches: u64,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Capacity {
     pub capacity: u64,

@@ -1,10 +1,11 @@
 //! Reading and changing a place's tables from outside.
 
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use super::{Json, Problem, check_size, parse_object};
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Row {
     pub place: String,
@@ -13,7 +14,7 @@ pub struct Row {
 }
 
 /// One atomic step: if an operation fails, none applies.
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Transaction {
     pub operations: Vec<Operation>,
@@ -21,7 +22,7 @@ pub struct Transaction {
     pub once: Option<Once>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum Operation {
     Get {
@@ -46,7 +47,7 @@ pub enum Operation {
     },
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Session {
     pub session: u64,
     /// Given with an owner's session, and shown with each use of it.
@@ -55,7 +56,7 @@ pub struct Session {
 }
 
 /// Names a write, so that it applies once however often it is sent, and to whichever nodes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Once {
     pub session: u64,
@@ -66,12 +67,12 @@ pub struct Once {
     pub number: u64,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Answers {
     pub answers: Vec<Answer>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Answer {
     /// The row that `get` found, the sum of `add`, or the `[key, value]` pairs of `scan`.
     #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "Json::present")]

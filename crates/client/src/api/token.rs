@@ -1,6 +1,7 @@
 //! Owners and their tokens. No secret is ever in a body: a token is named by its hash.
 
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use super::{Code, Problem, check_name};
 
@@ -8,7 +9,7 @@ const OWNER_BYTES_MAX: usize = 32;
 /// Each hop of an owner's agents carries the names.
 const TABLES_MAX: usize = 32;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Grant {
     pub owner: String,
@@ -16,7 +17,7 @@ pub struct Grant {
     pub tables: Option<Vec<String>>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ListedToken {
     /// In hexadecimal.
     pub hash: String,
@@ -24,13 +25,13 @@ pub struct ListedToken {
     pub tables: Option<Vec<String>>,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
 pub struct Tokens {
     pub tokens: Vec<ListedToken>,
 }
 
 /// How far a committed change has spread.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Spread {
     /// The nodes that did not show that they have it.
     pub unconfirmed: Vec<String>,

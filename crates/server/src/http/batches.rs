@@ -4,19 +4,25 @@ use axum::extract::Path;
 use waypoint_client::api::{Code, Problem};
 use waypoint_place::{Command, Name, Reply};
 
-use super::body::done;
+use super::body::{Done, done};
 use super::gateway::{Call, unexpected};
 use super::guard::Answered;
 use super::results::count_command;
 
+/// Cancel a batch, at every place.
+#[utoipa::path(post, path = "/v1/batches/{batch}/cancel", operation_id = "cancel_batch",
+    tag = "launches", responses((status = OK, body = Done)))]
 pub async fn cancel(call: Call, Path(batch): Path<String>) -> Answered {
     call.tell_everywhere(Command::CancelBatch(call.batch_name(&batch)?)).await?;
     Ok(done())
 }
 
-/// Each place would refuse for itself, but the others would have freed their outcomes by then. So
-/// all are asked first.
+/// Free the outcomes of a batch that has ended. Its name cannot be used again.
+#[utoipa::path(delete, path = "/v1/batches/{batch}", operation_id = "forget_batch",
+    tag = "launches", responses((status = OK, body = Done)))]
 pub async fn forget(call: Call, Path(batch): Path<String>) -> Answered {
+    // Each place would refuse for itself, but the others would have freed their outcomes by then. So
+    // all are asked first.
     let batch = call.batch_name(&batch)?;
     let running = count_running(&call, &batch).await?;
     if running > 0 {

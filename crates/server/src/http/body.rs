@@ -13,13 +13,14 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
+use utoipa::ToSchema;
 use waypoint_client::api::{BODY_BYTES_MAX, Code, ITEMS_MAX, Problem, parse_object};
 
 use super::gateway::Gateway;
 use super::guard::Refused;
 
 pub const JSON: &str = "application/json";
-const JSON_LINES: &str = "application/x-ndjson";
+pub const JSON_LINES: &str = "application/x-ndjson";
 
 /// A sender that stalls for this long loses the room that was kept for it.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -29,6 +30,10 @@ const INLINE_BYTES_MAX: usize = 256 << 10;
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// Lines that are ready together are written together, up to about this size.
 const CHUNK_BYTES: usize = 64 << 10;
+
+/// A success with nothing to tell.
+#[derive(Serialize, ToSchema)]
+pub struct Done {}
 
 /// A request's body, whatever its `Content-Type` says: `curl -d` says that it is a form.
 pub struct Payload {
@@ -112,7 +117,7 @@ pub fn json(value: &impl Serialize) -> Response {
 }
 
 pub fn done() -> Response {
-    json(&serde_json::Map::new())
+    json(&Done {})
 }
 
 /// The stream is polled only as fast as the client reads, and dropped when the client hangs up.

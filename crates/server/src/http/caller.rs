@@ -15,7 +15,8 @@ use waypoint_place::{LaunchKey, Name, PlaceId, SessionId};
 use super::gateway::{Call, Gateway};
 
 /// Every route that is not here is the operator's alone, so a new one starts out closed.
-const OWNERS_ROUTES: [&str; 16] = [
+const OWNERS_ROUTES: &[&str] = &[
+    "/v1/openapi.json",
     "/v1/health",
     "/v1/condition",
     "/v1/map",
@@ -87,7 +88,7 @@ impl Caller {
     }
 
     pub fn check_route(&self, route: &str) -> Result<(), Problem> {
-        if self.owner().is_none() || OWNERS_ROUTES.contains(&route) {
+        if self.owner().is_none() || is_for_owners(route) {
             return Ok(());
         }
         Err(Problem::new(Code::Forbidden, "only the operator may do this"))
@@ -134,6 +135,10 @@ impl Call {
         let first = signature.as_bytes().first_chunk().expect("a hash is 32 bytes");
         Some(u64::from_le_bytes(*first) >> (u64::BITS - SEAL_BITS))
     }
+}
+
+pub fn is_for_owners(route: &str) -> bool {
+    OWNERS_ROUTES.contains(&route)
 }
 
 /// `expected` is `None` for the operator, who may use anything.

@@ -7,10 +7,11 @@ use axum::extract::{Path, Query};
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use serde::Deserialize;
+use utoipa::IntoParams;
 use waypoint_client::api::{self, Launches, Problem, Progress, Verdict};
 use waypoint_place::{Command, LaunchKey, Limits, Name, NewLaunch, Reply, Terms};
 
-use super::body::{Payload, check_count, done, json, line, lines};
+use super::body::{Done, JSON_LINES, Payload, check_count, done, json, line, lines};
 use super::gateway::{Call, unexpected};
 use super::guard::Answered;
 use super::{outcomes, programs};
@@ -22,14 +23,22 @@ struct Distinct {
     positions: Vec<usize>,
 }
 
-#[derive(Deserialize)]
+#[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
 pub struct Position {
+    /// How many bytes of its output to skip.
     #[serde(default)]
     from: u64,
 }
 
-/// Every launch is checked before any is sent, so a request that is refused has done nothing.
+/// Launch agents, and stream a verdict for each.
+///
+/// Every launch is checked before any is sent, so a request that is refused has done nothing. Of
+/// the launches with one id, the first to be recorded wins.
+#[utoipa::path(post, path = "/v1/batches/{batch}/launches", operation_id = "launch",
+    tag = "launches", request_body = Launches,
+    responses((status = OK, body = Verdict, content_type = JSON_LINES)))]
 pub async fn launch(call: Call, Path(batch): Path<String>, mut payload: Payload) -> Answered {
     let distinct = prepare(&call, call.batch_name(&batch)?, payload.parse().await?)?;
     let verdicts: FuturesUnordered<_> =
@@ -39,6 +48,9 @@ pub async fn launch(call: Call, Path(batch): Path<String>, mut payload: Payload)
     })))
 }
 
+/// Read what a launch has printed, and its outcome. Waits up to a second for news.
+#[utoipa::path(get, path = "/v1/batches/{batch}/launches/{id}", operation_id = "follow_launch",
+    tag = "launches", params(Position), responses((status = OK, body = Progress)))]
 pub async fn follow(
     call: Call,
     Path((batch, id)): Path<(String, String)>,
@@ -56,6 +68,9 @@ pub async fn follow(
     Ok(json(&Progress { output, outcome: outcome.transpose()? }))
 }
 
+/// Cancel one launch.
+#[utoipa::path(post, path = "/v1/batches/{batch}/launches/{id}/cancel",
+    operation_id = "cancel_launch", tag = "launches", responses((status = OK, body = Done)))]
 pub async fn cancel(call: Call, Path((batch, id)): Path<(String, String)>) -> Answered {
     let launch = call.launch_key(&batch, &id)?;
     call.ask(call.directory().home_of(&launch), Command::Cancel(launch)).await?;

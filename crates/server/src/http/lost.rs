@@ -16,6 +16,9 @@ use super::guard::Answered;
 
 const PING_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// Declare a place lost. Repeat it until the stage is `counted`.
+#[utoipa::path(post, path = "/v1/places/{place}/lost", operation_id = "declare_lost",
+    tag = "members", responses((status = OK, body = Loss)))]
 pub async fn declare(call: Call, Path(name): Path<String>) -> Answered {
     let map = call.edit_map(Edit::DeclareLost(call.place(&name)?)).await?;
     if map.census.is_none() {

@@ -12,17 +12,24 @@ use waypoint_node::{
 };
 use waypoint_place::{Command, PlaceId};
 
-use super::body::{Payload, done, json};
+use super::body::{Done, Payload, done, json};
 use super::gateway::{Call, unexpected};
 use super::guard::Answered;
+use super::openapi::{Map, Node};
 use super::status::views;
 
+/// Add a node, whose name must be the next.
+#[utoipa::path(put, path = "/v1/nodes/{node}", operation_id = "add_node",
+    tag = "members", request_body = Node, responses((status = OK, body = Map)))]
 pub async fn add_node(call: Call, Path(name): Path<String>, mut body: Payload) -> Answered {
     let node = NodeEntry { name, ..body.parse().await? };
     waypoint_config::check_node(&node).map_err(|it| Problem::new(Code::Invalid, it.to_string()))?;
     Ok(json(&*call.edit_map(Edit::AddNode(node)).await?))
 }
 
+/// Add a place, and wait until it serves.
+#[utoipa::path(put, path = "/v1/places/{place}", operation_id = "add_place",
+    tag = "members", request_body = NewPlace, responses((status = OK, body = Done)))]
 pub async fn add_place(call: Call, Path(name): Path<String>, mut body: Payload) -> Answered {
     check_name("a place's name", &name)?;
     let NewPlace { region } =
@@ -37,6 +44,9 @@ pub async fn add_place(call: Call, Path(name): Path<String>, mut body: Payload) 
     Ok(done())
 }
 
+/// Begin to remove a node. Repeat it until the stage is `removed`.
+#[utoipa::path(post, path = "/v1/nodes/{node}/remove", operation_id = "remove_node",
+    tag = "members", request_body = Remove, responses((status = OK, body = Removal)))]
 pub async fn remove_node(call: Call, Path(name): Path<String>, mut body: Payload) -> Answered {
     let Remove { force } = body.parse().await?;
     let map = call.gateway.node.map();

@@ -17,6 +17,7 @@ mod launches;
 mod listen;
 mod lost;
 mod members;
+mod openapi;
 mod outcomes;
 mod programs;
 mod results;
@@ -27,47 +28,61 @@ mod tokens;
 
 use std::sync::Arc;
 
-use axum::routing::{delete, get, post, put};
 use axum::{Router, middleware};
 use gateway::Gateway;
 pub use listen::Api;
+pub use openapi::openapi_document;
+use utoipa_axum::router::{OpenApiRouter, UtoipaMethodRouter};
+use utoipa_axum::routes;
+
+/// A handler, with the path and the description that its `#[utoipa::path]` gives.
+type Route = UtoipaMethodRouter<Arc<Gateway>>;
 
 /// The guard comes before routing, so that a stranger is not even told which methods a path has.
 fn router(gateway: Arc<Gateway>) -> Router {
     let guard = middleware::from_fn_with_state(gateway.clone(), guard::guard);
-    Router::new().fallback_service(routes(gateway)).layer(guard)
+    let routes = Router::from(join(routes())).route_layer(middleware::from_fn(guard::permit));
+    Router::new().fallback_service(routes.with_state(gateway)).layer(guard)
 }
 
-fn routes(gateway: Arc<Gateway>) -> Router {
-    let row = get(tables::get).put(tables::put).delete(tables::delete);
-    Router::new()
-        .route("/v1/health", get(status::health))
-        .route("/v1/condition", get(status::condition))
-        .route("/v1/status", get(status::status))
-        .route("/v1/map", get(status::map))
-        .route("/v1/ready", get(status::ready))
-        .route("/v1/usage", get(status::usage))
-        .route("/v1/tokens", get(tokens::list))
-        .route("/v1/tokens/{hash}", put(tokens::grant).delete(tokens::revoke))
-        .route("/v1/programs", post(programs::upload))
-        .route("/v1/sources/{file}", post(programs::compile))
-        .route("/v1/batches/{batch}", delete(batches::forget))
-        .route("/v1/batches/{batch}/cancel", post(batches::cancel))
-        .route("/v1/batches/{batch}/launches", post(launches::launch))
-        .route("/v1/batches/{batch}/launches/{id}", get(launches::follow))
-        .route("/v1/batches/{batch}/launches/{id}/cancel", post(launches::cancel))
-        .route("/v1/batches/{batch}/results", get(results::all))
-        .route("/v1/batches/{batch}/pages", post(results::pages))
-        .route("/v1/tables/{table}", put(tables::create))
-        .route("/v1/nodes/{node}", put(members::add_node))
-        .route("/v1/nodes/{node}/remove", post(members::remove_node))
-        .route("/v1/places/{place}", put(members::add_place))
-        .route("/v1/places/{place}/capacity", put(status::set_capacity))
-        .route("/v1/places/{place}/lost", post(lost::declare))
-        .route("/v1/places/{place}/retire", post(retire::retire))
-        .route("/v1/places/{place}/sessions", post(tables::open_session))
-        .route("/v1/places/{place}/tables/{table}", get(tables::scan).post(tables::transact))
-        .route("/v1/places/{place}/tables/{table}/{*key}", row)
-        .route_layer(middleware::from_fn(guard::permit))
-        .with_state(gateway)
+fn join(routes: Vec<Route>) -> OpenApiRouter<Arc<Gateway>> {
+    routes.into_iter().fold(OpenApiRouter::default(), OpenApiRouter::routes)
+}
+
+/// Both the router and the OpenAPI document are made from this list.
+fn routes() -> Vec<Route> {
+    vec![
+        routes!(openapi::serve),
+        routes!(status::health),
+        routes!(status::condition),
+        routes!(status::status),
+        routes!(status::map),
+        routes!(status::ready),
+        routes!(status::usage),
+        routes!(status::set_capacity),
+        routes!(tokens::list),
+        routes!(tokens::grant),
+        routes!(tokens::revoke),
+        routes!(programs::upload),
+        routes!(programs::compile),
+        routes!(batches::forget),
+        routes!(batches::cancel),
+        routes!(launches::launch),
+        routes!(launches::follow),
+        routes!(launches::cancel),
+        routes!(results::all),
+        routes!(results::pages),
+        routes!(tables::create),
+        routes!(tables::open_session),
+        routes!(tables::scan),
+        routes!(tables::transact),
+        routes!(tables::get),
+        routes!(tables::put),
+        routes!(tables::delete),
+        routes!(members::add_node),
+        routes!(members::remove_node),
+        routes!(members::add_place),
+        routes!(lost::declare),
+        routes!(retire::retire),
+    ]
 }

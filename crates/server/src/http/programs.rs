@@ -13,6 +13,9 @@ use super::caller::check_seal;
 use super::gateway::{Call, unexpected};
 use super::guard::Answered;
 
+/// Give this node a compiled program.
+#[utoipa::path(post, path = "/v1/programs", operation_id = "upload_program",
+    tag = "programs", request_body = Upload, responses((status = OK, body = Uploaded)))]
 pub async fn upload(call: Call, mut payload: Payload) -> Answered {
     let size = payload.bytes.len();
     let Upload { modules } = payload.parse().await?;
@@ -21,7 +24,12 @@ pub async fn upload(call: Call, mut payload: Payload) -> Answered {
     store(&call, modules.await?).await
 }
 
-/// For a program of one file, so that `curl` alone can launch agents.
+/// Compile a program of one file, and run its top level.
+///
+/// The node keeps it for a minute after its last use.
+#[utoipa::path(post, path = "/v1/sources/{file}", operation_id = "compile_source",
+    tag = "programs", request_body(content = String, content_type = "text/plain"),
+    responses((status = OK, body = Uploaded)))]
 pub async fn compile(call: Call, Path(file): Path<String>, payload: Payload) -> Answered {
     check_name("a file's name", &file)?;
     let turn = call.gateway.compiler.clone().acquire_owned().await;

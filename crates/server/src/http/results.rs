@@ -11,12 +11,14 @@ use axum::extract::{Path, Query};
 use futures_util::{Stream, StreamExt, stream};
 use serde::Deserialize;
 use tokio::sync::Semaphore;
+use utoipa::IntoParams;
 use waypoint_client::api::{self, Cursor, Losses, Page, Problem, Read, Refusal, Until};
 use waypoint_place::{Command, Name, PlaceId, Reply, Results, Standing};
 
-use super::body::{Payload, check_count, line, lines};
+use super::body::{JSON_LINES, Payload, check_count, line, lines};
 use super::gateway::{Call, unexpected};
 use super::guard::Answered;
+use super::openapi::ResultLine;
 use super::outcomes;
 
 /// Pages of a backlog that one request fetches at a time. Each has about 1 MiB.
@@ -24,9 +26,11 @@ const BACKLOG_PAGES_MAX: usize = 16;
 /// After this many polls without news, the home must show that its leader has not been cut off.
 const SILENT_POLLS_MAX: u32 = 8;
 
-#[derive(Deserialize)]
+#[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
 pub struct Options {
+    /// Go on until every launch that was acknowledged before this request has ended.
     #[serde(default)]
     wait: bool,
 }
@@ -54,7 +58,10 @@ enum Next {
     Finish,
 }
 
-/// Pages, for a client that keeps cursors.
+/// Stream pages of outcomes, for a client that keeps a cursor for each home.
+#[utoipa::path(post, path = "/v1/batches/{batch}/pages", operation_id = "stream_pages",
+    tag = "results", request_body = Read,
+    responses((status = OK, body = Page, content_type = JSON_LINES)))]
 pub async fn pages(call: Call, Path(batch): Path<String>, mut payload: Payload) -> Answered {
     let Read { cursors, until } = payload.parse().await?;
     check_count("cursors", cursors.len())?;
@@ -67,7 +74,10 @@ pub async fn pages(call: Call, Path(batch): Path<String>, mut payload: Payload) 
     Ok(lines(read(call, batch, cursors, until).map(|page| line(&page))))
 }
 
-/// Bare outcomes from every home, for `curl`. An error is the last line.
+/// Stream the outcomes of a batch's launches. An error is the last line.
+#[utoipa::path(get, path = "/v1/batches/{batch}/results", operation_id = "stream_results",
+    tag = "results", params(Options),
+    responses((status = OK, body = ResultLine, content_type = JSON_LINES)))]
 pub async fn all(call: Call, Path(batch): Path<String>, options: Query<Options>) -> Answered {
     let until = if options.wait { Until::Ended } else { Until::Now };
     let cursors = call.directory().homes().map(|home| (home, 0)).collect();

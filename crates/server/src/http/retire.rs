@@ -13,6 +13,9 @@ use super::gateway::{Call, unexpected};
 use super::guard::Answered;
 use super::status::views;
 
+/// Begin to retire a place. Repeat it until the stage is `retired`.
+#[utoipa::path(post, path = "/v1/places/{place}/retire", operation_id = "retire_place",
+    tag = "members", request_body = Retire, responses((status = OK, body = Retirement)))]
 pub async fn retire(call: Call, Path(name): Path<String>, mut body: Payload) -> Answered {
     let Retire { drop_tables } = body.parse().await?;
     let place = call.place(&name)?;

@@ -10,30 +10,43 @@ use waypoint_client::api::{Capacity, Code, Condition, Problem, Status, Usage};
 use waypoint_node::{ClusterMap, NodeId, Request, Response};
 use waypoint_place::{Command, SessionId, Standing};
 
-use super::body::{Payload, done, json};
+use super::body::{Done, Payload, done, json};
 use super::gateway::{Call, Gateway};
 use super::guard::Answered;
+use super::openapi::Map;
 use super::tables::new_session;
 
 /// Short enough that a client can ask a second node and still answer within 5 s.
 const PEER_TIMEOUT: Duration = Duration::from_millis(1500);
 
-/// Says only that this process is not frozen.
+/// Check that this node's process is running and not frozen.
+#[utoipa::path(get, path = "/v1/health", operation_id = "get_health",
+    tag = "cluster", responses((status = OK, body = Done)))]
 pub async fn health() -> HttpResponse {
     done()
 }
 
+/// Read what this node says of itself, without asking any other.
+#[utoipa::path(get, path = "/v1/condition", operation_id = "get_condition",
+    tag = "cluster", responses((status = OK, body = Condition)))]
 pub async fn condition(Call { gateway, .. }: Call) -> Answered {
     let view = view_of(&gateway, gateway.me).await;
     let view = view.ok_or_else(|| Problem::new(Code::Unavailable, "the node gave no status"))?;
     Ok(json(&Condition { disk_full: view.is_disk_full }))
 }
 
-/// This node's copy, which needs no quorum. Who the owners are is for `/v1/tokens` to tell.
+/// Read this node's copy of the cluster map.
+///
+/// It needs no quorum. Who the owners are is for `/v1/tokens` to tell.
+#[utoipa::path(get, path = "/v1/map", operation_id = "get_map",
+    tag = "cluster", responses((status = OK, body = Map)))]
 pub async fn map(call: Call) -> HttpResponse {
     json(&ClusterMap { access: Default::default(), ..ClusterMap::clone(&call.gateway.node.map()) })
 }
 
+/// Wait until every open place has shown that it can commit.
+#[utoipa::path(get, path = "/v1/ready", operation_id = "await_ready",
+    tag = "cluster", responses((status = OK, body = Done)))]
 pub async fn ready(call: Call) -> Answered {
     let directory = call.directory();
     let open = directory.living().filter(|place| directory.standing(*place) == Standing::Open);
@@ -41,6 +54,11 @@ pub async fn ready(call: Call) -> Answered {
     Ok(done())
 }
 
+/// List the nodes, and what each place holds.
+///
+/// What only a silent node could tell is `null`.
+#[utoipa::path(get, path = "/v1/status", operation_id = "get_status",
+    tag = "cluster", responses((status = OK, body = Status)))]
 pub async fn status(Call { gateway, .. }: Call) -> Answered {
     let map = gateway.node.map();
     let views = views(&gateway, &map).await;
@@ -50,6 +68,9 @@ pub async fn status(Call { gateway, .. }: Call) -> Answered {
     Ok(json(&Status::gather(&map, &views)))
 }
 
+/// Read what this node's process has used since it started.
+#[utoipa::path(get, path = "/v1/usage", operation_id = "get_usage",
+    tag = "cluster", responses((status = OK, body = Usage)))]
 pub async fn usage(Call { gateway, .. }: Call) -> Answered {
     let view = view_of(&gateway, gateway.me).await;
     let view = view.ok_or_else(|| Problem::new(Code::Unavailable, "the node gave no status"))?;
@@ -69,6 +90,9 @@ pub async fn usage(Call { gateway, .. }: Call) -> Answered {
     }))
 }
 
+/// Set how many agents a place holds before it refuses arrivals.
+#[utoipa::path(put, path = "/v1/places/{place}/capacity", operation_id = "set_capacity",
+    tag = "cluster", request_body = Capacity, responses((status = OK, body = Done)))]
 pub async fn set_capacity(call: Call, Path(place): Path<String>, mut body: Payload) -> Answered {
     let Capacity { capacity, session } = body.parse().await?;
     let place = call.place(&place)?;

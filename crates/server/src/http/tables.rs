@@ -6,6 +6,7 @@
 
 use axum::extract::{Path, Query};
 use serde::Deserialize;
+use utoipa::IntoParams;
 use waypoint_client::api::{
     self, Answers, Code, Json, Operation, Problem, Session, Transaction, check_name,
 };
@@ -13,7 +14,7 @@ use waypoint_machine::{Answer, TableOperation};
 use waypoint_node::Edit;
 use waypoint_place::{Command, Once, PlaceId, Reply, SessionId};
 
-use super::body::{Payload, check_count, done, in_proportion, json};
+use super::body::{Done, Payload, check_count, done, in_proportion, json};
 use super::caller::check_seal;
 use super::gateway::{Call, unexpected};
 use super::guard::Answered;
@@ -21,15 +22,22 @@ use super::guard::Answered;
 type TablePath = Path<(String, String)>;
 type RowPath = Path<(String, String, String)>;
 
-#[derive(Deserialize)]
+#[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
 pub struct Range {
+    /// Only keys that begin with this.
     #[serde(default)]
     prefix: String,
+    /// Only keys that come after this.
     after: Option<String>,
+    /// The most rows to give.
     limit: Option<u64>,
 }
 
+/// Create a table at every place, unless it exists.
+#[utoipa::path(put, path = "/v1/tables/{table}", operation_id = "create_table",
+    tag = "tables", responses((status = OK, body = Done)))]
 pub async fn create(call: Call, Path(table): Path<String>) -> Answered {
     check_name("a table's name", &table)?;
     // A place that is added after this edit begins with the table, and any other is told.
@@ -38,27 +46,42 @@ pub async fn create(call: Call, Path(table): Path<String>) -> Answered {
     Ok(done())
 }
 
+/// Open a session, within which each write applies exactly once.
+#[utoipa::path(post, path = "/v1/places/{place}/sessions", operation_id = "open_session",
+    tag = "tables", responses((status = OK, body = Session)))]
 pub async fn open_session(call: Call, Path(place): Path<String>) -> Answered {
     let place = call.place(&place)?;
     let session = new_session(&call, place).await?;
     Ok(json(&Session { session: session.0, seal: call.session_seal(place, session) }))
 }
 
+/// Perform operations on a table as one atomic step.
+#[utoipa::path(post, path = "/v1/places/{place}/tables/{table}", operation_id = "transact",
+    tag = "tables", request_body = Transaction, responses((status = OK, body = Answers)))]
 pub async fn transact(call: Call, Path((place, table)): TablePath, mut body: Payload) -> Answered {
     let answers = perform(&call, &place, &table, body.parse().await?).await?;
     Ok(json(&Answers { answers }))
 }
 
+/// Read `[key, value]` pairs in key order, as one consistent and current view.
+#[utoipa::path(get, path = "/v1/places/{place}/tables/{table}", operation_id = "scan_table",
+    tag = "tables", params(Range), responses((status = OK, body = Vec<Vec<Json>>)))]
 pub async fn scan(call: Call, Path((place, table)): TablePath, range: Query<Range>) -> Answered {
     let Query(Range { prefix, after, limit }) = range;
     Ok(json(&perform_one(&call, &place, &table, Operation::Scan { prefix, after, limit }).await?))
 }
 
+/// Read a row's value.
+#[utoipa::path(get, path = "/v1/places/{place}/tables/{table}/{*key}", operation_id = "get_row",
+    tag = "tables", responses((status = OK, body = Json)))]
 pub async fn get(call: Call, Path((place, table, key)): RowPath) -> Answered {
     let missing = Problem::new(Code::NoSuchRow, format!("{place} has no `{key}` in `{table}`"));
     Ok(json(&perform_one(&call, &place, &table, Operation::Get { key }).await?.ok_or(missing)?))
 }
 
+/// Write a row. Sending this again is a new write.
+#[utoipa::path(put, path = "/v1/places/{place}/tables/{table}/{*key}", operation_id = "put_row",
+    tag = "tables", request_body = Json, responses((status = OK, body = Done)))]
 pub async fn put(call: Call, Path((place, table, key)): RowPath, body: Payload) -> Answered {
     let Payload { bytes, room: _room } = body;
     let value = in_proportion(bytes.len(), move || match str::from_utf8(&bytes) {
@@ -69,6 +92,9 @@ pub async fn put(call: Call, Path((place, table, key)): RowPath, body: Payload) 
     Ok(done())
 }
 
+/// Delete a row. Sending this again is a new write.
+#[utoipa::path(delete, path = "/v1/places/{place}/tables/{table}/{*key}",
+    operation_id = "delete_row", tag = "tables", responses((status = OK, body = Done)))]
 pub async fn delete(call: Call, Path((place, table, key)): RowPath) -> Answered {
     perform_one(&call, &place, &table, Operation::Delete { key }).await?;
     Ok(done())

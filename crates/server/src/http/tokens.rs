@@ -18,6 +18,9 @@ use super::status::views;
 const SPREAD_TIMEOUT: Duration = Duration::from_secs(3);
 const LOOK_INTERVAL: Duration = Duration::from_millis(20);
 
+/// List the owners' tokens that are good now.
+#[utoipa::path(get, path = "/v1/tokens", operation_id = "list_tokens",
+    tag = "tokens", responses((status = OK, body = Tokens)))]
 pub async fn list(call: Call) -> Answered {
     let map = call.edit_map(Edit::Nothing).await?;
     let listed = map.access.grants.iter().filter_map(|grant| {
@@ -31,6 +34,9 @@ pub async fn list(call: Call) -> Answered {
     Ok(json(&Tokens { tokens: listed.collect() }))
 }
 
+/// Grant to an owner the token that has this hash.
+#[utoipa::path(put, path = "/v1/tokens/{hash}", operation_id = "grant_token",
+    tag = "tokens", request_body = Grant, responses((status = OK, body = Spread)))]
 pub async fn grant(call: Call, Path(hash): Path<String>, mut body: Payload) -> Answered {
     let grant: Grant = body.parse().await?;
     grant.check()?;
@@ -43,6 +49,9 @@ pub async fn grant(call: Call, Path(hash): Path<String>, mut body: Payload) -> A
     Ok(json(&spread(&call, AccessEdit::Grant(parse_hash(&hash)?, owner)).await?))
 }
 
+/// Revoke a token for good.
+#[utoipa::path(delete, path = "/v1/tokens/{hash}", operation_id = "revoke_token",
+    tag = "tokens", responses((status = OK, body = Spread)))]
 pub async fn revoke(call: Call, Path(hash): Path<String>) -> Answered {
     Ok(json(&spread(&call, AccessEdit::Revoke(parse_hash(&hash)?)).await?))
 }

@@ -1,0 +1,50 @@
+//! Bodies that have no type of their own in the API, because they are a node's types or one of two.
+//! These say what a client may rely on, and the tests hold them against the real ones.
+
+#![expect(dead_code, reason = "only their schemas are used")]
+
+use serde::Serialize;
+use utoipa::ToSchema;
+use waypoint_client::api::{Outcome, Refusal};
+
+#[derive(Serialize, ToSchema)]
+#[serde(untagged)]
+pub enum ResultLine {
+    Outcome(Box<Outcome>),
+    Refusal(Refusal),
+}
+
+/// The cluster map. Its other fields are the nodes' own business.
+#[derive(ToSchema)]
+pub struct Map {
+    version: u64,
+    nodes: Vec<Node>,
+    places: Vec<Place>,
+    /// Launches have their homes among this many of the first places.
+    homes: u32,
+}
+
+#[derive(ToSchema)]
+pub struct Node {
+    name: String,
+    /// Nodes with the same host fail together.
+    host: String,
+    /// `host:port`.
+    peer_address: String,
+    /// `host:port`.
+    http_address: String,
+    region: Option<String>,
+}
+
+#[derive(ToSchema)]
+struct Place {
+    listing: Listing,
+    /// Positions in `nodes`.
+    replicas: Vec<u32>,
+    region: Option<String>,
+}
+
+#[derive(ToSchema)]
+struct Listing {
+    name: String,
+}
