@@ -197,6 +197,7 @@ fn failure(stop: Stop) -> Option<Box<Failure>> {
                 traceback,
                 frames: Vec::new(),
                 is_exception: true,
+                memory: None,
             }))
         }
     }

@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use waypoint_machine::{Answer, Failure, ProgramHash, TableOperation};
+use waypoint_machine::{Answer, Failure, Holder, MemoryReport, ProgramHash, TableOperation};
 
 use crate::ids::{LaunchKey, Name, PlaceId, SessionId};
-use crate::resident::Terms;
+use crate::resident::{Boundary, Terms};
 use crate::state::CensusOrder;
+use crate::trail::Trail;
 
 /// Pairs a reply with its command. The caller chooses it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -186,6 +187,7 @@ pub struct Report {
     pub failure: Failure,
     pub place: PlaceId,
     pub hops: u64,
+    pub trail: Trail,
 }
 
 impl Command {
@@ -210,10 +212,15 @@ impl Command {
 }
 
 impl Report {
+    pub(crate) fn new(failure: Failure, place: PlaceId, agent: &Boundary) -> Report {
+        Report { failure, place, hops: agent.hops, trail: agent.trail.clone() }
+    }
+
     pub(crate) fn size_bytes(&self) -> usize {
-        let Failure { message, traceback, frames, .. } = &self.failure;
+        let Failure { message, traceback, frames, memory, .. } = &self.failure;
         let variables = frames.iter().flat_map(|frame| &frame.variables);
         size_of::<Report>()
+            + memory.as_deref().map_or(0, memory_bytes)
             + message.len()
             + traceback.len()
             + frames.iter().map(|frame| size_of_val(frame) + frame.source.len()).sum::<usize>()
@@ -221,14 +228,24 @@ impl Report {
     }
 
     /// For an agent that has no frames to show.
-    pub(crate) fn bare(kind: &str, message: &str, place: PlaceId, hops: u64) -> Report {
+    pub(crate) fn bare(kind: &str, message: &str, place: PlaceId) -> Report {
         let failure = Failure {
             kind: kind.to_owned(),
             message: message.to_owned(),
             traceback: format!("{kind}: {message}\n"),
             frames: Vec::new(),
             is_exception: false,
+            memory: None,
         };
-        Report { failure, place, hops }
+        Report { failure, place, hops: 0, trail: Trail::default() }
     }
+}
+
+/// What the report itself takes.
+pub(crate) fn memory_bytes(report: &MemoryReport) -> usize {
+    let size = |holder: &Holder| {
+        let variable_bytes = holder.variable.as_ref().map_or(0, String::len);
+        size_of::<Holder>() + holder.file.len() + holder.function.len() + variable_bytes
+    };
+    report.holders.iter().map(size).sum()
 }

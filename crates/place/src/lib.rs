@@ -29,6 +29,7 @@ mod state;
 mod step;
 mod stored;
 mod tables;
+mod trail;
 
 pub use command::{
     Command, Document, NewLaunch, Occupancy, Once, Outcome, Rejection, Reply, Report, Results,
@@ -43,3 +44,4 @@ pub use place::{Context, Counters, Output, Place, Proposal};
 pub use resident::{Limits, Terms};
 pub use state::{CensusOrder, Malformed, Phase, State, Summary};
 pub use stored::Thinned;
+pub use trail::Trail;

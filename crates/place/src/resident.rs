@@ -10,6 +10,7 @@ use waypoint_machine::{Answer, Budget, ProgramHash};
 
 use crate::ids::{AgentId, LaunchKey, Name, PlaceId, Timestamp};
 use crate::letter::Doom;
+use crate::trail::Trail;
 
 /// What was settled when a launch was made. All its agents share it for life.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -55,6 +56,7 @@ pub struct Boundary {
     pub agent: AgentId,
     pub is_server: bool,
     pub hops: u64,
+    pub trail: Trail,
     pub children: u64,
     /// Messages that the mailbox has handed over ahead of need.
     pub inbox: VecDeque<Bytes>,
@@ -118,7 +120,14 @@ pub struct Traveller {
 
 impl Boundary {
     pub fn new(agent: AgentId, is_server: bool) -> Boundary {
-        Boundary { agent, is_server, hops: 0, children: 0, inbox: VecDeque::new() }
+        Boundary {
+            agent,
+            is_server,
+            hops: 0,
+            trail: Trail::default(),
+            children: 0,
+            inbox: VecDeque::new(),
+        }
     }
 }
 
@@ -192,10 +201,11 @@ impl Traveller {
         !(is_alone && matches!(self.form, Form::Image(_)))
     }
 
-    pub fn arrive(mut self) -> Resident {
+    pub fn arrive(mut self, from: PlaceId) -> Resident {
         let wakeup = match self.form {
             Form::Image(_) => {
                 self.boundary.hops = self.boundary.hops.saturating_add(1);
+                self.boundary.trail.leave(from);
                 Wakeup::Answer(Answer::Arrived)
             }
             Form::Arguments(_) | Form::Task(_) => Wakeup::Start,

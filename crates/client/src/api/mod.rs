@@ -23,7 +23,8 @@ pub use launch::{Launch, Launches, Limits, Upload, Uploaded, Verdict};
 pub use lost::{Loss, Losses};
 pub use members::{NewPlace, Removal, Remove};
 pub use outcome::{
-    Cursor, Ending, Fault, Frame, Outcome, Page, Progress, Read, Report, State, Until,
+    Cursor, Ending, Fault, Frame, Holder, Memory, Outcome, Page, Path, Progress, Read, Report,
+    State, Until,
 };
 pub use overview::{NodeHealth, NodeOverview, Overview, PlaceHealth, PlaceOverview, Sample};
 pub use problem::{Code, Problem, Refusal};

@@ -55,6 +55,40 @@ pub struct State {
     pub frames: Vec<Frame>,
     pub place: String,
     pub hops: u64,
+    #[serde(default)]
+    pub path: Path,
+    /// Only if it ran out of memory, or failed straight after a `too_large` refusal.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub memory: Option<Memory>,
+}
+
+/// The places that an agent has passed.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Path {
+    /// From the place where the agent was made to the one where it is.
+    pub places: Vec<String>,
+    /// How many more it passed between the first of them and the second.
+    pub left_out: u64,
+}
+
+/// Which variables hold an agent's bytes, as its memory budget counts them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Memory {
+    pub total_bytes: u64,
+    /// The largest few, in falling order. What several reach counts once, for the outermost.
+    pub holders: Vec<Holder>,
+    /// If not, counting was cut short, and every size is a lower bound.
+    pub is_complete: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Holder {
+    pub file: String,
+    pub line: u32,
+    pub function: String,
+    /// Null for what the function's unfinished expressions and loops hold.
+    pub variable: Option<String>,
+    pub bytes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]

@@ -4,6 +4,7 @@
 //! mark up (`shift`). The machine only offers that capture: whether the hop happens is the host's to
 //! say, and until it says so nothing has changed.
 
+mod memory;
 mod natives;
 mod report;
 mod request;
@@ -12,8 +13,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+pub use memory::{Extent, Holder, MemoryReport};
 pub use natives::NATIVES;
-pub use report::{BUDGET_EXCEEDED, Failure, FrameReport};
+pub use report::{BUDGET_EXCEEDED, Failure, FrameReport, Site};
 pub use request::{Answer, Ending, Problem, RefusalReason, Request, TableOperation, add_json};
 
 use crate::error::{Result, fault, raise};

@@ -4,6 +4,7 @@ use std::fmt::Write;
 
 use serde::{Deserialize, Serialize};
 
+use super::MemoryReport;
 use crate::error::{Cause, Interrupt, Resource, Result};
 use crate::heap::{Object, Position, View};
 use crate::library::{Args, text};
@@ -23,6 +24,7 @@ const REPEATS_SHOWN_MAX: usize = 3;
 
 /// The kind of every failure that comes of a limit, whether the machine keeps it or the place.
 pub const BUDGET_EXCEEDED: &str = "BudgetExceeded";
+const OUT_OF_MEMORY: &str = "the agent ran out of memory: hold less, or raise --max-memory";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Failure {
@@ -35,6 +37,16 @@ pub struct Failure {
     pub frames: Vec<FrameReport>,
     /// Whether the program itself raised it. If not, the step that it ended should be dropped.
     pub is_exception: bool,
+    /// Which variables held the bytes, if it failed for its size. The host asks for it, and fills it in.
+    pub memory: Option<Box<MemoryReport>>,
+}
+
+/// A line of the program, and the function that it is in.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Site {
+    pub file: String,
+    pub line: u32,
+    pub function: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,6 +57,12 @@ pub struct FrameReport {
     pub source: String,
     /// Each bound variable, and the start of its `repr`.
     pub variables: Vec<(String, String)>,
+}
+
+impl Failure {
+    pub fn is_out_of_memory(&self) -> bool {
+        !self.is_exception && self.message == OUT_OF_MEMORY
+    }
 }
 
 impl Machine {
@@ -58,6 +76,30 @@ impl Machine {
             traceback: self.format_traceback(&positions, kind, message),
             frames: self.frame_reports(),
             is_exception: false,
+            memory: None,
+        }
+    }
+
+    pub fn out_of_memory(&self) -> Failure {
+        self.failure(BUDGET_EXCEEDED, OUT_OF_MEMORY)
+    }
+
+    /// Where the outermost and the innermost of the program's frames inside the innermost boundary
+    /// stand. Unlike a report, it looks at no variable.
+    pub fn whereabouts(&self) -> Option<[Site; 2]> {
+        let positions = self.live_frames().map(|(position, _)| position);
+        let mut visible = positions.filter(|position| self.is_visible(*position));
+        let outermost = visible.next()?;
+        Some([self.site(outermost), self.site(visible.next_back().unwrap_or(outermost))])
+    }
+
+    pub(super) fn site(&self, position: Position) -> Site {
+        let program = self.heap.program();
+        let routine = program.routine(position.routine);
+        Site {
+            file: cut(&program.module(routine.module).file, VARIABLE_BYTES_MAX).to_owned(),
+            line: routine.code.lines.get(position.pc as usize).copied().unwrap_or(0),
+            function: cut(&routine.code.name, VARIABLE_BYTES_MAX).to_owned(),
         }
     }
 
@@ -77,9 +119,7 @@ impl Machine {
                 BUDGET_EXCEEDED,
                 "this step ran out of fuel: raise --fuel, or end the step sooner with a wait such as sleep(0)",
             ),
-            Cause::Exhausted(Resource::Memory) => {
-                self.failure(BUDGET_EXCEEDED, "the agent ran out of memory: hold less, or raise --max-memory")
-            }
+            Cause::Exhausted(Resource::Memory) => self.out_of_memory(),
             Cause::Fault(message) | Cause::Raise(_, message) => self.failure("MachineFault", &message),
             other => self.failure("MachineFault", &format!("unexpected {other:?}")),
         }
@@ -133,7 +173,7 @@ impl Machine {
         })
     }
 
-    fn live_frames(&self) -> impl Iterator<Item = (Position, &[Value])> {
+    fn live_frames(&self) -> impl DoubleEndedIterator<Item = (Position, &[Value])> {
         self.frames[self.innermost_boundary()..].iter().map(|frame| {
             (
                 Position { routine: frame.routine, pc: frame.pc },
@@ -142,7 +182,7 @@ impl Machine {
         })
     }
 
-    fn is_visible(&self, position: Position) -> bool {
+    pub(super) fn is_visible(&self, position: Position) -> bool {
         let program = self.heap.program();
         !program.module(program.routine(position.routine).module).is_library
     }
@@ -159,7 +199,7 @@ impl Machine {
         let program = self.heap.program();
         let routine = program.routine(position.routine);
         let module = program.module(routine.module);
-        let line = routine.code.lines.get(position.pc as usize).copied().unwrap_or(0);
+        let Site { file, line, function } = self.site(position);
         let source =
             module.source.lines().nth((line as usize).saturating_sub(1)).unwrap_or_default();
         let named =
@@ -167,9 +207,9 @@ impl Machine {
         let variables =
             named.filter_map(|(name, value)| Some((name.clone(), self.describe_variable(*value)?)));
         FrameReport {
-            file: module.file.clone(),
+            file,
             line,
-            function: routine.code.name.clone(),
+            function,
             source: cut(source.trim(), VARIABLE_BYTES_MAX).to_owned(),
             variables: variables.take(VARIABLES_SHOWN_MAX).collect(),
         }
@@ -235,7 +275,8 @@ pub(super) fn fail(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
         _ => Vec::new(),
     };
     let (kind, message, traceback) = Default::default();
-    let mut failure = Failure { kind, message, traceback, frames, is_exception: true };
+    let mut failure =
+        Failure { kind, message, traceback, frames, is_exception: true, memory: None };
     for (exception, message) in
         heap.items(chain)?.iter().zip(heap.items(messages)?).take(CHAIN_LENGTH_MAX).rev()
     {
@@ -253,6 +294,6 @@ pub(super) fn fail(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     Err(Cause::Stop(Stop::Failed(failure)).into())
 }
 
-fn cut(text: &str, bytes_max: usize) -> &str {
+pub(super) fn cut(text: &str, bytes_max: usize) -> &str {
     &text[..text.floor_char_boundary(bytes_max)]
 }

@@ -139,6 +139,11 @@ impl Heap {
         &self.program
     }
 
+    /// How many addresses the young region has, and how many the restored one.
+    pub fn slot_counts(&self) -> [usize; 2] {
+        [self.young.len(), self.restored.arena().count()]
+    }
+
     /// The object, even if it is a tombstone.
     #[inline]
     pub fn get_or_tombstone(&self, id: Id) -> Result<&Object> {

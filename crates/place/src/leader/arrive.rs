@@ -182,7 +182,7 @@ impl Leader {
                 if claim == Claim::Launch {
                     self.admission.count_launch(self.draft.state(), context);
                 }
-                self.receive_agent(context, traveller.arrive());
+                self.receive_agent(context, traveller.arrive(message.from));
             }
             Body::Offer { cargo: Cargo::Letter(letter), .. } => {
                 // A timeout that it sets counts from now.

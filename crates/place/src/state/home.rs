@@ -231,7 +231,7 @@ impl State {
 
     /// Ends a launch that never began.
     fn abandon(&mut self, queued: &Queued, (kind, message): (&str, &str), events: &mut Vec<Event>) {
-        let report = Report::bare(kind, message, queued.launch.start, 0);
+        let report = Report::bare(kind, message, queued.launch.start);
         self.with_launch(queued.home, &queued.launch.terms.launch, events, |launch, effects| {
             launch.abandon(report, effects);
         });

@@ -68,7 +68,7 @@ impl Launch {
         }
         for agent in inquest.unseen {
             let (kind, message) = doom.describe();
-            let mut report = Report::bare(kind, message, lost_place, 0);
+            let mut report = Report::bare(kind, message, lost_place);
             if let Some(stranded) = inquest.stranded.remove(&agent) {
                 report = stranded;
                 report.failure.message = message.to_owned();

@@ -136,7 +136,7 @@ impl Launch {
     /// If its counts are wrong, its owner is told so, and the place's other launches go on.
     pub fn into_outcome(self, id: Name, home: PlaceId) -> Outcome {
         let message = "the launch's home lost count of its agents";
-        let miscounted = || Err(Box::new(Report::bare("MachineFault", message, home, 0)));
+        let miscounted = || Err(Box::new(Report::bare("MachineFault", message, home)));
         let Launch { result, output, failures, dead_letters, .. } = self;
         Outcome { id, result: result.unwrap_or_else(miscounted), output, failures, dead_letters }
     }
@@ -296,7 +296,7 @@ impl Launch {
         if self.failures_bytes > WHOLE_FAILURES_BYTES_MAX {
             let message = &report.failure.message;
             let gist = &message[..message.floor_char_boundary(GIST_BYTES_MAX)];
-            report = Report::bare(&report.failure.kind, gist, report.place, report.hops);
+            report.failure = Report::bare(&report.failure.kind, gist, report.place).failure;
         }
         self.failures.push(report);
     }

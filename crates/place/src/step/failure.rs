@@ -13,7 +13,7 @@ use crate::resident::{Form, Wait, Wakeup};
 const ARGUMENTS_SHOWN_BYTES_MAX: usize = 1000;
 
 pub(super) fn dropped(kind: &str, message: &str) -> Dropped {
-    Dropped::Failed(Box::new(Report::bare(kind, message, Default::default(), 0).failure))
+    Dropped::Failed(Box::new(Report::bare(kind, message, Default::default()).failure))
 }
 
 impl AgentStep {
@@ -23,7 +23,7 @@ impl AgentStep {
         let mut effects = self.fail(spares_others, |machine, is_server| match machine {
             _ if is_server && !spares_others => None,
             Some(machine) => Some(machine.failure(kind, message)),
-            None => Some(Report::bare(kind, message, self.place, 0).failure),
+            None => Some(Report::bare(kind, message, self.place).failure),
         });
         if doom == Doom::Cancelled {
             effects.posts.insert(0, Post::Cancelled);
@@ -36,7 +36,8 @@ impl AgentStep {
         let mut effects = self.no_effects();
         let Some(boundary) = effects.resident.boundaries.pop() else { return effects };
         let (kind, message) = Doom::PlaceLost.describe();
-        let mut report = Report::bare(kind, message, self.place, boundary.hops);
+        let bare = Report::bare(kind, message, self.place).failure;
+        let mut report = Report::new(bare, self.place, &boundary);
         if let Ok(Some(failure)) =
             catch_unwind(AssertUnwindSafe(|| Some(self.machine_before()?.failure(kind, message))))
         {
@@ -95,8 +96,7 @@ impl AgentStep {
     ) -> Effects {
         let mut effects = self.no_effects();
         while let Some(boundary) = effects.resident.boundaries.pop() {
-            let report =
-                |failure| Box::new(Report { failure, place: self.place, hops: boundary.hops });
+            let report = |failure| Box::new(Report::new(failure, self.place, &boundary));
             let end = describe(machine.as_ref(), boundary.is_server)
                 .map(report)
                 .map_or(End::Closed, End::Failed);
@@ -120,7 +120,7 @@ impl AgentStep {
     }
 
     /// The machine as the step finds it, less any boundary that has left or ended.
-    fn machine_before(&self) -> Option<Machine> {
+    pub(super) fn machine_before(&self) -> Option<Machine> {
         let Form::Image(image) = &self.resident.form else { return None };
         let mut machine =
             Machine::restore(self.program.clone(), image.clone(), self.budget(u64::MAX)).ok()?;

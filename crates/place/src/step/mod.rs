@@ -6,6 +6,7 @@
 mod failure;
 mod lend;
 mod run;
+mod size;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;

@@ -29,21 +29,21 @@ const BYTES_PER_FUEL: usize = 8;
 /// Within a step the clock moves with the fuel, and slower than any real machine would make it.
 const FUEL_PER_MICROSECOND: u64 = 1000;
 
-struct Run<'a> {
-    step: &'a AgentStep,
-    machine: Machine,
+pub(super) struct Run<'a> {
+    pub step: &'a AgentStep,
+    pub machine: Machine,
     fuel: u64,
     /// Whether it is on the place's own thread.
-    is_trial: bool,
+    pub is_trial: bool,
     /// Whether all its requests so far could have been made anywhere.
     is_placeless: bool,
-    effects: Effects,
+    pub effects: Effects,
     transaction: Transaction<'a>,
     reads: Reads,
     read_bytes: usize,
     posted_bytes: usize,
     /// How many boundaries there were when the step began.
-    first_depth: usize,
+    pub first_depth: usize,
     random: Option<blake3::OutputReader>,
 }
 
@@ -120,7 +120,7 @@ fn start(step: &AgentStep, resident: &mut Resident, budget: Budget) -> Result<Ma
     Ok(machine)
 }
 
-fn unusable(error: ImageError) -> Dropped {
+pub(super) fn unusable(error: ImageError) -> Dropped {
     let kind = if error == ImageError::OverBudget { BUDGET_EXCEEDED } else { "MachineFault" };
     dropped(kind, &error.to_string())
 }
@@ -159,9 +159,10 @@ impl Run<'_> {
 
     fn suspend(&mut self, wait: Wait) -> Result<(), Dropped> {
         if !matches!(wait, Wait::Hop { traveller: None, .. }) {
-            let image = self.machine.save().map_err(unusable)?;
+            let image = self.machine.save().map_err(|error| self.unsaved(error))?;
             if image.len() as u64 > EFFECT_BYTES_MAX {
-                return Err(self.over_budget("the agent's state is too large to store"));
+                let message = "the agent's state is too large to store: hold less";
+                return Err(self.too_large(self.machine.failure(BUDGET_EXCEEDED, message)));
             }
             self.effects.resident.form = Form::Image(image);
         }
@@ -193,10 +194,11 @@ impl Run<'_> {
 
     /// What the program did wrong itself ends its step like any other end. The rest drops the step.
     fn fail(&mut self, failure: Failure) -> Result<Next, Dropped> {
+        let failure = self.with_memory_if_to_blame(failure)?;
         if !failure.is_exception && failure.kind != "Unsupported" {
             return Err(Dropped::Failed(Box::new(failure)));
         }
-        let report = Report { failure, place: self.step.place, hops: self.innermost()?.hops };
+        let report = Report::new(failure, self.step.place, self.innermost()?);
         self.end(End::Failed(Box::new(report)))
     }
 
@@ -415,9 +417,9 @@ impl Run<'_> {
 
     /// Garbage must never be why a hop is refused.
     fn whole_image(&self) -> Result<Bytes, Dropped> {
-        let image = self.machine.save().map_err(unusable)?;
+        let image = self.machine.save().map_err(|error| self.unsaved(error))?;
         if image.len() > HOP_BYTES_MAX {
-            self.machine.save_exact().map_err(unusable)
+            self.machine.save_exact().map_err(|error| self.unsaved(error))
         } else {
             Ok(image)
         }
@@ -431,7 +433,7 @@ impl Run<'_> {
         };
         let agent = traveller.boundary.agent;
         resident.boundaries.pop();
-        self.effects.spawned.push(traveller.arrive());
+        self.effects.spawned.push(traveller.arrive(self.step.place));
         Next::Wait(Wait::Over(Wakeup::Parted(agent)))
     }
 }

@@ -1,8 +1,8 @@
 //! From an outcome as its home keeps it to an outcome as the API shows it.
 
 use waypoint_client::api::{self, Ending, Fault, Frame, Json, Problem, State};
-use waypoint_machine::FrameReport;
-use waypoint_place::{Directory, Outcome, Report};
+use waypoint_machine::{FrameReport, Holder, MemoryReport};
+use waypoint_place::{Directory, Outcome, PlaceId, Report, Trail};
 
 pub fn publish(directory: &Directory, outcome: &Outcome) -> Result<api::Outcome, Problem> {
     let mut published = api::Outcome {
@@ -29,7 +29,8 @@ pub fn publish(directory: &Directory, outcome: &Outcome) -> Result<api::Outcome,
     Ok(published)
 }
 
-fn report(directory: &Directory, Report { failure, place, hops }: &Report) -> api::Report {
+fn report(directory: &Directory, Report { failure, place, hops, trail }: &Report) -> api::Report {
+    let path = path(directory, trail, *hops, *place);
     let place = directory.name(*place).to_owned();
     let error = Fault {
         kind: failure.kind.clone(),
@@ -37,7 +38,28 @@ fn report(directory: &Directory, Report { failure, place, hops }: &Report) -> ap
         traceback: failure.traceback.clone(),
     };
     let frames = failure.frames.iter().cloned().map(frame).collect();
-    api::Report { error, place: place.clone(), state: State { frames, place, hops: *hops } }
+    let memory = failure.memory.as_deref().map(memory);
+    let state = State { frames, place: place.clone(), hops: *hops, path, memory };
+    api::Report { error, place, state }
+}
+
+/// Of an agent that is at `place` after so many hops.
+pub fn path(directory: &Directory, trail: &Trail, hops: u64, place: PlaceId) -> api::Path {
+    let places = trail.places().iter().chain([&place]);
+    let places = places.map(|place| directory.name(*place).to_owned()).collect();
+    api::Path { places, left_out: trail.left_out(hops) }
+}
+
+pub fn memory(report: &MemoryReport) -> api::Memory {
+    let holder = |Holder { file, line, function, variable, bytes }| api::Holder {
+        file,
+        line,
+        function,
+        variable,
+        bytes,
+    };
+    let holders = report.holders.iter().cloned().map(holder).collect();
+    api::Memory { total_bytes: report.total_bytes, holders, is_complete: report.is_complete }
 }
 
 fn frame(FrameReport { file, line, function, source, variables }: FrameReport) -> Frame {

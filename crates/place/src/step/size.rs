@@ -1,0 +1,58 @@
+//! Saying which variables hold the bytes, when an agent fails for its size.
+//!
+//! Nothing is measured until then, and an agent fails only once. The walk looks at each object at most
+//! once, so it costs less than the fuel that made them. A long one is never made on the place's thread.
+
+use waypoint_machine::{Answer, Extent, Failure, ImageError, Machine, MemoryReport, RefusalReason};
+
+use super::Dropped;
+use super::run::{Run, unusable};
+use crate::resident::{Wait, Wakeup};
+
+/// In values looked at. About a trial's time.
+const TRIAL_WORK_MAX: usize = 20_000;
+/// More than the default budget of memory can hold, and about a step's time.
+const WORK_MAX: usize = 32 << 20;
+
+impl Run<'_> {
+    pub(super) fn measure(
+        &self,
+        machine: &Machine,
+        extent: Extent,
+    ) -> Result<Box<MemoryReport>, Dropped> {
+        let work_max = if self.is_trial { TRIAL_WORK_MAX } else { WORK_MAX };
+        let report = machine.memory_report(extent, work_max);
+        if self.is_trial && !report.is_complete {
+            return Err(Dropped::Unfinished);
+        }
+        Ok(Box::new(report))
+    }
+
+    /// Size is to blame if it ran out of memory, or fails in the step that a `too_large` began. Its
+    /// frames have unwound by then, so what is measured is the state that was refused.
+    pub(super) fn with_memory_if_to_blame(&self, mut failure: Failure) -> Result<Failure, Dropped> {
+        let refusal = Wait::Over(Wakeup::Answer(Answer::Refused(RefusalReason::TooLarge)));
+        let was_refused = self.step.resident.wait == refusal
+            && self.effects.resident.boundaries.len() == self.first_depth;
+        if failure.is_out_of_memory() {
+            failure.memory = Some(self.measure(&self.machine, Extent::Machine)?);
+        } else if was_refused && let Some(refused) = self.step.machine_before() {
+            failure.memory = Some(self.measure(&refused, Extent::Agent)?);
+        }
+        Ok(failure)
+    }
+
+    pub(super) fn unsaved(&self, error: ImageError) -> Dropped {
+        match error {
+            ImageError::OverBudget => self.too_large(self.machine.out_of_memory()),
+            error => unusable(error),
+        }
+    }
+
+    pub(super) fn too_large(&self, failure: Failure) -> Dropped {
+        match self.measure(&self.machine, Extent::Machine) {
+            Ok(memory) => Dropped::Failed(Box::new(Failure { memory: Some(memory), ..failure })),
+            Err(unfinished) => unfinished,
+        }
+    }
+}
