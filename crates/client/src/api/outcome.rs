@@ -63,7 +63,7 @@ pub struct State {
 }
 
 /// The places that an agent has passed.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Path {
     /// From the place where the agent was made to the one where it is.
     pub places: Vec<String>,
@@ -72,7 +72,7 @@ pub struct Path {
 }
 
 /// Which variables hold an agent's bytes, as its memory budget counts them.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Memory {
     pub total_bytes: u64,
     /// The largest few, in falling order. What several reach counts once, for the outermost.
@@ -81,7 +81,7 @@ pub struct Memory {
     pub is_complete: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Holder {
     pub file: String,
     pub line: u32,
