@@ -24,7 +24,8 @@ const RELEASE_INTERVAL: Duration = Duration::from_secs(2);
 /// A node is busy while it logs this much in each such interval.
 const BUSY_BYTES_MIN: usize = 8 << 20;
 
-/// After a busy time, a thread trims when it has been quiet this long, and at each doubling of that.
+/// After a busy time, a thread trims when it has been quiet this long or up to twice that, and at
+/// each doubling of the time.
 /// A node goes on freeing for a while: its outcomes when they are forgotten, and then its logs.
 const FIRST_TRIM_AFTER: Duration = Duration::from_secs(10);
 const LAST_TRIM_AFTER: Duration = Duration::from_secs(3600);
@@ -88,7 +89,7 @@ pub fn tend() {
         allocator::keep_blocks(is_busy);
         #[cfg(target_os = "linux")]
         trim::release_parked_blocks();
-        NEXT_TRIM.set(Some((now, FIRST_TRIM_AFTER)));
+        begin_trims(now);
     }
     if is_busy || now < RELEASED_AT.get() + RELEASE_INTERVAL {
         return;
@@ -116,10 +117,15 @@ pub fn patience() -> Duration {
     (quiet_at + wait).saturating_duration_since(Instant::now()).max(RELEASE_INTERVAL)
 }
 
+/// The nodes of one machine fall quiet together, and must not all trim together.
+fn begin_trims(quiet_at: Instant) {
+    NEXT_TRIM.set(Some((quiet_at, FIRST_TRIM_AFTER.mul_f64(1.0 + fastrand::f64()))));
+}
+
 fn trim_if_due(now: Instant) {
     let work = LOGGED_BYTES.load(Ordering::Relaxed) / TRIMMED_WORK_BYTES;
     if WORK_SEEN.replace(work) != work {
-        NEXT_TRIM.set(Some((now, FIRST_TRIM_AFTER)));
+        begin_trims(now);
     }
     let Some((quiet_at, wait)) = NEXT_TRIM.get() else { return };
     if now >= quiet_at + wait {
