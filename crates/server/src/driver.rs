@@ -99,7 +99,8 @@ impl Driver {
             if batch.iter().any(|input| matches!(input, Input::Stop)) {
                 return self.log.finish();
             }
-            self.pace.begin_round(Instant::now(), self.node.commit_time());
+            let (commit_time, queueing) = (self.node.commit_time(), self.node.agents_queueing());
+            self.pace.begin_round(Instant::now(), commit_time, queueing);
             let now = self.clock.now();
             for input in batch.drain(..) {
                 self.handle(now, input);
