@@ -4,8 +4,8 @@
 
 ## A failure that we had not imagined
 
-We expected the busiest depot, or the relays, to be the limit on 600 machines. Neither was: the median hop took 4 ms, the busiest machine was
-28% busy, and a power loss at the busiest depot cost one second a tenth of its hops.
+We expected the busiest depot, or the relays, to be the limit on 600 machines. Neither was: the median hop took 4 ms,
+and a power loss at the busiest depot cost one second 8% of its hops.
 
 What went wrong was that the night did not end. In the first run 89 agents were still out when the rest were done, and 5 three minutes later. `status` showed
 600 nodes up and every place led, and the node at fault had logged nothing. Its machine could talk to some peers and not to others, as the hosts' own link
