@@ -38,7 +38,7 @@ impl Batches {
     ) -> Result<(), Error> {
         let mut tasks = JoinSet::new();
         while !launcher.is_done() {
-            let batch = self.begin();
+            let batch = self.begin(launcher.agents_left());
             let (launching, launched) = oneshot::channel::<()>();
             let outcomes = self.client.results_while(&batch, async { drop(launched.await) });
             let collecting = collector.clone().run(outcomes);
@@ -56,10 +56,12 @@ impl Batches {
         lock(&self.open).clone()
     }
 
-    /// A forgotten batch's name cannot be used again, so the seed will not do.
-    fn begin(&self) -> String {
+    /// A forgotten batch's name cannot be used again, so the seed will not do. The console reads a
+    /// batch's size from the end of its name, to tell the time left before all is launched.
+    fn begin(&self, agents_left: Option<u64>) -> String {
         let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let batch = format!("night-{:x}", since_1970.as_micros());
+        let size = agents_left.map(|left| format!("-of-{}", left.min(self.size)));
+        let batch = format!("night-{:x}{}", since_1970.as_micros(), size.unwrap_or_default());
         lock(&self.open).push(batch.clone());
         batch
     }

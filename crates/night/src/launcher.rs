@@ -112,6 +112,11 @@ impl Launcher {
             || self.time_limit.is_some_and(|limit| self.timing.started().elapsed() > limit)
     }
 
+    /// How many are still to be launched, unless the clock will decide that.
+    pub fn agents_left(&self) -> Option<u64> {
+        self.time_limit.is_none().then(|| self.workload.agents - self.timing.launched())
+    }
+
     /// Launches the next agents, so many at most, and returns when all have been acknowledged.
     pub async fn run(
         &self,
