@@ -13,6 +13,7 @@ mod agenda;
 pub mod api;
 mod batch;
 mod chart;
+mod console;
 mod error;
 mod health;
 mod launch;

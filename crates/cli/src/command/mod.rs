@@ -3,6 +3,7 @@
 mod cancel;
 mod check;
 mod cluster;
+mod console;
 mod forget;
 mod launch;
 mod night;
@@ -42,6 +43,8 @@ pub enum Command {
     Serve(serve::Serve),
     /// Show the nodes, and what each place holds
     Status(status::Status),
+    /// Print a link that opens the web console, signed in
+    Console,
     /// Add or remove a node
     #[command(subcommand)]
     Node(node::Node),
@@ -70,6 +73,7 @@ impl Command {
             Command::Cluster(cluster) => cluster.run(),
             Command::Serve(serve) => serve.run(),
             Command::Status(status) => status.run(named),
+            Command::Console => console::run(named),
             Command::Node(node) => node.run(named),
             Command::Place(place) => place.run(named),
             Command::Token(token) => token.run(named),

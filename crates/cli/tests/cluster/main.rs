@@ -6,6 +6,7 @@
 mod agents;
 mod bad_input;
 mod batches;
+mod console;
 mod costs;
 mod doubt;
 mod examples;

@@ -11,6 +11,7 @@
 mod batches;
 mod body;
 mod caller;
+mod console;
 mod gateway;
 mod guard;
 mod launches;
@@ -42,7 +43,8 @@ type Route = UtoipaMethodRouter<Arc<Gateway>>;
 fn router(gateway: Arc<Gateway>) -> Router {
     let guard = middleware::from_fn_with_state(gateway.clone(), guard::guard);
     let routes = Router::from(join(routes())).route_layer(middleware::from_fn(guard::permit));
-    Router::new().fallback_service(routes.with_state(gateway)).layer(guard)
+    let api = Router::new().fallback_service(routes.with_state(gateway)).layer(guard);
+    console::routes().fallback_service(api)
 }
 
 fn join(routes: Vec<Route>) -> OpenApiRouter<Arc<Gateway>> {

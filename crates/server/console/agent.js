@@ -1,0 +1,178 @@
+// One launch: its agents, and for one of them what it waits for, its path, its source and its stack.
+// A launch that has ended shows its outcome, and a failed one the stack that it failed with.
+
+import { badge, card, empty, facts, fill, h, table } from "./dom.js";
+import { bytes, count, plural } from "./format.js";
+import { address, batchLink } from "./links.js";
+import { silentPlaces } from "./notices.js";
+import { get } from "./session.js";
+import { listing } from "./source.js";
+
+const EVERY_MS = 2000;
+const TEXT_CHARACTERS_MAX = 50_000;
+const STATUS_TONES = { running: "plain", done: "good", failed: "bad", unknown: "warn" };
+/** The waits that are the cluster's doing, and not the program's. */
+const HELD_UP = ["in_doubt", "home", "reporting", "table", "refused"];
+
+export function agentPage({ batch, id, agent }, watch) {
+  const status = h("span.heading");
+  const body = h("div.stack", h("section.card", empty("Loading…")));
+  let launch = null;
+  /** Counted from the outermost. Until one is chosen, the innermost that has source is shown. */
+  let frameIndex = null;
+
+  const draw = () => {
+    const before = body.querySelector(".current")?.dataset.line;
+    fill(status, statusBadges(launch));
+    fill(body, launchPanels(launch, agent, frameIndex));
+    const current = body.querySelector(".current");
+    if (current && current.dataset.line !== before) centre(current);
+  };
+  body.onclick = ({ target }) => {
+    const chosen = target.closest("[data-frame]");
+    if (!chosen) return;
+    frameIndex = Number(chosen.dataset.frame);
+    draw();
+  };
+  const ask = () => get(["batches", batch, "launches", id, "agents"], { agent }, keepBigIntegers);
+  watch({ ask, everyMs: EVERY_MS, gaps: silentPlaces }, (feed) => {
+    if (feed.data === null) return fill(body, h("section.card", empty(feed.error.message)));
+    launch = feed.data;
+    if (launch.outcome && launch.unreachable.length === 0) feed.stop();
+    draw();
+  });
+  const trail = h("nav", h("a", { href: "#" }, "Overview"), " / ", batchLink(batch), " / launch");
+  return [h("div.heading", trail, h("h1", id), status), body];
+}
+
+/** A result may hold integers that a double would round. */
+function keepBigIntegers(_key, value, context) {
+  const isRounded = Number.isInteger(value) && !Number.isSafeInteger(value);
+  return (isRounded || value === Infinity) && context ? JSON.rawJSON(context.source) : value;
+}
+
+function statusBadges({ status, stopping, outcome }) {
+  return [badge(STATUS_TONES[status], status), stopping && !outcome && badge("warn", "stopping")];
+}
+
+function launchPanels(launch, agentId, frameIndex) {
+  if (launch.outcome) return outcomePanels(launch, frameIndex);
+  const agent = agentId ? launch.agents.find(({ id }) => id === agentId) : launch.agents[0];
+  const absent = "The agent was not found just now: it has ended, is on the move, or is out of reach.";
+  return [
+    agent ? summary(launch, agent) : h("section.card", empty(absent)),
+    h("div.stack", agent && stackPanels(agent.frames, launch.sources, frameIndex, agent.memory)),
+    launch.agents.length + launch.unlisted > 1 && agentList(launch, agent),
+  ];
+}
+
+function summary(launch, agent) {
+  const tone = HELD_UP.includes(agent.wait.cause) ? ".attention" : "";
+  return h(
+    "section.card.summary",
+    facts([
+      ["Now", h(`span.wait${tone}`, agent.wait.text)],
+      ["At", agent.place],
+      ["Agent", agent.id],
+      ["Hops", count(agent.hops)],
+      ["State", bytes(agent.bytes)],
+      ["Home", launch.home],
+    ]),
+    path(agent.path, agent.hops, agent.wait.cause === "in_doubt" && agent.wait.towards),
+    agent.stale && h("p.attention", "Its home could not show it, so its stack may be out of date."),
+  );
+}
+
+function path(places, hops, towards) {
+  const earlier = hops + 1 - places.length;
+  const stop = (place, index) => h(index === places.length - 1 ? "li.here" : "li", h("span", place));
+  return h(
+    "ol.path",
+    { "aria-label": "Path" },
+    earlier > 0 && h("li.earlier", `${count(earlier)} earlier`),
+    places.map(stop),
+    towards && h("li.towards", h("span", `${towards} ?`)),
+  );
+}
+
+function stackPanels(frames, sources, frameIndex, memory = []) {
+  if (frames.length === 0) return h("section.card", empty("It has no stack to show yet."));
+  const sourceOf = (frame) => sources.find(({ file }) => file === frame.file);
+  const innermost = frames.findLast(sourceOf) ?? frames.at(-1);
+  const frame = frames[frameIndex] ?? innermost;
+  const callers = frames.filter(({ file }) => file === frame.file).map(({ line }) => line);
+  const text = sourceOf(frame)?.text;
+  const only = h("div.line.current", { "data-line": frame.line }, h("code", frame.source));
+  const lines = text ? listing(text, frame.line, callers) : only;
+  const aside = h("span.soft", `line ${frame.line}, in ${frame.function}`);
+  const buttons = frames.map((each, index) => frameButton(each, index, each === frame));
+  return h(
+    "div.debugger",
+    card(".source", frame.file, aside, h("div.listing", { tabindex: 0 }, lines)),
+    h(
+      "div.stack",
+      card(".frames", "Stack", h("span.soft", "innermost first"), h("div.scroll", buttons.reverse())),
+      card(".variables", "Variables", h("span.soft", `of ${frame.function}`), variables(frame)),
+      memory.length > 0 && card(".memory", "What holds its bytes", null, holders(memory)),
+    ),
+  );
+}
+
+function frameButton(frame, index, isChosen) {
+  const attributes = { "data-frame": index, "aria-pressed": `${isChosen}` };
+  const where = h("span.soft", `${frame.file}:${frame.line}`);
+  return h("button.frame", attributes, h("code", frame.function), where);
+}
+
+function variables(frame) {
+  const pairs = Object.entries(frame.variables);
+  const pair = ([name, value]) => h("div", h("dt", h("code", name)), h("dd", h("code", value)));
+  return pairs.length > 0 ? h("dl", pairs.map(pair)) : empty("None.");
+}
+
+function holders(memory) {
+  const row = (held) => [h("code", held.variable), h("span.soft", held.function), bytes(held.bytes)];
+  return table(["Variable", "Of", "#Size"], memory.map(row));
+}
+
+function agentList({ batch, id, agents, unlisted }, shown) {
+  const link = (agent) => h("a", { href: address({ batch, id, agent }) }, agent);
+  const row = (agent) => [
+    agent === shown ? h("b", agent.id) : link(agent.id),
+    agent.place,
+    agent.wait.text,
+    count(agent.hops),
+  ];
+  const aside = h("span.soft", unlisted > 0 && `${count(unlisted)} more not listed`);
+  const list = table(["Agent", "At", "Now", "#Hops"], agents.map(row));
+  return card(".agents", "Agents", aside, h("div.scroll", list));
+}
+
+function outcomePanels({ outcome, sources }, frameIndex) {
+  const { error, state, output, failures, dead_letters } = outcome;
+  const letters = dead_letters > 0 && badge("warn", plural(dead_letters, "dead letter"));
+  const report = ({ error, place }) =>
+    card(".failure", `${error.type} at ${place}`, null, block(error.traceback || error.message));
+  return [
+    error ? report(outcome) : card(".result", "Result", letters, block(pretty(outcome.result))),
+    state?.frames.length > 0 && stackPanels(state.frames, sources, frameIndex),
+    output.length > 0 && card(".output", "Output", null, block(output.join("\n"))),
+    failures.length > 0 && [h("h2", "Other agents that failed"), failures.map(report)],
+  ];
+}
+
+function pretty(value) {
+  return JSON.stringify(value ?? null, null, 2);
+}
+
+function block(text) {
+  const isCut = text.length > TEXT_CHARACTERS_MAX;
+  const rest = isCut && h("i", "\n… `waypoint results` prints the whole.");
+  return h("pre.block", { tabindex: 0 }, text.slice(0, TEXT_CHARACTERS_MAX), rest);
+}
+
+/** Scrolls the listing, and not the page. */
+function centre(line) {
+  const list = line.parentElement;
+  list.scrollTop = line.offsetTop - list.clientHeight / 2;
+}

@@ -1,0 +1,94 @@
+// Builds elements. A string only ever becomes a text node or an attribute's value, and the page's
+// policy makes the browser refuse `innerHTML`, so nothing that an agent says can become markup.
+
+const SVG = "http://www.w3.org/2000/svg";
+
+/** `h("a.quiet", {href}, "text")`. Children that are null or false are left out. */
+export function h(selector, ...contents) {
+  const [tag, ...classes] = selector.split(".");
+  return build(document.createElement(tag), classes, contents);
+}
+
+export function svg(selector, ...contents) {
+  const [tag, ...classes] = selector.split(".");
+  return build(document.createElementNS(SVG, tag), classes, contents);
+}
+
+function build(element, classes, contents) {
+  if (classes.length > 0) element.classList.add(...classes);
+  const attributes = contents[0]?.constructor === Object ? contents.shift() : {};
+  for (const [name, value] of Object.entries(attributes)) {
+    if (typeof value === "function") element.addEventListener(name, value);
+    else if (isPresent(value)) element.setAttribute(name, value);
+  }
+  element.append(...contents.flat(Infinity).filter(isPresent));
+  return element;
+}
+
+function isPresent(value) {
+  return value !== null && value !== undefined && value !== false;
+}
+
+/**
+ * Makes `parent` hold `children`, touching only what differs, so that a refresh keeps the reader's
+ * focus, selection and scrolling. Elements that stay keep their first listeners, so a listener must
+ * take what it needs from the event.
+ */
+export function fill(parent, ...children) {
+  patchChildren(parent, h("div", children));
+}
+
+function patchChildren(old, fresh) {
+  const wanted = [...fresh.childNodes];
+  while (old.childNodes.length > wanted.length) old.lastChild.remove();
+  wanted.forEach((node, index) => {
+    const present = old.childNodes[index];
+    if (!present) old.append(node);
+    else if (present.nodeName !== node.nodeName) present.replaceWith(node);
+    else if (!present.isEqualNode(node)) patch(present, node);
+  });
+}
+
+function patch(old, fresh) {
+  if (old.nodeType === Node.TEXT_NODE) {
+    old.data = fresh.data;
+    return;
+  }
+  for (const name of old.getAttributeNames()) {
+    if (!fresh.hasAttribute(name)) old.removeAttribute(name);
+  }
+  for (const { name, value } of fresh.attributes) {
+    if (old.getAttribute(name) !== value) old.setAttribute(name, value);
+  }
+  patchChildren(old, fresh);
+}
+
+export function card(selector, title, aside, ...body) {
+  return h(`section.card${selector}`, h("header", h("h2", title), aside), body);
+}
+
+/** A heading that starts with `#` is that of a column of numbers. */
+export function table(headings, rows) {
+  const cell = (tag, column, content) =>
+    h(headings[column].startsWith("#") ? `${tag}.number` : tag, content);
+  return h(
+    "table",
+    h("thead", h("tr", headings.map((text, column) => cell("th", column, text.replace("#", ""))))),
+    h("tbody", rows.map((row) => h("tr", row.map((each, column) => cell("td", column, each))))),
+  );
+}
+
+/** From `[name, value]` pairs. */
+export function facts(pairs) {
+  const shown = pairs.filter(isPresent);
+  return h("dl.facts", shown.map(([name, value]) => h("div", h("dt", name), h("dd", value))));
+}
+
+/** `tone` is `good`, `warn`, `bad` or `plain`. */
+export function badge(tone, text) {
+  return h(`span.badge.${tone}`, text);
+}
+
+export function empty(text) {
+  return h("p.empty", text);
+}

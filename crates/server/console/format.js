@@ -1,0 +1,55 @@
+// Numbers as people read them. What is not known is a dash, and never a zero.
+
+export const UNKNOWN = "–";
+
+const WHOLE = new Intl.NumberFormat("en", { maximumFractionDigits: 0 });
+const SHORT = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 });
+const ROUGH = new Intl.NumberFormat("en", { maximumSignificantDigits: 3 });
+const NAMES_SHOWN_MAX = 6;
+
+export function count(number) {
+  return Number.isFinite(number) ? WHOLE.format(number) : UNKNOWN;
+}
+
+export function short(number) {
+  return Number.isFinite(number) ? SHORT.format(number) : UNKNOWN;
+}
+
+export function plural(number, one, many = `${one}s`) {
+  return `${count(number)} ${number === 1 ? one : many}`;
+}
+
+export function milliseconds(ms) {
+  if (!Number.isFinite(ms)) return UNKNOWN;
+  return ms < 1000 ? `${ROUGH.format(ms)} ms` : `${ROUGH.format(ms / 1000)} s`;
+}
+
+export function duration(seconds) {
+  if (!Number.isFinite(seconds)) return UNKNOWN;
+  const whole = Math.max(0, Math.round(seconds));
+  const [minutes, hours] = [Math.floor(whole / 60), Math.floor(whole / 3600)];
+  if (minutes === 0) return `${whole} s`;
+  if (hours === 0) return `${minutes} min ${whole % 60} s`;
+  return hours < 48 ? `${hours} h ${minutes % 60} min` : `${Math.floor(hours / 24)} days`;
+}
+
+export function bytes(size) {
+  if (size < 1024) return `${size} B`;
+  if (size < 1000 * 1024) return `${ROUGH.format(size / 1024)} KiB`;
+  return `${ROUGH.format(size / 1024 ** 2)} MiB`;
+}
+
+/** The local time of day. */
+export function clock(unixMs) {
+  return new Date(unixMs).toTimeString().slice(0, 8);
+}
+
+export function names(list) {
+  const shown = list.slice(0, NAMES_SHOWN_MAX).join(", ");
+  const rest = list.length - NAMES_SHOWN_MAX;
+  return rest > 0 ? `${shown} and ${count(rest)} more` : shown;
+}
+
+export function sum(items, measure) {
+  return items.reduce((total, item) => total + (measure(item) ?? 0), 0);
+}

@@ -1,0 +1,65 @@
+// Says how far the page can be trusted: whether it is live, partial or stale, and why.
+
+import { badge, fill, h } from "./dom.js";
+import { clock, duration, names } from "./format.js";
+import { Silence, get, token } from "./session.js";
+import { address, here } from "./links.js";
+
+const OTHER_NODES_MAX = 8;
+/** These are answers, which the page that asked explains. */
+const EXPECTED_CODES = ["forbidden", "forgotten", "no_such_launch"];
+
+/** Learned while this node answers, for when it does not. */
+let nodes = [];
+
+export async function learnNodes() {
+  const map = await get(["map"]).catch(() => null);
+  nodes = map?.nodes.filter((node) => node.membership.toLowerCase() !== "removed") ?? nodes;
+}
+
+/** For an answer that was gathered from the places. */
+export function silentPlaces({ unreachable }) {
+  if (unreachable.length === 0) return null;
+  return `${names(unreachable)} did not answer: what is there is not counted or shown.`;
+}
+
+export function showNotices(feeds) {
+  const answered = feeds.filter((feed) => feed.data !== null);
+  const stale = answered.filter((feed) => feed.isStale);
+  const gaps = [...new Set(answered.map((feed) => feed.gaps(feed.data)).filter(Boolean))];
+  const errors = feeds.map((feed) => feed.error).filter(Boolean);
+  const isSilent = errors.some((error) => error instanceof Silence);
+  const refusals = errors.filter((error) => !EXPECTED_CODES.includes(error.code));
+  const since = Math.min(...stale.map((feed) => feed.answeredAt));
+  const age = stale.length > 0 ? ` What you see is from ${clock(since)}.` : "";
+
+  let notice = null;
+  if (isSilent) notice = ["bad", `${thisNode()} does not answer.`, age, otherNodes()];
+  else if (refusals.length > 0) notice = ["bad", "Cannot refresh:", `${refusals[0].message}.`, age];
+  else if (gaps.length > 0) notice = ["warn", "This view is partial.", gaps.join(" ")];
+  const [tone, headline, ...rest] = notice ?? [];
+  const element = notice && h(`p.notice.${tone}`, h("b", headline), " ", rest);
+  fill(document.querySelector("#notices"), element);
+
+  let state = answered.length > 0 && badge("good", "Live");
+  if (gaps.length > 0) state = badge("warn", "Partial");
+  if (stale.length > 0) state = badge("bad", `Stale for ${duration((Date.now() - since) / 1000)}`);
+  fill(document.querySelector("#freshness"), state && [`via ${thisNode()}`, state]);
+  document.body.classList.toggle("stale", stale.length > 0);
+}
+
+function thisNode() {
+  return nodes.find((node) => node.http_address === location.host)?.name ?? location.host;
+}
+
+/** Buttons, since a link with the token in it could be copied and shared by mistake. */
+function otherNodes() {
+  const others = nodes.filter((node) => node.http_address !== location.host);
+  const button = (node) => h("button", { value: node.http_address, click: moveTo }, node.name);
+  return others.length > 0 && [" Carry on at", others.slice(0, OTHER_NODES_MAX).map(button)];
+}
+
+function moveTo({ target }) {
+  const fragment = address({ ...here(), token: token() });
+  location.assign(`${location.protocol}//${target.value}/console/${fragment}`);
+}

@@ -1,0 +1,126 @@
+// The front page and a batch's page: which panels they have, and what feeds them.
+//
+// An owner may not see the cluster, so its front page has only the panels about its own batches.
+
+import { card, empty, fill, h } from "./dom.js";
+import { count, milliseconds, names, short, sum } from "./format.js";
+import { silentPlaces } from "./notices.js";
+import { Places } from "./places.js";
+import { Plot } from "./plot.js";
+import { Progress, batchTable, byInterest } from "./progress.js";
+import { get } from "./session.js";
+import { failuresPanel, waitsPanel } from "./trouble.js";
+
+const OVERVIEW_EVERY_MS = 2000;
+/** These ask every place, so they are asked less often. */
+const BATCHES_EVERY_MS = 3000;
+const WAITS_EVERY_MS = 5000;
+const FAILING_BATCHES_MAX = 3;
+
+export function overviewPage(_fields, watch) {
+  const progress = new Progress();
+  const [rate, time, places] = [hopRatePlot(), hopTimePlot(), new Places()];
+  const failures = loading(".failures", "Failures");
+  const list = h("section.card.batches", { hidden: "" });
+
+  const ask = () => get(["overview"]);
+  watch({ ask, everyMs: OVERVIEW_EVERY_MS, gaps: silentNodes }, ({ data, error }) => {
+    if (error?.code === "forbidden") [rate, time, places].forEach((each) => each.element.remove());
+    if (error) return;
+    const points = data.history.map((sample) => ({ at_ms: 1000 * sample.time, ...sample }));
+    rate.show(points);
+    time.show(points);
+    places.show(data);
+  });
+  watchBatches(watch, undefined, (answer) => {
+    const { batches, next } = answer;
+    const isPartial = answer.unreachable.length > 0;
+    progress.show(batches[0], isPartial);
+    fill(failures, failuresPanel(answer));
+    const aside = next && h("span.soft", "Only the first by name. Search finds the others.");
+    fill(list, h("header", h("h2", "Batches"), aside), batchTable(batches, isPartial));
+    list.hidden = batches.length < 2;
+  });
+  return [
+    h("div.row", progress.element, rate.element, time.element),
+    places.element,
+    h("div.row.wide", waitsCard(watch), failures),
+    list,
+  ];
+}
+
+export function batchPage({ batch }, watch) {
+  const progress = new Progress();
+  const failures = loading(".failures", "Failures");
+  watchBatches(watch, batch, (answer) => {
+    const [found] = answer.batches;
+    const isPartial = answer.unreachable.length > 0;
+    if (found || isPartial) progress.show(found, isPartial);
+    else fill(progress.element, empty("There is no such batch, or it has been forgotten."));
+    fill(failures, failuresPanel(answer));
+  });
+  return [
+    h("div.heading", h("nav", h("a", { href: "#" }, "Overview"), " / batch"), h("h1", batch)),
+    progress.element,
+    h("div.row.wide", waitsCard(watch, batch), failures),
+  ];
+}
+
+function loading(selector, title) {
+  return card(selector, title, null, empty("Loading…"));
+}
+
+function silentNodes({ unreachable }) {
+  if (unreachable.length === 0) return null;
+  return `${names(unreachable)} did not answer, so the plots lack that share.`;
+}
+
+function waitsCard(watch, batch) {
+  const element = loading(".waits", "Long waits");
+  const ask = () => get(["stuck"], { batch });
+  watch({ ask, everyMs: WAITS_EVERY_MS, gaps: silentPlaces }, ({ data }) => {
+    if (data) fill(element, waitsPanel(data));
+  });
+  return element;
+}
+
+/** Gives one batch or all, with some of their failures, which are fetched only if there are more. */
+function watchBatches(watch, batch, draw) {
+  let listed = { total: 0, failures: [], unreachable: [] };
+  const ask = async () => {
+    const answer = await get(["batches"], { batch });
+    const batches = byInterest(answer.batches);
+    const total = sum(batches, (each) => each.failed);
+    if (total !== listed.total || listed.unreachable.length > 0) {
+      listed = { total, ...(await fetchFailures(batches)) };
+    }
+    const unreachable = [...new Set([...answer.unreachable, ...listed.unreachable])];
+    return { ...listed, batches, next: answer.next, unreachable };
+  };
+  watch({ ask, everyMs: BATCHES_EVERY_MS, gaps: silentPlaces }, ({ data, error }) => {
+    if (!error) draw(data);
+  });
+}
+
+async function fetchFailures(batches) {
+  const all = { failures: [], unreachable: [] };
+  for (const { name } of batches.filter((batch) => batch.failed > 0).slice(0, FAILING_BATCHES_MAX)) {
+    const { failures, unreachable } = await get(["batches", name, "failures"]);
+    all.failures.push(...failures.map((failure) => ({ batch: name, ...failure })));
+    all.unreachable.push(...unreachable);
+  }
+  return all;
+}
+
+function hopRatePlot() {
+  const series = [{ value: (sample) => sample.hops_per_second }];
+  return new Plot({ title: "Hops per second", series, format: count, formatTick: short });
+}
+
+function hopTimePlot() {
+  const series = [
+    { label: "p50", value: (sample) => sample.hop_ms_p50 },
+    { label: "p99", value: (sample) => sample.hop_ms_p99 },
+  ];
+  return new Plot({ title: "Hop time", series, format: milliseconds });
+}

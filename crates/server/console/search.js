@@ -1,0 +1,74 @@
+// Finds what the search box was given: a place, a batch, a launch's id, or `BATCH ID`.
+//
+// A launch's record is found by its batch and id together, so a bare id is tried in the batches that
+// are most likely to be meant. If just one thing matches, the page goes straight to it.
+
+import { card, empty, fill, h, table } from "./dom.js";
+import { address } from "./links.js";
+import { silentPlaces } from "./notices.js";
+import { byInterest } from "./progress.js";
+import { Refusal, get } from "./session.js";
+
+const BATCHES_TRIED_MAX = 8;
+const MATCHES_MAX = 50;
+const RETRY_MS = 3000;
+
+export function searchPage({ find }, watch) {
+  const results = card(".results", "Searching…", null);
+  watch({ ask: () => search(find), everyMs: RETRY_MS, gaps: silentPlaces }, (feed) => {
+    if (feed.error) return;
+    feed.stop();
+    const { matches } = feed.data;
+    if (matches.length === 1) return location.replace(matches[0].href);
+    const row = ({ kind, name, href }) => [h("a", { href }, name), kind];
+    const hint = `Nothing matches. An id alone is looked for in ${BATCHES_TRIED_MAX} batches at most: \
+                  give the batch, a space, and the id.`;
+    fill(results, matches.length > 0 ? table(["Name", "What"], matches.map(row)) : empty(hint));
+  });
+  const trail = h("nav", h("a", { href: "#" }, "Overview"), " / search");
+  return [h("div.heading", trail, h("h1", find)), results];
+}
+
+async function search(text) {
+  const [listed, named, overview] = await Promise.all([
+    get(["batches"]),
+    get(["batches"], { batch: text }).catch(noMatch),
+    get(["overview"]).catch(noMatch),
+  ]);
+  const batches = byInterest([...listed.batches, ...(named?.batches ?? [])]).map(nameOf);
+  const guesses = batches.slice(0, BATCHES_TRIED_MAX).map((batch) => ({ batch, id: text }));
+  const [, batch, id] = text.match(/^(\S+)\s+(.+)$/) ?? [];
+  if (id) guesses.push({ batch, id });
+  const launches = await Promise.all(guesses.map(findLaunch));
+  const places = overview?.places.map(nameOf) ?? [];
+  const matches = [
+    ...launches.filter(Boolean),
+    ...matching(batches, text).map((name) => match("batch", name, { batch: name })),
+    ...matching(places, text).map((name) => match("place", name, { place: name })),
+  ];
+  return { matches, unreachable: listed.unreachable };
+}
+
+async function findLaunch({ batch, id }) {
+  const found = await get(["batches", batch, "launches", id, "agents"]).catch(noMatch);
+  const what = found?.status === "unknown" ? "perhaps a launch" : "launch";
+  return found && match(`${what} of ${batch}`, id, { batch, id });
+}
+
+function matching(names, text) {
+  if (names.includes(text)) return [text];
+  return names.filter((name) => name.includes(text)).slice(0, MATCHES_MAX);
+}
+
+function match(kind, name, fields) {
+  return { kind, name, href: address(fields) };
+}
+
+function nameOf({ name }) {
+  return name;
+}
+
+function noMatch(error) {
+  if (!(error instanceof Refusal) || error.code === "unavailable") throw error;
+  return null;
+}

@@ -1,0 +1,46 @@
+// What needs a look: the longest waits by cause, and the launches that have failed.
+
+import { badge, empty, h, table } from "./dom.js";
+import { count, duration, plural } from "./format.js";
+import { batchLink, launchLink } from "./links.js";
+
+const EXAMPLES_MAX = 3;
+
+export function waitsPanel({ groups, older_than, unreachable }) {
+  const attention = groups.filter((group) => group.needs_attention).length;
+  const aside = h("span.soft", `over ${duration(older_than)}`);
+  const title = h("h2", "Long waits ", attention > 0 && badge("warn", `${attention} to look at`));
+  const where = unreachable.length > 0 ? " at the places that answered" : "";
+  const headings = ["Waiting", "#Agents", "#Longest", "Launches"];
+  const body =
+    groups.length > 0
+      ? h("div.scroll", table(headings, groups.map(waitRow)))
+      : empty(`No hop is stuck in doubt, and nothing has waited long${where}.`);
+  return [h("header", title, aside), body];
+}
+
+function waitRow({ title, count: agents, wait, needs_attention, advice, examples }) {
+  return [
+    [h(needs_attention ? "b.attention" : "span", title), advice && h("p.soft.advice", advice)],
+    count(agents),
+    `${wait.at_least ? "≥ " : ""}${duration(wait.seconds)}`,
+    examples.slice(0, EXAMPLES_MAX).map(({ batch, id }) => launchLink(batch, id)),
+  ];
+}
+
+/** `failures` are some of the `total`, each with its `batch`. */
+export function failuresPanel({ failures, total, unreachable }) {
+  const title = h("h2", "Failures ", total > 0 && badge("bad", count(total)));
+  const aside = total > failures.length && `${plural(failures.length, "is", "are")} listed`;
+  const where = unreachable.length > 0 ? " at the places that answered" : "";
+  const body =
+    total > 0
+      ? h("div.scroll", table(["Launch", "Error", "Place", "Batch"], failures.map(failureRow)))
+      : empty(`No launch has failed${where}.`);
+  return [h("header", title, h("span.soft", aside)), body];
+}
+
+function failureRow({ batch, id, type, message, place }) {
+  const error = h("span.clipped", { title: `${type}: ${message}` }, h("b", type), " ", message);
+  return [launchLink(batch, id), error, h("span.name", place), batchLink(batch)];
+}
