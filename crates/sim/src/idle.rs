@@ -47,7 +47,7 @@ fn a_node_that_is_asked_to_stop_soon_leads_nothing_and_leaves_no_place_unled() {
         sim.nodes().into_iter().try_for_each(|node| sim.world().start(node))?;
         sim.sleep(Duration::from_secs(5)).await;
         let (stopping, all) = (NodeId(0), sim.nodes().into_iter().map(leads).sum::<usize>());
-        require!(leads(stopping) > 0, "it has nothing to hand over");
+        require!(sim.world().host(stopping).places_led() > 0, "it has no place to hand over");
         sim.world().want_stop(stopping);
         let limit = sim.now() + Duration::from_millis(400);
         while !sim.world().host(stopping).node().is_some_and(Node::may_stop) {

@@ -37,7 +37,7 @@ pub async fn stop_nodes_on_purpose(sim: &Sim) -> Checked {
 
 async fn stop_and_start(sim: &Sim, node: NodeId, down_for: Duration) -> Checked {
     let life = sim.world().host(node).life();
-    let led_before = count_leads(sim, node);
+    let led_before = sim.world().host(node).places_led();
     sim.tell(format_args!("{node} is asked to stop"));
     sim.world().want_stop(node);
     let mut taken = Duration::ZERO;
@@ -50,14 +50,11 @@ async fn stop_and_start(sim: &Sim, node: NodeId, down_for: Duration) -> Checked 
         taken += if sim.world().is_paused(node) { Duration::ZERO } else { LOOK_EVERY };
         require!(taken <= STOPS_WITHIN, "{node} was asked to stop {taken:?} ago");
     }
-    sim.reach(match (led_before, count_leads(sim, node)) {
+    let led_after = sim.world().host(node).places_led();
+    sim.reach(match (led_before, led_after) {
         (0, 0) => "planned stop: nothing to hand over",
         (_, 0) => "planned stop: no lead left",
         _ => "planned stop: some lead left",
     });
     restart(sim, node, Stop::Killed, down_for).await
-}
-
-fn count_leads(sim: &Sim, node: NodeId) -> usize {
-    sim.world().host(node).status().map_or(0, |status| status.led.len())
 }

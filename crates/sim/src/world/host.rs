@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use waypoint_node::{ClusterMap, Node, NodeId, StartError, Status};
+use waypoint_node::{ClusterMap, KEEPER, Node, NodeId, StartError, Status};
 use waypoint_place::PlaceId;
 
 use super::clock::Clock;
@@ -80,6 +80,11 @@ impl Host {
 
     pub fn node(&self) -> Option<&Node> {
         self.process.as_ref().map(|process| &process.node)
+    }
+
+    /// Without the keeper, whose lead alone would not show that a place's was handed over.
+    pub fn places_led(&self) -> usize {
+        self.status().iter().flat_map(|status| &status.led).filter(|it| it.place != KEEPER).count()
     }
 
     pub fn status(&self) -> Option<Status> {
