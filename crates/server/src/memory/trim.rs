@@ -161,6 +161,7 @@ mod tests {
         }
         blocks.iter().step_by(2).for_each(|(block, _)| unsafe { mi_free(*block) });
         park_free_blocks();
+        release_parked_blocks();
         for (block, size) in blocks.into_iter().skip(1).step_by(2) {
             let kept = unsafe { std::slice::from_raw_parts(block.cast::<u8>(), size) };
             assert!(kept.iter().all(|byte| *byte == 7));
