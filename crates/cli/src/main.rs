@@ -43,3 +43,21 @@ fn main() -> ExitCode {
         Err(error) => error.report(),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use clap::CommandFactory;
+
+    use super::*;
+
+    /// `cluster up` and `cluster down` rely on this to read a running node's command line.
+    #[test]
+    fn each_option_of_serve_is_long_and_takes_one_value() {
+        let mut command = Options::command();
+        command.build();
+        let arguments = command.find_subcommand("serve").unwrap().get_arguments();
+        for option in arguments.filter(|it| !it.is_positional() && it.get_id() != "help") {
+            assert_eq!((option.get_short(), option.get_num_args()), (None, Some(1.into())));
+        }
+    }
+}

@@ -1,11 +1,10 @@
 //! Nodes that outlive the command that started them: `cluster up` and `cluster down`.
 //!
 //! `DIR/NODE.pid` is written for people and scripts, and never believed, for a pid may have been
-//! recycled. A node is running if some process's command line is `… serve DIR NODE`, which also
-//! finds one that was started by hand.
+//! recycled. A node is running if some process's command line is `… serve DIR NODE`, with options
+//! anywhere, which also finds one that was started by hand.
 
 use std::collections::BTreeMap;
-use std::ffi::OsString;
 use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::{Duration, Instant};
@@ -13,6 +12,7 @@ use std::time::{Duration, Instant};
 use sysinfo::{Pid, Process, ProcessRefreshKind, ProcessStatus, ProcessesToUpdate};
 use sysinfo::{Signal, System, UpdateKind};
 
+use crate::command_line::serve_arguments;
 use crate::error::{Error, cannot};
 use crate::serve::{NEW_GROUP, Serve};
 
@@ -183,11 +183,4 @@ fn node_served_by(process: &Process, directory: &Path) -> Option<String> {
     let (named, node) = serve_arguments(process.cmd())?;
     let named = process.cwd().unwrap_or(Path::new("/")).join(named).canonicalize().ok()?;
     (named == directory).then(|| node.to_string_lossy().into_owned())
-}
-
-fn serve_arguments(command_line: &[OsString]) -> Option<(&OsString, &OsString)> {
-    match command_line {
-        [_, serve, directory, node, ..] if serve == "serve" => Some((directory, node)),
-        _ => None,
-    }
 }

@@ -5,6 +5,7 @@
 //! `waypoint` binary, so they run exactly what an operator would. Neither knows whether the places
 //! serve yet: a client can ask.
 
+mod command_line;
 mod detached;
 mod error;
 mod ports;

@@ -60,6 +60,21 @@ fn up_starts_only_what_is_missing_and_down_stops_only_nodes() {
 }
 
 #[test]
+fn up_and_down_know_a_node_that_was_started_with_its_options_first() {
+    let (cluster, data) = (Cluster::stopped(1, 1), TempDir::new().unwrap());
+    let up = Up(cluster.directory());
+    let (directory, data) = (text(&up.0), text(data.path()));
+    let arguments = ["--cluster", directory, "serve", "--data", data, directory, "n0"];
+    let by_hand = Running::start(&mut waypoint(&arguments));
+    wait_until("it serves", || cluster.status()["nodes"][0]["up"] == true);
+
+    cluster.run(&["cluster", "up", directory], "").succeeds();
+    assert_eq!(up.pid("n0"), by_hand.child.id());
+    cluster.run(&["cluster", "down", directory], "").succeeds();
+    by_hand.finish().succeeds();
+}
+
+#[test]
 fn init_does_not_overwrite_a_cluster() {
     let cluster = Cluster::stopped(1, 1);
     let directory = cluster.directory();
