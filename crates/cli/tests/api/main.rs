@@ -1,6 +1,7 @@
 //! The HTTP API and its client, against real processes.
 
 mod client;
+mod errors;
 mod fuzz;
 mod owners;
 mod raw;

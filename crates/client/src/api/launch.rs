@@ -9,6 +9,7 @@ use super::{Code, Json, Problem, check_name, check_size, parse_object};
 #[serde(deny_unknown_fields)]
 pub struct Upload {
     /// Compiled modules in base64, each after those that it depends on.
+    #[schema(min_items = 1)]
     pub modules: Vec<String>,
 }
 
@@ -22,6 +23,7 @@ pub struct Uploaded {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Launch {
+    #[schema(min_length = 1, max_length = 256)]
     pub id: String,
     pub place: String,
     /// The arguments of `main`.
@@ -45,6 +47,7 @@ pub struct Limits {
 #[serde(deny_unknown_fields)]
 pub struct Launches<L = Launch> {
     /// What an upload gave.
+    #[schema(pattern = "^[0-9a-fA-F]{64}(-[0-9]*)?$")]
     pub program: String,
     #[serde(default)]
     pub limits: Limits,

@@ -34,6 +34,7 @@ pub enum Operation {
     },
     Add {
         key: String,
+        #[schema(value_type = f64)]
         amount: Json,
     },
     Delete {

@@ -12,8 +12,10 @@ const TABLES_MAX: usize = 32;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Grant {
+    #[schema(pattern = "^[A-Za-z0-9_-]{1,32}$")]
     pub owner: String,
     /// The only tables that it may use. Without them it may use all.
+    #[schema(max_items = 32)]
     pub tables: Option<Vec<String>>,
 }
 

@@ -70,11 +70,13 @@ impl FromRequestParts<Arc<Gateway>> for Call {
         let Some(given) = head.headers.get(TIMEOUT_HEADER) else {
             return Ok(Call { gateway: gateway.clone(), caller, timeout: DEFAULT_TIMEOUT });
         };
-        let seconds = given.to_str().ok().and_then(|text| text.parse().ok());
+        let seconds = given.to_str().ok().and_then(|text| text.parse::<f64>().ok());
         let timeout = seconds
+            .filter(|seconds| seconds.is_finite())
+            .map(|seconds| seconds.min(TIMEOUT_MAX.as_secs_f64()))
             .and_then(|seconds| Duration::try_from_secs_f64(seconds).ok())
             .ok_or_else(|| Problem::new(Code::Invalid, "`Waypoint-Timeout` must be seconds"))?;
-        Ok(Call { gateway: gateway.clone(), caller, timeout: timeout.min(TIMEOUT_MAX) })
+        Ok(Call { gateway: gateway.clone(), caller, timeout })
     }
 }
 

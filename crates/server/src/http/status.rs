@@ -22,7 +22,7 @@ const PEER_TIMEOUT: Duration = Duration::from_millis(1500);
 /// Check that this node's process is running and not frozen.
 #[utoipa::path(get, path = "/v1/health", operation_id = "get_health",
     tag = "cluster", responses((status = OK, body = Done)))]
-pub async fn health() -> HttpResponse {
+pub async fn health(_: Call) -> HttpResponse {
     done()
 }
 

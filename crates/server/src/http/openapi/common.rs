@@ -11,7 +11,8 @@ use crate::http::body::JSON;
 
 const INTRODUCTION: &str = "Every node serves the whole API. Every request may be repeated, at any \
     node, except a table write without `once`. An unknown field in a request is an error. Responses \
-    may gain fields within `/v1`, but never lose or change one.";
+    may gain fields within `/v1`, but never lose or change one. Lengths of names are in bytes, and \
+    an integer is written without a point.";
 
 pub const STREAM: &str = "A stream with one such object on each line. An empty line comes each \
     second that it has nothing to say.";
@@ -73,7 +74,7 @@ fn path_parameter(name: &str) -> Value {
         "batch" => ("A batch. The operator calls an owner's `@OWNER/NAME`.", short, "monday"),
         "id" => ("A launch's id within its batch.", short, "a1"),
         "place" => ("A place's name.", text, "depot-0"),
-        "node" => ("A node's name.", text, "node-0"),
+        "node" => ("A node's name.", text, "n0"),
         "table" => ("A table's name.", short, "inventory"),
         "key" => ("A row's key. Its slashes need no encoding.", text, "bolts"),
         "file" => ("The file's name, as tracebacks will show it.", short, "count.py"),

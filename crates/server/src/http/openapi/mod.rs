@@ -5,6 +5,7 @@
 //! headers and the errors) is added here, and so are the names in a path, which mean the same
 //! wherever they come.
 
+mod amend;
 mod common;
 mod errors;
 mod shapes;
@@ -20,6 +21,7 @@ pub use shapes::{Map, Node, ResultLine};
 
 use super::body::{JSON, JSON_LINES};
 use super::caller::is_for_owners;
+use super::gateway::Call;
 
 static DOCUMENT: LazyLock<String> = LazyLock::new(|| format!("{:#}\n", document()));
 
@@ -30,7 +32,7 @@ pub fn openapi_document() -> &'static str {
 /// Read this document.
 #[utoipa::path(get, path = "/v1/openapi.json", operation_id = "get_openapi",
     tag = "cluster", responses((status = OK, body = Object)))]
-pub async fn serve() -> Response {
+pub async fn serve(_: Call) -> Response {
     ([(CONTENT_TYPE, JSON)], openapi_document()).into_response()
 }
 
@@ -48,6 +50,7 @@ fn document() -> Value {
             *known = schema.take();
         }
     }
+    amend::amend(&mut document["components"]["schemas"]);
     // Or the order would depend on which features of `serde_json` a build happens to have.
     document.sort_all_objects();
     document
