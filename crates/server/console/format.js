@@ -26,10 +26,11 @@ export function milliseconds(ms) {
 
 export function duration(seconds) {
   if (!Number.isFinite(seconds)) return UNKNOWN;
-  const whole = Math.max(0, Math.round(seconds));
+  if (seconds < 1) return milliseconds(Math.max(0, Math.round(1000 * seconds)));
+  const whole = Math.round(seconds);
   const [minutes, hours] = [Math.floor(whole / 60), Math.floor(whole / 3600)];
   if (minutes === 0) return `${whole} s`;
-  if (hours === 0) return `${minutes} min ${whole % 60} s`;
+  if (hours === 0) return minutes < 10 ? `${minutes} min ${whole % 60} s` : `${minutes} min`;
   return hours < 48 ? `${hours} h ${minutes % 60} min` : `${Math.floor(hours / 24)} days`;
 }
 

@@ -6,7 +6,7 @@ import { card, empty, fill, h } from "./dom.js";
 import { count, milliseconds, names, short, sum } from "./format.js";
 import { silentPlaces } from "./notices.js";
 import { Places } from "./places.js";
-import { Plot } from "./plot.js";
+import { Plot, logarithmic } from "./plot.js";
 import { Progress, batchTable, byInterest } from "./progress.js";
 import { get } from "./session.js";
 import { failuresPanel, waitsPanel } from "./trouble.js";
@@ -122,5 +122,5 @@ function hopTimePlot() {
     { label: "p50", value: (sample) => sample.hop_ms_p50 },
     { label: "p99", value: (sample) => sample.hop_ms_p99 },
   ];
-  return new Plot({ title: "Hop time", series, format: milliseconds });
+  return new Plot({ title: "Hop time", series, format: milliseconds, range: logarithmic });
 }

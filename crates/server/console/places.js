@@ -4,13 +4,17 @@
 // Tab key, and the arrow keys move within it.
 
 import { badge, card, facts, fill, h, table } from "./dom.js";
-import { UNKNOWN, count, duration, short, sum } from "./format.js";
+import { UNKNOWN, count, duration, plural, short, sum } from "./format.js";
 import { amend, here } from "./links.js";
 
 const SHADES = 6;
+/** Each shade stands for this many times the load of the one below. */
+const SHADE_RATIO = 2.5;
 /** Up to this many places, each has room for its name. */
 const FEW_PLACES = 60;
-const RANKED_MAX = 8;
+const RANKED_MAX = 9;
+/** Every hop is in doubt for a moment, and a failover takes a few seconds. */
+const LONG_DOUBT_SECONDS = 5;
 
 const MEASURES = { hops_per_second: "Hops/s", agents: "Agents", in_doubt: "In doubt" };
 const HEALTHS = {
@@ -27,12 +31,13 @@ export class Places {
   #chosen = here().place;
   #switch = h("div.switch", { role: "group", "aria-label": "Shade by" });
   #grid = h("div.grid", { role: "toolbar", "aria-label": "Places" });
+  #totals = h("span.soft.totals");
   #footer = h("div");
   #details = h("div.place-details");
 
   constructor() {
     const body = h("div.places-body", h("div", this.#grid, this.#footer), this.#details);
-    this.element = card(".places", "Places", this.#switch, body);
+    this.element = card(".places", "Places", [this.#totals, this.#switch], body);
     this.element.onclick = (event) => this.#click(event.target.dataset);
     this.#grid.onkeydown = (event) => this.#move(event);
   }
@@ -59,9 +64,10 @@ export class Places {
       return h("button.cell", attributes, place.name);
     };
     this.#grid.classList.toggle("few", places.length <= FEW_PLACES);
+    fill(this.#totals, totals(places));
     fill(this.#switch, Object.entries(MEASURES).map(option));
     fill(this.#grid, places.map(cell));
-    fill(this.#footer, legend(places, most), h("div.nodes", illFirst(nodes).map(nodeBadge)));
+    fill(this.#footer, legend(places, most), nodeStrip(nodes));
     fill(this.#details, chosen ? details(chosen) : ranking(places, measure));
   }
 
@@ -87,7 +93,8 @@ export class Places {
 }
 
 function shade(load, most) {
-  return load > 0 ? Math.ceil((SHADES * Math.log1p(load)) / Math.log1p(most)) : 0;
+  if (!(load > 0)) return 0;
+  return Math.max(1, SHADES - Math.floor(Math.log(most / load) / Math.log(SHADE_RATIO)));
 }
 
 function legend(places, most) {
@@ -100,8 +107,19 @@ function legend(places, most) {
   return h("div.legend", h("span", "0", ramp, short(most)), Object.keys(HEALTHS).map(key));
 }
 
-function illFirst(nodes) {
-  return nodes.toSorted((one, other) => (one.health === "up") - (other.health === "up"));
+function totals(places) {
+  const agents = plural(sum(places, (place) => place.agents), "agent");
+  const doubts = sum(places, (place) => place.in_doubt);
+  const oldest = Math.max(0, ...places.map((place) => place.oldest_doubt_seconds ?? 0));
+  const age = doubts > 0 ? `, the oldest for ${duration(oldest)}` : "";
+  const doubt = oldest > LONG_DOUBT_SECONDS ? "b.attention" : "span";
+  const bound = places.some((place) => place.agents === null) && "At least ";
+  return [bound, agents, " · ", h(doubt, `${plural(doubts, "hop")} in doubt${age}`)];
+}
+
+function nodeStrip(nodes) {
+  const illFirst = nodes.toSorted((one, other) => (one.health === "up") - (other.health === "up"));
+  return h("div.nodes", h("span.soft", "Nodes"), illFirst.map(nodeBadge));
 }
 
 function nodeBadge({ name, health, leads }) {

@@ -17,8 +17,8 @@ export class Plot {
   #canvas = svg("svg", { height: HEIGHT, role: "img" });
 
   /** Each of `series` is `{label, value(point)}`, and each point has its time in `at_ms`. */
-  constructor({ title, series, format, formatTick = format }) {
-    Object.assign(this, { series, format, formatTick });
+  constructor({ title, series, format, formatTick = format, range = linear }) {
+    Object.assign(this, { series, format, formatTick, range });
     this.element = card(".plot", title, this.#figures, this.#canvas);
     this.#canvas.setAttribute("aria-label", `${title}, over time`);
     this.#canvas.onpointermove = (event) => this.#pointAt(event.offsetX);
@@ -38,9 +38,9 @@ export class Plot {
 
   #draw() {
     const points = this.#points;
-    if (points.length === 0) return;
+    if (points.length === 0 || this.#canvas.clientWidth <= 2 * MARGIN.left) return;
     const values = this.series.flatMap(({ value }) => points.map(value));
-    const scale = scaleFor(points, values, this.#canvas.clientWidth);
+    const scale = scaleFor(points, this.range(values.filter(Number.isFinite)), this.#canvas.clientWidth);
     const distance = (point) => Math.abs(scale.x(point.at_ms) - this.#pointerX);
     const isPointing = this.#pointerX !== null;
     const nearer = (best, point) => (distance(point) < distance(best) ? point : best);
@@ -57,20 +57,30 @@ export class Plot {
   }
 }
 
-function scaleFor(points, values, width) {
-  const end = points.at(-1).at_ms;
-  const start = Math.min(points[0].at_ms, end - SPAN_MIN_MS);
-  const top = roundUp(Math.max(1, ...values.filter(Number.isFinite)));
-  const [left, right, bottom] = [MARGIN.left, width - MARGIN.right, HEIGHT - MARGIN.bottom];
-  const x = (ms) => left + ((ms - start) / (end - start)) * (right - left);
-  const y = (value) => bottom - (value / top) * (bottom - MARGIN.top);
-  return { start, end, top, left, right, bottom, x, y };
+/** A range gives the axis's `ticks`, and the `share` of its height at which a value lies. */
+function linear(values) {
+  const most = Math.max(2, ...values);
+  const power = 10 ** Math.floor(Math.log10(most));
+  const top = power * [1, 2, 3, 4, 6, 8, 10].find((step) => step * power >= most);
+  return { ticks: [0, top / 2, top], share: (value) => value / top };
 }
 
-/** To a number whose half is round too. */
-function roundUp(value) {
-  const power = 10 ** Math.floor(Math.log10(value));
-  return power * [1, 2, 3, 4, 6, 8, 10].find((step) => step * power >= value);
+/** For times, so that one failover does not flatten all the rest. */
+export function logarithmic(values) {
+  const powers = values.filter((value) => value > 0).map(Math.log10);
+  const low = powers.length > 0 ? Math.floor(Math.min(...powers)) : 0;
+  const high = Math.max(low + 1, Math.ceil(Math.max(...powers)));
+  const ticks = Array.from({ length: high - low + 1 }, (_, step) => 10 ** (low + step));
+  return { ticks, share: (value) => Math.max(0, Math.log10(value) - low) / (high - low) };
+}
+
+function scaleFor(points, { ticks, share }, width) {
+  const end = points.at(-1).at_ms;
+  const start = Math.min(points[0].at_ms, end - SPAN_MIN_MS);
+  const [left, right, bottom] = [MARGIN.left, width - MARGIN.right, HEIGHT - MARGIN.bottom];
+  const x = (ms) => left + ((ms - start) / (end - start)) * (right - left);
+  const y = (value) => bottom - share(value) * (bottom - MARGIN.top);
+  return { start, end, ticks, left, right, bottom, x, y };
 }
 
 function partialBands(points, { x, bottom }) {
@@ -84,10 +94,10 @@ function partialBands(points, { x, bottom }) {
   return bands.map(({ from, to }) => svg("rect", { x: from, width: to - from, y: bottom, height: 3 }));
 }
 
-function valueAxis({ top, left, right, y }, format) {
-  return [0, top / 2, top].map((value) => [
+function valueAxis({ ticks, left, right, y }, format) {
+  return ticks.map((value) => [
     svg("line", { x1: left, x2: right, y1: y(value), y2: y(value) }),
-    svg("text", { x: left - 8, y: y(value) + 4, "text-anchor": "end" }, value && format(value)),
+    svg("text", { x: left - 8, y: y(value) + 4, "text-anchor": "end" }, format(value)),
   ]);
 }
 

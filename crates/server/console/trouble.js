@@ -24,7 +24,7 @@ function waitRow({ title, count: agents, wait, needs_attention, advice, examples
     [h(needs_attention ? "b.attention" : "span", title), advice && h("p.soft.advice", advice)],
     count(agents),
     `${wait.at_least ? "≥ " : ""}${duration(wait.seconds)}`,
-    examples.slice(0, EXAMPLES_MAX).map(({ batch, id }) => launchLink(batch, id)),
+    h("div.examples", examples.slice(0, EXAMPLES_MAX).map(({ batch, id }) => launchLink(batch, id))),
   ];
 }
 
