@@ -8,6 +8,7 @@ mod command;
 mod connection;
 mod error;
 mod input;
+mod narrator;
 mod output;
 mod program;
 mod report;

@@ -1,6 +1,7 @@
-//! Failure reports, written out for people.
+//! Failure reports and memory reports, written out for people.
 
-use waypoint_client::api::{Frame, Outcome, Report};
+use bytesize::ByteSize;
+use waypoint_client::api::{Frame, Happening, Holder, Memory, Note, Outcome, Path, Report};
 
 use crate::output::count;
 
@@ -8,6 +9,8 @@ use crate::output::count;
 const REPORTS_MAX: usize = 10;
 /// Runaway recursion has thousands, of which the innermost say the most.
 const FRAMES_MAX: usize = 8;
+/// A variable that holds less than one part in so many is not worth a line.
+const HOLDER_SHARE_DIVISOR: u64 = 1000;
 
 /// `None` if no agent of the launch failed.
 pub fn describe_failures(outcome: &Outcome) -> Option<String> {
@@ -24,11 +27,58 @@ pub fn describe_failures(outcome: &Outcome) -> Option<String> {
 fn describe(who: &str, report: &Report) -> String {
     let hops = count(report.state.hops as usize, "hop");
     let mut text = format!("{who} failed at {}, after {hops}.\n", report.place);
+    if report.state.hops > 0 {
+        text += &format!("  Path: {}\n", describe_path(&report.state.path));
+    }
     let frames = &report.state.frames;
     for frame in &frames[frames.len().saturating_sub(FRAMES_MAX)..] {
         text += &describe_variables(frame);
     }
+    text.extend(report.state.memory.as_ref().map(describe_memory));
     text + report.error.traceback.trim_end() + "\n"
+}
+
+pub fn describe_path(path: &Path) -> String {
+    let mut parts = path.places.clone();
+    if path.left_out > 0 {
+        parts.insert(parts.len().min(1), format!("({} more)", path.left_out));
+    }
+    parts.join(" → ")
+}
+
+/// The wait at which an agent held the most.
+pub fn describe_peak(peak: Option<&Note>) -> String {
+    let Some(Note { happening: Happening::Measured { memory }, place, site, .. }) = peak else {
+        return "Memory is measured at waits, and there was none: put `sleep(0)` where you want it measured.".to_owned();
+    };
+    let site =
+        site.as_ref().map(|site| format!(", by {} ({}:{})", site.entry, site.file, site.line));
+    format!(
+        "The most memory at any wait was held at {place}{}.\n{}",
+        site.unwrap_or_default(),
+        describe_memory(memory).trim_end()
+    )
+}
+
+/// Indented lines.
+pub fn describe_memory(memory: &Memory) -> String {
+    let bound = if memory.is_complete { "" } else { "at least " };
+    let mut text = format!("  Memory: {bound}{}\n", size(memory.total_bytes));
+    let mut rest_bytes = memory.total_bytes;
+    let matters = |holder: &&Holder| holder.bytes >= memory.total_bytes / HOLDER_SHARE_DIVISOR;
+    for Holder { file, line, function, variable, bytes } in memory.holders.iter().filter(matters) {
+        let name = variable.as_deref().unwrap_or("(values in no variable)");
+        text += &format!("    {:>10}  {name}, in {function} ({file}:{line})\n", size(*bytes));
+        rest_bytes = rest_bytes.saturating_sub(*bytes);
+    }
+    if rest_bytes > 0 {
+        text += &format!("    {:>10}  the rest\n", size(rest_bytes));
+    }
+    text
+}
+
+pub fn size(bytes: u64) -> String {
+    ByteSize(bytes).to_string()
 }
 
 fn describe_variables(frame: &Frame) -> String {

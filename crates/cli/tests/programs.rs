@@ -113,11 +113,11 @@ fn main_has_a_clock_and_randomness() {
 #[test]
 fn the_throwaway_cluster_has_the_places_asked_for() {
     let source = "import waypoint as w\ndef main():\n w.travel(w.places()[-1])\n return w.here()";
-    waypoint(source, &["run", "job.py"]).expect(0, "\"depot-3\"\n", "");
+    waypoint(source, &["run", "job.py"]).expect(0, "\"depot-3\"\n", "depot-0 → depot-3");
     waypoint(source, &["run", "job.py", "--places", "2", "--nodes", "3"]).expect(
         0,
         "\"depot-1\"\n",
-        "",
+        "depot-0 → depot-1",
     );
 }
 

@@ -10,19 +10,22 @@ use crate::route::Route;
 use crate::{Client, Result};
 
 impl Client {
-    /// One launch's output as it comes. The last item has its outcome.
+    /// One launch's output and any trace, as they come. The last item has its outcome.
     pub fn follow(&self, batch: &str, id: &str) -> BoxStream<'static, Result<Progress>> {
         let (client, route) = (self.clone(), self.route_home(batch, id));
         let request = Request::new(Method::GET, &["batches", batch, "launches", id]);
         produce(|outlet| async move {
-            let (mut route, mut from) = (route?, 0);
+            let (mut route, mut from, mut notes_from) = (route?, 0, 0);
             loop {
-                let path = format!("{}?from={from}", request.path);
+                let path = format!("{}?from={from}&notes_from={notes_from}", request.path);
                 let request = Request { path, ..request.clone() };
                 let progress: Progress = client.call(&mut route, &request).await?;
                 from += progress.output.len();
+                if let Some(trace) = &progress.trace {
+                    notes_from = trace.from + trace.notes.len() as u64;
+                }
                 let is_last = progress.outcome.is_some();
-                if is_last || !progress.output.is_empty() {
+                if progress.has_news() {
                     let _ = outlet.send(Ok(vec![progress])).await;
                 }
                 if is_last {

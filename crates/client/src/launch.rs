@@ -18,7 +18,7 @@ use waypoint_node::NodeId;
 use waypoint_place::{Name, PlaceId};
 
 use crate::agenda::{Agenda, Outlet, Party, produce};
-use crate::api::{Code, Launch, Launches, Limits, Verdict, check_name};
+use crate::api::{Code, Launch, Launches, Limits, Tracing, Verdict, check_name};
 use crate::request::{Request, Setback};
 use crate::route::time_to_store;
 use crate::{Client, Error, Program, Result};
@@ -60,6 +60,7 @@ struct Courier {
     program: Program,
     batch: Name,
     limits: Limits,
+    trace: Tracing,
     /// It can hold no more than the window.
     news: mpsc::UnboundedSender<News>,
 }
@@ -108,11 +109,23 @@ impl Client {
         limits: Limits,
         launches: impl Stream<Item = Launch> + Send + 'static,
     ) -> BoxStream<'static, Result<Acknowledged>> {
+        self.launch_traced(program, batch, limits, Tracing::Off, launches)
+    }
+
+    /// The same, for launches whose notes [`Client::follow`] is to give.
+    pub fn launch_traced(
+        &self,
+        program: &Program,
+        batch: &str,
+        limits: Limits,
+        trace: Tracing,
+        launches: impl Stream<Item = Launch> + Send + 'static,
+    ) -> BoxStream<'static, Result<Acknowledged>> {
         let (news, inbox) = mpsc::unbounded_channel();
         let (client, program, batch) = (self.clone(), program.clone(), batch.into());
         let new_home = |_| Home { quota: REQUEST_MAX, ..Home::default() };
         let launcher = Launcher {
-            courier: Courier { client, program, batch, limits, news },
+            courier: Courier { client, program, batch, limits, trace, news },
             agenda: Agenda::new(self, GATHER_PAUSE),
             homes: self.directory().homes().map(new_home).collect(),
             requests: JoinSet::new(),
@@ -301,7 +314,7 @@ impl Courier {
         let launches = open.iter().flatten().map(|pending| &pending.launch).collect();
         let (program, limits) = (self.program.hash().to_owned(), self.limits);
         let request = Request::new(Method::POST, &["batches", &self.batch, "launches"])
-            .with(&Launches { program, limits, launches });
+            .with(&Launches { program, limits, trace: self.trace, launches });
         let patience = patience + time_to_store(&request);
         let mut response = self.client.nodes.send(node, &request, patience).await?;
         drop(request);

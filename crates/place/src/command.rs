@@ -9,6 +9,7 @@ use waypoint_machine::{Answer, Failure, Holder, MemoryReport, ProgramHash, Table
 use crate::ids::{LaunchKey, Name, PlaceId, SessionId};
 use crate::resident::{Boundary, Terms};
 use crate::state::CensusOrder;
+use crate::trace::Trace;
 use crate::trail::Trail;
 
 /// Pairs a reply with its command. The caller chooses it.
@@ -50,8 +51,9 @@ pub enum Command {
     /// `wait` it is current. With it, it comes when there is news or after a pause, and its count of
     /// running launches may be stale.
     Results { batch: Name, from: u64, wait: bool },
-    /// `Progress`: the output from byte `from` on. It comes when there is news or after a pause.
-    Follow { launch: LaunchKey, from: u64 },
+    /// `Progress`: the output from byte `from` on, and any trace from entry `notes_from` on. It comes
+    /// when there is news or after a pause.
+    Follow { launch: LaunchKey, from: u64, notes_from: u64 },
     /// `Done`.
     Cancel(LaunchKey),
     /// `Done`. Every place must be told, not only the homes.
@@ -89,6 +91,7 @@ pub enum Reply {
     Results(Results),
     Progress {
         output: String,
+        trace: Option<Box<Trace>>,
         outcome: Option<Arc<Outcome>>,
     },
     Rejected(Rejection),
@@ -180,6 +183,7 @@ pub struct Outcome {
     /// Of its other agents.
     pub failures: Vec<Report>,
     pub dead_letters: u64,
+    pub trace: Option<Box<Trace>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -9,6 +9,7 @@ use crate::command::Report;
 use crate::ids::{AgentId, LaunchKey, PlaceId, ResidentId};
 use crate::resident::Wakeup;
 use crate::state::{Estate, Sightings};
+use crate::trace::Note;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Letter {
@@ -82,6 +83,8 @@ pub enum Post {
     /// The machine is about to end because its launch is cancelled. A place can hear of a cancelled
     /// batch before the home does, and no other agent may take that end for a failure and go on.
     Cancelled,
+    /// Only if the launch is traced.
+    Note(Box<Note>),
 }
 
 /// A copy of a waiting machine, with which its home may take its next steps.
@@ -181,6 +184,7 @@ impl Post {
     pub fn size_bytes(&self) -> usize {
         let contents = match self {
             Post::Output(text) => text.len(),
+            Post::Note(note) => note.size_bytes(),
             Post::Ended { end, .. } => end.size_bytes(),
             Post::Send { message: parcel, .. }
             | Post::Reply { reply: parcel, .. }

@@ -29,6 +29,7 @@ mod state;
 mod step;
 mod stored;
 mod tables;
+mod trace;
 mod trail;
 
 pub use command::{
@@ -44,4 +45,5 @@ pub use place::{Context, Counters, Output, Place, Proposal};
 pub use resident::{Limits, Terms};
 pub use state::{CensusOrder, Malformed, Phase, State, Summary};
 pub use stored::Thinned;
+pub use trace::{Entry, Happening, Note, Trace, Tracing};
 pub use trail::Trail;

@@ -10,6 +10,7 @@ use waypoint_machine::{Answer, Budget, ProgramHash};
 
 use crate::ids::{AgentId, LaunchKey, Name, PlaceId, Timestamp};
 use crate::letter::Doom;
+use crate::trace::Tracing;
 use crate::trail::Trail;
 
 /// What was settled when a launch was made. All its agents share it for life.
@@ -20,6 +21,7 @@ pub struct Terms {
     pub limits: Limits,
     /// The only tables that it may use, if its owner is so limited.
     pub tables: Option<Vec<Name>>,
+    pub tracing: Tracing,
 }
 
 /// The budget of each agent of a launch.
@@ -107,6 +109,8 @@ pub enum Wakeup {
     Doomed(Doom),
     /// It was in doubt towards a place that has been declared lost, and must never run here again.
     Stranded,
+    /// After `go(here())`, which succeeds without being a hop.
+    Stayed,
 }
 
 /// An agent on its way to a place.

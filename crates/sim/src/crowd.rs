@@ -107,8 +107,13 @@ impl Crowd {
         let home = directory.home_of(&key);
         let code = programs::release(source!("wander"), 0);
         let (program, time) = (code.manifest.hash(), WARM_TIME + SAMPLE_TIME);
-        let terms =
-            Terms { launch: key.clone(), program, limits: Default::default(), tables: None };
+        let terms = Terms {
+            launch: key.clone(),
+            program,
+            limits: Default::default(),
+            tables: None,
+            tracing: Default::default(),
+        };
         let launch = NewLaunch {
             terms: Arc::new(terms),
             start: PlaceId(number % self.nodes),
@@ -119,7 +124,10 @@ impl Crowd {
         require!(reply == Reply::Done, "a launch was answered with {reply:?}");
         sim.sleep(time).await;
         loop {
-            match client.command(home, Command::Follow { launch: key.clone(), from: 0 }).await {
+            match client
+                .command(home, Command::Follow { launch: key.clone(), from: 0, notes_from: 0 })
+                .await
+            {
                 Reply::Progress { outcome: None, .. } => {}
                 Reply::Progress { outcome: Some(it), .. } if it.result.is_ok() => return Ok(()),
                 reply => return Err(format!("an agent ended with {reply:?}")),

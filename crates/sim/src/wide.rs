@@ -246,7 +246,7 @@ impl Trial {
             return Ok(());
         }
         loop {
-            let follow = Command::Follow { launch: courier.key.clone(), from: 0 };
+            let follow = Command::Follow { launch: courier.key.clone(), from: 0, notes_from: 0 };
             if let Some(Response::Reply(Reply::Progress { outcome: Some(outcome), .. })) =
                 ask(follow).await
             {
@@ -260,7 +260,13 @@ impl Trial {
 
     fn launch(&self, code: &Release, courier: &Courier) -> Command {
         let (launch, program) = (courier.key.clone(), code.manifest.hash());
-        let terms = Arc::new(Terms { launch, program, limits: Limits::default(), tables: None });
+        let terms = Arc::new(Terms {
+            launch,
+            program,
+            limits: Limits::default(),
+            tables: None,
+            tracing: Default::default(),
+        });
         let stops: Vec<_> = courier.stops[1..].iter().map(|it| format!("depot-{}", it.0)).collect();
         let arguments = json!([stops, self.cargo_bytes]).to_string().into();
         Command::Launch(NewLaunch { terms, start: courier.stops[0], arguments })

@@ -5,11 +5,11 @@
 
 use std::cell::Cell;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::{TryStreamExt, stream};
 use waypoint_client::Client;
-use waypoint_client::api::{Json, Launch, Limits, Outcome};
+use waypoint_client::api::{Json, Launch, Limits, Outcome, Progress, Tracing};
 use waypoint_config::Token;
 use waypoint_local::{Shape, Throwaway};
 use waypoint_machine::Module;
@@ -17,12 +17,15 @@ use waypoint_machine::Module;
 use crate::budget::BudgetOptions;
 use crate::connection::{self, ClusterOption, Interrupts};
 use crate::error::Error;
+use crate::narrator::Narrator;
 use crate::{output, program, report};
 
 const LAUNCH_ID: &str = "main";
 
 /// Tidying up needs every place, and one that is down must not keep the user waiting.
 const TIDY_TIMEOUT: Duration = Duration::from_secs(3);
+/// How often to look for waits that have become long.
+const WAIT_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(clap::Args)]
 pub struct Run {
@@ -37,6 +40,12 @@ pub struct Run {
     /// Processes in that cluster
     #[arg(long, value_name = "N", default_value_t = 1)]
     nodes: usize,
+    /// Do not show hops, refusals and long waits on standard error
+    #[arg(long)]
+    no_path: bool,
+    /// Say which variables held the bytes, at the wait where an agent was largest
+    #[arg(long)]
+    memory: bool,
     #[command(flatten)]
     budget: BudgetOptions,
 }
@@ -46,6 +55,8 @@ struct Job {
     batch: String,
     arguments: Json,
     limits: Limits,
+    shows_path: bool,
+    shows_memory: bool,
     printer: Printer,
 }
 
@@ -82,6 +93,8 @@ impl Run {
             batch: random_batch_name()?,
             arguments: Json::of(&self.arguments).map_err(waypoint_client::Error::from)?,
             limits: self.budget.limits(),
+            shows_path: !self.no_path,
+            shows_memory: self.memory,
             printer,
         };
         let shape = Shape { nodes: self.nodes, places: self.places, capacity: None };
@@ -131,17 +144,67 @@ impl Job {
         let program = client.put_program(&self.modules).await?;
         let place = client.open_places().await.into_iter().next().unwrap_or_default();
         let launch = Launch { id: LAUNCH_ID.to_owned(), place, args: self.arguments.clone() };
-        let durable = client.launch(&program, &self.batch, self.limits, stream::iter([launch]));
+        let tracing = match (self.shows_memory, self.shows_path) {
+            (true, _) => Tracing::Memory,
+            (false, true) => Tracing::Path,
+            (false, false) => Tracing::Off,
+        };
+        let launches = stream::iter([launch]);
+        let durable = client.launch_traced(&program, &self.batch, self.limits, tracing, launches);
         durable.try_collect::<Vec<_>>().await?;
+        self.follow(client).await
+    }
 
+    async fn follow(&self, client: &Client) -> Result<Outcome, Error> {
         let mut news = client.follow(&self.batch, LAUNCH_ID);
-        while let Some(progress) = news.try_next().await? {
-            self.printer.print(&progress.output)?;
-            if let Some(outcome) = progress.outcome {
-                return Ok(outcome);
+        let (mut narrator, mut printed_bytes) = (Narrator::new(Instant::now()), 0);
+        let mut checks = tokio::time::interval(WAIT_CHECK_INTERVAL);
+        loop {
+            let progress = tokio::select! {
+                progress = news.try_next() => progress?,
+                _ = checks.tick() => {
+                    narrator.long_waits(Instant::now()).iter().for_each(|line| output::note(line));
+                    continue;
+                }
+            };
+            let Some(progress) = progress else { break };
+            self.show(&progress, printed_bytes, &mut narrator)?;
+            printed_bytes += progress.output.len();
+            let Some(mut outcome) = progress.outcome else { continue };
+            narrator.finish().inspect(|line| output::note(line));
+            if self.shows_memory {
+                let peak = progress.trace.and_then(|trace| trace.peak);
+                output::note(&report::describe_peak(peak.as_ref()));
             }
+            if let Some(state) = &mut outcome.state {
+                state.memory.take_if(|memory| narrator.has_told(memory));
+            }
+            return Ok(outcome);
         }
         Err(Error::Work(format!("the launch has no outcome: `waypoint results {}`", self.batch)))
+    }
+
+    /// The output and the path go to two streams, but in the order in which they happened.
+    fn show(
+        &self,
+        progress: &Progress,
+        earlier_bytes: usize,
+        narrator: &mut Narrator,
+    ) -> Result<(), Error> {
+        let mut shown_bytes = 0;
+        if let Some(trace) = progress.trace.as_ref().filter(|_| self.shows_path) {
+            narrator.begin(trace);
+            for note in &trace.notes {
+                let Some(line) = narrator.hear(note, Instant::now()) else { continue };
+                let end = (note.output_bytes as usize).saturating_sub(earlier_bytes);
+                if let Some(before) = progress.output.get(shown_bytes..end) {
+                    self.printer.print(before)?;
+                    shown_bytes = end;
+                }
+                output::note(&line);
+            }
+        }
+        self.printer.print(&progress.output[shown_bytes..])
     }
 
     async fn tidy(&self, client: &Client, is_running: bool) -> waypoint_client::Result<()> {

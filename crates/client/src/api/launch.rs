@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Code, Json, Problem, check_name, check_size, parse_object};
+use super::{Code, Json, Problem, Tracing, check_name, check_size, parse_object};
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -51,6 +51,8 @@ pub struct Launches<L = Launch> {
     pub program: String,
     #[serde(default)]
     pub limits: Limits,
+    #[serde(default, skip_serializing_if = "Tracing::is_off")]
+    pub trace: Tracing,
     pub launches: Vec<L>,
 }
 

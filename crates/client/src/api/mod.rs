@@ -13,6 +13,7 @@ mod retire;
 mod status;
 mod table;
 mod token;
+mod trace;
 
 pub use inspect::{
     Agent, BatchProgress, Batches, Cause, FailedLaunch, Failures, HeldBytes, Inspection,
@@ -32,6 +33,7 @@ pub use retire::{Retire, Retirement};
 pub use status::{Capacity, Condition, NodeStatus, PlaceStatus, Status, Totals, Usage};
 pub use table::{Answer, Answers, Once, Operation, Row, Session, Transaction};
 pub use token::{Grant, ListedToken, Spread, Tokens, full_batch_name};
+pub use trace::{Happening, Note, Site, Trace, Tracing};
 
 /// Names the cluster that a request is meant for. Optional.
 pub const CLUSTER_HEADER: &str = "waypoint-cluster";

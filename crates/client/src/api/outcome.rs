@@ -4,7 +4,7 @@ use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Json, Problem};
+use super::{Json, Problem, Trace};
 
 /// It has `result` if it is done, and `error`, `place` and `state` if it failed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -105,6 +105,9 @@ pub struct Frame {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Progress {
     pub output: String,
+    /// Only if the launch is traced.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub trace: Option<Trace>,
     pub outcome: Option<Outcome>,
 }
 
@@ -152,6 +155,13 @@ pub struct Page {
     pub is_stand_in: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub error: Option<Problem>,
+}
+
+impl Progress {
+    pub fn has_news(&self) -> bool {
+        let has_notes = self.trace.as_ref().is_some_and(|trace| !trace.notes.is_empty());
+        !self.output.is_empty() || has_notes || self.outcome.is_some()
+    }
 }
 
 impl Outcome {

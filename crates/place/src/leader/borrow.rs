@@ -9,6 +9,7 @@ use crate::record::Change;
 use crate::resident::{Boundary, Form, Resident, Terms, Wait};
 use crate::step::{AgentStep, HOME_FUEL};
 use crate::tables::Tables;
+use crate::trace::Tracing;
 
 /// Two lent machines could talk for ever. With [`HOME_FUEL`], this keeps what one letter can cost the
 /// place's thread to about what an arrival can.
@@ -40,9 +41,10 @@ impl Leader {
             return None;
         }
         let (program, limits) = (woken.loan.program, launch.limits());
+        let tracing = launch.trace().map_or(Tracing::Off, |trace| trace.tracing);
         // A step that would notice what is made up here is dropped.
         let resident = Resident {
-            terms: Arc::new(Terms { launch: key.clone(), program, limits, tables: None }),
+            terms: Arc::new(Terms { launch: key.clone(), program, limits, tables: None, tracing }),
             boundaries: [Boundary::new(woken.agent, woken.is_server)].into(),
             letters_sent: 0,
             form: Form::Image(woken.loan.image.clone()),

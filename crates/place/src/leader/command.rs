@@ -147,9 +147,11 @@ impl Leader {
             Command::Results { batch, from, .. } => {
                 return Ok(Reply::Results(home(state, at, &batch)?.results(&batch, from)));
             }
-            Command::Follow { launch, from } => return progress(state, at, &launch, from),
+            Command::Follow { launch, from, notes_from } => {
+                return progress(state, at, &launch, from, notes_from);
+            }
             Command::Cancel(launch) => {
-                progress(state, at, &launch, u64::MAX)?;
+                progress(state, at, &launch, u64::MAX, u64::MAX)?;
                 Change::Cancel { home: at, launch }
             }
             Command::CancelBatch(batch) if state.forgotten.contains(&batch) => {
@@ -265,10 +267,10 @@ fn home<'a>(state: &'a State, at: PlaceId, batch: &Name) -> Result<&'a Home, Rej
     home.vouch_for(batch).map(|()| home)
 }
 
-fn progress(state: &State, at: PlaceId, launch: &LaunchKey, from: u64) -> Obeyed {
-    let (output, outcome) =
-        home(state, at, &launch.batch)?.progress(launch, from).ok_or(Rejection::NoSuchLaunch)?;
-    Ok(Reply::Progress { output, outcome })
+fn progress(state: &State, at: PlaceId, launch: &LaunchKey, from: u64, notes_from: u64) -> Obeyed {
+    home(state, at, &launch.batch)?
+        .progress(launch, from, notes_from)
+        .ok_or(Rejection::NoSuchLaunch)
 }
 
 /// For a command that may wait: its reply as things stand, and whether that is worth sending. Any
@@ -278,12 +280,17 @@ fn watch(committed: &State, at: PlaceId, command: &Command) -> Option<(Reply, bo
         Command::Results { batch, from, wait: true } => {
             Reply::Results(home(committed, at, batch).ok()?.results(batch, *from))
         }
-        Command::Follow { launch, from } => progress(committed, at, launch, *from).ok()?,
+        Command::Follow { launch, from, notes_from } => {
+            progress(committed, at, launch, *from, *notes_from).ok()?
+        }
         _ => return None,
     };
     let is_news = match &reply {
         Reply::Results(results) => !results.outcomes.is_empty(),
-        Reply::Progress { output, outcome } => !output.is_empty() || outcome.is_some(),
+        Reply::Progress { output, trace, outcome } => {
+            let has_notes = trace.as_ref().is_some_and(|trace| !trace.entries.is_empty());
+            !output.is_empty() || has_notes || outcome.is_some()
+        }
         _ => true,
     };
     Some((reply, is_news))

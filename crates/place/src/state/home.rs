@@ -2,7 +2,6 @@
 //! and keeps its outcome until the batch is forgotten.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use waypoint_machine::{ProgramHash, RefusalReason};
@@ -10,11 +9,12 @@ use waypoint_machine::{ProgramHash, RefusalReason};
 use super::launch::{Effects, Launch};
 use super::outcomes::{Outcomes, outcome_bytes};
 use super::{Alarm, Event, Inbound, Item, State};
-use crate::command::{NewLaunch, Outcome, Rejection, Report, Results};
+use crate::command::{NewLaunch, Rejection, Reply, Report, Results};
 use crate::ids::{Era, LaunchKey, Name, PlaceId};
 use crate::letter::{Doom, Post, Posts, Target};
 use crate::message::Verdict;
 use crate::resident::Wakeup;
+use crate::trace::Trace;
 
 /// One reply holds outcomes up to about this size, and always at least one.
 const RESULTS_BYTES_MAX: usize = 1 << 20;
@@ -109,15 +109,19 @@ impl Home {
         batch.is_some_and(|it| it.running.contains_key(&key.id) || it.outcomes.contains(&key.id))
     }
 
-    /// A launch's output from this byte on, and its outcome if it has one.
-    pub fn progress(&self, key: &LaunchKey, from: u64) -> Option<(String, Option<Arc<Outcome>>)> {
-        let rest = |output: &str| output.get(from as usize..).unwrap_or_default().to_owned();
+    /// A launch's output from this byte on, its trace from this entry on, and any outcome.
+    pub fn progress(&self, key: &LaunchKey, from: u64, notes_from: u64) -> Option<Reply> {
+        let reply = |output: &str, trace: Option<&Trace>, outcome| Reply::Progress {
+            output: output.get(from as usize..).unwrap_or_default().to_owned(),
+            trace: trace.map(|trace| trace.starting_at(notes_from)),
+            outcome,
+        };
         let batch = self.batches.get(&key.batch)?;
         if let Some(launch) = batch.running.get(&key.id) {
-            return Some((rest(launch.output()), None));
+            return Some(reply(launch.output(), launch.trace(), None));
         }
         let outcome = batch.outcomes.get(&key.id)?;
-        Some((rest(&outcome.output), Some(outcome)))
+        Some(reply(&outcome.output, outcome.trace.as_deref(), Some(outcome.clone())))
     }
 
     pub fn results(&self, batch: &str, from: u64) -> Results {
@@ -212,7 +216,9 @@ impl State {
         let key = &launch.terms.launch;
         let batch =
             self.homes.entry(home).or_default().batches.entry(key.batch.clone()).or_default();
-        let earlier = batch.running.insert(key.id.clone(), Launch::new(launch.terms.limits));
+        let earlier = batch
+            .running
+            .insert(key.id.clone(), Launch::new(launch.terms.limits, launch.terms.tracing));
         assert!(earlier.is_none() && !batch.outcomes.contains(&key.id), "a launch is made twice");
         self.queue.admitted += 1;
         self.enqueue(Queued { home, order: self.queue.admitted, launch }, events);
@@ -355,7 +361,7 @@ impl State {
                 events.push(Event::Sealed { home, batch: key.batch.clone() });
             }
         }
-        if has_ended || effects.has_printed {
+        if has_ended || effects.has_news {
             events.push(Event::News);
         }
         let leaves_orphans = effects.leaves_orphans;

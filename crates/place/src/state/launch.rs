@@ -16,6 +16,7 @@ use crate::command::{Outcome, Report};
 use crate::ids::{AgentId, Name, PlaceId, Timestamp};
 use crate::letter::{Address, Doom, End, Post, Posts};
 use crate::resident::{Limits, Wakeup};
+use crate::trace::{Happening, Note, Trace, Tracing};
 
 const OUTPUT_BYTES_MAX: usize = 64 << 20;
 /// A budget of children does not stop children that each have a few, so the launch has one too:
@@ -43,6 +44,7 @@ pub struct Launch {
     live_agents: u64,
     live_servers: u64,
     output: String,
+    trace: Option<Box<Trace>>,
     result: Option<Result<String, Box<Report>>>,
     failures: Vec<Report>,
     failures_bytes: u64,
@@ -75,7 +77,7 @@ pub struct Effects {
     /// Each with whether it is to be set or cleared.
     pub alarms: Vec<(AgentId, Timestamp, bool)>,
     pub dooms: Vec<(Option<AgentId>, Doom)>,
-    pub has_printed: bool,
+    pub has_news: bool,
     /// The launch has been written off, but some of its agents may still be about.
     pub leaves_orphans: bool,
 }
@@ -88,14 +90,14 @@ impl Effects {
             woken: Vec::new(),
             alarms: Vec::new(),
             dooms: Vec::new(),
-            has_printed: false,
+            has_news: false,
             leaves_orphans: false,
         }
     }
 }
 
 impl Launch {
-    pub fn new(limits: Limits) -> Launch {
+    pub fn new(limits: Limits, tracing: Tracing) -> Launch {
         Launch {
             limits,
             machines: BTreeMap::new(),
@@ -106,6 +108,7 @@ impl Launch {
             live_agents: 1,
             live_servers: 0,
             output: String::new(),
+            trace: Trace::new(tracing),
             result: None,
             failures: Vec::new(),
             failures_bytes: 0,
@@ -115,6 +118,10 @@ impl Launch {
 
     pub fn output(&self) -> &str {
         &self.output
+    }
+
+    pub fn trace(&self) -> Option<&Trace> {
+        self.trace.as_deref()
     }
 
     pub fn limits(&self) -> Limits {
@@ -137,8 +144,15 @@ impl Launch {
     pub fn into_outcome(self, id: Name, home: PlaceId) -> Outcome {
         let message = "the launch's home lost count of its agents";
         let miscounted = || Err(Box::new(Report::bare("MachineFault", message, home)));
-        let Launch { result, output, failures, dead_letters, .. } = self;
-        Outcome { id, result: result.unwrap_or_else(miscounted), output, failures, dead_letters }
+        let Launch { result, output, failures, dead_letters, trace, .. } = self;
+        Outcome {
+            id,
+            result: result.unwrap_or_else(miscounted),
+            output,
+            failures,
+            dead_letters,
+            trace,
+        }
     }
 
     pub fn abandon(&mut self, report: Report, effects: &mut Effects) {
@@ -227,6 +241,7 @@ impl Launch {
     ) -> Option<AgentId> {
         match post {
             Post::Output(text) => self.print(&text, effects),
+            Post::Note(note) => self.note(*note, address, effects),
             Post::Cancelled => self.doom(Doom::Cancelled, effects),
             Post::Born { agent, is_server } => self.admit(agent, is_server, effects),
             Post::Parted { agent } => {
@@ -241,6 +256,8 @@ impl Launch {
                 self.wait(agent, machine, address, awaited, loan, effects)
             }
             Post::Ended { agent, end, unreceived } => {
+                let note = Note { agent, happening: Happening::Ended, whereabouts: None };
+                self.note(note, address, effects);
                 self.dead_letters += unreceived;
                 let kept_bytes = size_of::<Member>() + end.size_bytes();
                 self.end(agent, end, effects);
@@ -263,7 +280,14 @@ impl Launch {
             return self.doom(Doom::TooMuchOutput, effects);
         }
         self.output += text;
-        effects.has_printed = true;
+        effects.has_news = true;
+    }
+
+    fn note(&mut self, note: Note, address: Address, effects: &mut Effects) {
+        if let Some(trace) = &mut self.trace {
+            trace.file(note, address.place, self.output.len() as u64);
+            effects.has_news = true;
+        }
     }
 
     fn admit(&mut self, agent: AgentId, is_server: bool, effects: &mut Effects) {

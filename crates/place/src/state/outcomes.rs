@@ -109,6 +109,7 @@ pub fn outcome_bytes(outcome: &Outcome) -> usize {
         + outcome.id.len()
         + result
         + outcome.output.len()
+        + outcome.trace.as_ref().map_or(0, |trace| trace.size_bytes())
         + outcome.failures.iter().map(Report::size_bytes).sum::<usize>()
 }
 
@@ -174,7 +175,14 @@ mod tests {
     fn outcome(number: usize) -> Outcome {
         let length = if number == 150 { COMPRESSED_BLOCK_BYTES_MAX } else { number * 17 % 3000 };
         let (id, result) = (number.to_string().into(), Ok("7".repeat(length)));
-        Outcome { id, result, output: String::new(), failures: Vec::new(), dead_letters: 0 }
+        Outcome {
+            id,
+            result,
+            output: String::new(),
+            failures: Vec::new(),
+            dead_letters: 0,
+            trace: None,
+        }
     }
 
     fn filled(count: usize) -> Outcomes {

@@ -5,6 +5,7 @@
 
 mod failure;
 mod lend;
+mod notes;
 mod run;
 mod size;
 
@@ -128,7 +129,7 @@ impl AgentStep {
     /// The effects of a step that does nothing.
     fn no_effects(&self) -> Effects {
         let mut resident = self.resident.clone();
-        let mut posts = Vec::new();
+        let mut posts = Vec::from_iter(self.opening_note());
         if let Wait::Over(Wakeup::Messages(messages)) = &resident.wait
             && let Some(boundary) = resident.boundaries.last_mut()
         {

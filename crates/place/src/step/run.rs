@@ -19,7 +19,7 @@ use crate::tables::{
 };
 
 /// A larger image is refused as `too_large`.
-const HOP_BYTES_MAX: usize = 16 << 20;
+pub(super) const HOP_BYTES_MAX: usize = 16 << 20;
 /// What one step may ask its place to store, whatever its budget.
 const EFFECT_BYTES_MAX: u64 = 256 << 20;
 const READS_KEPT_BYTES_MAX: usize = 8 << 20;
@@ -109,6 +109,7 @@ fn start(step: &AgentStep, resident: &mut Resident, budget: Budget) -> Result<Ma
     machine.refuel(budget.fuel);
     match std::mem::replace(&mut resident.wait, Wait::Over(Wakeup::Start)) {
         Wait::Over(Wakeup::Answer(answer)) => machine.resume(answer),
+        Wait::Over(Wakeup::Stayed) => machine.resume(Answer::Arrived),
         Wait::Over(Wakeup::Parted(_)) => machine.resume(Answer::Departed),
         Wait::Over(Wakeup::Messages(_)) => {
             let first =
@@ -225,6 +226,7 @@ impl Run<'_> {
         if self.step.is_at_home && !self.is_placeless {
             return Err(Dropped::Unfinished);
         }
+        self.note_request(&request)?;
         self.charge(REQUEST_FUEL);
         let answer = match request {
             Request::Here => Answer::Text(self.step.directory.name(self.step.place).to_owned()),
@@ -406,6 +408,7 @@ impl Run<'_> {
             return Ok(self.go_nowhere(image, has_caller));
         }
         if image.len() > HOP_BYTES_MAX {
+            self.note_too_large(image.len())?;
             return refused(RefusalReason::TooLarge);
         }
         if has_caller {
@@ -429,7 +432,7 @@ impl Run<'_> {
     fn go_nowhere(&mut self, image: Bytes, has_caller: bool) -> Next {
         let resident = &mut self.effects.resident;
         let Some(traveller) = resident.traveller(Some(&image)).filter(|_| has_caller) else {
-            return Next::Wait(Wait::Over(Wakeup::Answer(Answer::Arrived)));
+            return Next::Wait(Wait::Over(Wakeup::Stayed));
         };
         let agent = traveller.boundary.agent;
         resident.boundaries.pop();

@@ -132,7 +132,13 @@ impl World {
         let program = Program::link(&modules).unwrap();
         let hash = program.manifest().hash();
         self.around.programs.insert(hash, program.into());
-        let terms = Arc::new(Terms { launch: the_launch(), program: hash, limits, tables: None });
+        let terms = Arc::new(Terms {
+            launch: the_launch(),
+            program: hash,
+            limits,
+            tables: None,
+            tracing: Default::default(),
+        });
         NewLaunch { terms, start: A, arguments: arguments.into() }
     }
 

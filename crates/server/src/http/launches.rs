@@ -14,7 +14,7 @@ use waypoint_place::{Command, LaunchKey, Limits, Name, NewLaunch, Reply, Terms};
 use super::body::{Done, JSON_LINES, Payload, check_count, done, json, line, lines};
 use super::gateway::{Call, unexpected};
 use super::guard::Answered;
-use super::{outcomes, programs};
+use super::{outcomes, programs, trace};
 
 /// The first launch of a request with some id. Commands can overtake each other, so later ones with
 /// that id are never sent: they share its verdict.
@@ -30,6 +30,9 @@ pub struct Position {
     /// How many bytes of its output to skip.
     #[serde(default)]
     from: u64,
+    /// How many notes of its trace to skip.
+    #[serde(default)]
+    notes_from: u64,
 }
 
 /// Launch agents, and stream a verdict for each.
@@ -54,18 +57,20 @@ pub async fn launch(call: Call, Path(batch): Path<String>, mut payload: Payload)
 pub async fn follow(
     call: Call,
     Path((batch, id)): Path<(String, String)>,
-    Query(Position { from }): Query<Position>,
+    Query(Position { from, notes_from }): Query<Position>,
 ) -> Answered {
     let launch = call.launch_key(&batch, &id)?;
     let home = call.directory().home_of(&launch);
-    let reply = call.watching().ask(home, Command::Follow { launch, from }).await?;
-    let Reply::Progress { output, outcome } = reply else { return Err(unexpected().into()) };
-    if output.is_empty() && outcome.is_none() {
+    let reply = call.watching().ask(home, Command::Follow { launch, from, notes_from }).await?;
+    let Reply::Progress { output, trace, outcome } = reply else { return Err(unexpected().into()) };
+    let outcome = outcome.map(|outcome| outcomes::publish(&call.directory(), &outcome));
+    let trace = trace.map(|trace| trace::publish(&call.directory(), *trace));
+    let progress = Progress { output, trace, outcome: outcome.transpose()? };
+    if !progress.has_news() {
         // A leader that has been cut off would say "no news" for ever.
         call.ask(home, Command::Ping).await?;
     }
-    let outcome = outcome.map(|outcome| outcomes::publish(&call.directory(), &outcome));
-    Ok(json(&Progress { output, outcome: outcome.transpose()? }))
+    Ok(json(&progress))
 }
 
 /// Cancel one launch.
@@ -80,6 +85,7 @@ pub async fn cancel(call: Call, Path((batch, id)): Path<(String, String)>) -> An
 fn prepare(call: &Call, batch: Name, request: Launches) -> Result<Vec<Distinct>, Problem> {
     check_count("launches", request.launches.len())?;
     let (program, limits) = (programs::parse_name(call, &request.program)?, limits(request.limits));
+    let tracing = trace::tracing(request.trace);
     let tables = call.caller.owner().and_then(|owner| owner.tables.as_ref());
     let mut distinct: Vec<Distinct> = Vec::with_capacity(request.launches.len());
     let mut by_id: HashMap<Name, usize> = HashMap::with_capacity(request.launches.len());
@@ -90,7 +96,8 @@ fn prepare(call: &Call, batch: Name, request: Launches) -> Result<Vec<Distinct>,
         let key = LaunchKey { batch: batch.clone(), id: launch.id.into() };
         let first = *by_id.entry(key.id.clone()).or_insert(distinct.len());
         if first == distinct.len() {
-            let terms = Arc::new(Terms { launch: key, program, limits, tables: tables.cloned() });
+            let terms =
+                Arc::new(Terms { launch: key, program, limits, tables: tables.cloned(), tracing });
             let launch = NewLaunch { terms, start, arguments: launch.args.into_text().into() };
             distinct.push(Distinct { launch, positions: Vec::new() });
         }

@@ -26,6 +26,7 @@ mod retire;
 mod status;
 mod tables;
 mod tokens;
+mod trace;
 
 use std::sync::Arc;
 

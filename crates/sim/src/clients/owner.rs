@@ -101,6 +101,7 @@ async fn launch(sim: &Sim, order: &Order, version: u64) -> Checked {
         program: code.manifest.hash(),
         limits: plan.limits,
         tables: None,
+        tracing: Default::default(),
     };
     let rest = plan.arguments.as_array().into_iter().flatten().cloned();
     let arguments: Value = std::iter::once(Value::from(&*key.id)).chain(rest).collect();
@@ -151,12 +152,16 @@ async fn cancel(sim: &Sim, order: &Order, has_cancelled: &Cell<bool>) -> Checked
 async fn follow(sim: &Sim, ledger: &Ledger, order: &Order) -> Result<Option<Arc<Outcome>>, String> {
     let (mut client, mut read) = (Client::new(sim), String::new());
     loop {
-        let command = Command::Follow { launch: order.key.clone(), from: read.len() as u64 };
+        let command = Command::Follow {
+            launch: order.key.clone(),
+            from: read.len() as u64,
+            notes_from: u64::MAX,
+        };
         let reply = client.command(order.home, command).await;
         if is_record_lost(sim, order, &reply) {
             return Ok(None);
         }
-        let Reply::Progress { output, outcome } = reply else {
+        let Reply::Progress { output, outcome, .. } = reply else {
             return Err(format!("it was acknowledged, and now the answer is {reply:?}"));
         };
         for line in output.lines() {

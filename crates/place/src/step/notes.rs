@@ -1,0 +1,73 @@
+//! What a step of a traced launch tells its home: how its last wait ended, and which begins.
+
+use waypoint_machine::{Answer, Extent, Request};
+
+use super::run::{HOP_BYTES_MAX, Run};
+use super::{AgentStep, Dropped};
+use crate::letter::Post;
+use crate::resident::{Wait, Wakeup};
+use crate::trace::{Happening, Note, Tracing};
+
+const NAME_BYTES_MAX: usize = 256;
+
+impl AgentStep {
+    fn is_traced(&self) -> bool {
+        self.resident.terms.tracing != Tracing::Off
+    }
+
+    /// It is posted even if the step is dropped, for an arrival stands.
+    pub(super) fn opening_note(&self) -> Option<Post> {
+        let boundary = self.resident.boundaries.last().filter(|_| self.is_traced())?;
+        let Wait::Over(wakeup) = &self.resident.wait else { return None };
+        let happening = match wakeup {
+            Wakeup::Start | Wakeup::Doomed(_) | Wakeup::Stranded => return None,
+            Wakeup::Answer(Answer::Arrived) => {
+                Happening::Arrived { from: *boundary.trail.places().last()? }
+            }
+            Wakeup::Answer(Answer::Refused(reason)) => Happening::Refused(*reason),
+            _ => Happening::Resumed,
+        };
+        Some(Post::Note(Box::new(Note { agent: boundary.agent, happening, whereabouts: None })))
+    }
+}
+
+impl Run<'_> {
+    pub(super) fn note_request(&mut self, request: &Request) -> Result<(), Dropped> {
+        if !self.step.is_traced() {
+            return Ok(());
+        }
+        let happening = match request {
+            Request::Go { place } => Happening::Going {
+                to: place[..place.floor_char_boundary(NAME_BYTES_MAX)].to_owned(),
+            },
+            Request::Sleep { seconds } => Happening::Sleeping { seconds: *seconds },
+            Request::Receive { .. } => Happening::Receiving,
+            Request::Join { .. } => Happening::Joining,
+            Request::Call { .. } | Request::RemoteTable { .. } => Happening::Calling,
+            _ => return Ok(()),
+        };
+        if self.step.resident.terms.tracing == Tracing::Memory {
+            self.note(Happening::Measured(self.measure(&self.machine, Extent::Agent)?));
+        }
+        self.note(happening);
+        Ok(())
+    }
+
+    /// The walk costs less than the exact image that has just been made in vain.
+    pub(super) fn note_too_large(&mut self, image_bytes: usize) -> Result<(), Dropped> {
+        if self.step.is_traced() {
+            let memory = self.measure(&self.machine, Extent::Agent)?;
+            let (image_bytes, limit_bytes) = (image_bytes as u64, HOP_BYTES_MAX as u64);
+            self.note(Happening::TooLarge { image_bytes, limit_bytes, memory });
+        }
+        Ok(())
+    }
+
+    /// Unlike other posts it is not held against the budget, or tracing could fail an agent.
+    fn note(&mut self, happening: Happening) {
+        let Some(boundary) = self.effects.resident.boundaries.last() else { return };
+        let whereabouts = self.machine.whereabouts();
+        let note = Note { agent: boundary.agent, happening, whereabouts };
+        self.effects.posts.push(Post::Note(Box::new(note)));
+    }
+}

@@ -1,0 +1,141 @@
+//! Tracing: a launch that asks for it tells its home where its agents go, and what they wait for.
+//!
+//! A step's notes are posts, so like its output they are seen only once the step is durable, exactly
+//! once, and in an order that respects cause. No budget counts them. The home keeps only the latest,
+//! but numbers them all, so a reader that falls behind knows how much it has missed.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+use waypoint_machine::{MemoryReport, RefusalReason, Site};
+
+use crate::command::memory_bytes;
+use crate::ids::{AgentId, PlaceId};
+
+const ENTRIES_KEPT_MAX: usize = 1024;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Tracing {
+    #[default]
+    Off,
+    Path,
+    /// The path, and a memory report at every wait, of which the home keeps the largest.
+    Memory,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Note {
+    pub agent: AgentId,
+    pub happening: Happening,
+    /// Its outermost frame and its innermost, if it was running.
+    pub whereabouts: Option<[Site; 2]>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Happening {
+    /// To a name that the agent gave, which may be no place's.
+    Going {
+        to: String,
+    },
+    Sleeping {
+        seconds: f64,
+    },
+    Receiving,
+    Joining,
+    /// A server, or a table of some place.
+    Calling,
+    Arrived {
+        from: PlaceId,
+    },
+    Refused(RefusalReason),
+    /// Any other end of a wait.
+    Resumed,
+    Ended,
+    /// Why a hop is about to be refused.
+    TooLarge {
+        image_bytes: u64,
+        limit_bytes: u64,
+        memory: Box<MemoryReport>,
+    },
+    Measured(Box<MemoryReport>),
+}
+
+/// A note, as its home has filed it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Entry {
+    pub note: Note,
+    pub place: PlaceId,
+    /// How much the launch had printed by then.
+    pub output_bytes: u64,
+    /// How many hops all its agents had made, with this one.
+    pub hops: u64,
+}
+
+/// The latest entries of a launch, or of those the ones that a reader has not seen.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Trace {
+    /// The number of the first that is here.
+    pub from: u64,
+    pub entries: VecDeque<Entry>,
+    /// The largest of those that are `Measured`, which are not among the others.
+    pub peak: Option<Entry>,
+    pub(crate) tracing: Tracing,
+}
+
+impl Trace {
+    pub(crate) fn new(tracing: Tracing) -> Option<Box<Trace>> {
+        (tracing != Tracing::Off).then(|| Box::new(Trace { tracing, ..Trace::default() }))
+    }
+
+    pub(crate) fn file(&mut self, note: Note, place: PlaceId, output_bytes: u64) {
+        let is_hop = matches!(note.happening, Happening::Arrived { .. });
+        let hops = self.entries.back().map_or(0, |last| last.hops) + u64::from(is_hop);
+        let entry = Entry { note, place, output_bytes, hops };
+        if let Some(bytes) = entry.measured_bytes() {
+            if self.peak.as_ref().and_then(Entry::measured_bytes) < Some(bytes) {
+                self.peak = Some(entry);
+            }
+            return;
+        }
+        if self.entries.len() >= ENTRIES_KEPT_MAX {
+            self.entries.pop_front();
+            self.from += 1;
+        }
+        self.entries.push_back(entry);
+    }
+
+    pub(crate) fn starting_at(&self, from: u64) -> Box<Trace> {
+        let seen = usize::try_from(from.saturating_sub(self.from)).unwrap_or(usize::MAX);
+        let entries = self.entries.iter().skip(seen).cloned().collect();
+        Box::new(Trace { from: from.max(self.from), entries, peak: self.peak.clone(), ..*self })
+    }
+
+    pub(crate) fn size_bytes(&self) -> usize {
+        self.entries.iter().chain(&self.peak).map(|entry| entry.note.size_bytes()).sum()
+    }
+}
+
+impl Entry {
+    fn measured_bytes(&self) -> Option<u64> {
+        match &self.note.happening {
+            Happening::Measured(memory) => Some(memory.total_bytes),
+            _ => None,
+        }
+    }
+}
+
+impl Note {
+    pub(crate) fn size_bytes(&self) -> usize {
+        let contents = match &self.happening {
+            Happening::Going { to } => to.len(),
+            Happening::TooLarge { memory, .. } | Happening::Measured(memory) => {
+                memory_bytes(memory)
+            }
+            _ => 0,
+        };
+        let sites = self.whereabouts.iter().flatten();
+        size_of::<Entry>()
+            + contents
+            + sites.map(|it| it.file.len() + it.function.len()).sum::<usize>()
+    }
+}
