@@ -7,9 +7,9 @@ use crate::letter::{Loan, Post};
 use crate::resident::{Wait, Wakeup};
 
 /// A step at the home may use this much. A longer one is better spread over the places.
-pub const HOME_FUEL: u64 = 10_000;
+pub const HOME_FUEL: u64 = 5_000;
 /// The image is stored at the home after each step there, and crosses in letters that have no use for it.
-const LENT_BYTES_MAX: usize = 4 << 10;
+const LENT_BYTES_MAX: usize = 2 << 10;
 
 /// Whether the answer is the same at any place, and granting it changes nothing at this one.
 pub fn is_placeless(request: &Request) -> bool {
