@@ -11,6 +11,7 @@ use crate::disk::{GroupId, Write, WriteNumber};
 use crate::job::Job;
 use crate::map::{ClusterMap, Edit, EditError, NodeId};
 use crate::packet::{Lane, Packet};
+use crate::vitals::Vitals;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Now {
@@ -89,6 +90,8 @@ pub enum Request {
     Status,
     /// `Status`, or `Unreachable`. While the peer is merely silent it is asked again.
     PeerStatus(NodeId),
+    /// `Vitals`, with history from the step `since`, or `Unreachable`. The node may be this one.
+    Vitals { node: NodeId, since: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -102,6 +105,7 @@ pub enum Response {
     },
     InvalidProgram(String),
     Status(Box<Status>),
+    Vitals(Box<Vitals>),
     Unreachable,
     /// To a command, a program or an edit. Nothing was done, and another node should be asked.
     DiskFull,
@@ -139,7 +143,7 @@ pub struct LedPlace {
     pub summary: Summary,
 }
 
-/// Since the node started. The first six count what it committed as a leader.
+/// Since the node started. The first eight count what it committed as a leader.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counters {
     pub hops: u64,
@@ -149,6 +153,8 @@ pub struct Counters {
     /// Those that a home took for a machine that was lent to it.
     pub steps_at_home: u64,
     pub letters: u64,
+    pub launches_ended: u64,
+    pub launches_failed: u64,
     /// Records that it proposed.
     pub records: u64,
     /// Modules that it had to get from another node.
@@ -156,6 +162,8 @@ pub struct Counters {
     pub code_bytes: u64,
     /// Those that it won.
     pub elections: u64,
+    /// How often it has come to take a neighbour for dead.
+    pub neighbours_lost: u64,
     /// How often a leader's two followers changed roles, because the prompt one was slow.
     pub partners_changed: u64,
     pub snapshots_sent: u64,
@@ -175,6 +183,8 @@ impl Counters {
         self.long_steps += place.long_steps;
         self.steps_at_home += place.steps_at_home;
         self.letters += place.letters;
+        self.launches_ended += place.launches_ended;
+        self.launches_failed += place.launches_failed;
     }
 }
 

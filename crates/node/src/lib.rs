@@ -19,6 +19,7 @@
 //! | `steward` | how what the cluster map calls for gets done: retirements, a census |
 //! | `map` | which node sits in which group's seats, and which seat changes hands next |
 //! | `requests` | how clients' commands outlast failovers |
+//! | `vitals` | nothing: it is what those who watch the node are told |
 //!
 //! Raft is never ticked. An idle group has no timer and sends nothing: it is woken by a message, or
 //! by a change in the liveness of one of its nodes.
@@ -43,6 +44,7 @@ mod schedule;
 mod settings;
 mod shared;
 mod steward;
+mod vitals;
 mod writer;
 
 pub use disk::{
@@ -61,3 +63,4 @@ pub use map::{
 pub use node::Node;
 pub use packet::{Lane, MalformedPacket, PROTOCOL_VERSION, Packet};
 pub use settings::Settings;
+pub use vitals::{Histogram, HistoryPage, PlaceVitals, STEP, STEPS_KEPT, Tally, Unreachable, Vitals};

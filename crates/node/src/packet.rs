@@ -11,6 +11,7 @@ use crate::interface::{RequestId, Status};
 use crate::map::{NodeId, Report};
 use crate::mesh::Relayed;
 use crate::rejoin::{Answer, Position};
+use crate::vitals::Vitals;
 
 /// The first byte of an encoded packet. It changes whenever packets, frames or the code in them do.
 pub const PROTOCOL_VERSION: u8 = 4;
@@ -132,6 +133,8 @@ pub enum Item {
 
     WantStatus(Call),
     Status(Call, Box<Status>),
+    WantVitals { call: Call, since: u64 },
+    Vitals(Call, Box<Vitals>),
 
     /// Times a relay, by the sender's clock.
     Check(Moment),
@@ -290,6 +293,8 @@ impl Item {
                 Body::Want { .. } | Body::Verdict { .. } => Lane::Control,
             },
             Item::Command { .. } | Item::Reply { .. } | Item::Module(_) => by_size(size_bytes),
+            // Its history must not hold up a ping.
+            Item::Vitals(..) => Lane::Normal,
             _ => Lane::Control,
         }
     }

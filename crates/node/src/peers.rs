@@ -143,6 +143,10 @@ impl Peers {
         node == self.me || self.alive_since(node).is_some()
     }
 
+    pub fn hears(&self, peer: NodeId) -> bool {
+        self.neighbours.get(&peer).is_some_and(|neighbour| neighbour.hearing_ticks > 0)
+    }
+
     pub fn alive_since(&self, peer: NodeId) -> Option<Moment> {
         let neighbour = self.neighbours.get(&peer)?;
         (neighbour.alive_ticks > 0).then_some(neighbour.alive_since)

@@ -21,9 +21,16 @@ pub struct Requests {
 
 struct Pending {
     target: Target,
-    /// With the place that it names, which may be retired. A request for status has none.
-    command: Option<(PlaceId, Command)>,
+    errand: Errand,
     retries: u32,
+}
+
+#[derive(Clone)]
+pub enum Errand {
+    /// With the place that it names, which may be retired.
+    Command(PlaceId, Command),
+    Status,
+    Vitals { since: u64 },
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -49,14 +56,14 @@ impl Requests {
         } else if self.pending.len() >= shared.settings.requests_max {
             shared.respond(id, Response::Reply(Reply::Rejected(Rejection::Busy)));
         } else {
-            self.start(shared, id, Target::Place(place), Some((at, command)));
+            self.start(shared, id, Target::Place(place), Errand::Command(at, command));
         }
     }
 
-    pub fn handle_peer_status(&mut self, shared: &mut Shared, id: RequestId, node: NodeId) {
+    pub fn ask_node(&mut self, shared: &mut Shared, id: RequestId, node: NodeId, errand: Errand) {
         let is_member = shared.map.node(node).is_some() && !shared.removed.contains(&node);
         match is_member && self.pending.len() < shared.settings.requests_max {
-            true => self.start(shared, id, Target::Node(node), None),
+            true => self.start(shared, id, Target::Node(node), errand),
             false => shared.respond(id, Response::Unreachable),
         }
     }
@@ -66,9 +73,9 @@ impl Requests {
         shared: &mut Shared,
         id: RequestId,
         target: Target,
-        command: Option<(PlaceId, Command)>,
+        errand: Errand,
     ) {
-        self.pending.insert(id, Pending { target, command, retries: 0 });
+        self.pending.insert(id, Pending { target, errand, retries: 0 });
         self.by_target.insert((target, id));
         self.send(shared, id, false);
     }
@@ -84,9 +91,10 @@ impl Requests {
             }
             Target::Node(node) => (Some(node), shared.settings.ask_again_after),
         };
-        let item = match pending.command.clone() {
-            Some((at, command)) => Item::Command { call, at, command },
-            None => Item::WantStatus(call),
+        let item = match pending.errand.clone() {
+            Errand::Command(at, command) => Item::Command { call, at, command },
+            Errand::Status => Item::WantStatus(call),
+            Errand::Vitals { since } => Item::WantVitals { call, since },
         };
         if let Some(to) = to {
             shared.peers.send(to, item);
@@ -148,6 +156,9 @@ impl Requests {
 
     /// The code that homes may yet want to fetch from here.
     pub fn programs(&self) -> impl Iterator<Item = ProgramHash> + '_ {
-        self.pending.values().filter_map(|pending| pending.command.as_ref()?.1.program())
+        self.pending.values().filter_map(|pending| match &pending.errand {
+            Errand::Command(_, command) => command.program(),
+            Errand::Status | Errand::Vitals { .. } => None,
+        })
     }
 }

@@ -21,6 +21,7 @@ use crate::router::Router;
 use crate::schedule::{Line, Slots};
 use crate::settings::Settings;
 use crate::steward::Steward;
+use crate::vitals::History;
 use crate::writer::{Held, Writer};
 
 pub struct Shared {
@@ -49,6 +50,7 @@ pub struct Shared {
     pub own_responses: VecDeque<(RequestId, Response)>,
     pub has_steward_work: bool,
     pub counters: Counters,
+    pub history: History,
     pub totals: Totals,
     pub promptness: Promptness,
     pub lags: Lags,

@@ -15,6 +15,7 @@
 mod command;
 mod delta;
 mod directory;
+mod glance;
 mod ids;
 mod leader;
 mod letter;
@@ -38,6 +39,7 @@ pub use command::{
 };
 pub use delta::{common_prefix, common_suffix};
 pub use directory::{Directory, Listing, Standing};
+pub use glance::{Glance, OldestDoubt};
 pub use ids::{AgentId, Era, LaunchKey, Moment, Name, PlaceId, Sequence, SessionId, Timestamp};
 pub use long::{Step, Stepped};
 pub use message::{Advice, Body, Cargo, Claim, Message, Verdict};

@@ -10,6 +10,7 @@ use waypoint_machine::{Program, ProgramHash};
 
 use crate::command::{Command, Reply, Ticket};
 use crate::directory::Directory;
+use crate::glance::Glance;
 use crate::ids::{Moment, PlaceId, Timestamp};
 use crate::leader::Leader;
 use crate::long::{Step, Stepped};
@@ -52,6 +53,8 @@ pub enum Output {
         reply: Reply,
     },
     Run(Box<Step>),
+    /// An agent from here was accepted, this long after it was first offered. For display only.
+    Hopped(Duration),
 }
 
 /// A record to replicate. Once it is polled it must be committed next, or the place deposed.
@@ -74,6 +77,10 @@ pub struct Counters {
     /// Those that a home took for a machine that was lent to it.
     pub steps_at_home: u64,
     pub letters: u64,
+    /// Those whose home this is.
+    pub launches_ended: u64,
+    /// Those of them that have a failure for their result.
+    pub launches_failed: u64,
 }
 
 impl std::ops::AddAssign for Counters {
@@ -84,6 +91,8 @@ impl std::ops::AddAssign for Counters {
         self.long_steps += other.long_steps;
         self.steps_at_home += other.steps_at_home;
         self.letters += other.letters;
+        self.launches_ended += other.launches_ended;
+        self.launches_failed += other.launches_failed;
     }
 }
 
@@ -224,6 +233,12 @@ impl Place {
     /// The code that a leader has been given work for, and that no proposal names yet.
     pub fn programs_not_proposed(&self) -> impl Iterator<Item = ProgramHash> + '_ {
         self.leader.iter().flat_map(|leader| leader.programs_not_proposed())
+    }
+
+    /// Of what is committed.
+    pub fn glance(&self, now: Moment) -> Glance {
+        let oldest_doubt = self.leader.as_ref().and_then(|leader| leader.oldest_doubt(now));
+        Glance::of(&self.committed, oldest_doubt)
     }
 
     /// For display only: a leader's includes what it has yet to commit.

@@ -16,6 +16,7 @@ use crate::job::Work;
 use crate::map::NodeId;
 use crate::packet::{Call, Item};
 use crate::shared::Shared;
+use crate::vitals::{PlaceVitals, Pulse};
 
 #[derive(Default)]
 pub struct Tenure {
@@ -27,13 +28,15 @@ pub struct Tenure {
     tickets_issued: u64,
     /// The one entry whose commit is being timed, and when it was proposed.
     timed: Option<(u64, Moment)>,
+    pub(super) hops: Pulse,
 }
 
 impl Group {
     pub(super) fn begin_tenure(&mut self, shared: &mut Shared) {
         let seed = shared.random.bytes();
         self.place.lead(shared.context(), seed);
-        self.tenure = Some(Tenure { term: self.raw.raft.term, ..Tenure::default() });
+        let hops = Pulse::new(shared.now.moment);
+        self.tenure = Some(Tenure { term: self.raw.raft.term, hops, ..Tenure::default() });
         shared.led.insert(self.id);
         shared.counters.elections += 1;
         self.transfer.begin_tenure();
@@ -65,8 +68,17 @@ impl Group {
         Some(LedPlace { place: self.id.place(), term, summary: self.place.summary() })
     }
 
+    pub fn vitals(&self, now: Moment) -> Option<PlaceVitals> {
+        Some(PlaceVitals {
+            place: self.id.place(),
+            term: self.leading_term()?,
+            glance: self.place.glance(now),
+            hops_per_second: self.tenure.as_ref()?.hops.per_second(now),
+        })
+    }
+
     /// A leader that cannot serve yet is no use to anyone who asks.
-    fn serving_leader(&self, shared: &Shared) -> Option<NodeId> {
+    pub fn serving_leader(&self, shared: &Shared) -> Option<NodeId> {
         self.living_leader(shared)
             .filter(|node| *node != shared.me || self.leading_term().is_some())
     }
@@ -232,6 +244,7 @@ impl Group {
                     }
                 }
                 Output::Run(step) => shared.start_job(Work::Step(self.id, step)),
+                Output::Hopped(time) => shared.history.count_hop_time(time),
             }
         }
     }

@@ -50,7 +50,9 @@ impl Group {
     pub(super) fn count_record(&mut self, shared: &mut Shared, bytes: usize, counters: Counters) {
         shared.counters.add_place(counters);
         shared.balancer.meter.add(balance::replica_cost(bytes));
-        if self.tenure.is_some() {
+        if let Some(tenure) = &mut self.tenure {
+            tenure.hops.count(shared.now.moment, counters.hops);
+            shared.history.count_record(counters);
             let cost = balance::leader_cost(bytes, counters);
             shared.balancer.meter.add(cost);
             self.transfer.meter.add(cost);

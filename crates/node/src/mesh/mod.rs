@@ -86,6 +86,8 @@ fn role(item: &Item) -> Option<Role> {
         Item::WhoLeads(_) | Item::WantStatus(_) | Item::WantReport => Some(Role::Question),
         Item::WantManifest(_) | Item::WantModules(_) => Some(Role::Question),
         Item::Reply { .. } | Item::Leader { .. } | Item::Status(..) => Some(Role::Answer),
+        Item::WantVitals { .. } => Some(Role::Question),
+        Item::Vitals(..) => Some(Role::Answer),
         Item::Report(_) | Item::Manifest(_) | Item::Module(_) => Some(Role::Answer),
         _ => None,
     }

@@ -12,6 +12,7 @@ impl Node {
     pub fn advance(&mut self, now: Now) {
         self.shared.now = now;
         self.has_input = false;
+        self.shared.history.advance(now.moment);
         self.fire_timers();
         self.balance();
         self.hand_over_leads();

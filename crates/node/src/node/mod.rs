@@ -7,6 +7,7 @@ mod receive;
 mod remap;
 mod rumour;
 mod stop;
+mod vitals;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -29,11 +30,12 @@ use crate::job::{Done, JobDone, Purpose};
 use crate::map::{ClusterMap, NodeId};
 use crate::packet::Incarnation;
 use crate::peers::Peers;
-use crate::requests::Requests;
+use crate::requests::{Errand, Requests};
 use crate::router::Router;
 use crate::schedule::{Line, Slots, Timers};
 use crate::settings::Settings;
 use crate::shared::{Random, Shared};
+use crate::vitals::History;
 use crate::writer::{Held, Writer};
 
 pub struct Node {
@@ -220,7 +222,10 @@ impl Node {
             }
             Request::Status => self.shared.respond(id, Response::Status(Box::new(self.status()))),
             Request::PeerStatus(node) => {
-                self.requests.handle_peer_status(&mut self.shared, id, node)
+                self.requests.ask_node(&mut self.shared, id, node, Errand::Status)
+            }
+            Request::Vitals { node, since } => {
+                self.requests.ask_node(&mut self.shared, id, node, Errand::Vitals { since })
             }
         }
     }
@@ -243,12 +248,11 @@ impl Node {
 
     pub fn status(&self) -> Status {
         let shared = &self.shared;
-        let moving = self.moves.awaited.len() + self.moves.leaving.len();
         Status {
             node: shared.me,
             map_version: shared.map.version,
             replicas: self.groups.len() as u64,
-            recovering: (self.recovering.len() + moving) as u64,
+            recovering: self.count_recovering(),
             led: shared.led.iter().filter_map(|id| self.groups[id].led_place()).collect(),
             counters: shared.counters,
             programs: shared.code.programs().len() as u64,
@@ -289,6 +293,7 @@ fn share(settings: Settings, me: NodeId, map: Arc<ClusterMap>, seed: [u8; 32], n
         own_responses: VecDeque::new(),
         has_steward_work: false,
         counters: Default::default(),
+        history: History::new(now),
         totals: Default::default(),
         promptness: Default::default(),
         lags: Default::default(),

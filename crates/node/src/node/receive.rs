@@ -103,6 +103,7 @@ impl Node {
     }
 
     pub(super) fn handle_death(&mut self, peer: NodeId) {
+        self.shared.counters.neighbours_lost += 1;
         self.shared.lags.forget(peer);
         self.shared.router.handle_unreachable(self.shared.now.moment, peer);
         // Tending them is enough: each looks at who is alive.
@@ -181,6 +182,13 @@ impl Node {
             }
             Item::Status(call, status) => {
                 self.requests.handle_response(shared, call, Response::Status(status));
+            }
+            Item::WantVitals { call, since } => {
+                let vitals = Box::new(self.vitals(since));
+                self.shared.peers.send(from, Item::Vitals(call, vitals));
+            }
+            Item::Vitals(call, vitals) => {
+                self.requests.handle_response(shared, call, Response::Vitals(vitals));
             }
         }
     }

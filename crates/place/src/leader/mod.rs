@@ -260,6 +260,7 @@ impl Leader {
                 Event::Runnable(id) => self.scheduler.wake(id),
                 Event::Queued { start } => self.dispatcher.notice(start),
                 Event::Outbound { .. } | Event::News | Event::Sealed { .. } => {}
+                Event::Ended { .. } => {}
             }
         }
     }
@@ -275,7 +276,7 @@ impl Leader {
         record: &Bytes,
     ) -> Counters {
         let mut events = Vec::new();
-        let (held, counters) = self.draft.commit(record, committed, &mut events);
+        let (held, mut counters) = self.draft.commit(record, committed, &mut events);
         for held in held {
             self.outputs.push_back(match held {
                 Held::Verdict(mut message) => {
@@ -294,6 +295,7 @@ impl Leader {
             }
         }
         if events.contains(&Event::News) {
+            count_endings(&events, &mut counters);
             self.answer_watchers(committed, context.now, true);
         }
         counters
@@ -319,5 +321,14 @@ impl Leader {
             watcher,
         ];
         deadlines.into_iter().flatten().min()
+    }
+}
+
+fn count_endings(events: &[Event], counters: &mut Counters) {
+    for event in events {
+        if let Event::Ended { has_failed } = event {
+            counters.launches_ended += 1;
+            counters.launches_failed += u64::from(*has_failed);
+        }
     }
 }

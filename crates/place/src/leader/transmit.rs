@@ -13,6 +13,7 @@ use waypoint_machine::RefusalReason;
 
 use super::Leader;
 use super::throng::{Share, Throng};
+use crate::glance::OldestDoubt;
 use crate::ids::{AgentId, Moment, PlaceId, Sequence};
 use crate::letter::Letter;
 use crate::message::{Advice, Body, Cargo, Claim, Message, Verdict};
@@ -49,6 +50,8 @@ pub struct Transmitter {
 
 #[derive(Clone, Copy)]
 struct Attempts {
+    /// When this leader first offered it, or began to lead.
+    since: Moment,
     due: Moment,
     probes: u32,
     /// How many probes had gone when the cargo last went.
@@ -74,7 +77,7 @@ impl Transmitter {
             let share = transmitter.throng.add_overdue(to, weight);
             transmitter.track(
                 (to, sequence),
-                Attempts { due: now, probes: 0, probes_before_cargo: 0, weight, share },
+                Attempts { since: now, due: now, probes: 0, probes_before_cargo: 0, weight, share },
             );
         }
         transmitter
@@ -122,7 +125,7 @@ impl Transmitter {
         self.untimed_due.get_or_insert(due);
         self.unsettled.insert(
             key,
-            Attempts { due, probes: u32::from(is_large), probes_before_cargo: 0, weight, share },
+            Attempts { since: context.now, due, probes: u32::from(is_large), probes_before_cargo: 0, weight, share },
         );
         let message =
             if is_large { probe(committed, key, &cargo, 1) } else { offer(committed, key, cargo) };
@@ -225,6 +228,13 @@ fn probe(committed: &State, (to, sequence): Key, cargo: &Cargo, attempt: u32) ->
 }
 
 impl Leader {
+    pub fn oldest_doubt(&self, now: Moment) -> Option<OldestDoubt> {
+        // Only hops have any weight.
+        let hops = self.transmitter.unsettled.iter().filter(|(_, attempts)| attempts.weight > 0);
+        let ((to, _), attempts) = hops.min_by_key(|(_, attempts)| attempts.since)?;
+        Some(OldestDoubt { to: *to, age: now.since(attempts.since) })
+    }
+
     pub(super) fn settle(
         &mut self,
         now: Moment,
@@ -245,6 +255,9 @@ impl Leader {
         }
         match item {
             Some(Item::Hop(_)) => {
+                if verdict == Verdict::Accepted {
+                    self.outputs.push_back(Output::Hopped(now.since(attempts.since)));
+                }
                 self.admission.hear_of_neighbour(now, was_full, advice.is_crowded)
             }
             Some(Item::Launch(_)) => self.dispatcher.hear_verdict(now, to, was_full),

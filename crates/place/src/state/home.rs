@@ -83,6 +83,10 @@ impl Home {
         }
     }
 
+    pub fn count_running(&self) -> u64 {
+        self.batches.values().map(|batch| batch.running.len() as u64).sum()
+    }
+
     pub fn running(&self) -> impl Iterator<Item = &Launch> {
         self.batches.values().flat_map(|batch| batch.running.values())
     }
@@ -357,6 +361,7 @@ impl State {
         let has_ended = launch.has_ended();
         if has_ended && let Some(launch) = batch.running.remove(&key.id) {
             let outcome = launch.into_outcome(key.id.clone(), self.id);
+            events.push(Event::Ended { has_failed: outcome.result.is_err() });
             if batch.outcomes.push(outcome) {
                 events.push(Event::Sealed { home, batch: key.batch.clone() });
             }

@@ -87,6 +87,8 @@ pub enum Event {
     Queued { start: PlaceId },
     /// A launch has printed or ended.
     News,
+    /// A launch has ended.
+    Ended { has_failed: bool },
     /// A block of this batch's outcomes is full.
     Sealed { home: PlaceId, batch: Name },
 }

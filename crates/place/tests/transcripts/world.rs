@@ -162,6 +162,7 @@ impl World {
                 Output::Reply { ticket, reply } => drop(self.replies.insert(ticket, reply)),
                 Output::Run(step) if self.parks_steps => self.parked.push(*step),
                 Output::Run(step) => place.handle_stepped(context, step.run()),
+                Output::Hopped(_) => {}
             }
         }
     }

@@ -1,0 +1,36 @@
+//! Gathering the node's vitals from its parts.
+
+use super::Node;
+use crate::disk::Room;
+use crate::map::KEEPER;
+use crate::vitals::{Unreachable, Vitals};
+
+impl Node {
+    /// With a page of its history, from the step `since`.
+    pub fn vitals(&mut self, since: u64) -> Vitals {
+        let history = self.shared.history.page(self.shared.now.moment, since);
+        let (shared, peers) = (&self.shared, &self.shared.peers);
+        let led = shared.led.iter().filter(|id| id.place() != KEEPER);
+        let leaderless = self.groups.iter().filter(|(_, it)| it.serving_leader(shared).is_none());
+        let dead = peers.neighbours().filter(|node| !peers.is_alive(*node));
+        Vitals {
+            replicas: self.groups.len() as u64,
+            recovering: self.count_recovering(),
+            leaderless: leaderless.map(|(id, _)| id.place()).collect(),
+            led: led.filter_map(|id| self.groups[id].vitals(shared.now.moment)).collect(),
+            neighbours: peers.neighbours().count() as u64,
+            unreachable: dead.map(|node| Unreachable { node, is_heard: peers.hears(node) }).collect(),
+            is_congested: shared.is_congested(),
+            is_short_of_disk: shared.room != Room::Plenty,
+            is_disk_full: shared.room == Room::Full,
+            is_stopping: self.stopping.is_some(),
+            counters: shared.counters,
+            hop_times: shared.history.hop_times(),
+            history,
+        }
+    }
+
+    pub(super) fn count_recovering(&self) -> u64 {
+        (self.recovering.len() + self.moves.awaited.len() + self.moves.leaving.len()) as u64
+    }
+}

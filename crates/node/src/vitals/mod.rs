@@ -1,0 +1,64 @@
+//! What a node tells those who watch it: how it is now, and what it has lately done.
+//!
+//! A hop pays for this with one count in a histogram, and a record with one sum. All else is worked
+//! out when somebody asks, and nothing here has a timer or bears on any decision.
+
+mod histogram;
+mod history;
+mod pulse;
+
+use serde::{Deserialize, Serialize};
+use waypoint_place::{Glance, PlaceId};
+
+pub use self::histogram::Histogram;
+pub use self::history::{History, HistoryPage, STEP, STEPS_KEPT, Tally};
+pub use self::pulse::Pulse;
+use crate::interface::Counters;
+use crate::map::NodeId;
+
+/// Unlike a [`Status`](crate::Status) it visits no launch, so it can be asked for often.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Vitals {
+    pub replicas: u64,
+    /// How many of them have yet to catch up and sync.
+    pub recovering: u64,
+    /// The groups of those that know of no living leader.
+    pub leaderless: Vec<PlaceId>,
+    /// The keeper is not among them.
+    pub led: Vec<PlaceVitals>,
+    /// How many nodes share a group with it.
+    pub neighbours: u64,
+    /// Those of them that it takes for dead.
+    pub unreachable: Vec<Unreachable>,
+    pub is_congested: bool,
+    pub is_short_of_disk: bool,
+    pub is_disk_full: bool,
+    pub is_stopping: bool,
+    pub counters: Counters,
+    /// Since it started, from each first offer of an agent until the verdict that accepted it.
+    pub hop_times: Histogram,
+    pub history: HistoryPage,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PlaceVitals {
+    pub place: PlaceId,
+    pub term: u64,
+    pub glance: Glance,
+    pub hops_per_second: f32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Unreachable {
+    pub node: NodeId,
+    /// Its packets arrive, so it is the way there that is broken.
+    pub is_heard: bool,
+}
+
+impl Vitals {
+    /// Whether clients are as well served here as anywhere.
+    pub fn is_ready(&self) -> bool {
+        let is_cut_off = self.neighbours > 0 && self.unreachable.len() as u64 == self.neighbours;
+        self.recovering == 0 && !self.is_disk_full && !self.is_stopping && !is_cut_off
+    }
+}
