@@ -21,6 +21,9 @@ pub enum Error {
     Work(String),
     #[error("error: cannot write to standard output: {0}")]
     Output(io::Error),
+    /// A node has failed, and its log says why.
+    #[error("see the log")]
+    Logged { is_bad_input: bool },
     /// By the signal with this number.
     #[error("interrupted")]
     Interrupted(u8),
@@ -35,13 +38,14 @@ impl Error {
         // A reader that has seen enough, such as `head`, needs no message.
         let reader_left =
             matches!(self, Error::Output(error) if error.kind() == io::ErrorKind::BrokenPipe);
-        if !reader_left {
+        if !reader_left && !matches!(self, Error::Logged { .. }) {
             // If standard error is closed too, the exit status is all that can be said.
             let _ = writeln!(io::stderr(), "{self}");
         }
         match self {
             Error::Program(_) | Error::Work(_) | Error::Output(_) => ExitCode::from(1),
             Error::Input(_) | Error::Compile(_) => ExitCode::from(2),
+            Error::Logged { is_bad_input } => ExitCode::from(if *is_bad_input { 2 } else { 1 }),
             // As a shell would report it.
             Error::Interrupted(signal) => ExitCode::from(128 + signal),
         }

@@ -63,4 +63,6 @@ pub use map::{
 pub use node::Node;
 pub use packet::{Lane, MalformedPacket, PROTOCOL_VERSION, Packet};
 pub use settings::Settings;
-pub use vitals::{Histogram, HistoryPage, PlaceVitals, STEP, STEPS_KEPT, Tally, Unreachable, Vitals};
+pub use vitals::{
+    Histogram, HistoryPage, PlaceVitals, STEP, STEPS_KEPT, Tally, Unreachable, Vitals,
+};

@@ -133,7 +133,10 @@ pub enum Item {
 
     WantStatus(Call),
     Status(Call, Box<Status>),
-    WantVitals { call: Call, since: u64 },
+    WantVitals {
+        call: Call,
+        since: u64,
+    },
     Vitals(Call, Box<Vitals>),
 
     /// Times a relay, by the sender's clock.

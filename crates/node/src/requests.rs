@@ -30,7 +30,9 @@ pub enum Errand {
     /// With the place that it names, which may be retired.
     Command(PlaceId, Command),
     Status,
-    Vitals { since: u64 },
+    Vitals {
+        since: u64,
+    },
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -68,13 +70,7 @@ impl Requests {
         }
     }
 
-    fn start(
-        &mut self,
-        shared: &mut Shared,
-        id: RequestId,
-        target: Target,
-        errand: Errand,
-    ) {
+    fn start(&mut self, shared: &mut Shared, id: RequestId, target: Target, errand: Errand) {
         self.pending.insert(id, Pending { target, errand, retries: 0 });
         self.by_target.insert((target, id));
         self.send(shared, id, false);

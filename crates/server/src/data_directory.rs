@@ -167,6 +167,7 @@ impl DataDirectory {
         let aside = paths.find(|path| !path.exists()).unwrap_or_default();
         fs::rename(self.log_path(), &aside).map_err(unusable)?;
         tracing::error!(
+            event = "log_set_aside",
             "this node's data cannot be trusted: {reason}. Its log has been moved to {}, and it will \
              catch up from the other replicas. Check the disk, and delete that directory once the \
              node has recovered",

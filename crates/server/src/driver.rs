@@ -14,6 +14,7 @@ use waypoint_node::{ClusterMap, Encoded, Job, Node, NodeId, Now, Output, Request
 use crate::clock::Clock;
 use crate::inbox::{Inbox, Input};
 use crate::log::LogWriter;
+use crate::logging::Diary;
 use crate::memory;
 use crate::pace::Pace;
 use crate::pool::Pool;
@@ -59,6 +60,7 @@ pub struct Driver {
     pub transport: Arc<Transport>,
     pub workers: Workers,
     pub pace: Pace,
+    pub diary: Diary,
     pub maps: watch::Sender<Arc<ClusterMap>>,
     /// Told when the node learns that it has been removed.
     pub removed: Arc<Notify>,
@@ -86,18 +88,21 @@ impl Driver {
     pub fn run(mut self) {
         let mut batch = Vec::new();
         loop {
-            self.node.advance(self.clock.now());
+            let began = self.clock.now();
+            self.node.advance(began);
             self.dispatch_outputs();
             if self.node.may_stop() {
-                return self.log.finish();
+                return self.finish();
             }
 
+            self.diary.note_round(began.moment, &mut self.node);
             memory::tend();
-            let deadline = self.node.next_deadline().and_then(|moment| self.clock.instant(moment));
+            let deadlines = self.node.next_deadline().into_iter().chain(self.diary.next_deadline());
+            let deadline = deadlines.min().and_then(|moment| self.clock.instant(moment));
             std::thread::sleep(self.pace.pause(Instant::now(), deadline));
             self.inbox.take(&mut batch, INPUTS_PER_ADVANCE_MAX, deadline);
             if batch.iter().any(|input| matches!(input, Input::Stop)) {
-                return self.log.finish();
+                return self.finish();
             }
             let (commit_time, queueing) = (self.node.commit_time(), self.node.agents_queueing());
             self.pace.begin_round(Instant::now(), commit_time, queueing);
@@ -106,6 +111,11 @@ impl Driver {
                 self.handle(now, input);
             }
         }
+    }
+
+    fn finish(mut self) {
+        self.log.finish();
+        self.diary.finish(self.clock.now().moment, &mut self.node);
     }
 
     fn handle(&mut self, now: Now, input: Input) {

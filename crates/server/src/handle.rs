@@ -4,9 +4,11 @@ use std::future;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use tokio::sync::{Semaphore, oneshot, watch};
-use waypoint_node::{ClusterMap, NodeId, Request, RequestId, Response};
+use tokio::time::timeout;
+use waypoint_node::{ClusterMap, Histogram, NodeId, Request, RequestId, Response, Vitals};
 
 use crate::inbox::{Inbox, Input};
 use crate::transport::Transport;
@@ -14,6 +16,8 @@ use crate::usage::{Meters, Usage, bytes_in_use};
 
 /// Further requests wait until one of these is answered or dropped.
 const OPEN_REQUESTS_MAX: usize = 1 << 16;
+/// For what the node or its disk should be able to say at once.
+const LOOK_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The way to this process's node. It is cheap to clone.
 #[derive(Clone)]
@@ -28,6 +32,7 @@ struct Shared {
     meters: Arc<Meters>,
     transport: Arc<Transport>,
     data_path: PathBuf,
+    release: String,
     permits: Semaphore,
     next_request: AtomicU64,
 }
@@ -47,6 +52,7 @@ impl NodeHandle {
         meters: Arc<Meters>,
         transport: Arc<Transport>,
         data_path: PathBuf,
+        release: String,
     ) -> NodeHandle {
         let permits = Semaphore::new(OPEN_REQUESTS_MAX);
         let next_request = AtomicU64::new(1);
@@ -58,6 +64,7 @@ impl NodeHandle {
                 meters,
                 transport,
                 data_path,
+                release,
                 permits,
                 next_request,
             }),
@@ -80,6 +87,37 @@ impl NodeHandle {
     pub async fn disk_in_use_bytes(&self) -> u64 {
         let path = self.shared.data_path.clone();
         tokio::task::spawn_blocking(move || bytes_in_use(&path)).await.unwrap_or(0)
+    }
+
+    /// `None` if the disk does not say in time.
+    pub async fn disk_used_and_free_bytes(&self) -> Option<(u64, u64)> {
+        let path = self.shared.data_path.clone();
+        let weighing = tokio::task::spawn_blocking(move || {
+            let system = rustix::fs::statvfs(&path).ok()?;
+            Some((bytes_in_use(&path), system.f_bavail.saturating_mul(system.f_frsize)))
+        });
+        timeout(LOOK_TIMEOUT, weighing).await.ok()?.ok()?
+    }
+
+    pub fn release(&self) -> &str {
+        &self.shared.release
+    }
+
+    pub fn sync_times(&self) -> Histogram {
+        self.shared.meters.sync_times.lock().clone()
+    }
+
+    /// This node's own, without its history. `None` if its thread does not answer in time.
+    pub async fn vitals(&self) -> Option<Vitals> {
+        timeout(LOOK_TIMEOUT, self.vitals_of(self.id(), u64::MAX)).await.ok()?
+    }
+
+    /// `None` if the node cannot be reached. It waits for one that is only silent.
+    pub async fn vitals_of(&self, node: NodeId, since: u64) -> Option<Vitals> {
+        match self.request(Request::Vitals { node, since }).await {
+            Response::Vitals(vitals) => Some(*vitals),
+            _ => None,
+        }
     }
 
     /// Waits for as long as it takes. Dropping the future stops the node from trying further, though

@@ -7,25 +7,12 @@ use std::thread::{self, JoinHandle};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{Signal, SignalKind, signal};
-use tracing_subscriber::EnvFilter;
-
-/// The environment variable that says what to log, as in `WAYPOINT_LOG=debug`.
-const LOG_VARIABLE: &str = "WAYPOINT_LOG";
-
-const DEFAULT_LOG_FILTER: &str = "warn";
 
 /// Plenty for a connection to each node and many clients, and below what any system allows at most.
 const WANTED_OPEN_FILES: u64 = 65_536;
 
 /// As much as a main thread has. Pages that are never touched cost nothing.
 const STACK_BYTES: usize = 8 << 20;
-
-/// Sends `tracing` events to standard error, unless the embedding program already takes them.
-pub fn start_logging() {
-    let filter = EnvFilter::try_from_env(LOG_VARIABLE)
-        .unwrap_or_else(|_| EnvFilter::new(DEFAULT_LOG_FILTER));
-    let _ = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr).try_init();
-}
 
 /// The usual limit of 1,024 is less than a node of a large cluster needs for its peers alone.
 pub fn raise_open_file_limit() {
@@ -47,6 +34,7 @@ pub fn spawn_vital(
     thread::Builder::new().name(name.into()).stack_size(STACK_BYTES).spawn(move || {
         if catch_unwind(AssertUnwindSafe(body)).is_err() {
             tracing::error!(
+                event = "failed",
                 "the {name} thread panicked, so this node stops. This is a bug: please report it"
             );
             std::process::abort();
@@ -56,13 +44,13 @@ pub fn spawn_vital(
 
 /// Stops the node for a reason outside it, such as a failing disk.
 pub fn halt(reason: impl Display) -> ! {
-    tracing::error!("this node stops: {reason}");
+    tracing::error!(event = "failed", "this node stops: {reason}");
     std::process::exit(1);
 }
 
 /// The same, with the status that tells a supervisor not to start it again.
 pub fn halt_for_good(reason: impl Display) -> ! {
-    tracing::error!("this node stops: {reason}");
+    tracing::error!(event = "failed", "this node stops: {reason}");
     std::process::exit(2);
 }
 

@@ -19,6 +19,7 @@ use crate::handle::NodeHandle;
 use crate::http::Api;
 use crate::inbox::{Inbox, Input};
 use crate::log::{Directory, Log, LogError, LogWriter, Space};
+use crate::logging::Diary;
 use crate::memory;
 use crate::pace::Pace;
 use crate::process::{self, StopSignals};
@@ -42,7 +43,6 @@ pub fn serve(
     data_path: &Path,
     release: &str,
 ) -> Result<(), ServeError> {
-    process::start_logging();
     process::raise_open_file_limit();
     let cluster = Cluster::open(cluster_directory)?;
     let id = cluster.find_node(name)?;
@@ -68,6 +68,9 @@ async fn run(
     let stop = StopSignals::catch()?;
     let map = Arc::new(cluster.map().clone());
     let clock = Clock::start();
+    let name = cluster.map().node(id).map_or("", |node| &node.name);
+    let path = data.path().display();
+    tracing::info!(event = "starting", node = name, release, data = %path, "reading the log");
     let (log, node) = recover(&map, id, data, &clock, release)?;
     data.note_release(release);
     let node = node.with_release(release);
@@ -86,6 +89,7 @@ async fn run(
         Arc::clone(&meters),
         Arc::clone(&transport),
         data.path().to_owned(),
+        release.to_owned(),
     );
     let api = Api::bind(cluster, id)?;
 
@@ -95,6 +99,7 @@ async fn run(
         maps,
         node,
         cluster: cluster.clone(),
+        diary: Diary::start(clock.now().moment)?,
         clock,
         inbox: Arc::clone(&inbox),
         log: LogWriter::start(log, Arc::clone(&inbox), meters)?,
@@ -103,23 +108,25 @@ async fn run(
         pace: Pace::new(Instant::now()),
         responders: Default::default(),
     };
+    let address = cluster.http_listen_address(id)?;
+    tracing::info!(event = "serving", node = name, %address, "the ports are open");
     let (stopped, has_stopped) = tokio::sync::oneshot::channel();
     process::spawn_vital("node", move || {
         driver.run();
         let _ = stopped.send(());
     })?;
-    tracing::info!("{id} is serving");
 
     let api = tokio::spawn(api.serve(handle));
     let (input, outcome) = tokio::select! {
         () = stop.wait() => (Input::StopWanted, Ok(())),
         () = removed.notified() => (Input::Stop, Err(StartError::Removed(id).into())),
     };
+    tracing::info!(event = "stopping", node = name, "handing over the places that it leads");
     // The network goes on running meanwhile, for handing over needs it.
     inbox.push(input);
     let _ = has_stopped.await;
     api.abort();
-    tracing::info!("{id} has stopped");
+    tracing::info!(event = "stopped", node = name, "this node has stopped");
     outcome
 }
 

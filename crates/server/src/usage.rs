@@ -6,8 +6,10 @@ use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
+use waypoint_node::Histogram;
 
 use crate::transport::Traffic;
 
@@ -37,6 +39,7 @@ pub struct Usage {
 pub(crate) struct Meters {
     disk_bytes: AtomicU64,
     syncs: AtomicU64,
+    pub(crate) sync_times: Mutex<Histogram>,
 }
 
 impl Meters {

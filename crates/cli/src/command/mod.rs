@@ -3,6 +3,7 @@
 mod cancel;
 mod check;
 mod cluster;
+mod completions;
 mod console;
 mod forget;
 mod launch;
@@ -56,6 +57,8 @@ pub enum Command {
     Token(token::Token),
     /// Run a batch of reconciliation agents, time it, and check every answer
     Night(night::Night),
+    /// Print a script that completes these commands in a shell
+    Completions(completions::Completions),
     /// Print the OpenAPI document of the HTTP API
     Openapi,
 }
@@ -78,6 +81,7 @@ impl Command {
             Command::Place(place) => place.run(named),
             Command::Token(token) => token.run(named),
             Command::Night(night) => night.run(named),
+            Command::Completions(completions) => completions.run(),
             Command::Openapi => crate::output::write(waypoint_server::openapi_document()),
         }
     }

@@ -2,6 +2,10 @@
 
 use std::path::PathBuf;
 
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use tracing::Level;
+use waypoint_server::LogFormat;
+
 use crate::error::Error;
 
 #[derive(clap::Args)]
@@ -14,11 +18,39 @@ pub struct Serve {
     /// Where all of its state is kept [default: DIR/NODE]
     #[arg(long, value_name = "PATH")]
     data: Option<PathBuf>,
+    /// How it logs, on standard error
+    #[arg(long, value_name = "FORMAT", env = "WAYPOINT_LOG_FORMAT", default_value = "text")]
+    log_format: Format,
+    /// The least severe that it logs [default: what WAYPOINT_LOG says, or info]
+    #[arg(long, value_name = "LEVEL", value_parser = level_parser())]
+    log_level: Option<Level>,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Format {
+    Text,
+    Json,
+}
+
+fn level_parser() -> impl TypedValueParser<Value = Level> {
+    PossibleValuesParser::new(["error", "warn", "info", "debug"]).try_map(|name| name.parse())
 }
 
 impl Serve {
     pub fn run(self) -> Result<(), Error> {
         let data = self.data.unwrap_or_else(|| self.directory.join(&self.node));
-        Ok(waypoint_server::serve(&self.directory, &self.node, &data, crate::RELEASE)?)
+        let format = match self.log_format {
+            Format::Text => LogFormat::Text,
+            Format::Json => LogFormat::Json,
+        };
+        waypoint_server::start_logging(format, self.log_level);
+        match waypoint_server::serve(&self.directory, &self.node, &data, crate::RELEASE) {
+            // Whatever collects the log expects JSON on every line, and most of all on the last.
+            Err(error) if format == LogFormat::Json => {
+                tracing::error!(event = "failed", "{error}");
+                Err(Error::Logged { is_bad_input: error.is_bad_input() })
+            }
+            outcome => Ok(outcome?),
+        }
     }
 }

@@ -7,13 +7,13 @@ use utoipa::ToSchema;
 pub struct Overview {
     /// When it was gathered, in seconds since 1970 by the clock of the node that answered.
     pub time: f64,
-    /// The nodes that did not answer. Unless it is empty, every sum and all of the history lack their share.
+    /// The nodes that did not answer, so that nothing is known of the places that they may lead.
     pub unreachable: Vec<String>,
     pub nodes: Vec<NodeOverview>,
     pub places: Vec<PlaceOverview>,
     /// The length of each sample of the history.
     pub step_seconds: u64,
-    /// Oldest first, without gaps, and up to the last step that has ended.
+    /// An hour at most: oldest first, without gaps, and up to the last step that has ended.
     pub history: Vec<Sample>,
 }
 
@@ -74,11 +74,11 @@ pub enum PlaceHealth {
 pub struct Sample {
     /// When it began, in seconds since 1970.
     pub time: f64,
-    /// Whether some node's share is missing: it did not answer, or has started since.
+    /// Whether some node's share is missing: it did not answer, or was not running, or has restarted since.
     pub partial: bool,
     pub hops_per_second: f64,
     pub refusals_per_second: f64,
-    /// From when the source offered the agent until it heard the verdict. `None` if there was no hop.
+    /// From when the source first offered the agent until it heard that it was accepted. `None` if none was.
     pub hop_ms_p50: Option<f64>,
     pub hop_ms_p99: Option<f64>,
     /// How many launches ended in this step, those that failed included.

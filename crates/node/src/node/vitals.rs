@@ -19,7 +19,9 @@ impl Node {
             leaderless: leaderless.map(|(id, _)| id.place()).collect(),
             led: led.filter_map(|id| self.groups[id].vitals(shared.now.moment)).collect(),
             neighbours: peers.neighbours().count() as u64,
-            unreachable: dead.map(|node| Unreachable { node, is_heard: peers.hears(node) }).collect(),
+            unreachable: dead
+                .map(|node| Unreachable { node, is_heard: peers.hears(node) })
+                .collect(),
             is_congested: shared.is_congested(),
             is_short_of_disk: shared.room != Room::Plenty,
             is_disk_full: shared.room == Room::Full,

@@ -125,7 +125,14 @@ impl Transmitter {
         self.untimed_due.get_or_insert(due);
         self.unsettled.insert(
             key,
-            Attempts { since: context.now, due, probes: u32::from(is_large), probes_before_cargo: 0, weight, share },
+            Attempts {
+                since: context.now,
+                due,
+                probes: u32::from(is_large),
+                probes_before_cargo: 0,
+                weight,
+                share,
+            },
         );
         let message =
             if is_large { probe(committed, key, &cargo, 1) } else { offer(committed, key, cargo) };

@@ -15,6 +15,8 @@ use waypoint_place::{Command, Directory, PlaceId, Rejection, Reply};
 
 use super::caller::Caller;
 use super::guard::Refused;
+use super::overview::Overviews;
+use super::recent::Recent;
 use crate::NodeHandle;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -36,6 +38,8 @@ pub struct Gateway {
     pub body_room: Arc<Semaphore>,
     /// One program is compiled at a time, since each may use a whole budget.
     pub compiler: Arc<Semaphore>,
+    pub overviews: Overviews,
+    pub readiness: Recent<Option<bool>>,
 }
 
 impl Gateway {
@@ -49,6 +53,8 @@ impl Gateway {
             node,
             body_room: Arc::new(Semaphore::new(BODIES_BYTES_MAX)),
             compiler: Arc::new(Semaphore::new(1)),
+            overviews: Overviews::default(),
+            readiness: Recent::default(),
         }
     }
 }

@@ -18,9 +18,13 @@ mod launches;
 mod listen;
 mod lost;
 mod members;
+mod metrics;
 mod openapi;
 mod outcomes;
+mod overview;
+mod probes;
 mod programs;
+mod recent;
 mod results;
 mod retire;
 mod status;
@@ -44,8 +48,8 @@ type Route = UtoipaMethodRouter<Arc<Gateway>>;
 fn router(gateway: Arc<Gateway>) -> Router {
     let guard = middleware::from_fn_with_state(gateway.clone(), guard::guard);
     let routes = Router::from(join(routes())).route_layer(middleware::from_fn(guard::permit));
-    let api = Router::new().fallback_service(routes.with_state(gateway)).layer(guard);
-    console::routes().fallback_service(api)
+    let api = Router::new().fallback_service(routes.with_state(gateway.clone())).layer(guard);
+    console::routes().merge(probes::routes(gateway)).fallback_service(api)
 }
 
 fn join(routes: Vec<Route>) -> OpenApiRouter<Arc<Gateway>> {
@@ -63,6 +67,8 @@ fn routes() -> Vec<Route> {
         routes!(status::ready),
         routes!(status::usage),
         routes!(status::set_capacity),
+        routes!(overview::overview),
+        routes!(metrics::metrics),
         routes!(tokens::list),
         routes!(tokens::grant),
         routes!(tokens::revoke),

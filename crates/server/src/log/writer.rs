@@ -128,11 +128,13 @@ impl<F: Files> Writer<F> {
             size_bytes += next.writes.iter().map(Write::size_bytes).sum::<usize>();
             batch.join(next);
         }
+        let began = Instant::now();
         match self.log.write_and_sync(&batch.writes) {
             Err(LogError::Full) => return self.commit_when_there_is_room(batch),
             outcome => outcome?,
         }
         self.report_synced(batch.number);
+        self.meters.sync_times.lock().record(self.busy_at - began);
         Ok(())
     }
 
@@ -207,12 +209,14 @@ impl<F: Files> Writer<F> {
             return;
         }
         match room {
-            Room::Plenty => tracing::warn!("this node's disk has room again"),
+            Room::Plenty => tracing::warn!(event = "disk_ok", "this node's disk has room again"),
             Room::Short => tracing::warn!(
+                event = "disk_short",
                 "this node's disk is nearly full: it hands its places to other replicas if it can, \
                  and otherwise refuses launches and arrivals. Free some space"
             ),
             Room::Full => tracing::error!(
+                event = "disk_full",
                 "this node's disk is full, so it takes no part in the cluster. Free some space, and \
                  it will carry on by itself"
             ),

@@ -12,7 +12,6 @@ use super::disk::Disk;
 use super::model::Model;
 use super::open;
 use crate::log::writer::{Batch, write_or_halt};
-use crate::process;
 
 const FAILURE: &str = "WAYPOINT_TEST_SYNC_FAILURE";
 
@@ -36,7 +35,7 @@ fn a_failed_sync_stops_the_node_even_if_it_blames_a_full_disk() {
 }
 
 fn write_one_batch(failure: Option<ErrorKind>) {
-    process::start_logging();
+    crate::start_logging(crate::LogFormat::Text, None);
     let (disk, mut model) = (Disk::default(), Model::new(0));
     let (mut log, _) = open(disk.clone(), &mut model).unwrap();
     log.write_and_sync(&model.next_batch()).unwrap();

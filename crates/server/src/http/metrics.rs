@@ -1,0 +1,186 @@
+//! This node's own figures, for Prometheus.
+//!
+//! They are read at each scrape from what the node counts anyway, so there is no registry, and no hop
+//! touches a shared counter. No label names a place, a peer or a batch: a node has the same series
+//! whatever the size of its cluster, and `/v1/overview` and `/v1/stuck` say where the trouble is.
+
+use std::time::Duration;
+
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use prometheus::proto::{
+    self, Bucket, Counter, Gauge, LabelPair, Metric, MetricFamily, MetricType,
+};
+use prometheus::{TEXT_FORMAT, TextEncoder};
+use waypoint_client::api::{Code, Problem};
+use waypoint_node::{Counters, Histogram, Vitals};
+use waypoint_place::Glance;
+
+use super::gateway::Call;
+use super::guard::Answered;
+use crate::NodeHandle;
+
+/// A [`Histogram`] is exact at these.
+const BUCKETS_MICROS: [u64; 15] = [
+    250,
+    500,
+    1_000,
+    2_500,
+    5_000,
+    10_000,
+    25_000,
+    50_000,
+    100_000,
+    250_000,
+    500_000,
+    1_000_000,
+    2_500_000,
+    10_000_000,
+    100_000_000,
+];
+
+/// Read this node's metrics, in the text format of Prometheus.
+#[utoipa::path(get, path = "/metrics", operation_id = "get_metrics",
+    tag = "cluster", responses((status = OK, body = String, content_type = "text/plain")))]
+pub async fn metrics(Call { gateway, .. }: Call) -> Answered {
+    let silent = || Problem::new(Code::Unavailable, "the node's thread does not answer");
+    let vitals = gateway.node.vitals().await.ok_or_else(silent)?;
+    let mut page = Page::default();
+    page.add_counters(&vitals.counters);
+    page.add_places(&vitals);
+    page.add_health(&vitals);
+    page.add_process(&gateway.node, &vitals);
+    page.add_disk(&gateway.node).await;
+    let text = TextEncoder::new().encode_to_string(&page.0);
+    let text = text.map_err(|error| Problem::new(Code::Internal, error.to_string()))?;
+    Ok(([(CONTENT_TYPE, TEXT_FORMAT)], text).into_response())
+}
+
+#[derive(Default)]
+struct Page(Vec<MetricFamily>);
+
+impl Page {
+    fn add_counters(&mut self, of: &Counters) {
+        for (name, help, count) in [
+            ("hops", "Agents accepted by the places led here.", of.hops),
+            ("refusals", "Agents refused by the places led here.", of.refusals),
+            ("steps", "Steps taken by agents here.", of.steps),
+            ("letters", "Messages, calls, replies and results between places.", of.letters),
+            ("launches_ended", "Launches ended at the homes led here.", of.launches_ended),
+            ("launches_failed", "Those whose main failed or was cancelled.", of.launches_failed),
+            ("elections", "Leads gained, by an election or a handover.", of.elections),
+            ("peer_losses", "Times that a neighbour was taken for dead.", of.neighbours_lost),
+            ("snapshots_installed", "Snapshots that replicas here needed.", of.snapshots_installed),
+            ("code_fetches", "Modules fetched from other nodes.", of.code_fetches),
+        ] {
+            self.counter(&format!("waypoint_{name}_total"), help, count as f64);
+        }
+    }
+
+    fn add_places(&mut self, vitals: &Vitals) {
+        let glances = || vitals.led.iter().map(|led| led.glance);
+        let sum = |pick: fn(Glance) -> u64| glances().map(pick).sum::<u64>();
+        for (name, help, count) in [
+            ("places_led", "Places led here.", sum(|_| 1)),
+            (
+                "places_halted",
+                "Those that have forgotten their past.",
+                sum(|it| it.is_halted.into()),
+            ),
+            ("agents", "Agents at the places led here.", sum(|it| it.agents)),
+            ("hops_in_doubt", "Hops from them that have no verdict.", sum(|it| it.in_doubt)),
+            ("launches_running", "Launches at the homes led here.", sum(|it| it.launches_running)),
+        ] {
+            self.gauge(&format!("waypoint_{name}"), help, count as f64);
+        }
+        let oldest = glances().filter_map(|glance| Some(glance.oldest_doubt?.age)).max();
+        let help = "How long this leader has waited for its oldest verdict, or 0.";
+        self.gauge("waypoint_oldest_doubt_seconds", help, oldest.unwrap_or_default().as_secs_f64());
+        let help = "From the first offer of an agent until its source hears that it was accepted.";
+        self.histogram("waypoint_hop_duration_seconds", help, &vitals.hop_times);
+    }
+
+    fn add_health(&mut self, of: &Vitals) {
+        for (name, help, count) in [
+            ("replicas", "Replicas here.", of.replicas),
+            ("replicas_recovering", "Those that have yet to catch up.", of.recovering),
+            ("replicas_leaderless", "Those that know of no leader.", of.leaderless.len() as u64),
+            ("peers", "Nodes that share a place with this one.", of.neighbours),
+            ("peers_unreachable", "Those taken for dead.", of.unreachable.len() as u64),
+            ("ready", "1 if /readyz succeeds.", of.is_ready().into()),
+            ("congested", "1 if it holds launches back for lack of room.", of.is_congested.into()),
+            ("disk_short", "1 if it gives up leads for lack of disk.", of.is_short_of_disk.into()),
+            ("disk_full", "1 if it takes no part for lack of disk.", of.is_disk_full.into()),
+        ] {
+            self.gauge(&format!("waypoint_{name}"), help, count as f64);
+        }
+    }
+
+    fn add_process(&mut self, node: &NodeHandle, vitals: &Vitals) {
+        let used = node.usage();
+        let seconds = |micros| Duration::from_micros(micros).as_secs_f64();
+        let (cpu, started) = (seconds(used.cpu_micros), seconds(vitals.history.started.0));
+        self.counter("process_cpu_seconds_total", "User and system time.", cpu);
+        self.gauge("process_start_time_seconds", "When it started, since 1970.", started);
+        self.gauge("process_resident_memory_bytes", "Resident memory.", used.memory_bytes as f64);
+        self.counter("waypoint_sent_bytes_total", "Sent to other nodes.", used.wire_bytes as f64);
+        self.counter("waypoint_written_bytes_total", "Written to the log.", used.disk_bytes as f64);
+        let help = "Writing one batch to the log, and syncing it.";
+        self.histogram("waypoint_sync_duration_seconds", help, &node.sync_times());
+
+        let mut version = LabelPair::default();
+        version.set_name("version".to_owned());
+        version.set_value(node.release().to_owned());
+        let mut metric = gauge(1.0);
+        metric.set_label(vec![version]);
+        self.add("waypoint_build_info", "The binary that it runs.", MetricType::GAUGE, metric);
+    }
+
+    /// They are left out while the disk is too slow to say, which is when the others matter most.
+    async fn add_disk(&mut self, node: &NodeHandle) {
+        let Some((used, free)) = node.disk_used_and_free_bytes().await else { return };
+        self.gauge("waypoint_disk_used_bytes", "What its data directory takes.", used as f64);
+        self.gauge("waypoint_disk_free_bytes", "What its file system has left.", free as f64);
+    }
+
+    fn counter(&mut self, name: &str, help: &str, value: f64) {
+        let (mut counter, mut metric) = (Counter::default(), Metric::default());
+        counter.set_value(value);
+        metric.set_counter(counter);
+        self.add(name, help, MetricType::COUNTER, metric);
+    }
+
+    fn gauge(&mut self, name: &str, help: &str, value: f64) {
+        self.add(name, help, MetricType::GAUGE, gauge(value));
+    }
+
+    fn histogram(&mut self, name: &str, help: &str, times: &Histogram) {
+        let bucket = |limit: Duration| {
+            let mut bucket = Bucket::default();
+            bucket.set_upper_bound(limit.as_secs_f64());
+            bucket.set_cumulative_count(times.count_within(limit));
+            bucket
+        };
+        let (mut histogram, mut metric) = (proto::Histogram::default(), Metric::default());
+        histogram.set_bucket(BUCKETS_MICROS.map(Duration::from_micros).map(bucket).into());
+        histogram.set_sample_count(times.count());
+        histogram.set_sample_sum(times.sum().as_secs_f64());
+        metric.set_histogram(histogram);
+        self.add(name, help, MetricType::HISTOGRAM, metric);
+    }
+
+    fn add(&mut self, name: &str, help: &str, kind: MetricType, metric: Metric) {
+        let mut family = MetricFamily::default();
+        family.set_name(name.to_owned());
+        family.set_help(help.to_owned());
+        family.set_field_type(kind);
+        family.set_metric(vec![metric]);
+        self.0.push(family);
+    }
+}
+
+fn gauge(value: f64) -> Metric {
+    let mut gauge = Gauge::default();
+    gauge.set_value(value);
+    Metric::from_gauge(gauge)
+}

@@ -1,0 +1,108 @@
+//! Looks at the node once a second, and has what has changed since the last look logged.
+//!
+//! Logging changes and not events is what prevents floods: a node that takes over a hundred leads says
+//! so in one line, and a peer that stays down is named once. It looks when the node is awake anyway.
+//! The lines are written by a thread of their own, since standard error may block, and the node may not.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::Arc;
+use std::sync::mpsc::{self, SyncSender};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use waypoint_node::{ClusterMap, KEEPER, Node, Vitals};
+use waypoint_place::{Moment, PlaceId};
+
+use super::news::{self, Outlook};
+use crate::process;
+
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// For this long after the start, a peer that has not answered yet is no news.
+const GREETING_TIME: Duration = Duration::from_secs(2);
+/// Longer than a failover takes.
+const LONG_DOUBT: Duration = Duration::from_secs(10);
+/// While this many wait to be written, further changes are merged into one.
+const OUTLOOKS_QUEUED_MAX: usize = 4;
+
+pub struct Diary {
+    outlooks: SyncSender<(Outlook, Arc<ClusterMap>)>,
+    thread: JoinHandle<()>,
+    told: Outlook,
+    /// At the last look. An election between two looks is no news.
+    leaderless: BTreeSet<PlaceId>,
+    greeted_at: Moment,
+    look_at: Moment,
+    /// Whether the node has worked since the last look.
+    is_behind: bool,
+}
+
+impl Diary {
+    pub fn start(now: Moment) -> io::Result<Diary> {
+        let (outlooks, queue) = mpsc::sync_channel::<(_, Arc<_>)>(OUTLOOKS_QUEUED_MAX);
+        let thread = process::spawn_vital("diary", move || {
+            let mut before = Outlook::default();
+            for (outlook, map) in queue {
+                news::tell(&before, &outlook, &map);
+                before = outlook;
+            }
+        })?;
+        let (told, leaderless) = Default::default();
+        let greeted_at = now + GREETING_TIME;
+        Ok(Diary { outlooks, thread, told, leaderless, greeted_at, look_at: now, is_behind: false })
+    }
+
+    /// After each of the node's rounds.
+    pub fn note_round(&mut self, now: Moment, node: &mut Node) {
+        self.is_behind = now < self.look_at;
+        if !self.is_behind {
+            self.look(now, node);
+        }
+    }
+
+    /// It is late enough that a node with pings to send always wakes first.
+    pub fn next_deadline(&self) -> Option<Moment> {
+        self.is_behind.then(|| self.look_at + LOOK_EVERY)
+    }
+
+    /// Returns when all has been written.
+    pub fn finish(mut self, now: Moment, node: &mut Node) {
+        self.look(now, node);
+        drop(self.outlooks);
+        let _ = self.thread.join();
+    }
+
+    fn look(&mut self, now: Moment, node: &mut Node) {
+        self.look_at = now + LOOK_EVERY;
+        let outlook = self.outlook(now, node.vitals(u64::MAX));
+        if outlook != self.told
+            && self.outlooks.try_send((outlook.clone(), Arc::clone(node.map()))).is_ok()
+        {
+            self.told = outlook;
+        }
+    }
+
+    fn outlook(&mut self, now: Moment, vitals: Vitals) -> Outlook {
+        let leaderless = vitals.leaderless.into_iter().filter(|place| *place != KEEPER).collect();
+        let were_leaderless = std::mem::replace(&mut self.leaderless, leaderless);
+        let doubts = vitals.led.iter().filter_map(|led| led.glance.oldest_doubt);
+        let long_doubts = doubts.filter(|doubt| doubt.age >= LONG_DOUBT);
+        let halted = vitals.led.iter().filter(|led| led.glance.is_halted);
+        let mut outlook = Outlook {
+            led: vitals.led.iter().map(|led| (led.place, led.term)).collect(),
+            halted: halted.map(|led| led.place).collect(),
+            awaited: long_doubts.map(|doubt| doubt.to).collect(),
+            is_recovering: vitals.recovering > 0,
+            ..Outlook::default()
+        };
+        if now >= self.greeted_at {
+            outlook.leaderless = &were_leaderless & &self.leaderless;
+            outlook.unreachable = vitals.unreachable.iter().map(|peer| peer.node).collect();
+            let heard = vitals.unreachable.iter().filter(|peer| peer.is_heard);
+            let heard: BTreeSet<_> = heard.map(|peer| peer.node).collect();
+            // A peer that has just died was heard a moment ago.
+            outlook.deaf = &heard & &self.told.unreachable;
+        }
+        outlook
+    }
+}

@@ -1,0 +1,99 @@
+//! The lines that tell how one outlook differs from the last. Each has an `event`, which stays the same
+//! between releases, though its words may not.
+
+use std::collections::BTreeSet;
+
+use tracing::{error, info, warn};
+use waypoint_node::{ClusterMap, NodeId};
+use waypoint_place::PlaceId;
+
+/// Of the places or peers in one line.
+const NAMES_SHOWN_MAX: usize = 8;
+
+/// All that is worth a line when it changes.
+#[derive(Clone, Default, PartialEq)]
+pub struct Outlook {
+    /// With the term of each, so that a lead that was lost and won again shows.
+    pub led: BTreeSet<(PlaceId, u64)>,
+    pub leaderless: BTreeSet<PlaceId>,
+    pub halted: BTreeSet<PlaceId>,
+    /// Places towards which a hop from here has long been in doubt.
+    pub awaited: BTreeSet<PlaceId>,
+    pub unreachable: BTreeSet<NodeId>,
+    /// Those of them that this node hears.
+    pub deaf: BTreeSet<NodeId>,
+    pub is_recovering: bool,
+}
+
+pub fn tell(before: &Outlook, after: &Outlook, map: &ClusterMap) {
+    tell_of_peers(before, after, map);
+    match (before.is_recovering, after.is_recovering) {
+        (false, true) => {
+            info!(event = "recovering", "replicas here are catching up, and may not vote yet");
+        }
+        (true, false) => info!(event = "recovered", "every replica here has caught up"),
+        _ => {}
+    }
+    tell_of_leads(before, after, map);
+    tell_of_places(before, after, map);
+}
+
+fn tell_of_peers(before: &Outlook, after: &Outlook, map: &ClusterMap) {
+    let list = |nodes: BTreeSet<NodeId>| {
+        list(nodes.into_iter().filter_map(|node| Some(map.node(node)?.name.as_str())))
+    };
+    if let Some((count, peers)) = list(&after.unreachable - &before.unreachable) {
+        warn!(event = "peers_unreachable", count, peers, "peers do not answer");
+    }
+    if let Some((count, peers)) = list(&after.deaf - &before.deaf) {
+        let message = "this node hears peers that do not hear it: check the way from here to them";
+        warn!(event = "peers_one_way", count, peers, "{message}");
+    }
+    if let Some((count, peers)) = list(&before.unreachable - &after.unreachable) {
+        info!(event = "peers_back", count, peers, "peers answer again, or are no longer needed");
+    }
+}
+
+fn tell_of_leads(before: &Outlook, after: &Outlook, map: &ClusterMap) {
+    let list = |leads: BTreeSet<(PlaceId, u64)>| places(map, leads.into_iter().map(|lead| lead.0));
+    let leads = after.led.len();
+    if let Some((count, places)) = list(&before.led - &after.led) {
+        info!(event = "leads_lost", count, places, leads, "this node has ceased to lead places");
+    }
+    if let Some((count, places)) = list(&after.led - &before.led) {
+        info!(event = "leads_gained", count, places, leads, "this node has begun to lead places");
+    }
+}
+
+fn tell_of_places(before: &Outlook, after: &Outlook, map: &ClusterMap) {
+    if let Some((count, places)) = places(map, &after.leaderless - &before.leaderless) {
+        warn!(event = "leaders_missing", count, places, "replicas here know of no leader");
+    }
+    if let Some((count, places)) = places(map, &before.leaderless - &after.leaderless) {
+        info!(event = "leaders_found", count, places, "replicas here have a leader again");
+    }
+    if let Some((count, towards)) = places(map, &after.awaited - &before.awaited) {
+        let message = "hops from here have long been in doubt: see `waypoint stuck`";
+        warn!(event = "hops_waiting", count, towards, "{message}");
+    }
+    if !before.awaited.is_empty() && after.awaited.is_empty() {
+        info!(event = "hops_moving", "no hop from here has long been in doubt any more");
+    }
+    if let Some((count, places)) = places(map, &after.halted - &before.halted) {
+        let message =
+            "places have forgotten their past, and wait for `waypoint place declare-lost`";
+        error!(event = "places_halted", count, places, "{message}");
+    }
+}
+
+fn places(map: &ClusterMap, ids: impl IntoIterator<Item = PlaceId>) -> Option<(usize, String)> {
+    let entries = ids.into_iter().filter_map(|place| map.places.get(place.0 as usize));
+    list(entries.map(|place| place.listing.name.as_str()))
+}
+
+/// How many there are, and the first few, unless there are none.
+fn list<'a>(names: impl Iterator<Item = &'a str>) -> Option<(usize, String)> {
+    let names: Vec<&str> = names.collect();
+    let shown = names.chunks(NAMES_SHOWN_MAX).next()?.join(",");
+    Some((names.len(), if names.len() > NAMES_SHOWN_MAX { shown + ",…" } else { shown }))
+}
