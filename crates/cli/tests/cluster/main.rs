@@ -26,3 +26,4 @@ mod storm;
 mod tables;
 mod tokens;
 mod upgrade;
+mod watching;
