@@ -1,5 +1,7 @@
 //! Programs, and launches of them.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -11,6 +13,15 @@ pub struct Upload {
     /// Compiled modules in base64, each after those that it depends on.
     #[schema(min_items = 1)]
     pub modules: Vec<String>,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SourceFiles {
+    /// The name of the file that has `main`, such as `audit.py`.
+    pub main: String,
+    /// The source of that file, and of those that it imports, by name.
+    pub files: BTreeMap<String, String>,
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]

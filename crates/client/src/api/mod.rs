@@ -20,7 +20,7 @@ pub use inspect::{
     LaunchStatus, SourceFile, Stuck, Wait, WaitGroup, Waiting, describe_seconds,
 };
 pub use json::Json;
-pub use launch::{Launch, Launches, Limits, Upload, Uploaded, Verdict};
+pub use launch::{Launch, Launches, Limits, SourceFiles, Upload, Uploaded, Verdict};
 pub use lost::{Loss, Losses};
 pub use members::{NewPlace, Removal, Remove};
 pub use outcome::{

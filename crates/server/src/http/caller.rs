@@ -22,6 +22,7 @@ const OWNERS_ROUTES: &[&str] = &[
     "/v1/map",
     "/v1/ready",
     "/v1/programs",
+    "/v1/sources",
     "/v1/sources/{file}",
     "/v1/batches/{batch}",
     "/v1/batches/{batch}/cancel",

@@ -74,6 +74,7 @@ fn routes() -> Vec<Route> {
         routes!(tokens::revoke),
         routes!(programs::upload),
         routes!(programs::compile),
+        routes!(programs::compile_files),
         routes!(batches::forget),
         routes!(batches::cancel),
         routes!(launches::launch),

@@ -3,7 +3,7 @@
 use axum::body::Bytes;
 use axum::extract::Path;
 use base64::prelude::{BASE64_STANDARD, Engine};
-use waypoint_client::api::{Code, Problem, Upload, Uploaded, check_name};
+use waypoint_client::api::{Code, Problem, SourceFiles, Upload, Uploaded, check_name};
 use waypoint_compiler::Sources;
 use waypoint_machine::{Budget, Manifest, Module, ProgramHash};
 use waypoint_node::{Request, Response};
@@ -32,14 +32,35 @@ pub async fn upload(call: Call, mut payload: Payload) -> Answered {
     responses((status = OK, body = Uploaded)))]
 pub async fn compile(call: Call, Path(file): Path<String>, payload: Payload) -> Answered {
     check_name("a file's name", &file)?;
+    build(&call, move || {
+        let source = str::from_utf8(&payload.bytes).map_err(invalid)?;
+        Ok(Sources::single(&file, source))
+    })
+    .await
+}
+
+/// Compile a program of several files, and run their top levels.
+///
+/// The node keeps it for a minute after its last use.
+#[utoipa::path(post, path = "/v1/sources", operation_id = "compile_sources",
+    tag = "programs", request_body = SourceFiles, responses((status = OK, body = Uploaded)))]
+pub async fn compile_files(call: Call, mut payload: Payload) -> Answered {
+    let SourceFiles { main, files } = payload.parse().await?;
+    check_count("files", files.len())?;
+    files.keys().chain([&main]).try_for_each(|file| check_name("a file's name", file))?;
+    build(&call, move || Ok(Sources::in_memory(&main, files))).await
+}
+
+async fn build(
+    call: &Call,
+    sources: impl FnOnce() -> Result<Sources, Problem> + Send + 'static,
+) -> Answered {
     let turn = call.gateway.compiler.clone().acquire_owned().await;
     let built = on_a_thread(move || {
         let _turn = turn;
-        let source = str::from_utf8(&payload.bytes).map_err(invalid)?;
-        waypoint_compiler::build(&Sources::single(&file, source), Budget::default())
-            .map_err(invalid)
+        waypoint_compiler::build(&sources()?, Budget::default()).map_err(invalid)
     });
-    store(&call, built.await?.modules).await
+    store(call, built.await?.modules).await
 }
 
 /// For an owner the hash has a seal after it. A failure report quotes source, so to launch a program
