@@ -20,7 +20,7 @@ def main():
     for depot in depots:
         spawn(counter, depot, me())
 
-    counted = {depot: [] for depot in depots}
+    counted: dict[str, list[int]] = {depot: [] for depot in depots}
     for stop in depots * AISLES:
         travel(stop)
         depot, aisle = receive()

@@ -1,0 +1,183 @@
+"""The client, on a cluster in which nothing fails."""
+
+import json
+import re
+import shutil
+import threading
+
+import pytest
+from support import ROOT, command
+
+from waypoint import client as api
+from waypoint.client import Client, Launch, Operation, Program, errors
+from waypoint.testing import Cluster
+
+ECHO = Program.from_source("def main(*args):\n    return args\n")
+WAIT = Program.from_source("from waypoint import receive\ndef main():\n    receive()\n")
+AWKWARD = [{"z": 1, "a": 1.0}, 10**400, -0.0, 1e308, 5e-324, "é\n\u2028😀\0", None, [[], {}], True]
+
+
+def nested(depth):
+    return json.loads("[" * depth + '"]["' + "]" * depth)
+
+
+def test_values_pass_exactly(cluster):
+    assert repr(cluster.run(ECHO, *AWKWARD)) == repr(AWKWARD)
+    table = cluster.client.table("depot-1", "inventory")
+    for value in [*AWKWARD, nested(200)]:
+        table.put("a/b c?", value)
+        assert repr(table.get("a/b c?", "missing")) == repr(value)
+
+
+def test_any_name_will_do(cluster):
+    for name in ["..", "a/b?c#d", "100% é"]:
+        cluster.client.create_table(name)
+        assert cluster.client.table("depot-0", name).add(name, 1) == 1
+        cluster.client.launch(ECHO, name, [(name, "depot-0")])
+        assert cluster.client.outcome(name, name).id == name
+
+
+@pytest.mark.parametrize(
+    "bad, kind",
+    [
+        (Launch("x", "nowhere"), api.NoSuchPlace),
+        (Launch("", "depot-0"), api.Invalid),
+        (Launch(7, "depot-0"), api.Invalid),
+        (Launch("x", "depot-0", "abc"), api.Invalid),
+        (Launch("x", "depot-0", [float("nan")]), api.Invalid),
+        (Launch("x", "depot-0", ["\ud800"]), api.Invalid),
+        (Launch("x", "depot-0", [{1}]), api.Invalid),
+        (Launch("x", "depot-0", nested(201)), api.Invalid),
+        ({"id": "x", "place": "depot-0"}, api.Invalid),
+    ],
+)
+def test_launches_before_a_bad_one_stand(cluster, bad, kind):
+    with pytest.raises(kind, match="^launch 3: "):
+        cluster.client.launch(
+            ECHO, "b", [("1", "depot-0"), ("2", "depot-1"), bad, ("4", "depot-0")]
+        )
+    assert sorted(outcome.id for outcome in cluster.client.results("b")) == ["1", "2"]
+
+
+def test_launches_are_sent_while_the_input_waits(cluster):
+    acknowledged = threading.Semaphore(0)
+
+    def one_at_a_time():
+        for number in range(20):
+            yield Launch(str(number), "depot-1")
+            assert acknowledged.acquire(timeout=60)
+
+    def note(id):
+        acknowledged.release()
+
+    assert cluster.client.launch(ECHO, "b", one_at_a_time(), on_acknowledged=note) == 20
+
+
+def test_large_values_pass(cluster):
+    large = "x" * (12 << 20)
+    assert cluster.run(ECHO, large) == [large]
+    with pytest.raises(api.TooLarge):
+        cluster.client.table("depot-0", "inventory").put("a", large * 3)
+
+
+def test_a_batch_is_streamed_cancelled_and_forgotten(cluster):
+    client = cluster.client
+    client.launch(WAIT, "b", [(id, "depot-1") for id in "xyz"])
+    assert list(client.results("b", wait=False)) == []
+    with pytest.raises(TimeoutError):
+        list(client.results("b", timeout=0.5))
+    with pytest.raises(api.StillRunning):
+        client.forget("b")
+    results = client.results("b")
+    client.cancel("b", "y")
+    assert next(results).id == "y"
+    client.cancel("b")
+    assert [outcome.error.type for outcome in results] == ["Cancelled"] * 2
+    with pytest.raises(api.NoSuchLaunch):
+        client.outcome("b", "w")
+    client.forget("b")
+    with pytest.raises(api.Forgotten):
+        client.launch(ECHO, "b", [("x", "depot-0")])
+    with pytest.raises(api.Forgotten):
+        list(client.results("b"))
+
+
+def test_a_transaction_is_all_or_nothing(cluster):
+    table = cluster.client.table("depot-2", "inventory")
+    operations = [Operation.put("a", "text"), Operation.add("b", 2), Operation.get("c")]
+    assert table.transact(*operations, Operation.scan(after="a")) == [None, 2, None, [("b", 2)]]
+    with pytest.raises(api.Invalid):
+        table.transact(Operation.delete("b"), Operation.add("a", 1))
+    table.delete("a")
+    assert table.scan() == [("b", 2)]
+    with pytest.raises(api.NoSuchTable, match="waypoint table create") as refused:
+        cluster.client.table("depot-2", "nothing").get("a")
+    assert refused.value.code == "no_such_table"
+
+
+def test_a_load_keeps_the_later_row_and_stops_at_a_bad_one(cluster):
+    rows = [(cluster.places[n % 2], f"{n % 100:02}", n) for n in range(20_000)]
+    with pytest.raises(api.NoSuchPlace, match="^row 20001: "):
+        cluster.client.load("inventory", [*rows, ("nowhere", "a", 1), ("depot-0", "b", 1)])
+    assert list(cluster.client.dump("inventory")) == sorted(rows[-100:])
+
+
+def test_an_owner_has_only_its_own(cluster, tmp_path, monkeypatch):
+    token = command(cluster, "token", "create", "ann", "--tables", "inventory")
+    shutil.copy(cluster.directory / "cluster.json", tmp_path)
+    with pytest.raises(api.NoCluster, match="WAYPOINT_TOKEN"):
+        Client(tmp_path)
+    monkeypatch.setenv("WAYPOINT_TOKEN", token)
+    ann = Client(tmp_path)
+    monkeypatch.delenv("WAYPOINT_TOKEN")
+    assert [ann.table("depot-1", "inventory").add("a", 1) for _ in range(2)] == [1, 2]
+    ann.launch(ECHO, "b", [("x", "depot-1", [1])])
+    assert [outcome.result for outcome in ann.results("b")] == [[1]]
+    assert cluster.client.outcome("@ann/b", "x").result == [1]
+    for forbidden in [ann.status, ann.table("depot-1", "manifests").scan]:
+        with pytest.raises(api.Forbidden):
+            forbidden()
+    command(cluster, "token", "revoke", "ann")
+    with pytest.raises(api.Unauthorized):
+        ann.launch(Program.from_source("#" * (30 << 20)), "c", [])
+
+
+def test_an_empty_token_is_not_the_operators(cluster, monkeypatch):
+    monkeypatch.setenv("WAYPOINT_TOKEN", "")
+    with pytest.raises(api.NoCluster, match="holds no token"):
+        Client()
+
+
+class ClusterWithTls(Cluster):
+    """Its hosts are not spelled as loopback, though its addresses are."""
+
+    def _init(self, *arguments):
+        super()._init(*arguments)
+        file = self.directory / "cluster.json"
+        file.write_text(re.sub(r'"host": "[^"]*"', '"host": "depots.test"', file.read_text()))
+
+
+def test_tls_trusts_only_the_clusters_own_authority(cluster, tmp_path):
+    with ClusterWithTls(places=2) as secure:
+        assert all(node.uses_tls for node in secure.client._nodes.chart.nodes)
+        large = "x" * (5 << 20)
+        assert secure.run(ECHO, large) == [large]
+        secure.nodes[1].freeze()
+        for _ in range(4):
+            assert Client(secure.directory).places() == secure.places
+        secure.nodes[1].thaw()
+        shutil.copytree(cluster.directory / "credentials", tmp_path / "credentials")
+        shutil.copy(secure.directory / "cluster.json", tmp_path)
+        with pytest.raises(api.WrongCluster):
+            Client(tmp_path).places()
+
+
+def test_each_class_of_error_has_a_code_of_the_api():
+    document = json.loads((ROOT / "docs/openapi.json").read_text())
+    codes = set(document["components"]["schemas"]["Code"]["enum"])
+    classes = set(errors.Problem.__subclasses__()) - {errors.Silent}
+    assert {each.code for each in classes} <= codes
+    for each in classes:
+        assert getattr(api, each.code.title().replace("_", "")) is each
+    newer = errors.parse_problem({"code": "newer", "message": "m", "remedy": "r"})
+    assert (type(newer), newer.code) == (api.Problem, "newer")

@@ -1,0 +1,242 @@
+"""The client while things fail: each write applies once, and each result comes once."""
+
+import itertools
+import json
+import logging
+import random
+import select
+import shutil
+import socket
+import socketserver
+import threading
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+
+import pytest
+from support import command
+
+from waypoint.client import Client, Launch, PlaceLost, Program, Unavailable, launches, route
+
+VISIT = Program.from_source("""
+from waypoint import rebind, travel
+
+def main(id, place, copy):
+    travel(place)
+    rebind("manifests").add(id, 1)
+    return copy
+""")
+
+
+def visits(ids, places):
+    """Each id comes three times, once at once and once a little later. Only the first may count."""
+    for number in ids:
+        for earlier, copy in [(number, "first"), (number, "second"), (number // 2, "third")]:
+            place = places[earlier % len(places)]
+            yield Launch(str(earlier), places[0], [str(earlier), place, copy])
+
+
+def check_visits(client, outcomes, count):
+    once_each = Counter(map(str, range(count)))
+    assert Counter(outcome.id for outcome in outcomes) == once_each
+    assert {outcome.check() for outcome in outcomes} == {"first"}
+    assert sorted(row[1:] for row in client.dump("manifests")) == sorted(once_each.items())
+
+
+@pytest.fixture
+def setbacks(monkeypatch):
+    """The codes that the client has ridden out, so that a test can show that its faults told."""
+    seen, suffer = Counter(), route.Route.suffer
+
+    def counting(self, problem):
+        seen[problem.code] += 1
+        suffer(self, problem)
+
+    monkeypatch.setattr(route.Route, "suffer", counting)
+    return seen
+
+
+def break_each_node(cluster):
+    for node in cluster.nodes:
+        node.kill()
+        time.sleep(0.5)
+        node.start()
+        command(cluster, "status", "--wait-healthy")
+        node.freeze()
+        time.sleep(4)
+        node.thaw()
+        command(cluster, "status", "--wait-healthy")
+
+
+@pytest.mark.waypoint(nodes=3, places=6, timeout=120)
+def test_writes_and_launches_apply_once_while_nodes_are_killed_and_frozen(cluster, setbacks):
+    client, over = cluster.client, threading.Event()
+
+    def until_over():
+        return itertools.takewhile(lambda _: not over.wait(0.005), itertools.count())
+
+    def add(place):
+        return [client.table(place, "inventory").add("sum", 1) for _ in until_over()]
+
+    acknowledged = []
+    with ThreadPoolExecutor(16) as threads:
+        adders = [(place, threads.submit(add, place)) for place in cluster.places * 2]
+        stream = visits(until_over(), cluster.places)
+        launching = threads.submit(
+            client.launch, VISIT, "b", stream, on_acknowledged=acknowledged.append
+        )
+        try:
+            break_each_node(cluster)
+        finally:
+            over.set()
+    for place in cluster.places:
+        sums = sorted(each for at, adder in adders if at == place for each in adder.result())
+        assert sums == list(range(1, client.table(place, "inventory").get("sum") + 1))
+    assert len(acknowledged) == launching.result()
+    check_visits(client, list(client.results("b")), launching.result() // 3)
+    assert setbacks["silent"] >= 2 * len(cluster.nodes)
+
+
+@pytest.mark.waypoint(nodes=3, places=6, timeout=120)
+def test_results_come_once_while_nodes_are_killed_and_frozen(cluster, setbacks):
+    source = "from waypoint import sleep\ndef main(seconds):\n    sleep(seconds)\n"
+    sleepers = [(str(n), cluster.places[n % 6], [n / 100]) for n in range(2000)]
+    cluster.client.launch(Program.from_source(source), "b", sleepers)
+    with ThreadPoolExecutor(4) as threads:
+        readers = [threads.submit(list, Client().results("b", timeout=300)) for _ in range(4)]
+        break_each_node(cluster)
+    for reader in readers:
+        assert sorted(int(outcome.id) for outcome in reader.result()) == list(range(2000))
+    assert setbacks["silent"] >= len(readers)
+
+
+@contextmanager
+def client_that_loses_answers(cluster, directory):
+    """Its requests all arrive, but each connection is cut after a few of its answers' bytes."""
+    description = json.loads((cluster.directory / "cluster.json").read_text())
+    nodes, chance = description["map"]["nodes"], random.Random(1)
+    ports = [int(node["http_address"].split(":")[1]) for node in nodes]
+
+    class Relay(socketserver.BaseRequestHandler):
+        def handle(self):
+            allowance = int(2 ** chance.uniform(4, 18))
+            node = socket.create_connection(("127.0.0.1", chance.choice(ports)))
+            with node, suppress(OSError):
+                while allowance > 0:
+                    source = select.select([node, self.request], [], [])[0][0]
+                    if not (data := source.recv(1 << 16)):
+                        return
+                    if source is node:
+                        self.request.sendall(data[:allowance])
+                        allowance -= len(data)
+                    else:
+                        node.sendall(data)
+
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Relay) as relay:
+        threading.Thread(target=relay.serve_forever, daemon=True).start()
+        for node in nodes:
+            node["http_address"] = f"127.0.0.1:{relay.server_address[1]}"
+        # Or the client would learn the nodes' own addresses.
+        description["map"]["version"] = 1 << 60
+        (directory / "cluster.json").write_text(json.dumps(description))
+        shutil.copytree(cluster.directory / "credentials", directory / "credentials")
+        relay.daemon_threads = True
+        try:
+            yield Client(directory, timeout=120)
+        finally:
+            relay.shutdown()
+
+
+@pytest.mark.waypoint(nodes=3, places=6)
+def test_a_request_whose_answer_is_lost_applies_once(cluster, tmp_path, setbacks):
+    with client_that_loses_answers(cluster, tmp_path) as client:
+        table = client.table("depot-1", "inventory")
+        for expected in range(1, 101):
+            assert table.add("sum", 1) == expected
+            client.close()
+        assert setbacks["silent"] > 10
+        client.launch(VISIT, "b", visits(range(3000), cluster.places))
+        check_visits(cluster.client, list(client.results("b")), 3000)
+
+
+def test_a_stream_of_launches_outlasts_restarts_of_every_node(cluster):
+    acknowledged = threading.Semaphore(0)
+
+    def with_restarts():
+        for launch in visits(range(3), cluster.places):
+            yield launch
+            assert acknowledged.acquire(timeout=60)
+            for place in cluster.places:
+                cluster.make_unreachable(place)
+            for place in cluster.places:
+                cluster.make_reachable(place)
+
+    cluster.client.launch(
+        VISIT, "b", with_restarts(), on_acknowledged=lambda id: acknowledged.release()
+    )
+    check_visits(cluster.client, list(cluster.client.results("b")), 3)
+
+
+@pytest.mark.waypoint(places=1)
+def test_a_node_that_has_lost_the_program_is_given_it_again(cluster, setbacks):
+    def after_a_restart():
+        # A restart alone is not enough: the upload may have reached the disk.
+        with cluster.make_unreachable("depot-0"):
+            shutil.rmtree(cluster.directory / "n0")
+        yield from visits(range(3), cluster.places)
+
+    cluster.client.launch(VISIT, "b", after_a_restart())
+    check_visits(cluster.client, list(cluster.client.results("b")), 3)
+    assert setbacks["unknown_program"]
+
+
+@pytest.mark.waypoint(places=2, timeout=120)
+def test_a_busy_cluster_slows_the_input_down(cluster, setbacks, monkeypatch):
+    monkeypatch.setattr(launches, "WINDOW_MAX", 4096)
+    cluster.make_full("depot-1")
+    numbers = itertools.takewhile(lambda _: setbacks["busy"] < 20, itertools.count())
+    stream = (Launch(str(number), "depot-1") for number in numbers)
+    with ThreadPoolExecutor(1) as threads:
+        launching = threads.submit(
+            cluster.client.launch, Program.from_source("def main(): pass"), "b", stream
+        )
+        while setbacks["busy"] < 20 and not launching.done():
+            time.sleep(0.05)
+        cluster.make_room("depot-1")
+    ids = sorted(int(outcome.id) for outcome in cluster.client.results("b"))
+    assert ids == list(range(launching.result()))
+
+
+@pytest.mark.waypoint(nodes=3, timeout=120)
+def test_the_client_follows_the_map(cluster):
+    client = cluster.client
+    command(cluster, "place", "add", "annex")
+    client.launch(VISIT, "b", visits(range(50), ["annex"]))
+    outcomes = list(client.results("b"))
+    check_visits(client, outcomes, 50)
+    command(cluster, "place", "retire", "depot-1")
+    assert client.places() == ["depot-0", "depot-2", "depot-3", "annex"]
+    check_visits(client, list(client.results("b")), 50)
+
+
+@pytest.mark.waypoint(nodes=3, timeout=120)
+def test_a_lost_home_is_reported_after_the_results_that_survive(cluster):
+    cluster.client.launch(VISIT, "b", visits(range(50), ["depot-0"]))
+    assert len(list(cluster.client.results("b"))) == 50
+    command(cluster, "place", "declare-lost", "depot-1")
+    survivors = []
+    with pytest.raises(PlaceLost, match="depot-1"):
+        for outcome in cluster.client.results("b"):
+            survivors.append(outcome.id)
+    assert 0 < len(survivors) == len(set(survivors)) < 50
+
+
+def test_a_timeout_says_what_was_awaited(cluster, caplog):
+    cluster.make_unreachable("depot-0")
+    client = Client(timeout=3)
+    with caplog.at_level(logging.WARNING, "waypoint"), pytest.raises(Unavailable, match="depot-0"):
+        client.table("depot-0", "inventory").put("a", 1)
+    assert "waiting for depot-0" in caplog.text
+    with pytest.raises(Unavailable, match="depot-0"):
+        list(client.results("b"))

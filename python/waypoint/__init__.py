@@ -1,0 +1,264 @@
+"""What an agent can do beyond Python: move, make other agents, talk to them, and use tables.
+
+Agents run on Waypoint's own machine, which has its own module `waypoint`. This one describes that
+one to editors and type checkers, and under CPython its functions only say so. To start agents from
+Python use `waypoint.client`, and to test them, `waypoint.testing`.
+
+The *waits* are `go`, `travel`, `join`, `receive`, `sleep` and remote calls. All that an agent does
+from one wait to the next is a *step*, which is atomic, and whose effects apply exactly once.
+"""
+
+import typing as _typing
+from collections import abc as _abc
+
+__all__ = [
+    "AgentFailed", "Deadlock", "Gone", "Handle", "Moved", "NoSuchResource", "Reference", "Refusal",
+    "Refused", "Table", "agent", "copy", "go", "here", "me", "move", "now", "places", "randbytes",
+    "random", "rebind", "receive", "ref", "resource", "send", "sleep", "spawn", "travel",
+]  # fmt: skip
+
+_Value = _typing.TypeVar("_Value")
+_Result = _typing.TypeVar("_Result", covariant=True)
+_Arguments = _typing.TypeVarTuple("_Arguments")
+_Reason = _typing.Literal["full", "retired", "unknown", "too_large"]
+
+
+def _only_in_an_agent(name: str) -> RuntimeError:
+    return RuntimeError(
+        f"{name}() works only in an agent, and this is CPython. Run the file with `waypoint run "
+        "FILE.py`, from a test with `cluster.run(FILE)`, or with `waypoint.client.Client.launch`"
+    )
+
+
+# Moving
+
+
+class Refusal:
+    """What `go` returns, at the source, when the agent did not move. It is falsy."""
+
+    place: str
+    """The place that refused."""
+    reason: _Reason
+    """`too_large` means that the agent's state is over the limit, which is 16 MiB by default."""
+    permanent: bool
+    """Whether trying again is pointless, as it is for every reason but `full`."""
+
+    def __bool__(self) -> _typing.Literal[False]:
+        return False
+
+
+class Refused(Exception):
+    """Raised by `travel` when it gives up. It repeats the fields of the last refusal."""
+
+    refusal: Refusal
+    place: str
+    reason: _Reason
+    permanent: bool
+
+
+def go(place: str) -> _typing.Literal[True] | Refusal:
+    """Tries once to move this agent, up to its innermost boundary, to `place`.
+
+    Returns `True` there, or a falsy `Refusal` here, in which case nothing has changed. While the
+    outcome is in doubt, as when `place` cannot be reached, it does not return.
+
+    To ignore its result is a compile error. If a refusal needs no handling, use `travel`.
+    """
+    raise _only_in_an_agent("go")
+
+
+def travel(place: str, timeout: float | None = None) -> None:
+    """Moves this agent to `place`, trying again with backoff while that is full.
+
+    Raises `Refused` on a permanent refusal, or on the first one after `timeout` seconds. No timeout
+    ends a hop that is in doubt, so it waits for as long as `place` cannot be reached.
+    """
+    raise _only_in_an_agent("travel")
+
+
+def here() -> str:
+    """The name of the place where this agent is."""
+    raise _only_in_an_agent("here")
+
+
+def places() -> list[str]:
+    """The names of all open places, sorted."""
+    raise _only_in_an_agent("places")
+
+
+# Boundaries and messages
+
+
+class AgentFailed(Exception):
+    """Raised by `Handle.join` when the agent failed."""
+
+
+class Handle(_typing.Generic[_Result]):
+    """An agent, wherever it is. It can be compared, used as a key and sent, within its launch.
+
+    Write `Handle[int]` only in annotations, which agents never evaluate.
+    """
+
+    def join(self) -> _Result:
+        """Waits for the agent's end, and returns a copy of its value. It may be repeated.
+
+        Raises `AgentFailed` if the agent failed, and `Deadlock` if it is the caller.
+        """
+        raise _only_in_an_agent("Handle.join")
+
+
+def agent(f: _abc.Callable[[*_Arguments], _Value], /, *args: *_Arguments) -> Handle[_Value]:
+    """A boundary: runs `f(*args)` as a new agent, which can leave without its caller.
+
+    It runs like a call, on the caller's objects, until `f` ends or one of its hops succeeds. Only
+    then does the caller go on. An uncaught exception fails the new agent, and not the caller.
+    """
+    raise _only_in_an_agent("agent")
+
+
+def spawn(f: _abc.Callable[[*_Arguments], _Value], /, *args: *_Arguments) -> Handle[_Value]:
+    """Starts `f(*args)` as a new agent at this place, beside its caller. It never waits.
+
+    `f` and `args` are captured at once, by their rules: copied, unless they say otherwise.
+    """
+    raise _only_in_an_agent("spawn")
+
+
+def me() -> Handle[_typing.Any]:
+    """The handle of this agent, which is the innermost boundary."""
+    raise _only_in_an_agent("me")
+
+
+def send(handle: Handle[object], value: object) -> None:
+    """Sends `value` to an agent, wherever it is. It never waits.
+
+    Each message arrives exactly once, and those of one sender in the order in which it sent them.
+    """
+    raise _only_in_an_agent("send")
+
+
+def receive(timeout: float | None = None) -> _typing.Any:
+    """Waits for this agent's next message.
+
+    Raises `TimeoutError` once the mailbox has confirmed, `timeout` seconds or more later, that it
+    is empty. While the mailbox cannot be reached, it waits.
+    """
+    raise _only_in_an_agent("receive")
+
+
+# Time and chance
+
+
+def sleep(seconds: float) -> None:
+    """A durable wait: it outlasts any crash."""
+    raise _only_in_an_agent("sleep")
+
+
+def now() -> float:
+    """This place's clock, in seconds since 1970, to a microsecond."""
+    raise _only_in_an_agent("now")
+
+
+def random() -> float:
+    """A float in [0, 1). What a committed step drew never changes."""
+    raise _only_in_an_agent("random")
+
+
+def randbytes(n: int) -> bytes:
+    """`n` random bytes. What a committed step drew never changes."""
+    raise _only_in_an_agent("randbytes")
+
+
+# Binding rules
+
+
+class Moved(Exception):
+    """Raised by any use of an object that has left, by `move` or into a `ref`."""
+
+
+class Deadlock(Exception):
+    """Raised by a call to a server that is in the call's own chain, and by `me().join()`."""
+
+
+class Gone(Exception):
+    """Raised by a call to a server that has failed, or was lost."""
+
+
+class Reference:
+    """The class of what `ref` returns. Only method calls pass through it."""
+
+
+def copy(v: _Value) -> _Value:
+    """Marks `v` to be copied when it is captured, as all data is by default, and returns it."""
+    raise _only_in_an_agent("copy")
+
+
+def move(v: _Value) -> _Value:
+    """Marks `v` to leave with whoever captures it, and returns it.
+
+    For those who stay, any use of it then raises `Moved`. What it contains follows its own rule.
+    Raises `TypeError` for an immutable or frozen value.
+    """
+    raise _only_in_an_agent("move")
+
+
+def ref(v: _Value) -> _Value:
+    """Moves `v`, at once, into a server at this place, and returns a reference to it.
+
+    A method call on the reference, from anywhere, waits, and returns the method's value or raises
+    its exception. One call runs at a time. `r[k]`, `k in r` and `len(r)` are calls too.
+
+    It is typed as `v` is, so that those calls are checked. But attributes, operators and iteration
+    do not pass through a `Reference`, and a type checker will not tell you so.
+    """
+    raise _only_in_an_agent("ref")
+
+
+# Tables
+
+
+class NoSuchResource(Exception):
+    """Raised when the place has no resource of that name."""
+
+
+class Table:
+    """A durable, ordered table from `str` keys to JSON values, which are copied in and out."""
+
+    def get(self, key: str, default: _typing.Any = None) -> _typing.Any:
+        """The value of `key`, or `default` if there is no such row."""
+        raise _only_in_an_agent("Table.get")
+
+    def put(self, key: str, value: object) -> None:
+        """Sets the value of `key`. It must be something that `json.dumps` takes."""
+        raise _only_in_an_agent("Table.put")
+
+    def add(self, key: str, n: float) -> _typing.Any:
+        """Adds `n` to the row, which counts from 0, and returns the sum."""
+        raise _only_in_an_agent("Table.add")
+
+    def delete(self, key: str) -> None:
+        """Deletes the row, if there is one."""
+        raise _only_in_an_agent("Table.delete")
+
+    def scan(
+        self, prefix: str = "", after: str | None = None, limit: int | None = None
+    ) -> list[tuple[str, _typing.Any]]:
+        """The rows whose keys begin with `prefix`, in key order, from the first beyond `after`."""
+        raise _only_in_an_agent("Table.scan")
+
+
+def rebind(name: str) -> Table:
+    """The table `name` of whichever place the agent is at. Its calls never wait.
+
+    It is looked up at each call, which raises `NoSuchResource` where the place has none. This is
+    the one function that a module's top level may call, so CPython can import such a module too.
+    """
+    return Table()
+
+
+def resource(name: str) -> Table:
+    """This place's table `name`, for good: after a hop its calls come back here. They always wait.
+
+    Raises `NoSuchResource` if this place has none.
+    """
+    raise _only_in_an_agent("resource")

@@ -1,0 +1,148 @@
+"""The calls themselves."""
+
+import os
+from collections.abc import Callable, Iterable, Iterator
+from typing import Any, Self
+
+from . import status, tables
+from .directory import Directory
+from .launches import Launcher, LaunchLike, Limits
+from .nodes import Nodes, Request
+from .outcome import Outcome, parse_outcome
+from .program import ProgramLike, Upload, as_program
+from .results import Reader
+from .route import Route, check_place, deadline_after, refresh_map
+from .tables import Row, Sessions, Table
+from .values import batch_path, check_name, dump, launch_path, path
+
+
+class Client:
+    """Talks to a cluster, and waits out whatever is down. Threads may share it.
+
+    `cluster` is the cluster's directory, or by default `WAYPOINT_CLUSTER`. `token` is an owner's,
+    or by default `WAYPOINT_TOKEN`, or else the operator's from the directory. No node has to be up.
+
+    With a `timeout`, a call that failures have held up for so many seconds raises `Unavailable`.
+    """
+
+    def __init__(
+        self,
+        cluster: str | os.PathLike[str] | None = None,
+        *,
+        token: str | None = None,
+        timeout: float | None = None,
+    ) -> None:
+        self._nodes = Nodes(Directory(cluster, token), timeout)
+        self._sessions = Sessions(self._nodes)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Closes the connections that are idle."""
+        self._nodes.close()
+
+    # Launches
+
+    def launch(
+        self,
+        program: ProgramLike,
+        batch: str,
+        launches: Iterable[LaunchLike],
+        *,
+        limits: Limits = Limits(),
+        on_acknowledged: Callable[[str], object] | None = None,
+    ) -> int:
+        """Starts an agent for each `(id, place, args)`, and returns how many once all are durable.
+
+        It reads `launches` no faster than the cluster takes them. The first launch with an id wins,
+        and any other does nothing, so it is safe to call again with the same input. A bad launch
+        raises, once all before it are durable.
+
+        `on_acknowledged` gets each id when it is durable: on other threads, but one at a time.
+        """
+        check_name("a batch's name", batch)
+        upload = Upload(self._nodes, as_program(program))
+        return Launcher(self._nodes, upload, batch, limits, on_acknowledged).run(launches)
+
+    def results(
+        self, batch: str, *, wait: bool = True, timeout: float | None = None
+    ) -> Iterator[Outcome]:
+        """Gives each launch's outcome exactly once, as it ends, whatever fails meanwhile.
+
+        It goes on until every launch that was acknowledged before the call has ended, or without
+        `wait` gives only those that have. Raises `TimeoutError` if `timeout` seconds pass first.
+        """
+        return Reader(self._nodes, batch, wait, deadline_after(timeout)).read()
+
+    def outcome(self, batch: str, id: str, *, timeout: float | None = None) -> Outcome:
+        """Waits for one launch to end. Raises `TimeoutError` if `timeout` seconds pass first."""
+        route, printed_bytes = Route(self._nodes, deadline=deadline_after(timeout)), 0
+        while True:
+            progress = route.call(Request("GET", f"{launch_path(batch, id)}?from={printed_bytes}"))
+            if progress["outcome"] is not None:
+                return parse_outcome(progress["outcome"])
+            printed_bytes += len(progress["output"].encode())
+            route.check_deadline(f"the launch `{id}` of `{batch}`")
+
+    def cancel(self, batch: str, id: str | None = None) -> None:
+        """Cancels a batch, or one launch. Each agent fails at its next wait not in doubt."""
+        target = batch_path(batch) if id is None else launch_path(batch, id)
+        self._call("POST", f"{target}/cancel")
+
+    def forget(self, batch: str) -> None:
+        """Frees a batch's outcomes, or raises `StillRunning`. Its name cannot be used again."""
+        self._call("DELETE", batch_path(batch))
+
+    # Tables
+
+    def create_table(self, name: str) -> None:
+        """At every place, unless it exists. `inventory` and `manifests` exist from the start."""
+        self._call("PUT", path("tables", check_name("a table's name", name)))
+
+    def table(self, place: str, name: str) -> Table:
+        """One place's table. Each write to it applies exactly once."""
+        return Table(self._sessions, place, name)
+
+    def load(self, table: str, rows: Iterable[tuple[str, str, object]]) -> int:
+        """Puts each `(place, key, value)`, and returns their number once all are durable.
+
+        Of two for one key, the later stands. A bad row raises, once all before it are durable.
+        """
+        return tables.load(self._sessions, check_name("a table's name", table), rows)
+
+    def dump(self, table: str) -> Iterator[Row]:
+        """Every place's rows. Those of one place are one consistent, current view."""
+        return tables.dump_everywhere(self._sessions, table)
+
+    # The cluster
+
+    def places(self) -> list[str]:
+        """The names of the places that take arrivals, in the order in which they were made."""
+        refresh_map(self._nodes)
+        return list(self._nodes.chart.open_places)
+
+    def status(self) -> dict[str, Any]:
+        """What `waypoint status --json` prints, with `None` for what cannot be reached.
+
+        It answers within about 5 s, and raises `Unavailable` if no node does.
+        """
+        return status.status(self._nodes)
+
+    def wait_until_ready(self, *, timeout: float | None = None) -> None:
+        """Returns once every place has shown that it can commit."""
+        Route(self._nodes, deadline=deadline_after(timeout)).call(Request("GET", "/v1/ready"))
+
+    def set_capacity(self, place: str, capacity: int) -> None:
+        """Sets how many agents the place holds before it refuses arrivals."""
+        route = Route(self._nodes, check_place(self._nodes, place))
+        # With a session of its own, a late copy of this request cannot undo a newer change.
+        session = route.call(Request("POST", path("places", place, "sessions")))["session"]
+        body = dump({"capacity": capacity, "session": session})
+        route.call(Request("PUT", path("places", place, "capacity"), body))
+
+    def _call(self, method: str, path: str) -> Any:
+        return Route(self._nodes).call(Request(method, path))

@@ -1,0 +1,104 @@
+"""The cluster's directory, found as the `waypoint` command finds it, and the map that is in it."""
+
+import ipaddress
+import json
+import os
+import ssl
+from dataclasses import dataclass
+from functools import cached_property
+from pathlib import Path
+from typing import Any
+
+from .errors import NoCluster
+
+FORMAT = 1
+
+
+@dataclass(frozen=True)
+class Node:
+    name: str
+    address: str
+    uses_tls: bool
+
+
+class Chart:
+    """One version of the cluster map. An old one costs only detours: any node reaches any place."""
+
+    def __init__(self, map: dict[str, Any]) -> None:
+        nodes = [
+            Node(each["name"], each["http_address"], not _is_loopback(each["host"]))
+            for each in map["nodes"]
+        ]
+        memberships = (each["membership"] for each in map["nodes"])
+        listings = [each["listing"] for each in map["places"]]
+        self.version: int = map["version"]
+        self.nodes = [node for node, state in zip(nodes, memberships) if state != "Removed"]
+        self.replicas: dict[str, list[Node]] = {
+            each["listing"]["name"]: [nodes[number] for number in each["replicas"]]
+            for each in map["places"]
+        }
+        self.homes: list[str] = [each["name"] for each in listings[: map["homes"]]]
+        self.open_places: list[str] = [it["name"] for it in listings if it["standing"] == "Open"]
+        self.living_places: list[str] = [
+            each["name"] for each in listings if each["standing"] in ("Open", "Retiring")
+        ]
+
+
+class Directory:
+    def __init__(self, path: str | os.PathLike[str] | None, token: str | None) -> None:
+        path = path or os.environ.get("WAYPOINT_CLUSTER")
+        if not path:
+            raise NoCluster(
+                "no cluster is named: give Client its directory, or set WAYPOINT_CLUSTER. "
+                "`waypoint cluster up DIR` starts one"
+            )
+        self.path = Path(path).absolute()
+        self.id, self.chart = self._read_description()
+        self.token = self._find_token(token)
+
+    @cached_property
+    def tls(self) -> ssl.SSLContext:
+        """It trusts the cluster's own authority, and no other."""
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        context.minimum_version = ssl.TLSVersion.TLSv1_3
+        try:
+            context.load_verify_locations(cadata=self._read("credentials/ca.pem"))
+        except (ssl.SSLError, ValueError) as error:
+            raise NoCluster(f"{self.path}/credentials/ca.pem is damaged: {error}") from None
+        return context
+
+    def _read_description(self) -> tuple[str, Chart]:
+        try:
+            description = json.loads(self._read("cluster.json"))
+            if description["format"] != FORMAT:
+                raise ValueError(f"this package reads only format {FORMAT}")
+            return description["id"], Chart(description["map"])
+        except (ValueError, LookupError, TypeError) as error:
+            raise NoCluster(f"{self.path}/cluster.json cannot be used: {error!r}") from None
+
+    def _find_token(self, token: str | None) -> str:
+        if token is None:
+            token = os.environ.get("WAYPOINT_TOKEN")
+        if token is None:
+            token = self._read("credentials/operator.token")
+        token = token.strip()
+        # An empty one is an error, or a script that had lost its token would act as the operator.
+        if not token or not all("!" <= character <= "~" for character in token):
+            raise NoCluster("`token` or WAYPOINT_TOKEN holds no token")
+        return token
+
+    def _read(self, name: str) -> str:
+        try:
+            return (self.path / name).read_text(encoding="utf-8")
+        except OSError as error:
+            raise NoCluster(
+                f"cannot read {self.path / name} ({error.strerror}): name a directory that "
+                "`waypoint cluster init` wrote, and give an owner's token in WAYPOINT_TOKEN"
+            ) from None
+
+
+def _is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"

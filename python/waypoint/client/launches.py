@@ -1,0 +1,241 @@
+"""A stream of launches in, and a verdict for each.
+
+The caller's thread reads the input into a window, and *couriers* carry it to the nodes. What fails
+goes to a second lane, which has couriers of its own, so a home that is down or busy holds up only
+its own launches, until they fill the window and no more input is read.
+
+Requests can overtake each other. So a launch whose id is in the window already is never sent, but
+shares the verdict of the first. That is how the first launch with an id always wins.
+"""
+
+import threading
+from collections import deque
+from collections.abc import Callable, Iterable, Sequence
+from dataclasses import asdict, dataclass, field
+from typing import NamedTuple
+
+from .errors import Invalid, Problem, Silent, is_transient, parse_problem
+from .nodes import Nodes, Request
+from .program import Upload
+from .route import Abandoned, Route, check_place
+from .values import batch_path, check_name, dump, encode
+
+# Of launches that have been read and not acknowledged.
+WINDOW_MAX = 65_536
+WINDOW_BYTES_MAX = 128 << 20
+# A request is full once it has reached either of these.
+REQUEST_MAX = 2048
+REQUEST_BYTES_MAX = 2 << 20
+# A busy cluster is still offered this many.
+QUOTA_MIN = 8
+LANE_COURIERS_MAX = 8
+
+
+class Launch(NamedTuple):
+    """One call of `main(*args)`, which starts at `place`. A plain tuple will do as well."""
+
+    id: str
+    place: str
+    args: Sequence[object] = ()
+
+
+@dataclass(frozen=True, kw_only=True)
+class Limits:
+    """The budget of each agent of a launch. What is left out has its default."""
+
+    fuel: int | None = None
+    """For each step: about one unit an instruction."""
+    memory_bytes: int | None = None
+    children: int | None = None
+    mailbox: int | None = None
+    """Messages that it has not received."""
+
+
+LaunchLike = tuple[str, str, Sequence[object]] | tuple[str, str]
+
+
+@dataclass
+class _Pending:
+    id: str
+    text: bytes
+    copies: int = 1
+
+
+@dataclass
+class _Lane:
+    has_work: threading.Condition
+    route: Route
+    queue: deque[_Pending] = field(default_factory=deque)
+    couriers: int = 0
+    idle_couriers: int = 0
+
+    def is_idle(self) -> bool:
+        return not self.queue and self.idle_couriers == self.couriers
+
+
+class Launcher:
+    def __init__(
+        self,
+        nodes: Nodes,
+        upload: Upload,
+        batch: str,
+        limits: Limits,
+        on_acknowledged: Callable[[str], object] | None,
+    ) -> None:
+        self._nodes = nodes
+        self._upload = upload
+        self._path = batch_path(batch, "launches")
+        self._limits = dump(asdict(limits))
+        self._on_acknowledged = on_acknowledged
+        self._over = threading.Event()
+        # It guards all that follows, and the lanes.
+        lock = threading.RLock()
+        self._progress = threading.Condition(lock)
+        self._fresh = _Lane(threading.Condition(lock), Route(nodes, abandoned=self._over))
+        self._again = _Lane(threading.Condition(lock), Route(nodes, abandoned=self._over))
+        self._window: dict[str, _Pending] = {}
+        self._window_bytes = 0
+        self._failure: BaseException | None = None
+
+    def run(self, launches: Iterable[LaunchLike]) -> int:
+        count = 0
+        try:
+            try:
+                for count, launch in enumerate(launches, 1):
+                    self._admit(self._check(count, launch))
+            except Exception:
+                # Those that came before a bad one stand.
+                self._wait_until(lambda: not self._window)
+                raise
+            self._wait_until(lambda: not self._window)
+            return count
+        finally:
+            with self._progress:
+                self._over.set()
+                self._fresh.has_work.notify_all()
+                self._again.has_work.notify_all()
+
+    def _check(self, number: int, given: LaunchLike) -> _Pending:
+        try:
+            if not isinstance(given, tuple | list) or len(given) not in (2, 3):
+                raise Invalid("a launch must be (id, place, args)")
+            id, place, args = Launch(*given)
+            if not isinstance(args, tuple | list):
+                raise Invalid(f"`args` must be a list, not {type(args).__name__}")
+            check_name("a launch's id", id)
+            fields = dump(id), dump(check_place(self._nodes, place)), encode(args)
+        except Problem as problem:
+            raise type(problem)(f"launch {number}: {problem.message}", problem.remedy) from None
+        return _Pending(id, b'{"id":%s,"place":%s,"args":%s}' % fields)
+
+    def _admit(self, pending: _Pending) -> None:
+        with self._progress:
+            self._wait_until(self._has_room)
+            first = self._window.setdefault(pending.id, pending)
+            if first is pending:
+                self._window_bytes += len(pending.text)
+                self._enqueue(self._fresh, [pending])
+            else:
+                first.copies += 1
+
+    def _has_room(self) -> bool:
+        return len(self._window) < WINDOW_MAX and self._window_bytes < WINDOW_BYTES_MAX
+
+    def _wait_until(self, is_so: Callable[[], bool]) -> None:
+        with self._progress:
+            self._progress.wait_for(lambda: self._failure is not None or is_so())
+            if self._failure is not None:
+                raise self._failure
+
+    def _enqueue(self, lane: _Lane, share: Iterable[_Pending]) -> None:
+        with self._progress:
+            # Time spent with nothing to do is not time held up.
+            if lane is self._fresh or lane.is_idle():
+                lane.route.succeed()
+            lane.queue.extend(share)
+            if lane.queue and lane.idle_couriers:
+                lane.has_work.notify()
+            elif lane.queue and lane.couriers < LANE_COURIERS_MAX:
+                lane.couriers += 1
+                lane.idle_couriers += 1
+                threading.Thread(target=self._courier, args=(lane,), daemon=True).start()
+
+    def _courier(self, lane: _Lane) -> None:
+        quota = REQUEST_MAX
+        try:
+            while share := self._take_share(lane, quota):
+                quota = self._deliver(lane.route, share)
+                with self._progress:
+                    lane.idle_couriers += 1
+        except Abandoned:
+            pass
+        except BaseException as failure:
+            with self._progress:
+                self._failure = self._failure or failure
+                self._progress.notify()
+
+    def _take_share(self, lane: _Lane, quota: int) -> list[_Pending]:
+        share: list[_Pending] = []
+        size = 0
+        with self._progress:
+            lane.has_work.wait_for(lambda: lane.queue or self._over.is_set())
+            if self._over.is_set():
+                return []
+            lane.idle_couriers -= 1
+            while lane.queue and len(share) < quota and size < REQUEST_BYTES_MAX:
+                share.append(lane.queue.popleft())
+                size += len(share[-1].text)
+            # What is left is for another courier.
+            self._enqueue(lane, [])
+        return share
+
+    def _deliver(self, route: Route, share: list[_Pending]) -> int:
+        """Makes one request, and returns how many launches to offer in the next."""
+        failed = dict(enumerate(share))
+        try:
+            problem = self._exchange(route, failed)
+        except Problem as error:
+            problem = error
+        accepted = len(share) - len(failed)
+        if accepted:
+            route.succeed()
+        if not failed:
+            return REQUEST_MAX
+        route.suffer(problem)
+        self._enqueue(self._again, failed.values())
+        # Twice what got in, so that little is sent in vain.
+        is_busy = problem.code == "busy"
+        return min(REQUEST_MAX, max(QUOTA_MIN, 2 * accepted)) if is_busy else REQUEST_MAX
+
+    def _exchange(self, route: Route, share: dict[int, _Pending]) -> Problem:
+        """Takes those that are acknowledged out of `share`, and returns why any others are not."""
+        node = route.pick()
+        program = dump(self._upload.name_at(node, route))
+        launches = b",".join(pending.text for pending in share.values())
+        body = b'{"program":%s,"limits":%s,"launches":[%s]}' % (program, self._limits, launches)
+        request = Request("POST", self._path, body)
+        problem: Problem = Silent(f"the response of {node.name} was cut short")
+        with self._nodes.send(node, request, route.patience(request)) as response:
+            for verdict in filter(None, response.lines()):
+                if "error" not in verdict:
+                    self._acknowledge(share.pop(verdict["index"]))
+                    continue
+                problem = parse_problem(verdict["error"])
+                if not is_transient(problem):
+                    raise problem
+                if problem.code == "unknown_program":
+                    self._upload.note_unknown_at(node)
+        return problem
+
+    def _acknowledge(self, pending: _Pending) -> None:
+        with self._progress:
+            if self._over.is_set():
+                raise Abandoned
+            if self._on_acknowledged is not None:
+                for _ in range(pending.copies):
+                    self._on_acknowledged(pending.id)
+            had_room = self._has_room()
+            del self._window[pending.id]
+            self._window_bytes -= len(pending.text)
+            if not had_room or not self._window:
+                self._progress.notify()

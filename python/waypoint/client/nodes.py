@@ -1,0 +1,232 @@
+"""Carries a request to one node, remembers which nodes have fallen silent, and follows the map.
+
+A slow answer says nothing, since the node may be waiting for a place. So a request that is kept
+waiting has the node probed on another connection, and is given up only if the probe fails. The node
+is then avoided until a later probe succeeds, or every request would time out at a frozen one.
+"""
+
+import json
+import threading
+import time
+import weakref
+from collections import deque
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass
+from typing import Any
+
+from .directory import Chart, Directory, Node
+from .errors import Problem, Silent, is_transient, parse_problem
+from .wire import Connection, Watch
+
+PROBE_INTERVAL_SECONDS = 0.5
+PROBE_TIMEOUT_SECONDS = 2.0
+# A node sends something at least once a second while a response lasts.
+SILENCE_SECONDS_MAX = 3.0
+# One connection can die while the node lives. It is given up this long after an answer was due.
+GRACE_SECONDS = 5.0
+# Shorter than a node's own, so that a request does not race with the closing of its connection.
+IDLE_SECONDS_MAX = 10.0
+IDLE_CONNECTIONS_MAX = 64
+LARGE_BODY_BYTES = 16 << 10
+
+
+@dataclass(frozen=True)
+class Request:
+    method: str
+    path: str
+    body: bytes = b""
+
+
+class Response:
+    """A response whose body is still arriving."""
+
+    def __init__(self, node: Node, connection: Connection) -> None:
+        self._node = node
+        self._chunks = connection.chunks()
+
+    def whole(self) -> Any:
+        return self._decode(b"".join(self._chunks))
+
+    def lines(self) -> Iterator[Any]:
+        """Gives `None` for the empty line that a stream with nothing to say sends each second."""
+        unfinished: list[bytes] = []
+        for chunk in self._chunks:
+            *ends, rest = chunk.split(b"\n")
+            for end in ends:
+                line, unfinished = b"".join([*unfinished, end]), []
+                yield self._decode(line) if line else None
+            unfinished.append(rest)
+
+    def _decode(self, text: bytes) -> Any:
+        try:
+            return json.loads(text)
+        except ValueError:
+            raise Silent(f"what answers at {self._node.address} is not a node") from None
+
+
+class _Pool:
+    """The connections that are not in use, oldest first."""
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._idle: deque[tuple[Node, Connection, float]] = deque()
+
+    def take(self, node: Node) -> Connection | None:
+        with self._lock:
+            while self._idle and time.monotonic() - self._idle[0][2] > IDLE_SECONDS_MAX:
+                self._idle.popleft()[1].close()
+            for entry in reversed(self._idle):
+                if entry[0] == node:
+                    self._idle.remove(entry)
+                    return entry[1]
+        return None
+
+    def give_back(self, node: Node, connection: Connection) -> None:
+        if not connection.is_reusable:
+            return connection.close()
+        # The last watch would keep its client alive.
+        connection.watch(lambda seconds: None)
+        with self._lock:
+            self._idle.append((node, connection, time.monotonic()))
+            if len(self._idle) > IDLE_CONNECTIONS_MAX:
+                self._idle.popleft()[1].close()
+
+    def clear(self) -> None:
+        with self._lock:
+            while self._idle:
+                self._idle.pop()[1].close()
+
+
+class Nodes:
+    def __init__(self, directory: Directory, timeout: float | None) -> None:
+        self.chart = directory.chart
+        self.timeout = timeout
+        self.reported_at = float("-inf")
+        self._directory = directory
+        self._pool = _Pool()
+        self._suspects: set[Node] = set()
+        self._probing: set[Node] = set()
+        self._probed_at: dict[Node, float] = {}
+        self._lock = threading.Lock()
+        self._catching_up = threading.Lock()
+        weakref.finalize(self, self._pool.clear)
+
+    def close(self) -> None:
+        self._pool.clear()
+
+    def seems_alive(self, node: Node) -> bool:
+        if node not in self._suspects:
+            return True
+        self._probe_if_due(node)
+        return False
+
+    def adopt(self, map: dict[str, Any]) -> None:
+        chart = Chart(map)
+        with self._lock:
+            if chart.version > self.chart.version:
+                self.chart = chart
+
+    @contextmanager
+    def send(self, node: Node, request: Request, patience: float) -> Iterator[Response]:
+        """`patience` is how many seconds the node may wait for a place."""
+        started = time.monotonic()
+
+        def watch(seconds: float) -> None:
+            has_failed = node in self._suspects and self._probed_at.get(node, 0) > started
+            # A request may need two commands, one after the other.
+            if has_failed or seconds > 2 * patience + GRACE_SECONDS:
+                raise Silent(f"{node.name} does not answer")
+            self._probe_if_due(node)
+
+        try:
+            with self._exchange(node, request, patience, watch) as response:
+                yield response
+        except Silent:
+            self._suspects.add(node)
+            if (
+                len(request.body) > LARGE_BODY_BYTES
+                and time.monotonic() - started < PROBE_TIMEOUT_SECONDS
+            ):
+                self._raise_if_refused(node)
+            raise
+
+    def ask(self, node: Node, path: str, seconds: float) -> Any:
+        """Asks one node, once, and waits this long for it."""
+        watch = _silence_limit(node, seconds)
+        try:
+            with self._exchange(node, Request("GET", path), seconds, watch) as response:
+                return response.whole()
+        except Silent:
+            self._suspects.add(node)
+            raise
+
+    @contextmanager
+    def _exchange(
+        self, node: Node, request: Request, patience: float, watch: Watch
+    ) -> Iterator[Response]:
+        headers = {
+            "Authorization": f"Bearer {self._directory.token}",
+            "Waypoint-Cluster": self._directory.id,
+            "Waypoint-Timeout": f"{patience:.3f}",
+        }
+        connection = self._pool.take(node) or Connection(self._directory, node)
+        try:
+            connection.watch(watch)
+            head = connection.request(request.method, request.path, request.body, headers)
+            connection.watch(_silence_limit(node, SILENCE_SECONDS_MAX))
+            self._suspects.discard(node)
+            self._catch_up(node, head.getheader("Waypoint-Map", ""))
+            response = Response(node, connection)
+            if head.status >= 300:
+                raise _refusal(node, head.status, response.whole())
+            yield response
+        finally:
+            self._pool.give_back(node, connection)
+
+    def _catch_up(self, node: Node, version: str) -> None:
+        is_newer = version.isdecimal() and int(version) > self.chart.version
+        if is_newer and self._catching_up.acquire(blocking=False):
+            try:
+                with suppress(Problem):
+                    self.adopt(self.ask(node, "/v1/map", PROBE_TIMEOUT_SECONDS))
+            finally:
+                self._catching_up.release()
+
+    def _raise_if_refused(self, node: Node) -> None:
+        """A node that refuses a token hangs up on a large body, which hides the reason."""
+        try:
+            self.ask(node, "/v1/map", PROBE_TIMEOUT_SECONDS)
+        except Problem as problem:
+            if not is_transient(problem):
+                raise problem from None
+
+    def _probe_if_due(self, node: Node) -> None:
+        with self._lock:
+            since = time.monotonic() - self._probed_at.get(node, float("-inf"))
+            if node in self._probing or since < PROBE_INTERVAL_SECONDS:
+                return
+            self._probing.add(node)
+        threading.Thread(target=self._probe, args=(node,), daemon=True).start()
+
+    def _probe(self, node: Node) -> None:
+        with suppress(Problem):
+            self.ask(node, "/v1/health", PROBE_TIMEOUT_SECONDS)
+        with self._lock:
+            self._probed_at[node] = time.monotonic()
+            self._probing.remove(node)
+
+
+def _silence_limit(node: Node, seconds_max: float) -> Watch:
+    def watch(seconds: float) -> None:
+        if seconds >= seconds_max:
+            raise Silent(f"{node.name} fell silent")
+
+    return watch
+
+
+def _refusal(node: Node, status: int, body: Any) -> Problem:
+    try:
+        return parse_problem(body["error"])
+    except (LookupError, TypeError):
+        return Silent(f"something at {node.address} says {status}")

@@ -1,0 +1,119 @@
+"""A program's files, and which nodes have been given them.
+
+The client has no compiler, so it sends source. A node keeps an upload only for a while, and may
+lose it in a restart, so it is sent again whenever a node says `unknown_program`.
+"""
+
+import ast
+import os
+import threading
+import warnings
+from collections.abc import Iterator, Mapping
+from pathlib import Path
+from types import ModuleType
+
+from .directory import Node
+from .errors import Invalid
+from .nodes import Nodes, Request
+from .route import Route
+from .values import dump
+
+
+class Program:
+    """The source of a program, by file name. Later changes to the files do not affect it."""
+
+    def __init__(self, main: str, files: Mapping[str, str]) -> None:
+        self.main = main
+        self.files = dict(files)
+
+    @classmethod
+    def from_source(cls, source: str, name: str = "agent.py") -> "Program":
+        """A program of one file."""
+        return cls(name, {name: source})
+
+    @classmethod
+    def from_file(cls, path: str | os.PathLike[str]) -> "Program":
+        """The file, and those beside it that it imports, directly or not."""
+        main = Path(path)
+        files: dict[str, str] = {}
+        wanted = [main]
+        while wanted:
+            file = wanted.pop()
+            if file.name not in files:
+                files[file.name] = _read(file)
+                siblings = (main.with_name(f"{name}.py") for name in _imports(files[file.name]))
+                wanted.extend(filter(Path.is_file, siblings))
+        return cls(main.name, files)
+
+
+ProgramLike = Program | str | os.PathLike[str] | ModuleType
+"""A program, the path of its main file, or that file as an imported module."""
+
+
+def as_program(program: ProgramLike) -> Program:
+    if isinstance(program, Program):
+        return program
+    if isinstance(program, ModuleType):
+        return Program.from_file(program.__file__ or program.__name__)
+    if not isinstance(program, str | os.PathLike):
+        raise Invalid(f"{program!r} is not a program", "give its file's path, or its module")
+    if "\n" in str(program):
+        raise Invalid("a str names a program's file", "for source, use `Program.from_source`")
+    return Program.from_file(program)
+
+
+def _read(file: Path) -> str:
+    try:
+        # Without translating newlines, so that it has the hash that the `waypoint` command gives.
+        return file.read_bytes().decode()
+    except OSError as error:
+        raise Invalid(f"cannot read {file.absolute()}: {error.strerror}") from None
+    except UnicodeDecodeError:
+        raise Invalid(f"cannot read {file}: it is not UTF-8 text") from None
+
+
+def _imports(source: str) -> Iterator[str]:
+    try:
+        with warnings.catch_warnings(action="ignore"):
+            tree = ast.parse(source.encode())
+    except (SyntaxError, ValueError, RecursionError, MemoryError):
+        # The node's compiler will say what is wrong.
+        return
+    for each in ast.walk(tree):
+        if isinstance(each, ast.Import):
+            yield from (alias.name for alias in each.names)
+        elif isinstance(each, ast.ImportFrom) and each.module:
+            yield each.module
+
+
+class Upload:
+    """A program that a node has accepted. Threads may share it."""
+
+    def __init__(self, nodes: Nodes, program: Program) -> None:
+        body = dump({"main": program.main, "files": program.files})
+        self._request = Request("POST", "/v1/sources", body)
+        node, uploaded = Route(nodes).call_somewhere(self._request)
+        if not uploaded["has_main"]:
+            raise Invalid(f"{program.main} has no `main` for an agent to start in", "define one")
+        # By node, since two releases may build the same source differently.
+        self._names: dict[Node, str] = {node: uploaded["program"]}
+        self._turns: dict[Node, threading.Lock] = {}
+
+    def name_at(self, node: Node, route: Route) -> str:
+        """Uploads it, unless the node has it. Threads that come meanwhile share the upload."""
+        turn = self._turns.setdefault(node, threading.Lock())
+        # Not for long, or each thread in the queue would time out in turn at a frozen node.
+        has_turn = turn.acquire(timeout=1)
+        try:
+            name = self._names.get(node)
+            if name is None:
+                patience = route.patience(self._request)
+                with route.nodes.send(node, self._request, patience) as response:
+                    name = self._names[node] = str(response.whole()["program"])
+            return name
+        finally:
+            if has_turn:
+                turn.release()
+
+    def note_unknown_at(self, node: Node) -> None:
+        self._names.pop(node, None)

@@ -1,0 +1,105 @@
+"""Reading a batch's outcomes, each exactly once.
+
+The reader keeps a cursor for each home, which moves only as outcomes are handed to the caller. So
+whatever is lost with a request is read again by the next, and nothing else is.
+
+One request at one node reads all the homes, on the caller's own thread. When a home fails there,
+the others get a little longer, and then those that are unfinished are asked for again, elsewhere.
+"""
+
+import time
+from collections.abc import Generator, Iterator
+from itertools import islice
+from typing import Any
+
+from .errors import PlaceLost, Problem, Silent, is_transient, parse_problem
+from .nodes import Nodes, Request
+from .outcome import Outcome, parse_outcome
+from .route import Route
+from .values import batch_path, dump
+
+CURSORS_MAX = 16_384
+# How long the other homes are read on after one has failed.
+LINGER_SECONDS = 2.0
+
+
+class Reader:
+    def __init__(self, nodes: Nodes, batch: str, wait: bool, deadline: float | None) -> None:
+        self._route = Route(nodes, deadline=deadline)
+        self._batch = batch
+        self._path = batch_path(batch, "pages")
+        self._until = "ended" if wait else "now"
+        # Of the homes that are unfinished.
+        self._cursors = dict.fromkeys(nodes.chart.homes, 0)
+        self._lost_homes: set[str] = set()
+        self._stand_ins: set[str] = set()
+        self._is_known = False
+
+    def read(self) -> Iterator[Outcome]:
+        self._route.succeed()
+        while self._cursors:
+            try:
+                problem = yield from self._visit()
+            except Problem as error:
+                problem = error
+            if problem is not None:
+                self._route.suffer(problem)
+        self._report_losses()
+
+    def _visit(self) -> Generator[Outcome, None, Problem | None]:
+        """Makes one request, and returns why any of its homes did not finish."""
+        asked = dict(islice(self._cursors.items(), CURSORS_MAX))
+        cursors = [{"home": home, "from": start} for home, start in asked.items()]
+        request = Request("POST", self._path, dump({"cursors": cursors, "until": self._until}))
+        route, problem, leave_at = self._route, None, float("inf")
+        patience = route.patience(request)
+        # A home that is down has been reported by then, so a later silence is the agents' own.
+        healthy_at = time.monotonic() + patience + LINGER_SECONDS
+        with route.nodes.send(route.pick(), request, patience) as response:
+            for page in response.lines():
+                if page is not None and (setback := self._note_losses(page)):
+                    problem, leave_at = setback, min(leave_at, time.monotonic() + LINGER_SECONDS)
+                elif page is not None:
+                    yield from self._deliver(page)
+                if problem is None and time.monotonic() > healthy_at:
+                    route.succeed()
+                if time.monotonic() > leave_at:
+                    break
+                if self._cursors:
+                    route.check_deadline(f"the batch `{self._batch}`")
+        if any(home in self._cursors for home in asked):
+            return problem or Silent("a node's response was cut short")
+        return None
+
+    def _deliver(self, page: dict[str, Any]) -> Iterator[Outcome]:
+        self._cursors[page["home"]] += len(page["outcomes"])
+        yield from map(parse_outcome, page["outcomes"])
+        if page["finished"]:
+            del self._cursors[page["home"]]
+        # The empty pages of the homes that are up must not hide for ever that one is down.
+        if page["outcomes"] or page["finished"]:
+            self._route.succeed()
+
+    def _note_losses(self, page: dict[str, Any]) -> Problem | None:
+        """Makes a page that says that its home is lost into its last. Returns any other error."""
+        self._is_known |= bool(page["outcomes"] or page["running"])
+        problem = parse_problem(page["error"]) if "error" in page else None
+        if isinstance(problem, PlaceLost):
+            self._lost_homes.add(page["home"])
+            page["finished"] = True
+            return None
+        if problem is not None and not is_transient(problem):
+            raise problem
+        if page.get("is_stand_in"):
+            self._stand_ins.add(page["home"])
+        return problem
+
+    def _report_losses(self) -> None:
+        """A batch of which no trace is left cannot be told from one that never was."""
+        homes = self._lost_homes or (set() if self._is_known else self._stand_ins)
+        if homes:
+            names = ", ".join(sorted(homes))
+            raise PlaceLost(
+                f"any launches of `{self._batch}` that were recorded at {names} are lost",
+                "check the depots' tables, and launch what is missing in a new batch",
+            )

@@ -1,0 +1,136 @@
+"""Where and when to try next, and telling the user what the wait is for."""
+
+import logging
+import random
+import threading
+import time
+from typing import Any
+
+from .directory import Node
+from .errors import NoSuchPlace, Problem, Unavailable, is_transient
+from .nodes import Nodes, Request
+
+FIRST_PAUSE_SECONDS = 0.005
+PAUSE_SECONDS_MAX = 0.5
+# How long a node may wait for a place. It doubles with each timeout, or a cluster that is merely
+# slow would never get to answer.
+FIRST_PATIENCE_SECONDS = 2.0
+PATIENCE_SECONDS_MAX = 16.0
+# The slowest that a place is expected to make a request's bytes durable.
+BYTES_PER_SECOND_MIN = 4e6
+REPORT_AFTER_SECONDS = 1.0
+REPORT_INTERVAL_SECONDS = 3.0
+
+_log = logging.getLogger("waypoint")
+
+
+class Abandoned(Exception):
+    """Ends a thread whose caller no longer waits for it."""
+
+
+class Route:
+    """The tries to reach one place, or with `None` the cluster as a whole.
+
+    It holds only hints, so the threads of one call may share it without a lock.
+    """
+
+    def __init__(
+        self,
+        nodes: Nodes,
+        place: str | None = None,
+        *,
+        abandoned: threading.Event | None = None,
+        deadline: float | None = None,
+        patience_max: float = PATIENCE_SECONDS_MAX,
+    ) -> None:
+        self.nodes = nodes
+        self._place = place
+        self._abandoned = abandoned or threading.Event()
+        self._deadline = deadline
+        self._patience_max = patience_max
+        self._first = random.randrange(len(nodes.chart.nodes))
+        self._passed_over = 0
+        self.succeed()
+
+    def pick(self) -> Node:
+        """The place's own nodes come first, since one of them leads it.
+
+        After each round of them comes any other, which may reach what this client cannot.
+        """
+        chart = self.nodes.chart
+        own = chart.replicas[self._place] if self._place else []
+        first = (self._first + self._passed_over) % len(chart.nodes)
+        others = chart.nodes[first:] + chart.nodes[:first]
+        ranked = own[self._passed_over % (len(own) + 1) :] + others
+        return next(filter(self.nodes.seems_alive, ranked), None) or random.choice(others)
+
+    def patience(self, request: Request) -> float:
+        seconds = self._patience + len(request.body) / BYTES_PER_SECOND_MIN
+        if self.nodes.timeout is not None:
+            seconds = min(seconds, self.nodes.timeout)
+        if self._deadline is not None:
+            seconds = min(seconds, self._deadline - time.monotonic())
+        return max(seconds, PAUSE_SECONDS_MAX)
+
+    def succeed(self) -> None:
+        self._pause = FIRST_PAUSE_SECONDS
+        self._patience = FIRST_PATIENCE_SECONDS
+        self._held_up_since = time.monotonic()
+
+    def suffer(self, problem: Problem) -> None:
+        """Pauses before the next try, or raises if there should be none."""
+        if not is_transient(problem):
+            raise problem
+        if isinstance(problem, Unavailable):
+            self._passed_over += 1
+            self._patience = min(2 * self._patience, self._patience_max)
+        self._check_time(f"{self._place or 'the cluster'} ({problem.message})")
+        if self._abandoned.wait(self._pause):
+            raise Abandoned
+        self._pause = min(2 * self._pause, PAUSE_SECONDS_MAX)
+
+    def check_deadline(self, awaited: str) -> None:
+        if self._deadline is not None and time.monotonic() >= self._deadline:
+            raise TimeoutError(f"the time ran out while waiting for {awaited}")
+
+    def call(self, request: Request) -> Any:
+        """Tries until it has an answer, or an error that no retry would mend."""
+        return self.call_somewhere(request)[1]
+
+    def call_somewhere(self, request: Request) -> tuple[Node, Any]:
+        self.succeed()
+        while True:
+            node = self.pick()
+            try:
+                with self.nodes.send(node, request, self.patience(request)) as response:
+                    return node, response.whole()
+            except Problem as error:
+                problem = error
+            self.suffer(problem)
+
+    def _check_time(self, awaited: str) -> None:
+        self.check_deadline(awaited)
+        now, nodes = time.monotonic(), self.nodes
+        held_up = now - self._held_up_since
+        if nodes.timeout is not None and held_up >= nodes.timeout:
+            message = f"gave up after {held_up:.0f} s of waiting for {awaited}"
+            raise Unavailable(message, "the request may yet take effect")
+        if held_up >= REPORT_AFTER_SECONDS and now - nodes.reported_at >= REPORT_INTERVAL_SECONDS:
+            nodes.reported_at = now
+            _log.warning("waiting for %s", awaited)
+
+
+def deadline_after(timeout: float | None) -> float | None:
+    return None if timeout is None else time.monotonic() + timeout
+
+
+def refresh_map(nodes: Nodes) -> None:
+    nodes.adopt(Route(nodes).call(Request("GET", "/v1/map")))
+
+
+def check_place(nodes: Nodes, place: str) -> str:
+    if place not in nodes.chart.replicas:
+        refresh_map(nodes)
+    if place not in nodes.chart.replicas:
+        raise NoSuchPlace(f"there is no place `{place}`", "`waypoint status` lists the places")
+    return place

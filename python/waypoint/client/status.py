@@ -1,0 +1,37 @@
+"""The cluster's status: the one call that does not wait for what is down."""
+
+import random
+import time
+from typing import Any
+
+from .errors import Problem, Unavailable, is_transient
+from .nodes import Nodes
+
+# No further node is asked after this.
+SEARCH_SECONDS_MAX = 2.8
+# For one node's answer. It waits 1.5 s for the others.
+NODE_TIMEOUT_SECONDS = 2.2
+
+
+def status(nodes: Nodes) -> dict[str, Any]:
+    candidates = random.sample(nodes.chart.nodes, len(nodes.chart.nodes))
+    candidates.sort(key=nodes.seems_alive, reverse=True)
+    started = time.monotonic()
+    views: list[dict[str, Any]] = []
+    refusal: Problem = Unavailable("no node answers", "`waypoint cluster up DIR` starts them")
+    for node in candidates:
+        try:
+            views.append(nodes.ask(node, "/v1/status", NODE_TIMEOUT_SECONDS))
+        except Problem as problem:
+            refusal = refusal if is_transient(problem) else problem
+        # A node that sees only a minority may itself be the one that is cut off.
+        has_majority = views and 2 * _count_up(views[-1]) >= len(views[-1]["nodes"])
+        if has_majority or time.monotonic() - started > SEARCH_SECONDS_MAX:
+            break
+    if not views:
+        raise refusal
+    return max(views, key=_count_up)
+
+
+def _count_up(view: dict[str, Any]) -> int:
+    return sum(node["up"] for node in view["nodes"])

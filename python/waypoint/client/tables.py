@@ -1,0 +1,213 @@
+"""Tables. A write is numbered in a session of its place, so that it applies once however many nodes
+it is sent to.
+"""
+
+import threading
+import time
+from collections.abc import Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from typing import Any, NamedTuple
+
+from .errors import PlaceRetired, Problem
+from .nodes import Nodes, Request
+from .route import PATIENCE_SECONDS_MAX, Route, check_place, refresh_map
+from .values import check_name, dump, encode, encode_text, path
+
+# A place forgets its idlest sessions, and a write in a forgotten one has an unknown fate. So only a
+# session that was used moments ago is used again.
+SESSION_IDLE_SECONDS_MAX = 1.0
+# A scan's answer may be hundreds of megabytes.
+SCAN_PATIENCE_SECONDS_MAX = 128.0
+# Of rows that `load` has read, and that are not durable yet.
+LOAD_BYTES_MAX = 32 << 20
+LOAD_THREADS_MAX = 32
+# A write is full once it has reached either of these.
+WRITE_ROWS_MAX = 4096
+WRITE_BYTES_MAX = 1 << 20
+
+
+class Row(NamedTuple):
+    place: str
+    key: str
+    value: Any
+
+
+@dataclass(frozen=True)
+class Operation:
+    """One part of a transaction. Its makers take what the methods of `Table` take."""
+
+    _text: bytes
+    _is_write: bool = False
+    _is_scan: bool = False
+
+    @staticmethod
+    def get(key: str) -> "Operation":
+        return Operation(b'{"get":{"key":%s}}' % _key(key))
+
+    @staticmethod
+    def put(key: str, value: object) -> "Operation":
+        return Operation(b'{"put":{"key":%s,"value":%s}}' % (_key(key), encode(value)), True)
+
+    @staticmethod
+    def add(key: str, n: float) -> "Operation":
+        return Operation(b'{"add":{"key":%s,"amount":%s}}' % (_key(key), encode(n)), True)
+
+    @staticmethod
+    def delete(key: str) -> "Operation":
+        return Operation(b'{"delete":{"key":%s}}' % _key(key), True)
+
+    @staticmethod
+    def scan(prefix: str = "", after: str | None = None, limit: int | None = None) -> "Operation":
+        text = dump({"scan": {"prefix": prefix, "after": after, "limit": limit}})
+        return Operation(text, _is_scan=True)
+
+
+def _key(key: str) -> bytes:
+    return encode_text("a key", key)
+
+
+class Sessions:
+    """Makes transactions. It keeps the sessions that have no write under way, by place."""
+
+    def __init__(self, nodes: Nodes) -> None:
+        self.nodes = nodes
+        self._lock = threading.Lock()
+        self._idle: dict[str, list[tuple[dict[str, int], float]]] = {}
+
+    def transact(
+        self,
+        place: str,
+        table: str,
+        operations: Sequence[Operation],
+        abandoned: threading.Event | None = None,
+    ) -> list[dict[str, Any]]:
+        has_scan = any(each._is_scan for each in operations)
+        patience_max = SCAN_PATIENCE_SECONDS_MAX if has_scan else PATIENCE_SECONDS_MAX
+        route = Route(self.nodes, place, abandoned=abandoned, patience_max=patience_max)
+        once = self._take(place, route) if any(each._is_write for each in operations) else None
+        texts = b",".join(each._text for each in operations)
+        body = b'{"operations":[%s],"once":%s}' % (texts, dump(once))
+        answered = route.call(Request("POST", path("places", place, "tables", table), body))
+        # After an error the session is dropped, since its write might still be under way.
+        if once is not None:
+            following = {**once, "number": once["number"] + 1}
+            with self._lock:
+                self._idle.setdefault(place, []).append((following, time.monotonic()))
+        return list(answered["answers"])
+
+    def _take(self, place: str, route: Route) -> dict[str, int]:
+        with self._lock:
+            idle = self._idle.get(place)
+            if idle and time.monotonic() - idle[-1][1] < SESSION_IDLE_SECONDS_MAX:
+                return idle.pop()[0]
+            self._idle.pop(place, None)
+        opened = route.call(Request("POST", path("places", place, "sessions")))
+        seal = {"seal": opened["seal"]} if "seal" in opened else {}
+        return {"session": opened["session"], **seal, "number": 1}
+
+
+class Table:
+    """One place's table, with the methods that agents have. Each call is one atomic step."""
+
+    def __init__(self, sessions: Sessions, place: str, name: str) -> None:
+        self._sessions = sessions
+        self.place = check_place(sessions.nodes, place)
+        self.name = check_name("a table's name", name)
+
+    def __repr__(self) -> str:
+        return f"<Table {self.name!r} of {self.place}>"
+
+    def get(self, key: str, default: Any = None) -> Any:
+        """The value of `key`, or `default` if there is no such row."""
+        [answer] = self._sessions.transact(self.place, self.name, [Operation.get(key)])
+        return answer.get("value", default)
+
+    def put(self, key: str, value: object) -> None:
+        """Sets the value of `key`."""
+        self.transact(Operation.put(key, value))
+
+    def add(self, key: str, n: float) -> Any:
+        """Adds `n` to the row, which counts from 0, and returns the sum."""
+        return self.transact(Operation.add(key, n))[0]
+
+    def delete(self, key: str) -> None:
+        """Deletes the row, if there is one."""
+        self.transact(Operation.delete(key))
+
+    def scan(
+        self, prefix: str = "", after: str | None = None, limit: int | None = None
+    ) -> list[tuple[str, Any]]:
+        """The rows whose keys begin with `prefix`, in key order, from the first beyond `after`."""
+        [rows] = self.transact(Operation.scan(prefix, after, limit))
+        return list(rows)
+
+    def transact(self, *operations: Operation) -> list[Any]:
+        """Applies all or none, and returns for each what the method of its name would."""
+        answers = self._sessions.transact(self.place, self.name, operations)
+        return [
+            [tuple(row) for row in answer["value"]] if operation._is_scan else answer.get("value")
+            for operation, answer in zip(operations, answers)
+        ]
+
+
+def load(sessions: Sessions, table: str, rows: Iterable[tuple[str, str, object]]) -> int:
+    backlog: dict[str, list[Operation]] = {}
+    count = size = 0
+    try:
+        for count, (place, key, value) in enumerate(rows, 1):
+            put = _check_row(sessions.nodes, count, Row(place, key, value))
+            backlog.setdefault(place, []).append(put)
+            size += len(put._text)
+            if size >= LOAD_BYTES_MAX:
+                full, backlog, size = backlog, {}, 0
+                _write_backlog(sessions, table, full)
+    except Exception:
+        # Those that came before a bad one stand.
+        _write_backlog(sessions, table, backlog)
+        raise
+    _write_backlog(sessions, table, backlog)
+    return count
+
+
+def _check_row(nodes: Nodes, number: int, row: Row) -> Operation:
+    try:
+        check_place(nodes, row.place)
+        return Operation.put(row.key, row.value)
+    except Problem as problem:
+        raise type(problem)(f"row {number}: {problem.message}", problem.remedy) from None
+
+
+def _write_backlog(sessions: Sessions, table: str, backlog: dict[str, list[Operation]]) -> None:
+    """A place has one write at a time, which keeps its rows in order."""
+    abandoned = threading.Event()
+
+    def write(place: str) -> None:
+        for puts in _writes(backlog[place]):
+            if not abandoned.is_set():
+                sessions.transact(place, table, puts, abandoned)
+
+    with ThreadPoolExecutor(LOAD_THREADS_MAX) as threads:
+        try:
+            list(threads.map(write, backlog))
+        finally:
+            abandoned.set()
+
+
+def _writes(puts: list[Operation]) -> Iterator[list[Operation]]:
+    start = size = 0
+    for end, put in enumerate(puts, 1):
+        size += len(put._text)
+        if end - start == WRITE_ROWS_MAX or size >= WRITE_BYTES_MAX or end == len(puts):
+            yield puts[start:end]
+            start, size = end, 0
+
+
+def dump_everywhere(sessions: Sessions, table: str) -> Iterator[Row]:
+    refresh_map(sessions.nodes)
+    for place in sessions.nodes.chart.living_places:
+        try:
+            rows = Table(sessions, place, table).scan()
+        except PlaceRetired:
+            continue
+        yield from (Row(place, key, value) for key, value in rows)

@@ -1,0 +1,117 @@
+"""One connection to one node, on which no wait is blind.
+
+`http.client` speaks the protocol, but a timeout ruins its connection. So it is given a socket that
+waits in short ticks and calls a *watch* after each, which raises if the wait should end.
+"""
+
+import http.client
+import io
+import socket
+import ssl
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from typing import Any, TypeVar
+
+from .directory import Directory, Node
+from .errors import Silent, WrongCluster
+
+TICK_SECONDS = 0.25
+CONNECT_TIMEOUT_SECONDS = 2.0
+_SEND_BYTES_MAX = 1 << 16
+
+T = TypeVar("T")
+Watch = Callable[[float], None]
+"""Is told for how many seconds no byte has moved."""
+
+
+class _WatchedSocket:
+    def __init__(self, plain: socket.socket) -> None:
+        plain.settimeout(TICK_SECONDS)
+        self.plain = plain
+        self.watch: Watch = lambda seconds: None
+
+    def patiently(self, operation: Callable[[Any], T], argument: object) -> T:
+        started = time.monotonic()
+        while True:
+            try:
+                return operation(argument)
+            except TimeoutError as error:
+                # One with a number is the kernel's, and means that the connection is dead.
+                if error.errno is not None:
+                    raise
+            self.watch(time.monotonic() - started)
+
+    def sendall(self, data: bytes) -> None:
+        rest = memoryview(data)
+        while rest:
+            rest = rest[self.patiently(self.plain.send, rest[:_SEND_BYTES_MAX]) :]
+
+    def makefile(self, mode: str) -> "io.BufferedReader[_Reader]":
+        return io.BufferedReader(_Reader(self), _SEND_BYTES_MAX)
+
+    def close(self) -> None:
+        """`http.client` would close it before it has read a connection's last response."""
+
+
+class _Reader(io.RawIOBase):
+    def __init__(self, source: _WatchedSocket) -> None:
+        self._source = source
+
+    def readable(self) -> bool:
+        return True
+
+    def readinto(self, buffer: Any) -> int:
+        return self._source.patiently(self._source.plain.recv_into, buffer)
+
+
+class Connection:
+    def __init__(self, directory: Directory, node: Node) -> None:
+        self._http = http.client.HTTPConnection(node.address, timeout=CONNECT_TIMEOUT_SECONDS)
+        tls = directory.tls if node.uses_tls else None
+        with _as_silence(node):
+            self._http.connect()
+            plain = self._http.sock
+            if tls:
+                plain = tls.wrap_socket(plain, server_hostname=self._http.host)
+        self._node = node
+        self._socket = self._http.sock = _WatchedSocket(plain)
+        self.is_reusable = False
+
+    def watch(self, watch: Watch) -> None:
+        self._socket.watch = watch
+
+    def request(
+        self, method: str, path: str, body: bytes, headers: dict[str, str]
+    ) -> http.client.HTTPResponse:
+        self.is_reusable = False
+        with _as_silence(self._node):
+            self._http.request(method, path, body, headers)
+            self._response = self._http.getresponse()
+        return self._response
+
+    def chunks(self) -> Iterator[bytes]:
+        """The body of the response, as it arrives."""
+        with _as_silence(self._node):
+            while chunk := self._response.read1(_SEND_BYTES_MAX):
+                yield chunk
+            if self._response.length:
+                raise http.client.IncompleteRead(b"")
+        self._response.close()
+        self.is_reusable = not self._response.will_close
+
+    def close(self) -> None:
+        self._socket.plain.close()
+
+
+@contextmanager
+def _as_silence(node: Node) -> Iterator[None]:
+    try:
+        yield
+    except ssl.SSLCertVerificationError:
+        message = f"the node at {node.address} belongs to another cluster"
+        raise WrongCluster(message, "use this cluster's directory") from None
+    except OSError as error:
+        raise Silent(f"cannot reach {node.name}: {error.strerror or error}") from None
+    except http.client.HTTPException:
+        raise Silent(f"the response of {node.name} was cut short") from None

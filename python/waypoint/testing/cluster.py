@@ -1,0 +1,210 @@
+"""A cluster of real processes, on free ports and in a temporary directory.
+
+In an ordinary cluster each node holds replicas of many places, and each place is the home of some
+launches, so no place can be taken away alone. This one is laid out for tests: each place is alone
+on a node, and the first is the home of every launch. To make a place unreachable is then to
+kill one process, and the runtime needs no switch for pretending.
+"""
+
+import itertools
+import json
+import time
+from collections.abc import Callable, Sequence
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Any, Self
+
+from waypoint.client import Client, Error, Limits, Outcome
+from waypoint.client.program import ProgramLike
+
+from .binary import find_binary
+from .nodes import Node
+from .ports import claim_ports
+from .sweeper import Sweeper
+
+CAPACITY = 100_000
+BATCH = "runs"
+_READY_POLL_SECONDS = 0.5
+
+
+class Undo:
+    """In a `with` statement, undoes at the end of the block what has just been done."""
+
+    def __init__(self, undo: Callable[[], None]) -> None:
+        self._undo = undo
+
+    def __enter__(self) -> None:
+        pass
+
+    def __exit__(self, *exception: object) -> None:
+        self._undo()
+
+
+class Run:
+    """A launch that `Cluster.start` made."""
+
+    def __init__(self, cluster: "Cluster", id: str) -> None:
+        self.batch = BATCH
+        self.id = id
+        self._cluster = cluster
+
+    def result(self, timeout: float | None = None) -> Any:
+        """Waits, prints the output, and returns what `main` did, or raises `LaunchFailed`."""
+        __tracebackhide__ = True
+        outcome = self.outcome(timeout)
+        for line in outcome.output:
+            print(line)
+        return outcome.check()
+
+    def outcome(self, timeout: float | None = None) -> Outcome:
+        """Waits for its end, or raises `TimeoutError` after `timeout` seconds, or the cluster's."""
+        __tracebackhide__ = True
+        seconds = self._cluster.timeout if timeout is None else timeout
+        try:
+            return self._cluster.client.outcome(self.batch, self.id, timeout=seconds)
+        except TimeoutError:
+            pass
+        self._cluster.check()
+        raise TimeoutError(f"the launch has not ended after {seconds:g} s")
+
+    def cancel(self) -> None:
+        self._cluster.client.cancel(self.batch, self.id)
+
+
+class Cluster:
+    """A running cluster of `depot-0`, `depot-1`, …. It leaves nothing, however its owner ends.
+
+    With `nodes`, it is an ordinary replicated cluster of so many, for tests that kill nodes. No
+    wait lasts longer than about `timeout` seconds, so that a test fails rather than hangs.
+    """
+
+    def __init__(self, places: int = 4, *, nodes: int | None = None, timeout: float = 30) -> None:
+        self.binary = find_binary()
+        self.places = [f"depot-{number}" for number in range(places)]
+        self.timeout = timeout
+        self._is_replicated = nodes is not None
+        self._ids = itertools.count(1)
+        node_count = places if nodes is None else nodes
+        with ExitStack() as resources:
+            first_port = claim_ports(node_count, resources)
+            self._sweeper = Sweeper()
+            resources.callback(self._sweeper.close)
+            self.directory = self._sweeper.directory / "cluster"
+            """What `--cluster` and `Client` take."""
+            self._init(node_count, first_port)
+            token = (self.directory / "credentials/operator.token").read_text()
+            self.client = Client(self.directory, token=token, timeout=timeout)
+            """The operator's."""
+            resources.callback(self.client.close)
+            names = (f"n{number}" for number in range(node_count))
+            self.nodes = [Node(self._sweeper, self.binary, self.directory, it) for it in names]
+            for node in self.nodes:
+                node.start()
+            self._wait_for(lambda: self.client.wait_until_ready(timeout=_READY_POLL_SECONDS))
+            self._resources = resources.pop_all()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def __repr__(self) -> str:
+        return f"<Cluster in {self.directory}>"
+
+    def close(self) -> None:
+        self._resources.close()
+
+    def check(self) -> None:
+        """Raises if a node has died by itself."""
+        for node in self.nodes:
+            node.check()
+
+    def run(
+        self,
+        program: ProgramLike,
+        *args: object,
+        place: str = "depot-0",
+        limits: Limits = Limits(),
+        timeout: float | None = None,
+    ) -> Any:
+        """Runs `main(*args)` and returns its result. If any agent fails, raises `LaunchFailed`."""
+        __tracebackhide__ = True
+        return self.start(program, *args, place=place, limits=limits).result(timeout)
+
+    def start(
+        self, program: ProgramLike, *args: object, place: str = "depot-0", limits: Limits = Limits()
+    ) -> Run:
+        """Launches `main(*args)`, and does not wait for it to end."""
+        __tracebackhide__ = True
+        id = f"run-{next(self._ids)}"
+        try:
+            self.client.launch(program, BATCH, [(id, place, args)], limits=limits)
+        except Error as error:
+            # The client's frames say nothing about a program that does not compile.
+            raise error.with_traceback(None) from None
+        return Run(self, id)
+
+    def make_full(self, place: str) -> Undo:
+        """Makes it refuse every arrival, until `make_room` or the end of a `with` block."""
+        self.client.set_capacity(place, 0)
+        return Undo(lambda: self.make_room(place))
+
+    def make_room(self, place: str) -> None:
+        self.client.set_capacity(place, CAPACITY)
+
+    def make_unreachable(self, place: str) -> Undo:
+        """Kills its node, until `make_reachable` or the end of a `with` block. Its data stays.
+
+        Hops to it are in doubt meanwhile. Other places go on, but `depot-0` keeps the record of
+        every launch, so without that one no launch can begin or be seen to end.
+        """
+        self._node_of(place).kill()
+        return Undo(lambda: self.make_reachable(place))
+
+    def make_reachable(self, place: str) -> None:
+        """Returns when the place serves again."""
+        self._node_of(place).start()
+        self.client.table(place, "inventory").get("")
+
+    def _node_of(self, place: str) -> Node:
+        if self._is_replicated:
+            raise Error("places share nodes in this cluster: leave out `nodes`, or kill nodes")
+        if place not in self.places:
+            raise Error(f"there is no place `{place}`, only {', '.join(self.places)}")
+        return self.nodes[self.places.index(place)]
+
+    def _init(self, nodes: int, first_port: int) -> None:
+        command: Sequence[str | Path] = [
+            *(self.binary, "cluster", "init", self.directory),
+            *(f"--nodes={nodes}", f"--places={len(self.places)}"),
+            *(f"--base-port={first_port}", f"--capacity={CAPACITY}"),
+        ]
+        log = self._sweeper.directory / "init.log"
+        with log.open("wb") as output:
+            if self._sweeper.spawn(command, output).wait() != 0:
+                raise Error(f"cannot make a cluster: {log.read_text().strip()}")
+        if not self._is_replicated:
+            _give_each_place_a_node(self.directory / "cluster.json")
+
+    def _wait_for(self, attempt: Callable[[], None]) -> None:
+        """A node that cannot start is reported at once, in its own words."""
+        deadline = time.monotonic() + self.timeout
+        while True:
+            try:
+                return attempt()
+            except TimeoutError:
+                self.check()
+                if time.monotonic() > deadline:
+                    raise
+
+
+def _give_each_place_a_node(file: Path) -> None:
+    description = json.loads(file.read_text())
+    map = description["map"]
+    for number, (node, place) in enumerate(zip(map["nodes"], map["places"])):
+        place["replicas"] = [number]
+        # The cluster would soon give the place more replicas, but it never looks outside a region.
+        place["region"] = node["region"] = place["listing"]["name"]
+    map["homes"] = 1
+    file.write_text(json.dumps(description, indent=2))
