@@ -12,6 +12,7 @@ mod narrator;
 mod output;
 mod program;
 mod report;
+mod table;
 
 use std::process::ExitCode;
 use std::sync::LazyLock;

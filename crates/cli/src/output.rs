@@ -8,6 +8,7 @@ use serde::Serialize;
 use crate::error::Error;
 
 const LINES_PER_WRITE_MAX: usize = 256;
+const NAMES_SHOWN_MAX: usize = 5;
 
 pub fn write(text: &str) -> Result<(), Error> {
     let mut stdout = io::stdout().lock();
@@ -38,6 +39,22 @@ pub async fn json_lines<T: Serialize, E: Into<Error>>(
         write(&text).and(gathered)?;
     }
     Ok(())
+}
+
+/// The last words of an answer that some places had no part in, so that it cannot pass for whole.
+pub fn incomplete(unreachable: &[String], consequence: &str) -> String {
+    if unreachable.is_empty() {
+        return String::new();
+    }
+    let (shown, rest) = unreachable.split_at(unreachable.len().min(NAMES_SHOWN_MAX));
+    let rest = if rest.is_empty() { String::new() } else { format!(" and {} more", rest.len()) };
+    format!("\nINCOMPLETE: no answer from {}{rest}. {consequence}\n", shown.join(", "))
+}
+
+/// Names and messages come from owners, who must not be able to steer an operator's terminal.
+pub fn write_defused(text: &str) -> Result<(), Error> {
+    let is_harmful = |letter: char| letter.is_control() && !matches!(letter, '\n' | '\t');
+    write(&text.replace(is_harmful, "\u{fffd}"))
 }
 
 /// Such as "1 node" or "3 nodes".

@@ -16,6 +16,7 @@ mod chart;
 mod console;
 mod error;
 mod health;
+mod inspect;
 mod launch;
 mod lost;
 mod members;

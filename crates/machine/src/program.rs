@@ -89,6 +89,12 @@ impl Program {
         self.globals.get(slot as usize).copied().filter(|value| !value.is_unbound())
     }
 
+    /// The name and text of each of its own files, the main one first.
+    pub fn sources(&self) -> impl Iterator<Item = (&str, &str)> {
+        let own = self.modules.iter().rev().filter(|module| !module.is_library);
+        own.map(|module| (module.file.as_str(), module.source.as_str()))
+    }
+
     /// Whether its main module defines a `main` to launch.
     pub fn has_main(&self) -> bool {
         let last = ModuleId(self.modules.len().saturating_sub(1) as u32);

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use waypoint_machine::{Answer, Failure, Holder, MemoryReport, ProgramHash, TableOperation};
 
 use crate::ids::{LaunchKey, Name, PlaceId, SessionId};
+use crate::look::{Look, View};
 use crate::resident::{Boundary, Terms};
 use crate::state::CensusOrder;
 use crate::trace::Trace;
@@ -60,6 +61,9 @@ pub enum Command {
     CancelBatch(Name),
     /// `Done`. Every place must be told, not only the homes.
     Forget(Name),
+
+    /// `View`. It changes nothing, and costs no record.
+    Look(Look),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -95,6 +99,7 @@ pub enum Reply {
         outcome: Option<Arc<Outcome>>,
     },
     Rejected(Rejection),
+    View(Box<View>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -67,6 +67,11 @@ impl AgentId {
         AgentId(u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is 32 bytes")))
     }
 
+    /// Enough of it for people to tell a launch's agents apart. The first agent's is 0.
+    pub fn tag(self) -> u32 {
+        (self.0 >> (u128::BITS - u32::BITS)) as u32
+    }
+
     /// As the machine holds it. Leading zeros are left out, so the first agent's is empty.
     pub(crate) fn to_handle(self) -> Bytes {
         Bytes::copy_from_slice(&self.0.to_be_bytes()[self.0.leading_zeros() as usize / 8..])
@@ -78,6 +83,10 @@ impl AgentId {
 }
 
 impl Timestamp {
+    pub fn since(self, earlier: Timestamp) -> Duration {
+        Duration::from_micros(self.0.saturating_sub(earlier.0))
+    }
+
     /// Rounded up, so that a wait is never cut short.
     pub(crate) fn after_seconds(self, seconds: f64) -> Timestamp {
         Timestamp(self.0.saturating_add((seconds * 1e6).ceil() as u64))

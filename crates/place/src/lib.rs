@@ -20,6 +20,7 @@ mod ids;
 mod leader;
 mod letter;
 mod long;
+mod look;
 mod maps;
 mod message;
 mod place;
@@ -42,6 +43,9 @@ pub use directory::{Directory, Listing, Standing};
 pub use glance::{Glance, OldestDoubt};
 pub use ids::{AgentId, Era, LaunchKey, Moment, Name, PlaceId, Sequence, SessionId, Timestamp};
 pub use long::{Step, Stepped};
+pub use look::{
+    Bookmark, Cause, Example, Failed, Look, Portrait, Seen, Tally, View, WaitGroup, Waited,
+};
 pub use message::{Advice, Body, Cargo, Claim, Message, Verdict};
 pub use place::{Context, Counters, Output, Place, Proposal};
 pub use resident::{Limits, Terms};

@@ -1,11 +1,12 @@
-//! Steps that are too long for the place's own thread: an agent's, or a read of many rows. Each has
-//! its own copy of the tables, so it sees one view of them however long it takes.
+//! Steps that are too long for the place's own thread: an agent's, a read of many rows, or a look at
+//! large agents. Each has its own copy of what it reads, so it sees one view however long it takes.
 
 use waypoint_machine::{Answer, TableOperation};
 
 use crate::command::Ticket;
 use crate::ids::Name;
 use crate::letter::Address;
+use crate::look::{Sitting, View};
 use crate::message::Message;
 use crate::step::{AgentStep, AgentStepped};
 use crate::tables::{Tables, Transaction, too_large};
@@ -39,12 +40,17 @@ pub enum Work {
         call: Box<RemoteScan>,
         tables: Tables,
     },
+    Portray {
+        ticket: Ticket,
+        sitting: Box<Sitting>,
+    },
 }
 
 pub enum Done {
     Agent(Box<AgentStepped>),
     Read { ticket: Ticket, answers: Vec<Answer> },
     RemoteScan { call: Box<RemoteScan>, answer: Answer },
+    Portray { ticket: Ticket, view: Box<View> },
 }
 
 /// A scan through a `resource` handle, whose offer has no verdict yet.
@@ -68,6 +74,9 @@ impl Step {
                     .perform_within(&call.table, &call.operation, REMOTE_SCAN_BYTES_MAX)
                     .unwrap_or_else(too_large);
                 Done::RemoteScan { call, answer }
+            }
+            Work::Portray { ticket, sitting } => {
+                Done::Portray { ticket, view: Box::new(sitting.finish()) }
             }
         };
         Stepped { tenure: self.tenure, done }

@@ -51,6 +51,20 @@ pub struct Resident {
     pub letters_sent: u64,
     pub form: Form,
     pub wait: Wait,
+    /// When the wait began, by the place's clock. It is set as the resident is stored, so a hop's
+    /// record need not carry it. This and `refusals` are for display only.
+    pub since: Option<Timestamp>,
+    pub refusals: Option<Box<Refusals>>,
+}
+
+/// A run of hops that were refused as full, with at most one sleep after each.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Refusals {
+    /// The last to refuse.
+    pub by: PlaceId,
+    pub count: u64,
+    pub since: Option<Timestamp>,
+    has_slept: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -172,6 +186,25 @@ impl Resident {
         size_of::<Resident>() + self.form.bytes().len() + traveller
     }
 
+    /// Its wait is a new one.
+    pub fn begin_wait(&mut self, clock: Timestamp) {
+        self.since = Some(clock);
+        let Some(refusals) = &mut self.refusals else { return };
+        match self.wait {
+            Wait::Over(Wakeup::Answer(Answer::Done | Answer::Refused(_))) | Wait::Hop { .. } => {}
+            Wait::Sleep { .. } if !refusals.has_slept => refusals.has_slept = true,
+            _ => self.refusals = None,
+        }
+    }
+
+    /// Its hop has been refused as full.
+    pub fn count_refusal(&mut self) {
+        let Wait::Hop { to: by, .. } = self.wait else { return };
+        let (count, since) =
+            self.refusals.take().map_or((0, self.since), |it| (it.count, it.since));
+        self.refusals = Some(Box::new(Refusals { by, count: count + 1, since, has_slept: false }));
+    }
+
     /// Whether its image has been left out, because it is known to have gone. No image is empty.
     pub fn is_hollow(&self) -> bool {
         matches!(&self.form, Form::Image(image) if image.is_empty())
@@ -221,6 +254,8 @@ impl Traveller {
             letters_sent,
             form,
             wait: Wait::Over(wakeup),
+            since: None,
+            refusals: None,
         }
     }
 }

@@ -61,7 +61,7 @@ function launchPanels(launch, agentId, frameIndex) {
   const absent = "The agent was not found just now: it has ended, is on the move, or is out of reach.";
   return [
     agent ? summary(launch, agent) : h("section.card", empty(absent)),
-    h("div.stack", agent && stackPanels(agent.frames, launch.sources, frameIndex, agent.memory)),
+    h("div.stack", agent && stackPanels(agent.frames, launch.sources, frameIndex, agent.memory?.holders)),
     launch.agents.length + launch.unlisted > 1 && agentList(launch, agent),
   ];
 }
@@ -78,19 +78,19 @@ function summary(launch, agent) {
       ["State", bytes(agent.bytes)],
       ["Home", launch.home],
     ]),
-    path(agent.path, agent.hops, agent.wait.cause === "in_doubt" && agent.wait.towards),
+    path(agent.path, agent.wait.cause === "in_doubt" && agent.wait.towards),
     agent.stale && h("p.attention", "Its home could not show it, so its stack may be out of date."),
   );
 }
 
-function path(places, hops, towards) {
-  const earlier = hops + 1 - places.length;
+function path({ places, left_out }, towards) {
   const stop = (place, index) => h(index === places.length - 1 ? "li.here" : "li", h("span", place));
   return h(
     "ol.path",
     { "aria-label": "Path" },
-    earlier > 0 && h("li.earlier", `${count(earlier)} earlier`),
-    places.map(stop),
+    stop(places[0], 0),
+    left_out > 0 && h("li.earlier", `${count(left_out)} more`),
+    places.map(stop).slice(1),
     towards && h("li.towards", h("span", `${towards} ?`)),
   );
 }
@@ -131,7 +131,7 @@ function variables(frame) {
 }
 
 function holders(memory) {
-  const row = (held) => [h("code", held.variable), h("span.soft", held.function), bytes(held.bytes)];
+  const row = (held) => [h("code", held.variable ?? "(no variable)"), h("span.soft", held.function), bytes(held.bytes)];
   return table(["Variable", "Of", "#Size"], memory.map(row));
 }
 

@@ -1,11 +1,13 @@
 //! One file for each command.
 
+mod batches;
 mod cancel;
 mod check;
 mod cluster;
 mod completions;
 mod console;
 mod forget;
+mod inspect;
 mod launch;
 mod night;
 mod node;
@@ -14,6 +16,7 @@ mod results;
 mod run;
 mod serve;
 mod status;
+mod stuck;
 mod table;
 mod token;
 
@@ -30,6 +33,12 @@ pub enum Command {
     Launch(launch::Launch),
     /// Print the outcomes of a batch's launches
     Results(results::Results),
+    /// Show how far each batch has got
+    Batches(batches::Batches),
+    /// Show where a launch's agents are, their variables, and what each waits for
+    Inspect(inspect::Inspect),
+    /// Show the longest waits, grouped by cause, and what to do about them
+    Stuck(stuck::Stuck),
     /// Cancel a batch, or one launch of it
     Cancel(cancel::Cancel),
     /// Free the outcomes of a batch that has ended
@@ -70,6 +79,9 @@ impl Command {
             Command::Run(run) => run.run(named),
             Command::Launch(launch) => launch.run(named),
             Command::Results(results) => results.run(named),
+            Command::Batches(batches) => batches.run(named),
+            Command::Inspect(inspect) => inspect.run(named),
+            Command::Stuck(stuck) => stuck.run(named),
             Command::Cancel(cancel) => cancel.run(named),
             Command::Forget(forget) => forget.run(named),
             Command::Table(table) => table.run(named),

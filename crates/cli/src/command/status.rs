@@ -7,6 +7,7 @@ use waypoint_client::api::{self, NodeStatus, PlaceStatus};
 use crate::connection::ClusterOption;
 use crate::error::Error;
 use crate::output;
+use crate::table::table;
 
 /// Beyond this, a table shows only the rows that most need attention.
 const ROWS_MAX: usize = 20;
@@ -153,39 +154,6 @@ fn place_row(place: &PlaceStatus) -> [String; 9] {
 
 fn number(value: Option<u64>) -> String {
     value.map_or_else(|| "-".to_owned(), |value| value.to_string())
-}
-
-/// The first `text_columns` are aligned to the left, and the rest, being numbers, to the right.
-/// A column with nothing in it is left out.
-fn table<const COLUMNS: usize>(
-    headings: [&str; COLUMNS],
-    text_columns: usize,
-    rows: impl ExactSizeIterator<Item = [String; COLUMNS]>,
-    rows_max: usize,
-) -> String {
-    let left_out = rows.len().saturating_sub(rows_max);
-    let rows: Vec<_> =
-        [headings.map(str::to_owned)].into_iter().chain(rows.take(rows_max)).collect();
-    let widths: [usize; COLUMNS] =
-        std::array::from_fn(|column| rows.iter().map(|row| row[column].len()).max().unwrap_or(0));
-    let is_used = |column: usize| rows.iter().skip(1).any(|row| !row[column].is_empty());
-    let used: [bool; COLUMNS] = std::array::from_fn(is_used);
-    let mut text = String::new();
-    for row in &rows {
-        let cells = row.iter().zip(widths).enumerate().filter(|(column, _)| used[*column]);
-        let cells = cells.map(|(column, (cell, width))| {
-            if column < text_columns {
-                format!("{cell:<width$}")
-            } else {
-                format!("{cell:>width$}")
-            }
-        });
-        text += &(cells.collect::<Vec<_>>().join("  ") + "\n");
-    }
-    if left_out > 0 {
-        text += &format!("… and {left_out} more (--all lists them)\n");
-    }
-    text
 }
 
 #[cfg(test)]

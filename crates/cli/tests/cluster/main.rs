@@ -11,6 +11,7 @@ mod costs;
 mod doubt;
 mod examples;
 mod harness;
+mod inspect;
 mod lifetime;
 mod lost;
 mod members;

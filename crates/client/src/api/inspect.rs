@@ -4,11 +4,12 @@
 //! unless it is empty, every count is only a lower bound.
 
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
-use super::{Frame, Outcome};
+use super::{Frame, Memory, Outcome, Path};
 
 /// Batches that have not been forgotten, by name.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Batches {
     pub batches: Vec<BatchProgress>,
     /// There may be more: ask again with this as `after`.
@@ -16,7 +17,7 @@ pub struct Batches {
     pub unreachable: Vec<String>,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct BatchProgress {
     pub name: String,
     /// The sum of the next three.
@@ -34,7 +35,7 @@ pub struct BatchProgress {
 }
 
 /// Some of a batch's failed launches, earliest first.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Failures {
     /// How many there are in all.
     pub failed: u64,
@@ -42,7 +43,7 @@ pub struct Failures {
     pub unreachable: Vec<String>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct FailedLaunch {
     pub id: String,
     #[serde(rename = "type")]
@@ -53,7 +54,7 @@ pub struct FailedLaunch {
 }
 
 /// One launch, as its home and the places saw it, each at its own moment.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Inspection {
     pub batch: String,
     pub id: String,
@@ -71,7 +72,7 @@ pub struct Inspection {
     pub unreachable: Vec<String>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum LaunchStatus {
     Running,
@@ -81,7 +82,7 @@ pub enum LaunchStatus {
     Unknown,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Agent {
     /// `main`, or eight hex digits.
     pub id: String,
@@ -96,28 +97,19 @@ pub struct Agent {
     pub frames: Vec<Frame>,
     /// It has been talking at its home, which could not show it, so its frames may be out of date.
     pub stale: bool,
-    /// The last places that it has been at, oldest first.
-    pub path: Vec<String>,
+    pub path: Path,
     /// The size of its saved state.
     pub bytes: u64,
-    /// The variables that hold the most, largest first.
-    pub memory: Vec<HeldBytes>,
+    pub memory: Option<Memory>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct HeldBytes {
-    pub function: String,
-    pub variable: String,
-    pub bytes: u64,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct SourceFile {
     pub file: String,
     pub text: String,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Wait {
     pub cause: Cause,
     /// The place that it waits for, if any.
@@ -137,7 +129,7 @@ pub struct Wait {
 }
 
 /// What an agent waits for. The earlier in this list, the more likely that it needs an operator.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum Cause {
     /// The verdict on its hop.
@@ -167,7 +159,7 @@ pub enum Cause {
 }
 
 /// The waits that have lasted longer than `older_than` seconds.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Stuck {
     pub older_than: f64,
     /// Those that need attention come first. Then they are in the order of [`Cause`], longest first.
@@ -175,7 +167,7 @@ pub struct Stuck {
     pub unreachable: Vec<String>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct WaitGroup {
     /// The longest of its waits. `towards` is null if it stands for several places.
     pub wait: Wait,
@@ -190,7 +182,7 @@ pub struct WaitGroup {
     pub examples: Vec<Waiting>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Waiting {
     pub batch: String,
     pub id: String,

@@ -16,8 +16,8 @@ mod token;
 mod trace;
 
 pub use inspect::{
-    Agent, BatchProgress, Batches, Cause, FailedLaunch, Failures, HeldBytes, Inspection,
-    LaunchStatus, SourceFile, Stuck, Wait, WaitGroup, Waiting, describe_seconds,
+    Agent, BatchProgress, Batches, Cause, FailedLaunch, Failures, Inspection, LaunchStatus,
+    SourceFile, Stuck, Wait, WaitGroup, Waiting, describe_seconds,
 };
 pub use json::Json;
 pub use launch::{Launch, Launches, Limits, SourceFiles, Upload, Uploaded, Verdict};

@@ -108,6 +108,13 @@ impl Machine {
         self.report_frames(self.live_frames().collect())
     }
 
+    /// The same for any boundary, counting from the outermost.
+    pub fn boundary_reports(&self, depth: usize) -> Vec<FrameReport> {
+        let mut boundaries = self.frames.chunk_by(|_, next| next.role != Role::Boundary);
+        let frames = boundaries.nth(depth).unwrap_or_default();
+        self.report_frames(self.with_slots(frames).collect())
+    }
+
     pub(crate) fn failure_from(&self, interrupt: Interrupt) -> Failure {
         match *interrupt.0 {
             Cause::Unsupported(construct) => {
@@ -174,7 +181,14 @@ impl Machine {
     }
 
     fn live_frames(&self) -> impl DoubleEndedIterator<Item = (Position, &[Value])> {
-        self.frames[self.innermost_boundary()..].iter().map(|frame| {
+        self.with_slots(&self.frames[self.innermost_boundary()..])
+    }
+
+    fn with_slots(
+        &self,
+        frames: &[crate::stack::Frame],
+    ) -> impl DoubleEndedIterator<Item = (Position, &[Value])> {
+        frames.iter().map(|frame| {
             (
                 Position { routine: frame.routine, pc: frame.pc },
                 self.stack.get(frame.base as usize..).unwrap_or(&[]),

@@ -49,6 +49,8 @@ impl Leader {
             letters_sent: 0,
             form: Form::Image(woken.loan.image.clone()),
             wait: Wait::Over(woken.wakeup.clone()),
+            since: None,
+            refusals: None,
         };
         let step = AgentStep {
             place: woken.address.place,

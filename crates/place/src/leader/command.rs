@@ -10,7 +10,7 @@ use crate::command::{Command, NewLaunch, Once, Rejection, Reply, Ticket};
 use crate::ids::{LaunchKey, Moment, Name, PlaceId};
 use crate::place::{Context, Output};
 use crate::record::Change;
-use crate::state::{Home, Recalled, State};
+use crate::state::{Recalled, State};
 use crate::tables::{Transaction, answer_bytes, is_write, too_many_answers};
 
 /// A home with more launches than this waiting for room takes no more.
@@ -115,6 +115,7 @@ impl Leader {
             // It is asked again, and by then the successor answers.
             _ if state.lifecycle.is_sealed() => return Err(Rejection::Busy),
             Command::Ping => return Ok(Reply::Done),
+            Command::Look(_) => unreachable!("looks have a line of their own"),
             Command::Inspect => return own(state, at).map(|()| Reply::Occupancy(self.occupancy())),
             Command::Close => return own(state, at).map(|()| self.close(0)),
             Command::SetCapacity { capacity, session } => {
@@ -145,7 +146,7 @@ impl Leader {
             }
             Command::Launch(launch) => return self.launch(context, at, launch),
             Command::Results { batch, from, .. } => {
-                return Ok(Reply::Results(home(state, at, &batch)?.results(&batch, from)));
+                return Ok(Reply::Results(state.home_for(at, &batch)?.results(&batch, from)));
             }
             Command::Follow { launch, from, notes_from } => {
                 return progress(state, at, &launch, from, notes_from);
@@ -174,7 +175,7 @@ impl Leader {
         if context.directory.home_of(key) != at {
             return Err(Rejection::Invalid("the launch was sent to the wrong home".to_owned()));
         }
-        if home(state, at, &key.batch)?.has_record_of(key) {
+        if state.home_for(at, &key.batch)?.has_record_of(key) {
             return Ok(Reply::Done);
         }
         if context.is_short_of_disk {
@@ -191,6 +192,7 @@ impl Leader {
         {
             return Err(Rejection::Busy);
         }
+        self.draft.change(Change::Clock(self.clock.now()));
         self.draft.change(Change::Launch { home: at, launch });
         Ok(Reply::Done)
     }
@@ -259,16 +261,9 @@ fn own(state: &State, at: PlaceId) -> Result<(), Rejection> {
     (at == state.id).then_some(()).ok_or(Rejection::Retired)
 }
 
-fn home<'a>(state: &'a State, at: PlaceId, batch: &Name) -> Result<&'a Home, Rejection> {
-    if state.forgotten.contains(batch) {
-        return Err(Rejection::Forgotten(batch.clone()));
-    }
-    let home = state.homes.get(&at).ok_or(Rejection::Busy)?;
-    home.vouch_for(batch).map(|()| home)
-}
-
 fn progress(state: &State, at: PlaceId, launch: &LaunchKey, from: u64, notes_from: u64) -> Obeyed {
-    home(state, at, &launch.batch)?
+    state
+        .home_for(at, &launch.batch)?
         .progress(launch, from, notes_from)
         .ok_or(Rejection::NoSuchLaunch)
 }
@@ -278,7 +273,7 @@ fn progress(state: &State, at: PlaceId, launch: &LaunchKey, from: u64, notes_fro
 fn watch(committed: &State, at: PlaceId, command: &Command) -> Option<(Reply, bool)> {
     let reply = match command {
         Command::Results { batch, from, wait: true } => {
-            Reply::Results(home(committed, at, batch).ok()?.results(batch, *from))
+            Reply::Results(committed.home_for(at, batch).ok()?.results(batch, *from))
         }
         Command::Follow { launch, from, notes_from } => {
             progress(committed, at, launch, *from, *notes_from).ok()?

@@ -11,6 +11,7 @@ mod clock;
 mod command;
 mod dispatch;
 mod draft;
+mod look;
 mod retire;
 mod scan;
 mod schedule;
@@ -28,6 +29,7 @@ use self::clock::Clock;
 use self::command::Watcher;
 use self::dispatch::Dispatcher;
 use self::draft::{Draft, Held};
+use self::look::Looks;
 use self::schedule::Scheduler;
 use self::transmit::Transmitter;
 use crate::command::{Command, Rejection, Reply, Ticket};
@@ -60,6 +62,7 @@ pub struct Leader {
     dispatcher: Dispatcher,
     transmitter: Transmitter,
     watchers: Vec<Watcher>,
+    looks: Looks,
     outputs: VecDeque<Output>,
 }
 
@@ -98,6 +101,7 @@ impl Leader {
             dispatcher: Dispatcher::new(committed),
             transmitter: Transmitter::new(committed, context.now),
             watchers: Vec::new(),
+            looks: Looks::default(),
             outputs: VecDeque::new(),
         }
     }
@@ -165,6 +169,9 @@ impl Leader {
     }
 
     pub fn handle_command(&mut self, ticket: Ticket, at: PlaceId, command: Command) {
+        if let Command::Look(look) = command {
+            return self.handle_look(ticket, at, look);
+        }
         if !self.enqueue(Input::Command { ticket, at, command }) {
             self.outputs
                 .push_back(Output::Reply { ticket, reply: Reply::Rejected(Rejection::Busy) });
@@ -195,6 +202,7 @@ impl Leader {
             self.dispatcher.look_again();
         }
         self.clock.observe(context);
+        self.take_look(committed, context);
         if self.can_work()
             && self.draft.state().next_alarm().is_some_and(|due| due <= self.clock.now())
         {
@@ -319,6 +327,7 @@ impl Leader {
             self.dispatcher.next_deadline(),
             self.transmitter.next_deadline(),
             watcher,
+            self.looks.has_work().then_some(now),
         ];
         deadlines.into_iter().flatten().min()
     }

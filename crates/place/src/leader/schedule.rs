@@ -132,6 +132,8 @@ impl Leader {
     pub(super) fn receive_agent(&mut self, context: Context<'_>, resident: Resident) {
         let id = self.draft.state().residents.next_id();
         let Err(reason) = self.try_step(context, id, resident.clone()) else { return };
+        // So that it is known since when it has been running.
+        self.draft.change(Change::Clock(self.clock.now()));
         self.take_events();
         self.draft.change(Change::Put { id, resident: Box::new(resident) });
         // The one event is that it can run, and it has had its trial.
@@ -237,6 +239,7 @@ impl Leader {
             Done::Agent(stepped) => self.finish_long(context, *stepped),
             Done::Read { ticket, answers } => self.finish_read(ticket, answers),
             Done::RemoteScan { call, answer } => self.finish_remote_scan(*call, answer),
+            Done::Portray { ticket, view } => self.finish_look(ticket, view),
         }
     }
 

@@ -87,6 +87,10 @@ impl Transmitter {
         self.throng.agents()
     }
 
+    pub fn offered_for(&self, now: Moment, to: PlaceId, sequence: Sequence) -> Option<Duration> {
+        self.unsettled.get(&(to, sequence)).map(|attempts| now.since(attempts.since))
+    }
+
     pub fn next_deadline(&self) -> Option<Moment> {
         let timer = self.timers.first().map(|(due, _)| *due);
         [timer, self.untimed_due, self.throng.next_deadline()].into_iter().flatten().min()

@@ -2,22 +2,26 @@
 //! and keeps its outcome until the batch is forgotten.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use waypoint_machine::{ProgramHash, RefusalReason};
 
+use super::batch::Batch;
 use super::launch::{Effects, Launch};
-use super::outcomes::{Outcomes, outcome_bytes};
+use super::outcomes::outcome_bytes;
 use super::{Alarm, Event, Inbound, Item, State};
-use crate::command::{NewLaunch, Rejection, Reply, Report, Results};
-use crate::ids::{Era, LaunchKey, Name, PlaceId};
+use crate::command::{NewLaunch, Outcome, Rejection, Reply, Report, Results};
+use crate::ids::{Era, LaunchKey, Name, PlaceId, Timestamp};
 use crate::letter::{Doom, Post, Posts, Target};
+use crate::look::{Tally, View};
 use crate::message::Verdict;
 use crate::resident::Wakeup;
 use crate::trace::Trace;
 
 /// One reply holds outcomes up to about this size, and always at least one.
 const RESULTS_BYTES_MAX: usize = 1 << 20;
+const BATCHES_LISTED_MAX: usize = 256;
 
 /// A launch leaves its batch's name at its first place, so the only repeat of one that has run which
 /// a stand-in lets in is one whose first place is gone too. `Refused` would say that it never began.
@@ -43,12 +47,6 @@ enum Loss {
     Uncounted,
     /// These batches may have had launches here.
     Of(BTreeSet<Name>),
-}
-
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-struct Batch {
-    running: BTreeMap<Name, Launch>,
-    outcomes: Outcomes,
 }
 
 impl Home {
@@ -89,6 +87,42 @@ impl Home {
 
     pub fn running(&self) -> impl Iterator<Item = &Launch> {
         self.batches.values().flat_map(|batch| batch.running.values())
+    }
+
+    pub fn running_from(
+        &self,
+        first: Option<LaunchKey>,
+    ) -> impl Iterator<Item = (LaunchKey, &Launch)> {
+        let (first_batch, first_id) = first.map(|key| (key.batch, key.id)).unwrap_or_default();
+        self.batches.range(first_batch.clone()..).flat_map(move |(name, batch)| {
+            let first = if *name == first_batch { first_id.clone() } else { Name::default() };
+            let key = |id: &Name| LaunchKey { batch: name.clone(), id: id.clone() };
+            batch.running.range(first..).map(move |(id, launch)| (key(id), launch))
+        })
+    }
+
+    pub fn tallies(&self, prefix: &Name, after: &Name) -> View {
+        let first = prefix.max(after).clone();
+        let is_wanted = |name: &&Name| name.starts_with(prefix.as_str());
+        let kept = self.batches.range(first.clone()..).take_while(|(name, _)| is_wanted(name));
+        let kept = kept.map(|(name, batch)| (name.clone(), batch.tally()));
+        let mut batches: BTreeMap<Name, Tally> = kept.take(BATCHES_LISTED_MAX + 2).collect();
+        if let Loss::Of(lost) = &self.loss {
+            for name in lost.range(first..).take_while(is_wanted).take(BATCHES_LISTED_MAX + 2) {
+                batches.entry(name.clone()).or_default().is_lost = true;
+            }
+        }
+        batches.remove(after);
+        let has_more = batches.len() > BATCHES_LISTED_MAX;
+        View::Batches { batches: batches.into_iter().take(BATCHES_LISTED_MAX).collect(), has_more }
+    }
+
+    pub fn failures(&self, batch: &str) -> View {
+        self.batches.get(batch).unwrap_or(&Batch::default()).failures()
+    }
+
+    pub fn outcome(&self, key: &LaunchKey) -> Option<Arc<Outcome>> {
+        self.batches.get(&key.batch)?.outcomes.get(&key.id)
     }
 
     /// About what it comes to when it is encoded. It takes time for each running launch.
@@ -158,6 +192,7 @@ pub struct Queue {
 pub struct Queued {
     home: PlaceId,
     order: u64,
+    pub since: Timestamp,
     pub launch: NewLaunch,
 }
 
@@ -172,6 +207,13 @@ impl Queue {
 
     pub fn has_any_for(&self, start: PlaceId) -> bool {
         self.waiting.range((start, 0)..=(start, u64::MAX)).next().is_some()
+    }
+
+    pub fn starting_at(
+        &self,
+        first: (PlaceId, u64),
+    ) -> impl Iterator<Item = (&(PlaceId, u64), &Queued)> {
+        self.waiting.range(first..)
     }
 
     pub fn starts(&self) -> impl Iterator<Item = PlaceId> {
@@ -216,6 +258,15 @@ impl Queue {
 }
 
 impl State {
+    /// The home `at`, if it can answer for the batch.
+    pub(crate) fn home_for(&self, at: PlaceId, batch: &Name) -> Result<&Home, Rejection> {
+        if self.forgotten.contains(batch) {
+            return Err(Rejection::Forgotten(batch.clone()));
+        }
+        let home = self.homes.get(&at).ok_or(Rejection::Busy)?;
+        home.vouch_for(batch).map(|()| home)
+    }
+
     pub(super) fn launch(&mut self, home: PlaceId, launch: NewLaunch, events: &mut Vec<Event>) {
         let key = &launch.terms.launch;
         let batch =
@@ -224,8 +275,10 @@ impl State {
             .running
             .insert(key.id.clone(), Launch::new(launch.terms.limits, launch.terms.tracing));
         assert!(earlier.is_none() && !batch.outcomes.contains(&key.id), "a launch is made twice");
+        batch.began.get_or_insert(self.clock);
         self.queue.admitted += 1;
-        self.enqueue(Queued { home, order: self.queue.admitted, launch }, events);
+        let (order, since) = (self.queue.admitted, self.clock);
+        self.enqueue(Queued { home, order, since, launch }, events);
     }
 
     fn enqueue(&mut self, queued: Queued, events: &mut Vec<Event>) {
@@ -362,7 +415,7 @@ impl State {
         if has_ended && let Some(launch) = batch.running.remove(&key.id) {
             let outcome = launch.into_outcome(key.id.clone(), self.id);
             events.push(Event::Ended { has_failed: outcome.result.is_err() });
-            if batch.outcomes.push(outcome) {
+            if batch.file(outcome, self.clock) {
                 events.push(Event::Sealed { home, batch: key.batch.clone() });
             }
         }

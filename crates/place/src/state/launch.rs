@@ -132,8 +132,12 @@ impl Launch {
         self.doom.is_some()
     }
 
+    pub fn live(&self) -> u64 {
+        self.live_agents + self.live_servers
+    }
+
     pub fn has_ended(&self) -> bool {
-        self.live_agents + self.live_servers == 0
+        self.live() == 0
     }
 
     pub fn mailboxes(&self) -> u64 {

@@ -14,6 +14,7 @@ use super::launch::{Effects, Launch};
 use super::loan::Woken;
 use crate::ids::{AgentId, Timestamp};
 use crate::letter::{Address, Awaited, Doom, End, Loan};
+use crate::look::{Cause, Seen, Waited};
 use crate::resident::Wakeup;
 
 /// A receiver is handed up to this much at once, to spare it a round trip for each message.
@@ -42,6 +43,7 @@ struct Waiter {
     machine: AgentId,
     address: Address,
     wants: Wants,
+    since: Timestamp,
     loan: Option<Box<Loan>>,
 }
 
@@ -96,6 +98,33 @@ fn gone() -> Answer {
 }
 
 impl Launch {
+    pub fn members_from(&self, first: AgentId) -> impl Iterator<Item = AgentId> {
+        self.members.range(first..).map(|(agent, _)| *agent)
+    }
+
+    pub fn has_seen_end_of(&self, agent: AgentId) -> bool {
+        self.members.get(&agent).is_some_and(|member| member.end.is_some())
+    }
+
+    /// For display: an agent that waits here, and its image if that is newer than its own place's.
+    pub fn waiter(&self, agent: AgentId, now: Timestamp) -> Option<(Seen, Option<&Loan>)> {
+        let Member { is_server, waiter, .. } = self.members.get(&agent)?;
+        let waiter = waiter.as_ref()?;
+        let is_calling =
+            || self.machines.get(&waiter.machine).is_some_and(|it| it.calling.is_some());
+        let (cause, due) = match waiter.wants {
+            Wants::Message { due } => (Cause::Message, due),
+            Wants::Call => (Cause::Call, None),
+            Wants::Other if is_calling() => (Cause::Reply, None),
+            Wants::Other => (Cause::Join, None),
+        };
+        let left = due.map(|due| due.since(now));
+        let wait = Waited { left, ..Waited::new(cause, Some(waiter.since), now) };
+        let loan = waiter.loan.as_deref().filter(|loan| loan.is_ahead);
+        let seen = Seen::new(agent, waiter.address.place, wait);
+        Some((Seen { is_server: *is_server, is_stale: loan.is_some(), ..seen }, loan))
+    }
+
     /// Ends an agent's wait, if it is waiting.
     pub(super) fn wake(&mut self, agent: AgentId, wakeup: Wakeup, effects: &mut Effects) {
         let Some(member) = self.members.get_mut(&agent) else { return };
@@ -136,7 +165,7 @@ impl Launch {
             Awaited::Call => Wants::Call,
             Awaited::End { .. } | Awaited::Reply { .. } => Wants::Other,
         };
-        member.waiter = Some(Waiter { machine, address, wants, loan });
+        member.waiter = Some(Waiter { machine, address, wants, since: effects.clock, loan });
         if let Some(doom) = self.doom.or(member.has_overflowed.then_some(Doom::MailboxFull)) {
             return self.wake(agent, Wakeup::Doomed(doom), effects);
         }

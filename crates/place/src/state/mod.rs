@@ -4,6 +4,7 @@
 //! which only a leader has a use for.
 
 mod backlog;
+mod batch;
 mod by_place;
 mod census;
 mod doom;
@@ -29,7 +30,7 @@ use backlog::Backlogged;
 use census::Census;
 pub use census::{CensusOrder, Phase, Sightings};
 use doom::Dooms;
-pub use home::{Home, Queue};
+pub use home::{Home, Queue, Queued};
 pub use inbound::{Inbound, Known};
 use loan::WokenLoans;
 pub use outbox::{Item, Outbox};

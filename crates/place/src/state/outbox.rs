@@ -112,6 +112,13 @@ impl Outbox {
         self.items.iter().map(|((to, sequence), item)| (*to, *sequence, item))
     }
 
+    pub fn starting_at(
+        &self,
+        first: (PlaceId, Sequence),
+    ) -> impl Iterator<Item = (&(PlaceId, Sequence), &Item)> {
+        self.items.range(first..)
+    }
+
     pub fn towards(&self, to: PlaceId) -> impl Iterator<Item = (Sequence, &Item)> {
         let range = self.items.range((to, Sequence(0))..=(to, Sequence(u64::MAX)));
         range.map(|((_, sequence), item)| (*sequence, item))

@@ -50,6 +50,10 @@ impl Residents {
         self.all.iter().map(|(id, resident)| (*id, resident.as_ref()))
     }
 
+    pub fn starting_at(&self, first: ResidentId) -> impl Iterator<Item = (ResidentId, &Resident)> {
+        self.all.range(first..).map(|(id, resident)| (*id, resident.as_ref()))
+    }
+
     /// The lowest id that no resident has ever had.
     pub fn next_id(&self) -> ResidentId {
         self.next_id
@@ -127,6 +131,7 @@ impl State {
             !earlier.is_some_and(|earlier| matches!(earlier.wait, Wait::Hop { .. })),
             "an agent in doubt has taken a step"
         );
+        resident.begin_wait(self.clock);
         if let Wait::Sleep { until } = resident.wait
             && (until <= self.clock || self.doom_of(&resident).is_some())
         {
@@ -187,6 +192,9 @@ impl State {
     pub(super) fn settle_hop(&mut self, id: ResidentId, verdict: Verdict, events: &mut Vec<Event>) {
         let in_doubt = self.take(id).filter(|resident| matches!(resident.wait, Wait::Hop { .. }));
         let mut resident = in_doubt.expect("a verdict is for an agent in doubt");
+        if verdict == Verdict::Refused(RefusalReason::Full) {
+            resident.count_refusal();
+        }
         let wakeup = match verdict {
             Verdict::Refused(reason) => Wakeup::Answer(Answer::Refused(reason)),
             Verdict::Accepted => match resident.boundaries.pop() {
@@ -198,5 +206,7 @@ impl State {
         };
         resident.wait = Wait::Over(wakeup);
         self.put(id, resident, events);
+        // A verdict is recorded without the time, so the clock may still show when the hop began.
+        self.residents.all.entry(id).and_modify(|resident| resident.since = None);
     }
 }

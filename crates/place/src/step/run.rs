@@ -351,6 +351,8 @@ impl Run<'_> {
             letters_sent: 0,
             form: Form::Task(task),
             wait: Wait::Over(Wakeup::Start),
+            since: None,
+            refusals: None,
         });
         Ok(agent)
     }

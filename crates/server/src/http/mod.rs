@@ -14,6 +14,7 @@ mod caller;
 mod console;
 mod gateway;
 mod guard;
+mod inspect;
 mod launches;
 mod listen;
 mod lost;
@@ -80,6 +81,10 @@ fn routes() -> Vec<Route> {
         routes!(launches::launch),
         routes!(launches::follow),
         routes!(launches::cancel),
+        routes!(inspect::progress::batches),
+        routes!(inspect::progress::failures),
+        routes!(inspect::agents::inspect),
+        routes!(inspect::stuck::list),
         routes!(results::all),
         routes!(results::pages),
         routes!(tables::create),

@@ -62,6 +62,6 @@ pub fn memory(report: &MemoryReport) -> api::Memory {
     api::Memory { total_bytes: report.total_bytes, holders, is_complete: report.is_complete }
 }
 
-fn frame(FrameReport { file, line, function, source, variables }: FrameReport) -> Frame {
+pub fn frame(FrameReport { file, line, function, source, variables }: FrameReport) -> Frame {
     Frame { file, line, function, source, variables: variables.into_iter().collect() }
 }

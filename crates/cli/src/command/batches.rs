@@ -1,0 +1,90 @@
+//! `waypoint batches`: how far each batch has got, or one batch and its first failures.
+
+use waypoint_client::api::{self, BatchProgress, FailedLaunch, Failures, describe_seconds};
+
+use crate::connection::ClusterOption;
+use crate::error::Error;
+use crate::output;
+use crate::table::table;
+
+const ROWS_MAX: usize = 20;
+
+#[derive(clap::Args)]
+pub struct Batches {
+    /// List this batch's first failures instead
+    #[arg(long, value_name = "BATCH")]
+    failures: Option<String>,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+    /// List every row, however many there are
+    #[arg(long)]
+    all: bool,
+}
+
+impl Batches {
+    pub fn run(self, named: &ClusterOption) -> Result<(), Error> {
+        let rows_max = if self.all { usize::MAX } else { ROWS_MAX };
+        named.with_client(async |client| {
+            let text = match (&self.failures, self.json) {
+                (None, true) => output::json_line(&client.batches().await?)?,
+                (None, false) => describe(client.batches().await?, rows_max),
+                (Some(batch), true) => output::json_line(&client.failures(batch).await?)?,
+                (Some(batch), false) => describe_failures(&client.failures(batch).await?, rows_max),
+            };
+            if self.json { output::write(&text) } else { output::write_defused(&text) }
+        })
+    }
+}
+
+/// Those that run come first, and then the newest.
+fn describe(
+    api::Batches { mut batches, unreachable, .. }: api::Batches,
+    rows_max: usize,
+) -> String {
+    batches
+        .sort_by(|a, b| (a.running == 0).cmp(&(b.running == 0)).then(b.began.total_cmp(&a.began)));
+    let rows = batches.iter().map(|batch| row(batch, unreachable.is_empty()));
+    let text = match batches.is_empty() {
+        true => "No batches found.\n".to_owned(),
+        false => table(
+            ["BATCH", "STATE", "LAUNCHED", "RUNNING", "DONE", "FAILED", "TIME"],
+            2,
+            rows,
+            rows_max,
+        ),
+    };
+    text + &output::incomplete(&unreachable, "The launches recorded there are not counted.")
+}
+
+fn row(batch: &BatchProgress, is_whole: bool) -> [String; 7] {
+    let state = match batch.running {
+        _ if batch.partly_lost => "partly lost".to_owned(),
+        0 if is_whole => "ended".to_owned(),
+        0 => "unknown".to_owned(),
+        _ => format!("{}% ended", 100 * (batch.done + batch.failed) / batch.acknowledged.max(1)),
+    };
+    let [launched, running, done, failed] =
+        [batch.acknowledged, batch.running, batch.done, batch.failed].map(|it| it.to_string());
+    [batch.name.clone(), state, launched, running, done, failed, describe_seconds(batch.seconds)]
+}
+
+fn describe_failures(
+    Failures { failed, failures, unreachable }: &Failures,
+    rows_max: usize,
+) -> String {
+    let row = |FailedLaunch { id, kind, message, place }: &FailedLaunch| {
+        let gist = message.lines().next().unwrap_or_default();
+        [id.clone(), place.clone(), format!("{kind}: {gist}")]
+    };
+    let text = match failed {
+        0 => "No failures found.\n".to_owned(),
+        _ => {
+            let rows = table(["ID", "PLACE", "ERROR"], 3, failures.iter().map(row), rows_max);
+            format!(
+                "{rows}\n{failed} failed in all. `waypoint inspect BATCH ID` shows one in full.\n"
+            )
+        }
+    };
+    text + &output::incomplete(unreachable, "The launches recorded there are not counted.")
+}

@@ -1,0 +1,128 @@
+//! `waypoint inspect`: one launch as it is now. The first few agents are shown in full, and the rest
+//! get a line each.
+
+use waypoint_client::api::{Agent, Frame, Inspection, LaunchStatus};
+
+use crate::connection::ClusterOption;
+use crate::error::Error;
+use crate::table::table;
+use crate::{output, report};
+
+const AGENTS_IN_FULL_MAX: usize = 3;
+const ROWS_MAX: usize = 20;
+/// The innermost say the most.
+const FRAMES_MAX: usize = 6;
+const VALUE_CHARACTERS_MAX: usize = 100;
+/// What holds a smaller agent's bytes is of no interest.
+const MEMORY_SHOWN_BYTES_MIN: u64 = 64 << 10;
+
+#[derive(clap::Args)]
+pub struct Inspect {
+    /// The batch's name
+    batch: String,
+    /// The launch's id
+    id: String,
+    /// Show only this one of its agents
+    #[arg(long, value_name = "ID")]
+    agent: Option<String>,
+    /// Print JSON, which also has the program's source
+    #[arg(long)]
+    json: bool,
+    /// Show every frame, and every agent that was listed
+    #[arg(long)]
+    all: bool,
+}
+
+impl Inspect {
+    pub fn run(self, named: &ClusterOption) -> Result<(), Error> {
+        named.with_client(async |client| {
+            let launch = client.inspect(&self.batch, &self.id, self.agent.as_deref()).await?;
+            match self.json {
+                true => output::write(&output::json_line(&launch)?),
+                false => output::write_defused(&self.describe(&launch)),
+            }
+        })
+    }
+
+    fn at_most(&self, usual: usize) -> usize {
+        if self.all { usize::MAX } else { usual }
+    }
+
+    fn describe(&self, launch: &Inspection) -> String {
+        let mut parts = vec![headline(launch)];
+        let in_full = launch.agents.len().min(self.at_most(AGENTS_IN_FULL_MAX));
+        let (first, rest) = launch.agents.split_at(in_full);
+        parts.extend(first.iter().map(|agent| self.describe_agent(agent)));
+        if !rest.is_empty() {
+            parts.push(table(["AGENT", "AT", "LINE", "WAIT"], 4, rest.iter().map(row), ROWS_MAX));
+        }
+        parts.extend(self.describe_unlisted(launch));
+        parts.extend(launch.outcome.as_ref().and_then(report::describe_failures));
+        parts.join("\n")
+            + &output::incomplete(&launch.unreachable, "Any agents there may be missing.")
+    }
+
+    fn describe_agent(&self, agent: &Agent) -> String {
+        let kind = if agent.server { "server" } else { "agent" };
+        let mut text = format!("{kind} {} at {}: {}\n", agent.id, agent.place, agent.wait.text);
+        if agent.hops > 0 {
+            text += &format!("  Path: {}\n", report::describe_path(&agent.path));
+        }
+        if agent.stale {
+            text += "  It may have gone further at its home, which could not show it.\n";
+        }
+        let left_out = agent.frames.len().saturating_sub(self.at_most(FRAMES_MAX));
+        if left_out > 0 {
+            text += &format!("  … {} (--all shows them)\n", output::count(left_out, "outer frame"));
+        }
+        text.extend(agent.frames[left_out..].iter().map(|frame| self.describe_frame(frame)));
+        let memory = agent.memory.iter().filter(|it| it.total_bytes >= MEMORY_SHOWN_BYTES_MIN);
+        text.extend(memory.map(report::describe_memory));
+        text
+    }
+
+    fn describe_frame(&self, Frame { file, line, function, source, variables }: &Frame) -> String {
+        let mut text = format!("  In {function} ({file}, line {line}):\n  > {source}\n");
+        for (name, value) in variables {
+            let shown: String = value.chars().take(self.at_most(VALUE_CHARACTERS_MAX)).collect();
+            let rest = if shown.len() < value.len() { "..." } else { "" };
+            text += &format!("      {name} = {shown}{rest}\n");
+        }
+        text
+    }
+
+    fn describe_unlisted(&self, launch: &Inspection) -> Option<String> {
+        let is_running = launch.status == LaunchStatus::Running;
+        match (&self.agent, launch.agents.is_empty()) {
+            (Some(id), true) if is_running => Some(format!("No agent {id} was found.\n")),
+            (None, true) if is_running && launch.unreachable.is_empty() => {
+                Some("Its agents moved on before any was seen. Look again.\n".to_owned())
+            }
+            (None, _) if launch.unlisted > 0 => {
+                let agents = output::count(launch.unlisted as usize, "agent");
+                Some(format!("{agents} not shown.\n"))
+            }
+            _ => None,
+        }
+    }
+}
+
+fn headline(launch: &Inspection) -> String {
+    let Inspection { batch, id, home, .. } = launch;
+    let agents = output::count(launch.agents.len() + launch.unlisted as usize, "agent");
+    let result =
+        launch.outcome.as_ref().and_then(|outcome| serde_json::to_string(&outcome.result).ok());
+    let standing = match launch.status {
+        LaunchStatus::Running if launch.stopping => format!("is stopping, with {agents} left"),
+        LaunchStatus::Running => format!("is running, with {agents}"),
+        LaunchStatus::Done => format!("is done: {}", result.unwrap_or_default()),
+        LaunchStatus::Failed => "has failed".to_owned(),
+        LaunchStatus::Unknown => format!("has its home at {home}, which does not answer"),
+    };
+    format!("{id} of {batch} {standing}\n")
+}
+
+fn row(agent: &Agent) -> [String; 4] {
+    let line = agent.frames.last().map(|frame| format!("{}:{}", frame.file, frame.line));
+    [agent.id.clone(), agent.place.clone(), line.unwrap_or_default(), agent.wait.text.clone()]
+}

@@ -1,0 +1,78 @@
+//! `waypoint stuck`: what the cluster is holding up and what to do, then what waits of its own accord.
+
+use waypoint_client::api::{self, WaitGroup, Waiting, describe_seconds};
+
+use crate::connection::ClusterOption;
+use crate::error::Error;
+use crate::output;
+use crate::table::table;
+
+#[derive(clap::Args)]
+pub struct Stuck {
+    /// Leave out shorter waits [default: 5]
+    #[arg(long, value_name = "SECONDS")]
+    older_than: Option<f64>,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+impl Stuck {
+    pub fn run(self, named: &ClusterOption) -> Result<(), Error> {
+        named.with_client(async |client| {
+            let stuck = client.stuck(self.older_than).await?;
+            match self.json {
+                true => output::write(&output::json_line(&stuck)?),
+                false => output::write_defused(&describe(&stuck)),
+            }
+        })
+    }
+}
+
+fn describe(api::Stuck { older_than, groups, unreachable }: &api::Stuck) -> String {
+    let (held_up, others): (Vec<_>, Vec<_>) = groups.iter().partition(|it| it.needs_attention);
+    let mut parts: Vec<String> = held_up.into_iter().map(describe_held_up).collect();
+    if parts.is_empty() {
+        let scope = if unreachable.is_empty() { "" } else { " at the places that answer" };
+        let time = describe_seconds(*older_than);
+        parts.push(format!("Nothing{scope} has been held up for over {time}.\n"));
+    }
+    if !others.is_empty() {
+        let headings = ["OTHER WAITS", "FOR EXAMPLE", "AGENTS", "LONGEST"];
+        parts.push(table(headings, 2, others.into_iter().map(row), usize::MAX));
+    }
+    parts.join("\n") + &output::incomplete(unreachable, "What waits there is not shown.")
+}
+
+fn describe_held_up(group: &WaitGroup) -> String {
+    let agents = output::count(group.count as usize, "agent");
+    let time = if group.count == 1 { "for" } else { "the longest for" };
+    let mut text = format!("{agents} {}, {time} {}\n", group.title, longest(group));
+    for Waiting { batch, id, place, seconds } in &group.examples {
+        let time = describe_seconds(*seconds);
+        text +=
+            &format!("    waypoint inspect {} {}  # at {place}, {time}\n", quote(batch), quote(id));
+    }
+    text.extend(group.advice.iter().map(|advice| format!("  → {advice}\n")));
+    text
+}
+
+fn row(group: &WaitGroup) -> [String; 4] {
+    let example =
+        group.examples.first().map(|it| format!("{} {}", quote(&it.batch), quote(&it.id)));
+    [group.title.clone(), example.unwrap_or_default(), group.count.to_string(), longest(group)]
+}
+
+fn longest(group: &WaitGroup) -> String {
+    let bound = if group.wait.at_least { "at least " } else { "" };
+    format!("{bound}{}", describe_seconds(group.wait.seconds.unwrap_or_default()))
+}
+
+/// For a shell. An owner chooses these names, and an operator pastes them.
+fn quote(name: &str) -> String {
+    let is_plain = |letter: char| letter.is_ascii_alphanumeric() || "-_./@:".contains(letter);
+    if name.chars().all(is_plain) {
+        return name.to_owned();
+    }
+    format!("'{}'", name.replace('\'', r"'\''"))
+}

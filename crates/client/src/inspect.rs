@@ -1,0 +1,70 @@
+//! Looking at work under way. These calls wait for no place: each answer names those that were silent.
+
+use hyper::Method;
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use serde::de::DeserializeOwned;
+
+use crate::api::{Batches, Failures, Inspection, Stuck, check_name};
+use crate::request::Request;
+use crate::route::Route;
+use crate::{Client, Result};
+
+impl Client {
+    /// All of them, by name.
+    pub async fn batches(&self) -> Result<Batches> {
+        let mut all = Batches::default();
+        loop {
+            let request = get(&["batches"], "after", all.next.take());
+            let page = self.look(&request, |it: &Batches| &it.unreachable).await?;
+            all.batches.extend(page.batches);
+            let mut unreachable = page.unreachable;
+            unreachable.retain(|place| !all.unreachable.contains(place));
+            all.unreachable.extend(unreachable);
+            all.next = page.next;
+            if all.next.is_none() {
+                return Ok(all);
+            }
+        }
+    }
+
+    pub async fn failures(&self, batch: &str) -> Result<Failures> {
+        check_name("a batch's name", batch)?;
+        let request = Request::new(Method::GET, &["batches", batch, "failures"]);
+        self.look(&request, |it: &Failures| &it.unreachable).await
+    }
+
+    /// With `agent`, only the one that has that id.
+    pub async fn inspect(&self, batch: &str, id: &str, agent: Option<&str>) -> Result<Inspection> {
+        check_name("a batch's name", batch)?;
+        check_name("a launch's id", id)?;
+        let request = get(&["batches", batch, "launches", id, "agents"], "agent", agent);
+        self.look(&request, |it: &Inspection| &it.unreachable).await
+    }
+
+    pub async fn stuck(&self, older_than_seconds: Option<f64>) -> Result<Stuck> {
+        let request = get(&["stuck"], "older_than", older_than_seconds);
+        self.look(&request, |it: &Stuck| &it.unreachable).await
+    }
+
+    /// A node that reaches only a minority may itself be the one that is cut off, so another is asked.
+    async fn look<T: DeserializeOwned>(
+        &self,
+        request: &Request,
+        unreachable: fn(&T) -> &Vec<String>,
+    ) -> Result<T> {
+        let first: T = self.call(&mut Route::anywhere(), request).await?;
+        if 2 * unreachable(&first).len() <= self.directory().living().count() {
+            return Ok(first);
+        }
+        let second: T = self.call(&mut Route::anywhere(), request).await?;
+        Ok(if unreachable(&second).len() <= unreachable(&first).len() { second } else { first })
+    }
+}
+
+fn get(segments: &[&str], name: &str, value: Option<impl ToString>) -> Request {
+    let mut request = Request::new(Method::GET, segments);
+    if let Some(value) = value.map(|value| value.to_string()) {
+        request.path += &format!("?{name}={}", utf8_percent_encode(&value, NON_ALPHANUMERIC));
+    }
+    request
+}

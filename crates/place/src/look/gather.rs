@@ -1,0 +1,157 @@
+//! Answering each kind of look, within its bounds.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use waypoint_machine::{Program, ProgramHash};
+
+use super::walk::Stop;
+use super::{Bookmark, Cause, Example, Look, Seen, Sitting, View, WaitGroup, Waited};
+use crate::command::Rejection;
+use crate::ids::{AgentId, LaunchKey, PlaceId, Sequence, Timestamp};
+use crate::resident::{Form, Resident};
+use crate::state::{Home, State};
+
+/// For one look. It comes to a millisecond or two.
+const STOPS_MAX: usize = 8192;
+const AGENTS_MAX: usize = 64;
+const SOURCES_BYTES_MAX: usize = 1 << 20;
+
+#[derive(Clone, Copy)]
+pub struct Looker<'a> {
+    pub state: &'a State,
+    pub programs: &'a HashMap<ProgramHash, Arc<Program>>,
+    pub now: Timestamp,
+    /// For how long this leader has been offering an item of the outbox, if it has no verdict.
+    pub offered_for: &'a dyn Fn(PlaceId, Sequence) -> Option<Duration>,
+}
+
+impl<'a> Looker<'a> {
+    pub fn look(self, at: PlaceId, look: Look) -> Result<Sitting, Rejection> {
+        let view = match look {
+            Look::Waits { .. } | Look::Agents { .. } if at != self.state.id => {
+                return Err(Rejection::Retired);
+            }
+            Look::Waits { prefix, older_than, from } => self.waits(&prefix, older_than, &from),
+            Look::Agents { launch, only, from } => return Ok(self.agents(&launch, only, &from)),
+            Look::Sources(program) => self.sources(program),
+            Look::Launch { launch, agents } => return self.launch(at, &launch, agents),
+            Look::Batches { prefix, after } => {
+                self.state.homes.get(&at).ok_or(Rejection::Busy)?.tallies(&prefix, &after)
+            }
+            Look::Failures(batch) => self.state.home_for(at, &batch)?.failures(&batch),
+        };
+        Ok(Sitting::new(view))
+    }
+
+    fn waits(self, prefix: &str, older_than: Duration, from: &Bookmark) -> View {
+        let mut groups: BTreeMap<_, WaitGroup> = BTreeMap::new();
+        let stops = self.walk_agents(from).chain(self.walk_mailboxes(from));
+        let next = take_a_part(stops, |bookmark, launch, Seen { place, wait, .. }| {
+            // Such a resident is counted at its mailbox, or by its letter until that has arrived.
+            let is_counted_elsewhere =
+                wait.cause == Cause::Home && matches!(bookmark, Bookmark::Resident(_));
+            let is_of_note = wait.cause != Cause::Call && wait.length >= Some(older_than);
+            if is_of_note && !is_counted_elsewhere && launch.batch.starts_with(prefix) {
+                let group = groups.entry((wait.cause, wait.towards)).or_default();
+                group.count += 1;
+                group.consider(Example { launch, place, wait });
+            }
+        });
+        let is_full = self.state.residents.agents() >= self.state.capacity;
+        View::Waits { groups: groups.into_values().collect(), is_full, next }
+    }
+
+    fn agents(self, key: &LaunchKey, only: Option<u32>, from: &Bookmark) -> Sitting {
+        let mut found: Vec<(Seen, Option<(&Resident, usize)>)> = Vec::new();
+        let next = take_a_part(self.walk_agents(from), |bookmark, launch, seen| match bookmark {
+            _ if launch != *key => {}
+            Bookmark::Resident(id) => {
+                let Some(resident) = self.state.residents.get(id) else { return };
+                let agents = self.callers(resident).chain([seen]).enumerate();
+                found.extend(agents.map(|(depth, seen)| (seen, Some((resident, depth)))));
+            }
+            // The resident that waits for that letter says as much, and more.
+            _ if seen.wait.cause == Cause::Home => {}
+            _ => found.push((seen, None)),
+        });
+        found.retain(|(seen, _)| only.is_none_or(|tag| seen.agent.tag() == tag));
+        found.sort_unstable_by_key(|(seen, _)| interest(seen));
+        found.truncate(AGENTS_MAX);
+        let (agents, residents): (Vec<_>, Vec<_>) = found.into_iter().unzip();
+        let program = residents.iter().flatten().next().map(|(it, _)| it.terms.program);
+        let mut sitting = Sitting::new(View::Agents { agents, program, next });
+        for (index, resident) in residents.into_iter().enumerate() {
+            if let Some((Resident { form: Form::Image(image), terms, .. }, depth)) = resident {
+                sitting.invite(index, self.programs.get(&terms.program), image, depth);
+            }
+        }
+        sitting
+    }
+
+    fn callers(self, resident: &'a Resident) -> impl Iterator<Item = Seen> {
+        let callers = resident.boundaries.split_last().map_or(&[][..], |(_, callers)| callers);
+        let wait = Waited::new(Cause::Inner, None, self.now);
+        callers.iter().map(move |boundary| Seen::of(boundary, self.state.id, wait))
+    }
+
+    fn launch(
+        self,
+        at: PlaceId,
+        key: &LaunchKey,
+        mut agents: Vec<AgentId>,
+    ) -> Result<Sitting, Rejection> {
+        let home: &Home = self.state.home_for(at, &key.batch)?;
+        let Some(launch) = home.launch(key) else {
+            let outcome = home.outcome(key).ok_or(Rejection::NoSuchLaunch)?;
+            return Ok(Sitting::new(View::Ended(outcome)));
+        };
+        agents.truncate(STOPS_MAX);
+        let ended = agents.iter().copied().filter(|agent| launch.has_seen_end_of(*agent)).collect();
+        let is_waiting = |agent: &AgentId| launch.waiter(*agent, self.now).is_some();
+        let others = launch.members_from(AgentId::FIRST).take(STOPS_MAX).filter(is_waiting);
+        let others = others.take(AGENTS_MAX).filter(|agent| !agents.contains(agent));
+        let all = agents.iter().copied().chain(others);
+        let (waiting, loans): (Vec<_>, Vec<_>) =
+            all.filter_map(|agent| launch.waiter(agent, self.now)).unzip();
+        let (live, is_doomed) = (launch.live(), launch.is_doomed());
+        let mut sitting = Sitting::new(View::Running { live, is_doomed, waiting, ended });
+        for (index, loan) in loans.into_iter().enumerate() {
+            if let Some(loan) = loan {
+                sitting.invite(index, self.programs.get(&loan.program), &loan.image, 0);
+            }
+        }
+        Ok(sitting)
+    }
+
+    fn sources(self, program: ProgramHash) -> View {
+        let mut bytes = 0;
+        let files = self.programs.get(&program).into_iter().flat_map(|program| program.sources());
+        let fitting = files.take_while(|(_, text)| {
+            bytes += text.len();
+            bytes <= SOURCES_BYTES_MAX
+        });
+        View::Sources(fitting.map(|(file, text)| (file.to_owned(), text.to_owned())).collect())
+    }
+}
+
+/// Gives where the next part begins.
+fn take_a_part(
+    mut stops: impl Iterator<Item = Stop>,
+    mut visit: impl FnMut(Bookmark, LaunchKey, Seen),
+) -> Option<Bookmark> {
+    for (bookmark, waiting) in stops.by_ref().take(STOPS_MAX) {
+        if let Some((launch, seen)) = waiting {
+            visit(bookmark, launch, seen);
+        }
+    }
+    stops.next().map(|(bookmark, _)| bookmark)
+}
+
+/// Lowest first. A place cannot tell what an agent wants of its home, and it is usually a message.
+fn interest(seen: &Seen) -> impl Ord + use<> {
+    let cause = if seen.wait.cause == Cause::Home { Cause::Message } else { seen.wait.cause };
+    (seen.agent != AgentId::FIRST, cause, seen.agent)
+}

@@ -1,0 +1,139 @@
+//! Going through all that waits at a place, a part at a time, and saying what each waits for.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Cause, Looker, Seen, Waited};
+use crate::ids::{AgentId, LaunchKey, PlaceId, ResidentId, Sequence};
+use crate::letter::{Letter, Post, Posts};
+use crate::resident::{Resident, Wait};
+use crate::state::{Item, Queued};
+
+/// An agent that sleeps for longer after a refusal is taken to have given up.
+const BACKOFF_MAX: Duration = Duration::from_secs(60);
+/// An agent that tries again after a refusal counts as in doubt only once that try has lasted this long.
+const RETRY_TIME_MAX: Duration = Duration::from_secs(2);
+
+/// Where a walk is. It goes through the variants in their order.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Bookmark {
+    #[default]
+    Start,
+    Resident(ResidentId),
+    Outbox(PlaceId, Sequence),
+    Queue(PlaceId, u64),
+    Mailbox(PlaceId, LaunchKey, AgentId),
+}
+
+/// What is not an agent's wait is a stop all the same, since it takes time to pass.
+pub type Stop = (Bookmark, Option<(LaunchKey, Seen)>);
+
+impl<'a> Looker<'a> {
+    /// Machines, and what is on its way from them or has yet to become one.
+    pub(super) fn walk_agents(self, from: &Bookmark) -> impl Iterator<Item = Stop> + use<'a> {
+        let (resident, item, queued) = match *from {
+            Bookmark::Start => Default::default(),
+            Bookmark::Resident(id) => (id, Default::default(), Default::default()),
+            Bookmark::Outbox(to, sequence) => (PAST_RESIDENTS, (to, sequence), Default::default()),
+            Bookmark::Queue(start, order) => (PAST_RESIDENTS, PAST_OUTBOX, (start, order)),
+            Bookmark::Mailbox(..) => (PAST_RESIDENTS, PAST_OUTBOX, (PAST_PLACES, 0)),
+        };
+        let residents = self.state.residents.starting_at(resident);
+        let residents = residents.map(move |(id, it)| (Bookmark::Resident(id), self.resident(it)));
+        let items = self.state.outbox.starting_at(item).map(move |(&(to, sequence), item)| {
+            (Bookmark::Outbox(to, sequence), self.item(to, sequence, item))
+        });
+        let queue = self.state.queue.starting_at(queued).map(move |(&(start, order), queued)| {
+            (Bookmark::Queue(start, order), Some(self.queued(queued)))
+        });
+        residents.chain(items).chain(queue)
+    }
+
+    /// The agents that wait at this home, wherever they are.
+    pub(super) fn walk_mailboxes(self, from: &Bookmark) -> impl Iterator<Item = Stop> + use<'a> {
+        let (first_home, first_key, first_agent) = match from.clone() {
+            Bookmark::Mailbox(home, key, agent) => (home, Some(key), agent),
+            _ => Default::default(),
+        };
+        self.state.homes.range(first_home..).flat_map(move |(&id, home)| {
+            let first_key = first_key.clone().filter(|_| id == first_home);
+            home.running_from(first_key.clone()).flat_map(move |(key, launch)| {
+                let first = if first_key.as_ref() == Some(&key) { first_agent } else { AgentId(0) };
+                let itself = (Bookmark::Mailbox(id, key.clone(), first), None);
+                let members = launch.members_from(first).map(move |agent| {
+                    let seen = launch.waiter(agent, self.now).map(|(seen, _)| (key.clone(), seen));
+                    (Bookmark::Mailbox(id, key.clone(), agent), seen)
+                });
+                std::iter::once(itself).chain(members)
+            })
+        })
+    }
+
+    /// Its innermost agent, which is the only one that can be waiting for anything outside it.
+    fn resident(self, resident: &Resident) -> Option<(LaunchKey, Seen)> {
+        let boundary = resident.boundaries.last()?;
+        let seen = Seen {
+            is_stale: matches!(resident.wait, Wait::Home { is_lent: true, .. }),
+            ..Seen::of(boundary, self.state.id, self.wait_of(resident))
+        };
+        Some((resident.terms.launch.clone(), seen))
+    }
+
+    fn wait_of(self, resident: &Resident) -> Waited {
+        let waited = |cause| Waited::new(cause, resident.since, self.now);
+        let (wait, is_retrying) = match resident.wait {
+            Wait::Over(_) => (waited(Cause::Running), false),
+            Wait::Hop { to, .. } => {
+                let wait = waited(Cause::InDoubt).towards(to);
+                (wait, wait.length < Some(RETRY_TIME_MAX))
+            }
+            Wait::Sleep { until } => {
+                let wait = Waited { left: Some(until.since(self.now)), ..waited(Cause::Timer) };
+                (wait, resident.since.is_some_and(|since| until.since(since) <= BACKOFF_MAX))
+            }
+            Wait::Home { home, .. } => (waited(Cause::Home).towards(home), false),
+            Wait::Table { place } => (waited(Cause::Table).towards(place), false),
+        };
+        match resident.refusals.as_ref().filter(|_| is_retrying) {
+            Some(refusals) => Waited {
+                refusals: refusals.count,
+                ..Waited::new(Cause::Refused, refusals.since, self.now).towards(refusals.by)
+            },
+            None => wait,
+        }
+    }
+
+    fn item(self, to: PlaceId, sequence: Sequence, item: &Item) -> Option<(LaunchKey, Seen)> {
+        match item {
+            Item::Hop(_) => None,
+            Item::Launch(queued) => Some(self.queued(queued)),
+            Item::Letter(letter) => match &**letter {
+                Letter::Posts(letter) => self.letter(to, sequence, letter),
+                _ => None,
+            },
+        }
+    }
+
+    /// Only a letter that ends its machine or holds it up stands for a wait.
+    fn letter(self, to: PlaceId, sequence: Sequence, letter: &Posts) -> Option<(LaunchKey, Seen)> {
+        let (agent, cause) = match letter.posts.last()? {
+            Post::Ended { agent, .. } => (*agent, Cause::Reporting),
+            Post::Await { agent, .. } => (*agent, Cause::Home),
+            _ => return None,
+        };
+        let length = Some((self.offered_for)(to, sequence)?);
+        let wait = Waited { length, is_at_least: true, ..Waited::new(cause, None, self.now) };
+        Some((letter.launch.clone(), Seen::new(agent, self.state.id, wait.towards(to))))
+    }
+
+    fn queued(self, queued: &Queued) -> (LaunchKey, Seen) {
+        let wait = Waited::new(Cause::NotStarted, Some(queued.since), self.now);
+        let seen = Seen::new(AgentId::FIRST, self.state.id, wait.towards(queued.launch.start));
+        (queued.launch.terms.launch.clone(), seen)
+    }
+}
+
+const PAST_PLACES: PlaceId = PlaceId(u32::MAX);
+const PAST_RESIDENTS: ResidentId = ResidentId(u64::MAX);
+const PAST_OUTBOX: (PlaceId, Sequence) = (PAST_PLACES, Sequence(0));

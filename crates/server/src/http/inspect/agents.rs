@@ -1,0 +1,204 @@
+//! Finding a launch's agents.
+//!
+//! The places answer at different moments, so a moving agent may be seen twice or not at all. Of two
+//! sightings, that with more hops is kept. The home knows how many agents there are, so while some are
+//! missing the places are asked again, and any that are still missing are counted as such.
+
+use std::collections::BTreeMap;
+
+use axum::extract::{Path, Query};
+use serde::Deserialize;
+use utoipa::IntoParams;
+use waypoint_client::api::{Agent, Code, Ending, Inspection, LaunchStatus, Problem, SourceFile};
+use waypoint_machine::ProgramHash;
+use waypoint_place::{AgentId, Cause, Directory, LaunchKey, Look, PlaceId, Seen, View};
+
+use super::waits;
+use crate::http::body::json;
+use crate::http::gateway::Call;
+use crate::http::guard::Answered;
+use crate::http::outcomes;
+
+/// No place lists more, so to ask again would not find the rest.
+const AGENTS_MAX: usize = 64;
+const SWEEPS_MAX: usize = 6;
+const MAIN: &str = "main";
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Only {
+    /// The `id` of the one agent to show.
+    agent: Option<String>,
+}
+
+struct Search {
+    call: Call,
+    launch: LaunchKey,
+    only: Option<u32>,
+    found: BTreeMap<AgentId, Seen>,
+    /// With a place that has it.
+    program: Option<(PlaceId, ProgramHash)>,
+    silent: Vec<PlaceId>,
+}
+
+/// Show where a launch's agents are, their frames and variables, and what each waits for.
+#[utoipa::path(get, path = "/v1/batches/{batch}/launches/{id}/agents", operation_id = "inspect_launch",
+    tag = "launches", params(Only), responses((status = OK, body = Inspection)))]
+pub async fn inspect(
+    call: Call,
+    Path((batch, id)): Path<(String, String)>,
+    Query(Only { agent }): Query<Only>,
+) -> Answered {
+    let (launch, only) = (call.launch_key(&batch, &id)?, agent.as_deref().map(tag).transpose()?);
+    let mut search =
+        Search { call, launch, only, found: BTreeMap::new(), program: None, silent: Vec::new() };
+    // This fails for a launch that does not exist, and spares the places one that has ended.
+    let mut standing = search.ask_home().await?;
+    for _ in 0..SWEEPS_MAX {
+        if matches!(standing, Some(View::Ended(_))) {
+            break;
+        }
+        search.ask_places().await?;
+        standing = search.ask_home().await?;
+        let wanted = match standing {
+            Some(View::Running { live, .. }) if only.is_none() => live.min(AGENTS_MAX as u64),
+            _ => 1,
+        };
+        if search.found.len() as u64 >= wanted {
+            break;
+        }
+    }
+    Ok(json(&search.publish(standing).await?))
+}
+
+fn tag(id: &str) -> Result<u32, Problem> {
+    let invalid = |_| Problem::new(Code::Invalid, "an agent is `main`, or eight hex digits");
+    if id == MAIN { Ok(AgentId::FIRST.tag()) } else { u32::from_str_radix(id, 16).map_err(invalid) }
+}
+
+impl Search {
+    fn home(&self) -> PlaceId {
+        let directory = self.call.directory();
+        directory.resolve(directory.home_of(&self.launch))
+    }
+
+    async fn ask_places(&mut self) -> Result<(), Problem> {
+        let directory = self.call.directory();
+        let places = directory.living().filter(|place| !self.silent.contains(place));
+        let look = |from| Look::Agents { launch: self.launch.clone(), only: self.only, from };
+        let sweep = self.call.sweep(places, look).await?;
+        self.silent.extend(sweep.silent);
+        for (place, view) in sweep.views {
+            let View::Agents { agents, program, .. } = view else { continue };
+            self.program = self.program.or(program.map(|program| (place, program)));
+            for seen in agents {
+                if self.found.get(&seen.agent).is_none_or(|known| age(known) <= age(&seen)) {
+                    self.found.insert(seen.agent, seen);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds what the home knows of the agents found so far, and gives the rest of its view.
+    async fn ask_home(&mut self) -> Result<Option<View>, Problem> {
+        if self.silent.contains(&self.home()) {
+            return Ok(None);
+        }
+        let agents = self.found.keys().copied().collect();
+        let look = Look::Launch { launch: self.launch.clone(), agents };
+        let mut view = self.call.look(self.call.directory().home_of(&self.launch), look).await?;
+        match &mut view {
+            Some(View::Running { waiting, ended, .. }) => {
+                ended.iter().for_each(|agent| drop(self.found.remove(agent)));
+                waiting.retain(|seen| self.only.is_none_or(|tag| seen.agent.tag() == tag));
+                for at_home in waiting.drain(..) {
+                    let seen = combine(self.found.remove(&at_home.agent), at_home);
+                    self.found.insert(seen.agent, seen);
+                }
+            }
+            Some(_) => self.found.clear(),
+            None => self.silent.push(self.home()),
+        }
+        Ok(view)
+    }
+
+    async fn sources(&self) -> Result<Vec<SourceFile>, Problem> {
+        let Some((place, program)) = self.program else { return Ok(Vec::new()) };
+        let Some(View::Sources(files)) = self.call.look(place, Look::Sources(program)).await?
+        else {
+            return Ok(Vec::new());
+        };
+        Ok(files.into_iter().map(|(file, text)| SourceFile { file, text }).collect())
+    }
+
+    async fn publish(mut self, standing: Option<View>) -> Result<Inspection, Problem> {
+        let directory = self.call.directory();
+        let (live, stopping, outcome) = match &standing {
+            Some(View::Running { live, is_doomed, .. }) => (*live, *is_doomed, None),
+            Some(View::Ended(outcome)) => (0, false, Some(outcomes::publish(&directory, outcome)?)),
+            _ => (self.found.len() as u64, false, None),
+        };
+        let status = match (&standing, outcome.as_ref().map(|outcome| outcome.status)) {
+            (_, Some(Ending::Done)) => LaunchStatus::Done,
+            (_, Some(Ending::Failed)) => LaunchStatus::Failed,
+            (Some(_), None) => LaunchStatus::Running,
+            (None, None) => LaunchStatus::Unknown,
+        };
+        let mut found: Vec<Seen> = std::mem::take(&mut self.found).into_values().collect();
+        found.sort_by_key(|seen| {
+            (seen.agent != AgentId::FIRST, seen.wait.cause, seen.portrait.is_none())
+        });
+        found.truncate(AGENTS_MAX);
+        self.silent.sort_unstable();
+        Ok(Inspection {
+            batch: self.call.own_name(&self.launch.batch),
+            id: self.launch.id.to_string(),
+            status,
+            home: directory.name(self.home()).to_owned(),
+            stopping,
+            unlisted: live.saturating_sub(found.len() as u64),
+            agents: found.into_iter().map(|seen| publish_agent(&directory, seen)).collect(),
+            sources: self.sources().await?,
+            outcome,
+            unreachable: self.call.place_names(&self.silent),
+        })
+    }
+}
+
+/// How far into its life an agent was seen.
+fn age(seen: &Seen) -> impl Ord + use<> {
+    (seen.wait.cause == Cause::Reporting, seen.hops, seen.wait.cause != Cause::NotStarted)
+}
+
+/// An agent's place knows its frames, and its home knows what it waits for.
+fn combine(known: Option<Seen>, at_home: Seen) -> Seen {
+    let Some(known) = known else { return at_home };
+    // A source may not have heard yet that its offer was accepted.
+    let has_moved = known.place != at_home.place || known.wait.cause == Cause::NotStarted;
+    match known.wait.cause {
+        _ if has_moved || at_home.portrait.is_some() => {
+            Seen { hops: known.hops, trail: known.trail, ..at_home }
+        }
+        Cause::Home => Seen { wait: at_home.wait, is_stale: at_home.is_stale, ..known },
+        _ => known,
+    }
+}
+
+fn publish_agent(directory: &Directory, seen: Seen) -> Agent {
+    let is_first = seen.agent == AgentId::FIRST;
+    let portrait = seen.portrait.unwrap_or_default();
+    Agent {
+        id: if is_first { MAIN.to_owned() } else { format!("{:08x}", seen.agent.tag()) },
+        server: seen.is_server,
+        place: directory.name(seen.place).to_owned(),
+        hops: seen.hops,
+        wait: waits::publish(directory, seen.wait),
+        stale: seen.is_stale && !portrait.frames.is_empty(),
+        frames: portrait.frames.into_iter().map(outcomes::frame).collect(),
+        path: outcomes::path(directory, &seen.trail, seen.hops, seen.place),
+        bytes: portrait.image_bytes,
+        memory: portrait.memory.as_ref().map(outcomes::memory),
+    }
+}

@@ -1,0 +1,102 @@
+//! Looking at work under way, by asking every place.
+//!
+//! Unlike other routes, these never fail for a place that is silent, since that is just when they are
+//! wanted. They wait for it only briefly, and name it as `unreachable` beside what the others said.
+
+pub mod agents;
+pub mod progress;
+pub mod stuck;
+mod waits;
+
+use std::time::{Duration, SystemTime};
+
+use futures_util::future::join_all;
+use tokio::time::Instant;
+use waypoint_client::api::{Code, Problem, full_batch_name};
+use waypoint_place::{Bookmark, Command, Look, Name, PlaceId, Reply, View};
+
+use super::gateway::{Call, unexpected};
+
+/// Long enough for a look to be sent a second time.
+const LOOK_TIMEOUT: Duration = Duration::from_secs(2);
+/// A place that has not been gone through by then counts as silent, though what it said is kept.
+const WALK_TIME_MAX: Duration = Duration::from_secs(3);
+
+/// What the places said. One that holds much says it in several views.
+#[derive(Default)]
+struct Sweep {
+    views: Vec<(PlaceId, View)>,
+    silent: Vec<PlaceId>,
+}
+
+impl Call {
+    /// Gives `None` if the place is silent.
+    async fn look(&self, place: PlaceId, look: Look) -> Result<Option<View>, Problem> {
+        let brief = Call { timeout: self.timeout.min(LOOK_TIMEOUT), ..self.clone() };
+        match brief.ask(place, Command::Look(look)).await {
+            Ok(Reply::View(view)) => Ok(Some(*view)),
+            Ok(_) => Err(unexpected()),
+            Err(problem) if problem.code == Code::Unavailable => Ok(None),
+            Err(problem) => Err(problem),
+        }
+    }
+
+    async fn sweep(
+        &self,
+        places: impl Iterator<Item = PlaceId>,
+        look: impl Fn(Bookmark) -> Look,
+    ) -> Result<Sweep, Problem> {
+        let mut sweep = Sweep::default();
+        for part in join_all(places.map(|place| self.walk(place, &look))).await {
+            let Sweep { views, silent } = part?;
+            sweep.views.extend(views);
+            sweep.silent.extend(silent);
+        }
+        Ok(sweep)
+    }
+
+    async fn walk(
+        &self,
+        place: PlaceId,
+        look: &impl Fn(Bookmark) -> Look,
+    ) -> Result<Sweep, Problem> {
+        let (mut sweep, deadline) = (Sweep::default(), Instant::now() + WALK_TIME_MAX);
+        let mut next = Some(Bookmark::Start);
+        while let Some(from) = next.take() {
+            match self.look(place, look(from)).await {
+                Ok(Some(view)) if Instant::now() < deadline => {
+                    if let View::Waits { next: more, .. } | View::Agents { next: more, .. } = &view
+                    {
+                        next = more.clone();
+                    }
+                    sweep.views.push((place, view));
+                }
+                Ok(_) => sweep.silent.push(place),
+                // It has retired meanwhile, and so holds no agents.
+                Err(problem) if problem.code == Code::PlaceRetired => {}
+                Err(problem) if problem.code == Code::PlaceLost => sweep.silent.push(place),
+                Err(problem) => return Err(problem),
+            }
+        }
+        Ok(sweep)
+    }
+
+    /// What the names of all the batches that the caller may see begin with.
+    fn prefix(&self) -> Name {
+        full_batch_name(self.caller.owner().map(|owner| &*owner.name), "").into()
+    }
+
+    /// The name by which the caller knows one of those.
+    fn own_name(&self, batch: &str) -> String {
+        batch.strip_prefix(&*self.prefix()).unwrap_or(batch).to_owned()
+    }
+
+    fn place_names(&self, places: &[PlaceId]) -> Vec<String> {
+        let directory = self.directory();
+        places.iter().map(|place| directory.name(*place).to_owned()).collect()
+    }
+}
+
+fn seconds_since_1970() -> f64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64()
+}

@@ -1,0 +1,99 @@
+//! How batches are getting on. Each home keeps its counts, so this reads no outcomes.
+
+use std::collections::BTreeMap;
+
+use axum::extract::{Path, Query};
+use serde::Deserialize;
+use utoipa::IntoParams;
+use waypoint_client::api::{BatchProgress, Batches, FailedLaunch, Failures};
+use waypoint_place::{Look, Name, Tally, Timestamp, View};
+
+use super::seconds_since_1970;
+use crate::http::body::json;
+use crate::http::gateway::Call;
+use crate::http::guard::Answered;
+
+const BATCHES_MAX: usize = 1000;
+const FAILURES_MAX: usize = 100;
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct After {
+    /// The `next` of the answer before.
+    after: Option<String>,
+}
+
+/// List the batches that have not been forgotten, with their progress.
+#[utoipa::path(get, path = "/v1/batches", operation_id = "list_batches",
+    tag = "launches", params(After), responses((status = OK, body = Batches)))]
+pub async fn batches(call: Call, Query(After { after }): Query<After>) -> Answered {
+    let after = after.map(|name| call.batch_name(&name)).transpose()?.unwrap_or_default();
+    let look = |_| Look::Batches { prefix: call.prefix(), after: after.clone() };
+    let sweep = call.sweep(call.directory().homes(), look).await?;
+    let (mut sums, mut cuts) = (BTreeMap::new(), Vec::new());
+    for (_, view) in sweep.views {
+        let View::Batches { batches, has_more } = view else { continue };
+        cuts.extend(batches.last().filter(|_| has_more).map(|(name, _)| name.clone()));
+        for (name, tally) in batches {
+            add(sums.entry(name).or_default(), tally);
+        }
+    }
+    // Beyond where any home stopped, its part of the counts would be missing.
+    cuts.extend(sums.keys().nth(BATCHES_MAX - 1).cloned());
+    let last: Option<Name> = cuts.into_iter().min();
+    sums.retain(|name, _| last.as_ref().is_none_or(|last| name <= last));
+    Ok(json(&Batches {
+        batches: sums.iter().map(|(name, sum)| publish(call.own_name(name), sum)).collect(),
+        next: last.map(|name| call.own_name(&name)),
+        unreachable: call.place_names(&sweep.silent),
+    }))
+}
+
+fn add(sum: &mut Tally, tally: Tally) {
+    sum.running += tally.running;
+    sum.done += tally.done;
+    sum.failed += tally.failed;
+    sum.began = sum.began.into_iter().chain(tally.began).min();
+    sum.last_ended = sum.last_ended.max(tally.last_ended);
+    sum.is_lost |= tally.is_lost;
+}
+
+fn publish(name: String, sum: &Tally) -> BatchProgress {
+    let now = seconds_since_1970();
+    let or_now = |time: Option<Timestamp>| time.map_or(now, |time| time.0 as f64 / 1e6);
+    let (began, end) = (or_now(sum.began), or_now(sum.last_ended.filter(|_| sum.running == 0)));
+    BatchProgress {
+        name,
+        acknowledged: sum.running + sum.done + sum.failed,
+        running: sum.running,
+        done: sum.done,
+        failed: sum.failed,
+        began,
+        seconds: (end - began).max(0.0),
+        partly_lost: sum.is_lost,
+    }
+}
+
+/// List the first of a batch's launches to have failed.
+#[utoipa::path(get, path = "/v1/batches/{batch}/failures", operation_id = "list_failures",
+    tag = "launches", responses((status = OK, body = Failures)))]
+pub async fn failures(call: Call, Path(batch): Path<String>) -> Answered {
+    let (batch, directory) = (call.batch_name(&batch)?, call.directory());
+    let sweep = call.sweep(directory.homes(), |_| Look::Failures(batch.clone())).await?;
+    let (mut failed, mut listed) = (0, Vec::new());
+    for (_, view) in sweep.views {
+        let View::Failures { count, first } = view else { continue };
+        failed += count;
+        listed.extend(first);
+    }
+    listed.sort_by_key(|each| each.at);
+    let failures = listed.iter().take(FAILURES_MAX).map(|each| FailedLaunch {
+        id: each.id.to_string(),
+        kind: each.kind.clone(),
+        message: each.message.clone(),
+        place: directory.name(each.place).to_owned(),
+    });
+    let unreachable = call.place_names(&sweep.silent);
+    Ok(json(&Failures { failed, failures: failures.collect(), unreachable }))
+}

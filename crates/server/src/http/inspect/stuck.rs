@@ -1,0 +1,146 @@
+//! The longest waits. Groups are ranked by cause before length, so that a long sleep, which is as it
+//! should be, never hides a short doubt, which is not.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use axum::extract::Query;
+use serde::Deserialize;
+use utoipa::IntoParams;
+use waypoint_client::api::{self, Code, Problem, Stuck, Waiting};
+use waypoint_place::{Cause, Example, Look, PlaceId, View, WaitGroup, Waited};
+
+use super::{Sweep, waits};
+use crate::http::body::json;
+use crate::http::gateway::Call;
+use crate::http::guard::Answered;
+
+/// Longer than a failover.
+const DEFAULT_OLDER_THAN_SECONDS: f64 = 5.0;
+/// Any further groups of a cause are shown as one.
+const GROUPS_PER_CAUSE_MAX: usize = 5;
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Threshold {
+    /// Leave out waits of fewer seconds than this. It is 5 unless given.
+    older_than: Option<f64>,
+}
+
+/// What is known of the places that are waited for.
+struct Troubles {
+    silent: BTreeSet<PlaceId>,
+    full: BTreeSet<PlaceId>,
+}
+
+/// List the longest waits, grouped by cause and by the place that they wait for.
+#[utoipa::path(get, path = "/v1/stuck", operation_id = "list_stuck",
+    tag = "launches", params(Threshold), responses((status = OK, body = Stuck)))]
+pub async fn list(call: Call, Query(threshold): Query<Threshold>) -> Answered {
+    let seconds = threshold.older_than.unwrap_or(DEFAULT_OLDER_THAN_SECONDS);
+    let older_than = Duration::try_from_secs_f64(seconds)
+        .map_err(|_| Problem::new(Code::Invalid, "`older_than` must be seconds"))?;
+    let look = |from| Look::Waits { prefix: call.prefix(), older_than, from };
+    let sweep = call.sweep(call.directory().living(), look).await?;
+    let unreachable = call.place_names(&sweep.silent);
+    let (groups, troubles) = merge(sweep);
+    let groups = rank(groups, &troubles).into_iter();
+    let groups = groups.filter_map(|ranked| publish(&call, ranked, &troubles)).collect();
+    Ok(json(&Stuck { older_than: seconds, groups, unreachable }))
+}
+
+type Key = (Cause, Option<PlaceId>);
+
+fn merge(sweep: Sweep) -> (BTreeMap<Key, WaitGroup>, Troubles) {
+    let mut merged: BTreeMap<Key, WaitGroup> = BTreeMap::new();
+    let mut full = BTreeSet::new();
+    for (place, view) in sweep.views {
+        let View::Waits { groups, is_full, .. } = view else { continue };
+        full.extend(is_full.then_some(place));
+        for group in groups {
+            let Some(Example { wait, .. }) = group.longest.first() else { continue };
+            merged.entry((wait.cause, wait.towards)).or_default().absorb(group);
+        }
+    }
+    (merged, Troubles { silent: sweep.silent.into_iter().collect(), full })
+}
+
+struct Ranked {
+    key: Key,
+    needs_attention: bool,
+    group: WaitGroup,
+}
+
+fn rank(groups: BTreeMap<Key, WaitGroup>, troubles: &Troubles) -> Vec<Ranked> {
+    let judge = |(key, group)| Ranked { key, needs_attention: troubles.hold_up(key), group };
+    let mut all: Vec<Ranked> = groups.into_iter().map(judge).collect();
+    let kind = |each: &Ranked| (!each.needs_attention, each.key.0);
+    all.sort_by_key(|each| {
+        (kind(each), Reverse(each.group.longest.first().map(|longest| longest.wait.length)))
+    });
+    let mut ranked: Vec<Ranked> = Vec::new();
+    for next in all {
+        let alike = ranked.iter().rev().take_while(|each| kind(each) == kind(&next)).count();
+        match ranked.last_mut().filter(|_| alike > GROUPS_PER_CAUSE_MAX) {
+            Some(rest) => {
+                rest.key.1 = None;
+                rest.group.absorb(next.group);
+            }
+            None => ranked.push(next),
+        }
+    }
+    ranked
+}
+
+fn publish(call: &Call, ranked: Ranked, troubles: &Troubles) -> Option<api::WaitGroup> {
+    let Ranked { key: (cause, towards), needs_attention, group } = ranked;
+    let directory = call.directory();
+    let name = towards.map(|place| directory.name(place));
+    let example = |Example { launch, place, wait }: &Example| Waiting {
+        batch: call.own_name(&launch.batch),
+        id: launch.id.to_string(),
+        place: directory.name(*place).to_owned(),
+        seconds: wait.length.unwrap_or_default().as_secs_f64(),
+    };
+    Some(api::WaitGroup {
+        wait: waits::publish(&directory, Waited { towards, ..group.longest.first()?.wait }),
+        title: waits::title(cause, name),
+        count: group.count,
+        needs_attention,
+        advice: towards.zip(name).and_then(|(place, name)| troubles.advise(cause, place, name)),
+        examples: group.longest.iter().map(example).collect(),
+    })
+}
+
+impl Troubles {
+    /// Launches also wait their turn in a cluster that is well, and merely has enough to do.
+    fn hold_up(&self, (cause, towards): Key) -> bool {
+        match (cause, towards) {
+            (Cause::NotStarted, Some(start)) => {
+                self.silent.contains(&start) || self.full.contains(&start)
+            }
+            _ => towards.is_some(),
+        }
+    }
+
+    fn advise(&self, cause: Cause, place: PlaceId, name: &str) -> Option<String> {
+        let make_room = format!("`waypoint place set {name} --capacity N` makes room");
+        Some(match cause {
+            _ if self.silent.contains(&place) => format!(
+                "{name} does not answer. Start its nodes (`waypoint status` names them), and these go \
+                 on. Only if its disks are gone for good: `waypoint place declare-lost {name}`"
+            ),
+            Cause::Refused | Cause::NotStarted if self.full.contains(&place) => {
+                format!("{name} is full. {make_room}")
+            }
+            Cause::Refused => format!("{name} is often full, or short of disk. {make_room}"),
+            Cause::NotStarted => return None,
+            _ => format!(
+                "{name} answers now. If these stay, it is overloaded or cut off from where they \
+                 wait: check its nodes' disks and links"
+            ),
+        })
+    }
+}

@@ -1,0 +1,70 @@
+//! A wait as the API shows it, in words too, so that every client says the same.
+
+use waypoint_client::api::{self, describe_seconds};
+use waypoint_place::{Cause, Directory, Waited};
+
+use super::seconds_since_1970;
+
+pub fn publish(directory: &Directory, wait: Waited) -> api::Wait {
+    let towards = wait.towards.map(|place| directory.name(place));
+    let seconds = wait.length.map(|length| length.as_secs_f64());
+    let seconds_left = wait.left.map(|left| left.as_secs_f64());
+    let mut text = title(wait.cause, towards);
+    if let Some(seconds) = seconds {
+        let at_least = if wait.is_at_least { "at least " } else { "" };
+        text += &format!(" for {at_least}{}", describe_seconds(seconds));
+    }
+    if let Some(left) = seconds_left {
+        text += &format!(", {} left", describe_seconds(left));
+    }
+    if wait.refusals > 1 {
+        text += &format!(", {} tries", wait.refusals);
+    }
+    api::Wait {
+        cause: cause(wait.cause),
+        towards: towards.map(str::to_owned),
+        seconds,
+        since: seconds.map(|seconds| seconds_since_1970() - seconds),
+        at_least: wait.is_at_least,
+        seconds_left,
+        refusals: wait.refusals,
+        text,
+    }
+}
+
+pub fn title(cause: Cause, towards: Option<&str>) -> String {
+    let place = towards.unwrap_or("other places");
+    match cause {
+        Cause::InDoubt => format!("in doubt towards {place}"),
+        Cause::Home => format!("waiting for the launch's home at {place}"),
+        Cause::Reporting => format!("ended, and reporting to {place}"),
+        Cause::Table => format!("waiting for a table at {place}"),
+        Cause::Refused => format!("refused by {place}, and retrying"),
+        Cause::NotStarted => format!("waiting to start at {place}"),
+        Cause::Running => "running".to_owned(),
+        Cause::Reply => "waiting for a reply".to_owned(),
+        Cause::Join => "waiting for another agent to end".to_owned(),
+        Cause::Message => "waiting for a message".to_owned(),
+        Cause::Timer => "asleep".to_owned(),
+        Cause::Inner => "waiting for the agent inside it to leave or end".to_owned(),
+        Cause::Call => "waiting for a call".to_owned(),
+    }
+}
+
+fn cause(cause: Cause) -> api::Cause {
+    match cause {
+        Cause::InDoubt => api::Cause::InDoubt,
+        Cause::Home => api::Cause::Home,
+        Cause::Reporting => api::Cause::Reporting,
+        Cause::Table => api::Cause::Table,
+        Cause::Refused => api::Cause::Refused,
+        Cause::NotStarted => api::Cause::NotStarted,
+        Cause::Running => api::Cause::Running,
+        Cause::Reply => api::Cause::Reply,
+        Cause::Join => api::Cause::Join,
+        Cause::Message => api::Cause::Message,
+        Cause::Timer => api::Cause::Timer,
+        Cause::Inner => api::Cause::Inner,
+        Cause::Call => api::Cause::Call,
+    }
+}
