@@ -12,6 +12,7 @@ use super::body::{Payload, check_count, in_proportion, json, on_a_thread};
 use super::caller::check_seal;
 use super::gateway::{Call, unexpected};
 use super::guard::Answered;
+use super::openapi::SourceText;
 
 /// Give this node a compiled program.
 #[utoipa::path(post, path = "/v1/programs", operation_id = "upload_program",
@@ -28,7 +29,7 @@ pub async fn upload(call: Call, mut payload: Payload) -> Answered {
 ///
 /// The node keeps it for a minute after its last use.
 #[utoipa::path(post, path = "/v1/sources/{file}", operation_id = "compile_source",
-    tag = "programs", request_body(content = String, content_type = "text/plain"),
+    tag = "programs", request_body(content = SourceText, content_type = "application/octet-stream"),
     responses((status = OK, body = Uploaded)))]
 pub async fn compile(call: Call, Path(file): Path<String>, payload: Payload) -> Answered {
     check_name("a file's name", &file)?;

@@ -1,13 +1,25 @@
-//! Where the generator's schemas differ from what `serde` does.
+//! Where the generator's schemas differ from what `serde` does, or would make a poor client.
 
 use serde_json::{Value, json};
 
 use super::entries;
 
 pub fn amend(schemas: &mut Value) {
-    let operations = schemas["Operation"]["oneOf"].as_array_mut();
-    operations.into_iter().flatten().for_each(deny_unknown_fields);
+    name_operations(schemas);
     merge_null_into_json(schemas);
+}
+
+/// Generators of clients make a class for each, and some fail on one that has no name.
+fn name_operations(schemas: &mut Value) {
+    let mut variants = schemas["Operation"]["oneOf"].take();
+    for variant in variants.as_array_mut().into_iter().flatten() {
+        deny_unknown_fields(variant);
+        let (first, rest) = variant["required"][0].as_str().expect("it is tagged").split_at(1);
+        let name = format!("{}{rest}Operation", first.to_uppercase());
+        let reference = json!({"$ref": format!("#/components/schemas/{name}")});
+        schemas[name] = std::mem::replace(variant, reference);
+    }
+    schemas["Operation"]["oneOf"] = variants;
 }
 
 /// It overlooks this attribute on an enum.

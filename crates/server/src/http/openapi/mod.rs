@@ -17,7 +17,7 @@ use std::sync::LazyLock;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use serde_json::{Map as Object, Value, json};
-pub use shapes::{Map, Node, ResultLine};
+pub use shapes::{Map, Node, ResultLine, SourceText};
 
 use super::body::{JSON, JSON_LINES};
 use super::caller::is_for_owners;

@@ -1,5 +1,5 @@
-//! Bodies that have no type of their own in the API, because they are a node's types or one of two.
-//! These say what a client may rely on, and the tests hold them against the real ones.
+//! Bodies that have no type of their own in the API, such as those that are a node's types. These say
+//! what a client may rely on, and a test holds the map's against the real one.
 
 #![expect(dead_code, reason = "only their schemas are used")]
 
@@ -13,6 +13,11 @@ pub enum ResultLine {
     Outcome(Box<Outcome>),
     Refusal(Refusal),
 }
+
+/// The bytes of a Python file, in UTF-8.
+#[derive(ToSchema)]
+#[schema(value_type = String, format = Binary)]
+pub struct SourceText(String);
 
 /// The cluster map. Its other fields are the nodes' own business.
 #[derive(ToSchema)]
