@@ -22,6 +22,9 @@ async fn every_route_refuses_in_the_one_shape() {
             }
         }
     }
+    for request in ["POST /livez", "POST /console/", "GET /console/nothing.js"] {
+        assert_eq!(refusal(&api, request, "", ""), "no_such_route");
+    }
 }
 
 fn try_route(api: &Caller, method: &str, template: &str, operation: &Value) {

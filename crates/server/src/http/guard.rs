@@ -65,6 +65,15 @@ pub async fn permit(
     Ok(next.run(request).await)
 }
 
+/// For the routes that stand outside the guard.
+pub async fn keep_shape(request: Request, next: Next) -> Answered {
+    let (method, uri) = (request.method().clone(), request.uri().clone());
+    match next.run(request).await {
+        refusal if refusal.status().is_client_error() => in_our_shape(refusal, method, uri).await,
+        response => Ok(response),
+    }
+}
+
 async fn in_our_shape(response: Response, method: Method, uri: Uri) -> Answered {
     let is_ours = response.headers().get(CONTENT_TYPE).is_some_and(|kind| kind == JSON);
     if is_ours || response.status().is_success() {

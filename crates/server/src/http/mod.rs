@@ -50,14 +50,20 @@ fn router(gateway: Arc<Gateway>) -> Router {
     let guard = middleware::from_fn_with_state(gateway.clone(), guard::guard);
     let routes = Router::from(join(routes())).route_layer(middleware::from_fn(guard::permit));
     let api = Router::new().fallback_service(routes.with_state(gateway.clone())).layer(guard);
-    console::routes().merge(probes::routes(gateway)).fallback_service(api)
+    let open = Router::from(join(probes())).with_state(gateway).merge(console::routes());
+    open.layer(middleware::from_fn(guard::keep_shape)).fallback_service(api)
 }
 
 fn join(routes: Vec<Route>) -> OpenApiRouter<Arc<Gateway>> {
     routes.into_iter().fold(OpenApiRouter::default(), OpenApiRouter::routes)
 }
 
-/// Both the router and the OpenAPI document are made from this list.
+/// Those that need no token.
+fn probes() -> Vec<Route> {
+    vec![routes!(probes::live), routes!(probes::ready)]
+}
+
+/// Both the router and the OpenAPI document are made from this list, and from the probes.
 fn routes() -> Vec<Route> {
     vec![
         routes!(openapi::serve),

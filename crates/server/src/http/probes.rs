@@ -6,10 +6,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Router;
 use axum::extract::State;
 use axum::http::StatusCode;
-use axum::routing::get;
 
 use super::gateway::Gateway;
 
@@ -17,16 +15,20 @@ const SHARED_FOR: Duration = Duration::from_millis(100);
 
 type Verdict = (StatusCode, &'static str);
 
-pub fn routes(gateway: Arc<Gateway>) -> Router {
-    Router::new().route("/livez", get(live)).route("/readyz", get(ready)).with_state(gateway)
-}
-
-/// It goes through the node's own thread, for this one can run while that one hangs.
-async fn live(State(gateway): State<Arc<Gateway>>) -> Verdict {
+/// Probe whether this node is alive.
+#[utoipa::path(get, path = "/livez", operation_id = "probe_liveness", tag = "probes", security(()),
+    responses((status = OK, body = String, description = "It is."),
+        (status = SERVICE_UNAVAILABLE, body = String, description = "It is not.")))]
+pub async fn live(State(gateway): State<Arc<Gateway>>) -> Verdict {
+    // It goes through the node's own thread, for this one can run while that one hangs.
     verdict(readiness(&gateway).await.is_some())
 }
 
-async fn ready(State(gateway): State<Arc<Gateway>>) -> Verdict {
+/// Probe whether this node is ready for requests.
+#[utoipa::path(get, path = "/readyz", operation_id = "probe_readiness", tag = "probes", security(()),
+    responses((status = OK, body = String, description = "It is."),
+        (status = SERVICE_UNAVAILABLE, body = String, description = "It is not.")))]
+pub async fn ready(State(gateway): State<Arc<Gateway>>) -> Verdict {
     verdict(readiness(&gateway).await == Some(true))
 }
 

@@ -44,6 +44,9 @@ fn document() -> Value {
         // OpenAPI has no way to say that a name may have slashes in it.
         document["paths"][route.replace("{*", "{")] = item.take();
     }
+    for (route, item) in entries(&mut json!(super::join(super::probes()).into_openapi())["paths"]) {
+        document["paths"][route] = item.take();
+    }
     for (name, schema) in entries(&mut own["components"]["schemas"]) {
         let known = &mut document["components"]["schemas"][name];
         if known.is_null() {

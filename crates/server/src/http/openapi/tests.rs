@@ -20,7 +20,7 @@ fn every_operation_has_a_name_of_its_own_a_summary_and_a_tag() {
         for (_, operation) in entries(item) {
             assert!(names.insert(operation["operationId"].to_string()), "{path}");
             assert!(operation["summary"].is_string() && operation["tags"][0].is_string(), "{path}");
-            let parameters = operation["parameters"].as_array().unwrap();
+            let parameters = operation["parameters"].as_array().cloned().unwrap_or_default();
             let is_unknown = |parameter: &Value| parameter["description"] == "";
             assert!(!parameters.iter().any(is_unknown), "`path_parameter` lacks a name in {path}");
         }
