@@ -34,7 +34,7 @@ export function agentPage({ batch, id, agent }, watch) {
     frameIndex = Number(chosen.dataset.frame);
     draw();
   };
-  const ask = () => get(["batches", batch, "launches", id, "agents"], { agent }, keepBigIntegers);
+  const ask = () => inspect(["batches", batch, "launches", id, "agents"], agent);
   watch({ ask, everyMs: EVERY_MS, gaps: silentPlaces }, (feed) => {
     if (feed.data === null) return fill(body, h("section.card", empty(feed.error.message)));
     launch = feed.data;
@@ -43,6 +43,17 @@ export function agentPage({ batch, id, agent }, watch) {
   });
   const trail = h("nav", h("a", { href: "#" }, "Overview"), " / ", batchLink(batch), " / launch");
   return [h("div.heading", trail, h("h1", id), status), body];
+}
+
+/** Only the first few agents come with their frames, so a later one must be asked for by name. */
+async function inspect(route, agent) {
+  const launch = await get(route, {}, keepBigIntegers);
+  const listed = launch.agents.find(({ id }) => id === agent);
+  if (!agent || launch.outcome || listed?.frames.length > 0) return launch;
+  const [found] = (await get(route, { agent })).agents;
+  if (listed) Object.assign(listed, found);
+  else if (found) launch.agents.push(found);
+  return launch;
 }
 
 /** A result may hold integers that a double would round. */
@@ -61,7 +72,7 @@ function launchPanels(launch, agentId, frameIndex) {
   const absent = "The agent was not found just now: it has ended, is on the move, or is out of reach.";
   return [
     agent ? summary(launch, agent) : h("section.card", empty(absent)),
-    h("div.stack", agent && stackPanels(agent.frames, launch.sources, frameIndex, agent.memory?.holders)),
+    h("div.stack", agent && stackPanels(agent, launch.sources, frameIndex)),
     launch.agents.length + launch.unlisted > 1 && agentList(launch, agent),
   ];
 }
@@ -75,7 +86,7 @@ function summary(launch, agent) {
       ["At", agent.place],
       ["Agent", agent.id],
       ["Hops", count(agent.hops)],
-      ["State", bytes(agent.bytes)],
+      ["Saved state", bytes(agent.bytes)],
       ["Home", launch.home],
     ]),
     path(agent.path, agent.wait.cause === "in_doubt" && agent.wait.towards),
@@ -84,18 +95,15 @@ function summary(launch, agent) {
 }
 
 function path({ places, left_out }, towards) {
-  const stop = (place, index) => h(index === places.length - 1 ? "li.here" : "li", h("span", place));
-  return h(
-    "ol.path",
-    { "aria-label": "Path" },
-    stop(places[0], 0),
-    left_out > 0 && h("li.earlier", `${count(left_out)} more`),
-    places.map(stop).slice(1),
-    towards && h("li.towards", h("span", `${towards} ?`)),
-  );
+  const stop = (place, index) => [
+    index === 1 && left_out > 0 && h("li.soft", `${count(left_out)} more`),
+    h(index === places.length - 1 ? "li.here" : "li", h("span", place)),
+  ];
+  const doubt = towards && h("li.towards", h("span", `${towards} ?`));
+  return h("ol.path", { "aria-label": "Path" }, places.map(stop), doubt);
 }
 
-function stackPanels(frames, sources, frameIndex, memory = []) {
+function stackPanels({ frames, memory }, sources, frameIndex) {
   if (frames.length === 0) return h("section.card", empty("It has no stack to show yet."));
   const sourceOf = (frame) => sources.find(({ file }) => file === frame.file);
   const innermost = frames.findLast(sourceOf) ?? frames.at(-1);
@@ -113,7 +121,7 @@ function stackPanels(frames, sources, frameIndex, memory = []) {
       "div.stack",
       card(".frames", "Stack", h("span.soft", "innermost first"), h("div.scroll", buttons.reverse())),
       card(".variables", "Variables", h("span.soft", `of ${frame.function}`), variables(frame)),
-      memory.length > 0 && card(".memory", "What holds its bytes", null, holders(memory)),
+      memory?.holders.length > 0 ? memoryCard(memory) : null,
     ),
   );
 }
@@ -130,9 +138,11 @@ function variables(frame) {
   return pairs.length > 0 ? h("dl", pairs.map(pair)) : empty("None.");
 }
 
-function holders(memory) {
-  const row = (held) => [h("code", held.variable ?? "(no variable)"), h("span.soft", held.function), bytes(held.bytes)];
-  return table(["Variable", "Of", "#Size"], memory.map(row));
+function memoryCard({ total_bytes, holders, is_complete }) {
+  const total = h("span.soft", `${is_complete ? "" : "at least "}${bytes(total_bytes)} in all`);
+  const name = ({ variable }) => (variable === null ? "unfinished expressions" : h("code", variable));
+  const row = (holder) => [name(holder), h("span.soft", holder.function), bytes(holder.bytes)];
+  return card(".memory", "Memory", total, table(["Held by", "In", "#Size"], holders.map(row)));
 }
 
 function agentList({ batch, id, agents, unlisted }, shown) {
@@ -155,7 +165,8 @@ function outcomePanels({ outcome, sources }, frameIndex) {
     card(".failure", `${error.type} at ${place}`, null, block(error.traceback || error.message));
   return [
     error ? report(outcome) : card(".result", "Result", letters, block(pretty(outcome.result))),
-    state?.frames.length > 0 && stackPanels(state.frames, sources, frameIndex),
+    state?.path.places.length > 1 && card("", "Path", null, path(state.path)),
+    state?.frames.length > 0 && stackPanels(state, sources, frameIndex),
     output.length > 0 && card(".output", "Output", null, block(output.join("\n"))),
     failures.length > 0 && [h("h2", "Other agents that failed"), failures.map(report)],
   ];

@@ -8,6 +8,7 @@ import { silentPlaces } from "./notices.js";
 import { Places } from "./places.js";
 import { Plot, logarithmic } from "./plot.js";
 import { Progress, batchTable, byInterest } from "./progress.js";
+import { findBatch } from "./search.js";
 import { get } from "./session.js";
 import { failuresPanel, waitsPanel } from "./trouble.js";
 
@@ -27,7 +28,7 @@ export function overviewPage(_fields, watch) {
   watch({ ask, everyMs: OVERVIEW_EVERY_MS, gaps: silentNodes }, ({ data, error }) => {
     if (error?.code === "forbidden") [rate, time, places].forEach((each) => each.element.remove());
     if (error) return;
-    const points = data.history.map((sample) => ({ at_ms: 1000 * sample.time, ...sample }));
+    const points = plotted(data);
     rate.show(points);
     time.show(points);
     places.show(data);
@@ -62,7 +63,7 @@ export function batchPage({ batch }, watch) {
   return [
     h("div.heading", h("nav", h("a", { href: "#" }, "Overview"), " / batch"), h("h1", batch)),
     progress.element,
-    h("div.row.wide", waitsCard(watch, batch), failures),
+    failures,
   ];
 }
 
@@ -72,12 +73,12 @@ function loading(selector, title) {
 
 function silentNodes({ unreachable }) {
   if (unreachable.length === 0) return null;
-  return `${names(unreachable)} did not answer, so the plots lack that share.`;
+  return `${names(unreachable)} did not answer, so any work that goes on there is not counted.`;
 }
 
-function waitsCard(watch, batch) {
+function waitsCard(watch) {
   const element = loading(".waits", "Long waits");
-  const ask = () => get(["stuck"], { batch });
+  const ask = () => get(["stuck"]);
   watch({ ask, everyMs: WAITS_EVERY_MS, gaps: silentPlaces }, ({ data }) => {
     if (data) fill(element, waitsPanel(data));
   });
@@ -88,7 +89,7 @@ function waitsCard(watch, batch) {
 function watchBatches(watch, batch, draw) {
   let listed = { total: 0, failures: [], unreachable: [] };
   const ask = async () => {
-    const answer = await get(["batches"], { batch });
+    const answer = await (batch ? findBatch(batch) : get(["batches"]));
     const batches = byInterest(answer.batches);
     const total = sum(batches, (each) => each.failed);
     if (total !== listed.total || listed.unreachable.length > 0) {
@@ -110,6 +111,13 @@ async function fetchFailures(batches) {
     all.unreachable.push(...unreachable);
   }
   return all;
+}
+
+/** Idle time before the work began would only squeeze it. */
+function plotted({ history, step_seconds }) {
+  const firstBusy = history.findIndex((sample) => sample.hops_per_second > 0);
+  const point = (sample) => ({ at_ms: 1000 * (sample.time + step_seconds), ...sample });
+  return history.slice(Math.max(0, firstBusy - 1)).map(point);
 }
 
 function hopRatePlot() {

@@ -11,6 +11,7 @@ import { Refusal, get } from "./session.js";
 
 const BATCHES_TRIED_MAX = 8;
 const MATCHES_MAX = 50;
+const PAGES_MAX = 10;
 const RETRY_MS = 3000;
 
 export function searchPage({ find }, watch) {
@@ -32,10 +33,11 @@ export function searchPage({ find }, watch) {
 async function search(text) {
   const [listed, named, overview] = await Promise.all([
     get(["batches"]),
-    get(["batches"], { batch: text }).catch(noMatch),
+    findBatch(text).catch(noMatch),
     get(["overview"]).catch(noMatch),
   ]);
-  const batches = byInterest([...listed.batches, ...(named?.batches ?? [])]).map(nameOf);
+  const known = byInterest([...listed.batches, ...(named?.batches ?? [])]).map(nameOf);
+  const batches = [...new Set(known)];
   const guesses = batches.slice(0, BATCHES_TRIED_MAX).map((batch) => ({ batch, id: text }));
   const [, batch, id] = text.match(/^(\S+)\s+(.+)$/) ?? [];
   if (id) guesses.push({ batch, id });
@@ -47,6 +49,18 @@ async function search(text) {
     ...matching(places, text).map((name) => match("place", name, { place: name })),
   ];
   return { matches, unreachable: listed.unreachable };
+}
+
+/** The list of batches with only this one in it, if it exists. The list is by name, a page at a time. */
+export async function findBatch(name) {
+  let after = [...name].slice(0, -1).join("") || undefined;
+  for (let pages = 1; ; pages++) {
+    const page = await get(["batches"], { after });
+    const batches = page.batches.filter((batch) => batch.name === name);
+    after = page.next;
+    const isPast = after === null || after > name;
+    if (batches.length > 0 || isPast || pages === PAGES_MAX) return { ...page, batches };
+  }
 }
 
 async function findLaunch({ batch, id }) {

@@ -1,0 +1,117 @@
+"""Headless Chromium, driven through the few WebDriver commands that are needed here.
+
+It needs `chromium` and `chromedriver` on the PATH, and nothing outside Python's own library.
+"""
+
+import base64
+import json
+import os
+import re
+import shutil
+import subprocess
+import time
+import urllib.error
+import urllib.request
+
+PATIENCE_SECONDS = 120  # only turns a hang into a failure
+FLAGS = [
+    "--headless",
+    "--disable-gpu",
+    "--disable-quic",
+    "--no-first-run",
+    "--disable-background-networking",
+    "--disable-component-update",
+    "--disable-sync",
+    "--disable-dev-shm-usage",
+    "--hide-scrollbars",
+]
+ENTER, ESCAPE, RIGHT = "\ue007", "\ue00c", "\ue014"
+DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
+def wait_until(holds, what):
+    """Gives the first true value of `holds()`. `what()` describes a failure."""
+    deadline = time.monotonic() + PATIENCE_SECONDS
+    while not (value := holds()):
+        if time.monotonic() > deadline:
+            raise AssertionError(f"gave up waiting for {what()}")
+        time.sleep(0.02)
+    return value
+
+
+class Browser:
+    def __init__(self):
+        self.driver = subprocess.Popen(["chromedriver", "--port=0"], stdout=subprocess.PIPE, text=True)
+        said = (re.search(r"successfully on port (\d+)", line) for line in self.driver.stdout)
+        self.url = f"http://127.0.0.1:{next(filter(None, said))[1]}/session"
+        # Chromium will not start as root with its sandbox.
+        flags = FLAGS + ["--no-sandbox"] * (os.geteuid() == 0)
+        wanted = {
+            "goog:chromeOptions": {"binary": shutil.which("chromium"), "args": flags},
+            "goog:loggingPrefs": {"browser": "SEVERE"},
+        }
+        try:
+            self.url += "/" + self.command("", capabilities={"alwaysMatch": wanted})["sessionId"]
+        except BaseException:
+            self.driver.kill()
+            raise
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        with self.driver:
+            try:
+                self.command("", method="DELETE")
+            finally:
+                self.driver.terminate()
+
+    def command(self, path, method="POST", **body):
+        data = json.dumps(body).encode() if method == "POST" else None
+        try:
+            with DIRECT.open(urllib.request.Request(self.url + path, data, method=method)) as response:
+                return json.load(response)["value"]
+        except urllib.error.HTTPError as error:
+            raise RuntimeError(json.load(error)["value"]["message"]) from None
+
+    def devtools(self, name, **params):
+        return self.command("/goog/cdp/execute", cmd=name, params=params)
+
+    def open(self, url):
+        self.command("/url", url=url)
+
+    def evaluate(self, expression, *arguments):
+        return self.command("/execute/sync", script=f"return {expression}", args=arguments)
+
+    def texts(self, selector):
+        script = "[...document.querySelectorAll(arguments[0])].map((each) => each.textContent)"
+        return self.evaluate(script, selector)
+
+    def wait_for(self, selector, text=""):
+        """Gives the text of the first element that matches, once there is one with `text` in it."""
+        return wait_until(
+            lambda: [each for each in self.texts(selector) if text in each],
+            lambda: f"{selector} with {text!r}, in: {self.texts('body')} {self.errors()}",
+        )[0]
+
+    def click(self, selector):
+        self.wait_for(selector)
+        (element,) = self.command("/element", using="css selector", value=selector).values()
+        self.command(f"/element/{element}/click")
+
+    def press(self, keys):
+        strokes = [{"type": kind, "value": key} for key in keys for kind in ("keyDown", "keyUp")]
+        self.command("/actions", actions=[{"type": "key", "id": "keyboard", "actions": strokes}])
+
+    def errors(self):
+        """Exceptions and breaches of the page's policy, since the last call."""
+        entries = self.command("/se/log", type="browser")
+        return [entry["message"] for entry in entries if entry["source"] != "network"]
+
+    def screenshot(self, width, height=None, scale=1):
+        """A PNG, of the whole page unless there is a height."""
+        size = {"width": width, "deviceScaleFactor": scale, "mobile": False}
+        self.devtools("Emulation.setDeviceMetricsOverride", height=height or 900, **size)
+        height = height or self.evaluate("document.body.offsetHeight")
+        self.devtools("Emulation.setDeviceMetricsOverride", height=height, **size)
+        return base64.b64decode(self.command("/screenshot", method="GET"))

@@ -1,0 +1,58 @@
+"""A throwaway cluster of real processes, driven through the `waypoint` command."""
+
+import json
+import os
+import random
+import signal
+import subprocess
+import tempfile
+from pathlib import Path
+from urllib.parse import urlencode
+
+ROOT = Path(__file__).resolve().parents[2]
+BINARY = Path(os.environ.get("WAYPOINT_BINARY", ROOT / "target/debug/waypoint")).resolve()
+PORTS = range(10_000, 19_000, 100)  # below those that the kernel hands out
+
+
+class Cluster:
+    def __init__(self, nodes, places):
+        self.scratch = tempfile.TemporaryDirectory(prefix="waypoint-console-")
+        self.directory = Path(self.scratch.name, "cluster")
+        port = random.choice(PORTS)
+        self.run("cluster", "up", self.directory, "--nodes", nodes, "--places", places, "--base-port", port)
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        with self.scratch:
+            self.run("cluster", "down", self.directory)
+
+    def command(self, *arguments):
+        return [BINARY, "--cluster", self.directory, *map(str, arguments)]
+
+    def run(self, *arguments, input=""):
+        ran = subprocess.run(self.command(*arguments), input=input, capture_output=True, text=True)
+        assert ran.returncode == 0, ran
+        return ran.stdout.strip()
+
+    def launch(self, source, batch, arguments_by_id, *options, file="job.py", place="depot-0"):
+        path = Path(self.scratch.name, file)
+        path.write_text(source)
+        launches = [{"id": id, "place": place, "args": args} for id, args in arguments_by_id.items()]
+        self.run("launch", path, "--batch", batch, *options, input="\n".join(map(json.dumps, launches)))
+
+    def put(self, place, key, value):
+        self.run("table", "load", "inventory", input=json.dumps({"place": place, "key": key, "value": value}))
+
+    def link(self, *options, **page):
+        return self.run("console", *options) + "&" + urlencode(page)
+
+    def status(self):
+        return json.loads(self.run("status", "--json"))
+
+    def kill(self, node):
+        os.kill(int((self.directory / f"{node}.pid").read_text()), signal.SIGKILL)
+
+    def revive(self):
+        self.run("cluster", "up", self.directory)
