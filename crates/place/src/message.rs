@@ -33,13 +33,15 @@ pub enum Body {
     Verdict { verdict: Verdict, advice: Advice },
 }
 
-/// What the destination says of itself, for the pacing of launches.
+/// What the destination says of itself, for the pacing of launches and the timing of hops.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Advice {
     /// It is over half full.
     pub is_crowded: bool,
     /// It is slow, and fewer launches would not mend that.
     pub is_impaired: bool,
+    /// How long the verdict has waited on its way for a packet to ride in, which held up no agent.
+    pub held_micros: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

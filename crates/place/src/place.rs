@@ -53,7 +53,8 @@ pub enum Output {
         reply: Reply,
     },
     Run(Box<Step>),
-    /// An agent from here was accepted, this long after it was first offered. For display only.
+    /// An agent from here was accepted, this long after it was first offered, less the time that the
+    /// verdict was held. For display only.
     Hopped(Duration),
 }
 

@@ -49,6 +49,12 @@ pub struct Relayed {
 /// What is to go in the next packet to one node, with the size of each.
 pub type Load = Vec<(Relayed, usize)>;
 
+struct Waiting {
+    relayed: Relayed,
+    bytes: usize,
+    since: Moment,
+}
+
 pub struct Mesh {
     me: NodeId,
     settings: Settings,
@@ -63,7 +69,7 @@ pub struct Mesh {
     /// This node's own items, which are given their ways at the end of the round.
     unrouted: Vec<(NodeId, Item, usize)>,
     /// By the next node on their way, and with the time by which they must leave.
-    loads: BTreeMap<NodeId, (Moment, Load)>,
+    loads: BTreeMap<NodeId, (Moment, Vec<Waiting>)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -100,6 +106,19 @@ fn body(item: &Item) -> Option<&Body> {
 
 fn is_verdict_awaited(item: &Item) -> bool {
     matches!(body(item), Some(Body::Offer { cargo: Cargo::Agent(it), .. }) if it.may_be_awaited())
+}
+
+impl Waiting {
+    /// A verdict says how long it has been held, or its hop would seem to have taken that long.
+    fn leave(mut self, now: Moment) -> (Relayed, usize) {
+        if let Item::Place { message, .. } = &mut self.relayed.item
+            && let Body::Verdict { advice, .. } = &mut message.body
+        {
+            let held_micros = u32::try_from(now.since(self.since).as_micros()).unwrap_or(u32::MAX);
+            advice.held_micros = advice.held_micros.saturating_add(held_micros);
+        }
+        (self.relayed, self.bytes)
+    }
 }
 
 impl Mesh {
@@ -225,7 +244,8 @@ impl Mesh {
             self.load(now, next, Relayed { from: self.me, to, may_wait, item }, bytes);
         }
         let ready = self.loads.extract_if(.., |node, (due, _)| *due <= now || has_packet(*node));
-        ready.map(|(node, (_, load))| (node, load)).collect()
+        let leave = |load: Vec<Waiting>| load.into_iter().map(|it| it.leave(now)).collect();
+        ready.map(|(node, (_, load))| (node, leave(load))).collect()
     }
 
     pub fn next_deadline(&self) -> Option<Moment> {
@@ -325,7 +345,7 @@ impl Mesh {
         let leave_by = if relayed.may_wait { now + self.settings.verdict_wait } else { now };
         let (due, load) = self.loads.entry(next).or_insert((leave_by, Vec::new()));
         *due = leave_by.min(*due);
-        load.push((relayed, bytes));
+        load.push(Waiting { relayed, bytes, since: now });
     }
 
     fn link(&mut self, relay: NodeId) -> &mut Link {

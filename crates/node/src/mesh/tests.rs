@@ -190,3 +190,16 @@ fn a_retry_avoids_the_relay_that_was_tried_though_that_has_since_become_the_wors
     assert_eq!([0; 6].map(|ms| ask(mesh, ms, &[N1])), [N1; 6]);
     assert_eq!(ask(mesh, 500, &[N1]), N3);
 }
+
+#[test]
+fn a_verdict_tells_how_long_its_sender_and_its_relay_have_held_it() {
+    let (mut sender, mut relay) = (mesh(N4, &[]), mesh(N3, &[]));
+    sender.receive(at(0), N3, relayed(N0, N4, QUESTION));
+    sender.send(N0, verdict(), 10);
+    sender.take_loads(at(1), |_| false);
+    let (sent, _) = sender.take_loads(at(8), |_| true).remove(&N3).unwrap().remove(0);
+    relay.receive(at(500), N4, sent);
+    let (passed_on, _) = relay.take_loads(at(510), |_| true).remove(&N0).unwrap().remove(0);
+    let Some(Body::Verdict { advice, .. }) = body(&passed_on.item) else { panic!() };
+    assert_eq!(advice.held_micros, 17_000);
+}

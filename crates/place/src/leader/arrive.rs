@@ -90,7 +90,7 @@ impl Leader {
         message: Message,
     ) {
         if let Some(Known::Decided(verdict)) = known(committed, &message) {
-            let advice = Advice { is_crowded: false, is_impaired: context.is_impaired };
+            let advice = Advice { is_impaired: context.is_impaired, ..Advice::default() };
             let message = answer(&message, Body::Verdict { verdict, advice });
             return self.outputs.push_back(Output::Send { message, is_retry: false });
         }
@@ -153,7 +153,7 @@ impl Leader {
     ) {
         let Message { from, to: at, sequence, .. } = *offer;
         self.draft.change(Change::Decide { at, from, sequence, floor, verdict });
-        let advice = Advice { is_crowded: is_crowded(self.draft.state()), is_impaired: false };
+        let advice = Advice { is_crowded: is_crowded(self.draft.state()), ..Advice::default() };
         self.draft.hold(Held::Verdict(answer(offer, Body::Verdict { verdict, advice })));
         let counters = self.draft.counters();
         match (claim, verdict) {

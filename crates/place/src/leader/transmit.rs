@@ -267,7 +267,8 @@ impl Leader {
         match item {
             Some(Item::Hop(_)) => {
                 if verdict == Verdict::Accepted {
-                    self.outputs.push_back(Output::Hopped(now.since(attempts.since)));
+                    let held = Duration::from_micros(advice.held_micros.into());
+                    self.outputs.push_back(Output::Hopped(now.since(attempts.since + held)));
                 }
                 self.admission.hear_of_neighbour(now, was_full, advice.is_crowded)
             }
