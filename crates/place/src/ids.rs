@@ -67,9 +67,10 @@ impl AgentId {
         AgentId(u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is 32 bytes")))
     }
 
-    /// Enough of it for people to tell a launch's agents apart. The first agent's is 0.
+    /// Enough of it for people to tell a launch's agents apart. The first agent's is 0. It is how its
+    /// handle begins, and so how a report shows that.
     pub fn tag(self) -> u32 {
-        (self.0 >> (u128::BITS - u32::BITS)) as u32
+        self.to_handle().first_chunk().map_or(0, |start| u32::from_be_bytes(*start))
     }
 
     /// As the machine holds it. Leading zeros are left out, so the first agent's is empty.

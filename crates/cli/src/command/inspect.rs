@@ -1,7 +1,7 @@
 //! `waypoint inspect`: one launch as it is now. The first few agents are shown in full, and the rest
 //! get a line each.
 
-use waypoint_client::api::{Agent, Frame, Inspection, LaunchStatus};
+use waypoint_client::api::{Agent, Cause, Frame, Inspection, LaunchStatus};
 
 use crate::connection::ClusterOption;
 use crate::error::Error;
@@ -64,7 +64,9 @@ impl Inspect {
 
     fn describe_agent(&self, agent: &Agent) -> String {
         let kind = if agent.server { "server" } else { "agent" };
-        let mut text = format!("{kind} {} at {}: {}\n", agent.id, agent.place, agent.wait.text);
+        let has_started = agent.wait.cause != Cause::NotStarted;
+        let place = if has_started { format!(" at {}", agent.place) } else { String::new() };
+        let mut text = format!("{kind} {}{place}: {}\n", agent.id, agent.wait.text);
         if agent.hops > 0 {
             text += &format!("  Path: {}\n", report::describe_path(&agent.path));
         }

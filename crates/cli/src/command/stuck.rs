@@ -53,7 +53,9 @@ fn describe_held_up(group: &WaitGroup) -> String {
         text +=
             &format!("    waypoint inspect {} {}  # at {place}, {time}\n", quote(batch), quote(id));
     }
-    text.extend(group.advice.iter().map(|advice| format!("  → {advice}\n")));
+    text.extend(
+        group.advice.iter().map(|advice| format!("  → {}\n", advice.replace('\n', "\n    "))),
+    );
     text
 }
 

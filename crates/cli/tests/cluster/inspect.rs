@@ -82,6 +82,8 @@ fn each_agent_shows_what_it_waits_for() {
     assert!(agents[0]["frames"][0]["variables"]["loud"].as_str().unwrap().contains("Loud"));
     assert_eq!(agents[5]["frames"][0]["variables"], json!({"outer": "1"}));
     let sleeper = agents.iter().find(|agent| agent["place"] == "depot-1").unwrap();
+    let handle = format!("[<Handle {}>, ", sleeper["id"].as_str().unwrap());
+    assert!(agents[0]["frames"][0]["variables"]["children"].as_str().unwrap().starts_with(&handle));
     assert_eq!(sleeper["path"]["places"], json!(["depot-0", "depot-1"]));
     assert_eq!(sleeper["memory"]["holders"][0]["variable"], "cargo");
     let only = ["inspect", "family", "a0", "--agent", sleeper["id"].as_str().unwrap()];

@@ -15,6 +15,8 @@ use crate::machine::Machine;
 use crate::types::Type;
 use crate::value::Value;
 
+const TOKEN_BYTES_SHOWN: usize = 4;
+
 /// CPython's default limit on recursion.
 pub const NESTING_MAX: usize = 1000;
 /// About what writing one value costs, in instructions.
@@ -179,9 +181,21 @@ impl Writer<'_> {
         if heap.dict(attributes).map_or(true, |attributes| attributes.is_empty()) {
             return self.begin(instance);
         }
+        let class = class_path(heap, class)?;
+        // As their own `__repr__` begins, which is also how an operator is shown their agents.
+        if let Some(name @ ("Handle" | "Reference")) = class.strip_prefix("waypoint.")
+            && let Some(token) = heap.lookup_str(heap.dict(attributes)?, "_token")?
+            && let View::Bytes(token) = heap.plain_view(&token)?
+        {
+            let digits: String =
+                token.iter().take(TOKEN_BYTES_SHOWN).map(|byte| format!("{byte:02x}")).collect();
+            let _ =
+                write!(self.out, "<{name} {}>", if token.is_empty() { "main" } else { &digits });
+            return Ok(());
+        }
         self.enter(Layout {
             container: instance,
-            opening: format!("<{} object {{", class_path(heap, class)?).into(),
+            opening: format!("<{class} object {{").into(),
             contents: Contents::Entries(attributes),
             closing: "}>",
             cycle: Some("...".into()),

@@ -130,7 +130,7 @@ impl Troubles {
         Some(match cause {
             _ if self.silent.contains(&place) => format!(
                 "{name} does not answer. Start its nodes (`waypoint status` names them), and these go \
-                 on. Only if its disks are gone for good: `waypoint place declare-lost {name}`"
+                 on.\nOnly if its disks are gone for good: `waypoint place declare-lost {name}`"
             ),
             Cause::Refused | Cause::NotStarted if self.full.contains(&place) => {
                 format!("{name} is full. {make_room}")
@@ -138,7 +138,7 @@ impl Troubles {
             Cause::Refused => format!("{name} is often full, or short of disk. {make_room}"),
             Cause::NotStarted => return None,
             _ => format!(
-                "{name} answers now. If these stay, it is overloaded or cut off from where they \
+                "{name} answers now.\nIf these stay, it is overloaded or cut off from where they \
                  wait: check its nodes' disks and links"
             ),
         })
