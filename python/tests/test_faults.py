@@ -111,6 +111,34 @@ def test_results_come_once_while_nodes_are_killed_and_frozen(cluster, setbacks):
     assert setbacks["silent"] >= len(readers)
 
 
+@pytest.mark.waypoint(nodes=5, places=5, timeout=120)
+def test_a_home_that_is_down_holds_up_only_its_own_launches(cluster, setbacks):
+    client, acknowledged, outcomes = cluster.client, [], []
+    command(cluster, "status", "--wait-healthy")
+    # Two places of the five have replicas on both, and so two launches in five must wait.
+    down = cluster.nodes[:2]
+    for node in down:
+        node.kill()
+    with ThreadPoolExecutor(1) as threads:
+        stream = visits(range(1000), ["depot-2"])
+        launching = threads.submit(
+            client.launch, VISIT, "b", stream, on_acknowledged=acknowledged.append
+        )
+        while len(set(acknowledged)) < 500 and not launching.done():
+            time.sleep(0.05)
+        results = client.results("b")
+        outcomes += itertools.islice(results, 500)
+        while not setbacks["unavailable"] and not launching.done():
+            time.sleep(0.05)
+        assert not launching.done()
+        for node in down:
+            node.start()
+    assert launching.result() == len(acknowledged)
+    outcomes += results
+    assert len({outcome.id for outcome in outcomes}) == len(outcomes)
+    check_visits(client, list(client.results("b")), 1000)
+
+
 @contextmanager
 def client_that_loses_answers(cluster, directory):
     """Its requests all arrive, but each connection is cut after a few of its answers' bytes."""

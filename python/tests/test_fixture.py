@@ -103,8 +103,13 @@ def test_an_unreachable_place_holds_up_only_those_who_go_there(cluster, lost):
         waiting = cluster.start(TOUR, *others, lost)
         for _ in range(20):
             assert cluster.run(TOUR, *others) == others[-1]
-        with pytest.raises(TimeoutError, match="has not ended"):
+        with pytest.raises(TimeoutError, match="has not ended") as timeout:
             waiting.outcome(timeout=1)
+        assert f"main at {others[-1]}: in doubt towards {lost}" in str(timeout.value)
+        assert "line 6: travel(stop)" in str(timeout.value)
+        stuck = cluster.client.stuck(older_than=0)
+        assert stuck["unreachable"] == [lost]
+        assert stuck["groups"][0]["wait"]["towards"] == lost
         places = cluster.client.status()["places"]
         assert [place["name"] for place in places if place["leader"]] == others
         assert sum(place["in_doubt"] or 0 for place in places) == 1
@@ -170,6 +175,13 @@ def test_a_killed_pytest_leaves_nothing(tmp_path):
         assert time.monotonic() < give_up_at
         time.sleep(0.05)
     assert not any(is_listening(int(port)) for port in ports)
+
+
+def test_pytest_shows_none_of_the_packages_own_frames(tmp_path):
+    test = "def test_it(cluster):\n    cluster.client.table('depot-1', 'stock').get('a')\n"
+    (tmp_path / "test_it.py").write_text(test)
+    done = subprocess.run([sys.executable, "-m", "pytest"], cwd=tmp_path, capture_output=True)
+    assert b"no table `stock`" in done.stdout and b"waypoint/client" not in done.stdout
 
 
 def test_a_missing_binary_says_how_to_get_it(monkeypatch):

@@ -132,6 +132,20 @@ class Client:
         """
         return status.status(self._nodes)
 
+    def inspect(self, batch: str, id: str) -> dict[str, Any]:
+        """A launch's `agents`: the `place` and `frames` of each, and its `wait`.
+
+        The answer is complete only if `unreachable` is empty and `unlisted` is 0.
+        """
+        return status.look(self._nodes, launch_path(batch, id, "agents"))
+
+    def stuck(self, older_than: float = 5) -> dict[str, Any]:
+        """The waits that have lasted over so many seconds, in `groups` by their cause.
+
+        The answer is complete only if `unreachable` is empty.
+        """
+        return status.look(self._nodes, f"/v1/stuck?older_than={older_than:f}")
+
     def wait_until_ready(self, *, timeout: float | None = None) -> None:
         """Returns once every place has shown that it can commit."""
         Route(self._nodes, deadline=deadline_after(timeout)).call(Request("GET", "/v1/ready"))

@@ -23,8 +23,9 @@ class Problem(Error):
         self.remedy = remedy
 
     def __str__(self) -> str:
-        separator = "\n" if "\n" in self.message else ": "
-        return self.message + separator + self.remedy if self.remedy else self.message
+        # One of several lines is the compiler's, and has its own advice.
+        is_whole = "\n" in self.message or not self.remedy
+        return self.message if is_whole else f"{self.message}: {self.remedy}"
 
 
 class Invalid(Problem):

@@ -61,7 +61,6 @@ class Outcome:
 
     def check(self) -> Any:
         """Returns the result, or raises `LaunchFailed` if any of the launch's agents failed."""
-        __tracebackhide__ = True
         if self.error or self.failures:
             raise LaunchFailed(self)
         return self.result

@@ -80,7 +80,8 @@ class Route:
     def suffer(self, problem: Problem) -> None:
         """Pauses before the next try, or raises if there should be none."""
         if not is_transient(problem):
-            raise problem
+            # The frames that carried a refusal say nothing about it.
+            raise problem.with_traceback(None)
         if isinstance(problem, Unavailable):
             self._passed_over += 1
             self._patience = min(2 * self._patience, self._patience_max)

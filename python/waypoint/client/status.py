@@ -1,11 +1,12 @@
-"""The cluster's status: the one call that does not wait for what is down."""
+"""Looking at the cluster. These calls wait for no place: each answer says what was out of reach."""
 
 import random
 import time
 from typing import Any
 
 from .errors import Problem, Unavailable, is_transient
-from .nodes import Nodes
+from .nodes import Nodes, Request
+from .route import Route
 
 # No further node is asked after this.
 SEARCH_SECONDS_MAX = 2.8
@@ -31,6 +32,14 @@ def status(nodes: Nodes) -> dict[str, Any]:
     if not views:
         raise refusal
     return max(views, key=_count_up)
+
+
+def look(nodes: Nodes, path: str) -> dict[str, Any]:
+    """A node that reaches only a minority may itself be cut off, so then another is asked too."""
+    views: list[dict[str, Any]] = [Route(nodes).call(Request("GET", path))]
+    if 2 * len(views[0]["unreachable"]) > len(nodes.chart.living_places):
+        views.append(Route(nodes).call(Request("GET", path)))
+    return min(views, key=lambda view: len(view["unreachable"]))
 
 
 def _count_up(view: dict[str, Any]) -> int:

@@ -9,7 +9,7 @@ kill one process, and the runtime needs no switch for pretending.
 import itertools
 import json
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Any, Self
@@ -24,7 +24,8 @@ from .sweeper import Sweeper
 
 CAPACITY = 100_000
 BATCH = "runs"
-_READY_POLL_SECONDS = 0.5
+AGENTS_SHOWN_MAX = 10
+READY_POLL_SECONDS = 0.5
 
 
 class Undo:
@@ -50,7 +51,6 @@ class Run:
 
     def result(self, timeout: float | None = None) -> Any:
         """Waits, prints the output, and returns what `main` did, or raises `LaunchFailed`."""
-        __tracebackhide__ = True
         outcome = self.outcome(timeout)
         for line in outcome.output:
             print(line)
@@ -58,17 +58,32 @@ class Run:
 
     def outcome(self, timeout: float | None = None) -> Outcome:
         """Waits for its end, or raises `TimeoutError` after `timeout` seconds, or the cluster's."""
-        __tracebackhide__ = True
         seconds = self._cluster.timeout if timeout is None else timeout
         try:
             return self._cluster.client.outcome(self.batch, self.id, timeout=seconds)
         except TimeoutError:
             pass
         self._cluster.check()
-        raise TimeoutError(f"the launch has not ended after {seconds:g} s")
+        waits = _describe_waits(self.inspect())
+        raise TimeoutError("\n".join([f"the launch has not ended after {seconds:g} s", *waits]))
+
+    def inspect(self) -> dict[str, Any]:
+        """Where its agents are now, and what each waits for: see `Client.inspect`."""
+        return self._cluster.client.inspect(self.batch, self.id)
 
     def cancel(self) -> None:
         self._cluster.client.cancel(self.batch, self.id)
+
+
+def _describe_waits(inspection: dict[str, Any]) -> Iterator[str]:
+    for agent in inspection["agents"][:AGENTS_SHOWN_MAX]:
+        yield f"  {agent['id']} at {agent['place']}: {agent['wait']['text']}"
+        for frame in agent["frames"][-1:]:
+            yield f"    {frame['file']}, line {frame['line']}: {frame['source']}"
+    if more := inspection["unlisted"] + len(inspection["agents"][AGENTS_SHOWN_MAX:]):
+        yield f"  and {more} more"
+    if inspection["unreachable"]:
+        yield f"  no answer from {', '.join(inspection['unreachable'])}"
 
 
 class Cluster:
@@ -100,7 +115,7 @@ class Cluster:
             self.nodes = [Node(self._sweeper, self.binary, self.directory, it) for it in names]
             for node in self.nodes:
                 node.start()
-            self._wait_for(lambda: self.client.wait_until_ready(timeout=_READY_POLL_SECONDS))
+            self._wait_until_ready()
             self._resources = resources.pop_all()
 
     def __enter__(self) -> Self:
@@ -129,20 +144,14 @@ class Cluster:
         timeout: float | None = None,
     ) -> Any:
         """Runs `main(*args)` and returns its result. If any agent fails, raises `LaunchFailed`."""
-        __tracebackhide__ = True
         return self.start(program, *args, place=place, limits=limits).result(timeout)
 
     def start(
         self, program: ProgramLike, *args: object, place: str = "depot-0", limits: Limits = Limits()
     ) -> Run:
         """Launches `main(*args)`, and does not wait for it to end."""
-        __tracebackhide__ = True
         id = f"run-{next(self._ids)}"
-        try:
-            self.client.launch(program, BATCH, [(id, place, args)], limits=limits)
-        except Error as error:
-            # The client's frames say nothing about a program that does not compile.
-            raise error.with_traceback(None) from None
+        self.client.launch(program, BATCH, [(id, place, args)], limits=limits)
         return Run(self, id)
 
     def make_full(self, place: str) -> Undo:
@@ -187,12 +196,12 @@ class Cluster:
         if not self._is_replicated:
             _give_each_place_a_node(self.directory / "cluster.json")
 
-    def _wait_for(self, attempt: Callable[[], None]) -> None:
+    def _wait_until_ready(self) -> None:
         """A node that cannot start is reported at once, in its own words."""
         deadline = time.monotonic() + self.timeout
         while True:
             try:
-                return attempt()
+                return self.client.wait_until_ready(timeout=READY_POLL_SECONDS)
             except TimeoutError:
                 self.check()
                 if time.monotonic() > deadline:

@@ -1,8 +1,11 @@
 """The pytest plugin, which pip registers."""
 
+import sys
 from collections.abc import Iterator
 
 import pytest
+
+from waypoint.client import Error
 
 from .binary import NoBinary
 from .cluster import Cluster
@@ -11,6 +14,14 @@ from .cluster import Cluster
 def pytest_configure(config: pytest.Config) -> None:
     marker = "waypoint(places=4, nodes=None, timeout=30): the shape of the test's `cluster`"
     config.addinivalue_line("markers", marker)
+    for name, module in list(sys.modules.items()):
+        if name.startswith(("waypoint.client.", "waypoint.testing.")):
+            vars(module)["__tracebackhide__"] = _speaks_for_itself
+
+
+def _speaks_for_itself(raised: "pytest.ExceptionInfo[BaseException] | None") -> bool:
+    """Pytest then shows the test's own line and the message, and none of this package's frames."""
+    return raised is not None and raised.errisinstance((Error, TimeoutError))
 
 
 @pytest.fixture
