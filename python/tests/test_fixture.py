@@ -180,7 +180,7 @@ def test_a_killed_pytest_leaves_nothing(tmp_path):
 def test_pytest_shows_none_of_the_packages_own_frames(tmp_path):
     test = "def test_it(cluster):\n    cluster.client.table('depot-1', 'stock').get('a')\n"
     (tmp_path / "test_it.py").write_text(test)
-    done = subprocess.run([sys.executable, "-m", "pytest"], cwd=tmp_path, capture_output=True)
+    done = subprocess.run([sys.executable, "-m", "pytest", tmp_path], capture_output=True)
     assert b"no table `stock`" in done.stdout and b"waypoint/client" not in done.stdout
 
 
