@@ -29,6 +29,7 @@ const MAIN: &str = "main";
 #[into_params(parameter_in = Query)]
 pub struct Only {
     /// The `id` of the one agent to show.
+    #[param(pattern = "^(main|[0-9a-fA-F]{1,8})$")]
     agent: Option<String>,
 }
 

@@ -21,6 +21,7 @@ const FAILURES_MAX: usize = 100;
 #[into_params(parameter_in = Query)]
 pub struct After {
     /// The `next` of the answer before.
+    #[param(min_length = 1, max_length = 256)]
     after: Option<String>,
 }
 

@@ -26,6 +26,7 @@ const GROUPS_PER_CAUSE_MAX: usize = 5;
 #[into_params(parameter_in = Query)]
 pub struct Threshold {
     /// Leave out waits of fewer seconds than this. It is 5 unless given.
+    #[param(minimum = 0)]
     older_than: Option<f64>,
 }
 
