@@ -16,7 +16,7 @@ traveller's next, and that one before the hop. The other two only carry letters 
 | Put the home where the launch starts | 3, until the partner moves | A home may depend only on the batch and the id, and it would suit this one program. Not built. |
 | **The home takes the receiver's step** | 3 | Only for steps that use nothing of their place. |
 
-We took the last (`place/src/state/loan.rs`). A step is a pure function, and one that reads no table or clock, and neither hops nor spawns, does the same
+We took the last (`place/src/state/loan.rs`). A step is a pure function, and one that reads no table, clock or random number, and neither hops nor spawns, does the same
 anywhere. So a small machine that has just taken such a step sends its image along with its next wait. When a letter ends that wait, the home tries the step, and
 commits it in that letter's record. If the step asks for anything else, or ends or fails, the attempt is dropped, and the usual wakeup goes out with the newest image.
 Servers behind `ref` and loops of `join` are lent in the same way.
@@ -64,13 +64,26 @@ the same binary with an agent just too large to lend, the third row gives 24.6 Â
 Other prices:
 
 - What is stored and sent has changed: protocol 4, data format 5.
-- A lent machine's image at its own place is out of date. If the home is lost, its report shows that older state, as reports of a loss always could.
+- A lent machine's image at its own place is out of date. If the home is lost, the agent is stopped and never run from that image.
+- If the agent's place is lost, its report makes no use of the home's copy, and so shows no more than it would have without a loan.
 - A home does not keep code for loans. If its node has freed the program, it gives each one back unused.
 
 ## Checks
 
 The simulator's old workloads already take steps at home in most seeds. `partners.py` and `hermits.py` take about a hundred or more in a seed, in blocks of seeds of their own, under
 retirement, changes of membership and lost places too. The planted `give-back-a-stale-image` was caught by its first seed.
+
+## What a review found
+
+The protocol held, but two things could be seen by a program. Every check had asked whether a run was possible, and none whether it was likely.
+
+- **Loaded dice.** We had counted `random()` as the same anywhere. But `if random() < 0.5: stock.add(...)` was kept at home on tails, and on heads was dropped
+  and drawn again at its place: 271 heads in 1,000. A seed could go back with the image, but a home takes several steps as one, and each would need its own. So a
+  step that draws is no longer taken at home. The figures above are from before that, and `partners.py` now takes about 70 steps at home in a seed.
+  **Long steps had always had the same flaw**, since the run after a trial had a new seed: 104 heads in 400. A leader now keeps a step's seed until it is recorded.
+- **`here()` gave `"?"`** if the home's lead passed to a node whose map did not yet have the agent's place. Such a home now gives the loan back.
+
+`tellers.py` takes about 290 steps at home in a seed, among several machines that wake each other, and runs with full disks too.
 
 ## The hub
 

@@ -90,9 +90,11 @@ fn a_message_takes_two_letters_however_far_its_receiver_has_come() {
 #[test]
 fn a_message_to_an_agent_that_only_talks_takes_two_letters_with_its_answer() {
     let mut meter = Meter::start();
-    let silent = meter.cost(json!(["exchange", 1, 0, 1, false]));
-    let talking = meter.cost(json!(["exchange", 1, 20, 1, false]));
-    assert_eq!(talking.letters - silent.letters, 2 * 20 + 2);
+    for hops in [1, 50] {
+        let silent = meter.cost(json!(["exchange", hops, 0, 1, false]));
+        let talking = meter.cost(json!(["exchange", hops, 20, 1, false]));
+        assert_eq!(talking.letters - silent.letters, 2 * 20 + 2, "after {hops} hops");
+    }
 }
 
 #[test]

@@ -12,6 +12,7 @@ use crate::harness::Cluster;
 use crate::storm::{Storm, launches_of, wait_until_nothing_is_left};
 
 const PAIRS: &str = include_str!("programs/pairs.py");
+const TALKERS: &str = include_str!("programs/talkers.py");
 const TANGLE: &str = include_str!("programs/tangle.py");
 const RUNAWAYS: &str = include_str!("programs/runaways.py");
 
@@ -39,6 +40,24 @@ fn streams_keep_their_order(batches: usize, launches: usize, pairs: usize, mut s
 #[test]
 fn streams_arrive_in_order_while_both_ends_move() {
     streams_keep_their_order(3, 4, 4, Storm::new(700));
+}
+
+#[test]
+fn agents_that_are_lent_to_their_homes_take_each_step_once() {
+    let mut cluster = Cluster::start(3, 4);
+    cluster.launch(TALKERS, "talk", &launches_of(8, &json!([100])));
+    let outcomes = Storm::new(300).rage(&mut cluster, "talk");
+    assert_eq!(outcomes.len(), 8);
+    let lines = json!(Vec::from_iter((0..300).map(|number| number.to_string())));
+    for outcome in &outcomes {
+        assert_eq!(outcome["result"][0], 299 * 300 / 2, "{outcome}");
+        assert_eq!((&outcome["output"], &outcome["dead_letters"]), (&lines, &json!(0)));
+    }
+    assert_eq!(cluster.stock("depot-1", "fifties"), 8 * 6);
+    // Eight standard deviations either way.
+    let heads: u64 = outcomes.iter().map(|outcome| outcome["result"][1].as_u64().unwrap()).sum();
+    assert!((460..740).contains(&heads), "{heads} heads in 1200");
+    wait_until_nothing_is_left(&cluster);
 }
 
 #[test]

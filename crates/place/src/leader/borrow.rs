@@ -33,13 +33,15 @@ impl Leader {
     }
 
     /// What the oldest woken machine posts in its next step, if that step can be taken here.
-    fn attempt_at_home(&mut self, context: Context<'_>) -> Option<Vec<Post>> {
+    fn attempt_at_home(&self, context: Context<'_>) -> Option<Vec<Post>> {
         let state = self.draft.state();
         let (home, key, woken) = state.woken.front()?;
         let launch = state.homes.get(home)?.launch(key)?;
         if launch.is_doomed() || state.census.is_lost(woken.address.place) {
             return None;
         }
+        // The loan may have been taken by a leader with a newer map, and `here()` needs the name.
+        context.directory.listing(woken.address.place)?;
         let (program, limits) = (woken.loan.program, launch.limits());
         let tracing = launch.trace().map_or(Tracing::Off, |trace| trace.tracing);
         // A step that would notice what is made up here is dropped.
@@ -60,7 +62,7 @@ impl Leader {
             directory: context.directory.clone(),
             tables: Tables::default(),
             clock: state.clock,
-            seed: self.scheduler.next_seed(),
+            seed: Default::default(),
             doom: None,
             is_at_home: true,
         };

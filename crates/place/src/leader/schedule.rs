@@ -33,6 +33,8 @@ pub struct Scheduler {
     tenure: u64,
     seed: [u8; 32],
     steps: u64,
+    /// Of the steps that have been tried and not yet recorded.
+    seeds: BTreeMap<ResidentId, [u8; 32]>,
     runnable: VecDeque<ResidentId>,
     /// Those whose trial was too short.
     long: VecDeque<ResidentId>,
@@ -60,6 +62,7 @@ impl Scheduler {
             tenure: u64::from_le_bytes(*seed.first_chunk().expect("a seed is 32 bytes")),
             seed,
             steps: 0,
+            seeds: BTreeMap::new(),
             runnable: runnable.map(|(id, _)| id).collect(),
             long: VecDeque::new(),
             contended: VecDeque::new(),
@@ -119,11 +122,14 @@ impl Scheduler {
     }
 
     /// No two steps share a seed, and hashing it is left to the few that want randomness.
-    pub fn next_seed(&mut self) -> [u8; 32] {
+    ///
+    /// A step that is run again keeps its seed. What it drew may be why it was too long or held back,
+    /// and a second draw would make those outcomes rarer than its source says.
+    fn seed_for(&mut self, id: ResidentId) -> [u8; 32] {
         self.steps += 1;
         let mut seed = self.seed;
         seed.iter_mut().zip(self.steps.to_le_bytes()).for_each(|(byte, count)| *byte ^= count);
-        seed
+        *self.seeds.entry(id).or_insert(seed)
     }
 }
 
@@ -187,7 +193,7 @@ impl Leader {
             directory: context.directory.clone(),
             tables: self.draft.tables().clone(),
             clock: self.clock.now(),
-            seed: self.scheduler.next_seed(),
+            seed: self.scheduler.seed_for(id),
             doom: state.doom_of(&resident),
             resident,
             is_at_home: false,
@@ -258,6 +264,7 @@ impl Leader {
         let Effects { writes, posts, spawned, mut resident, table_call, stranded, clock, machine } =
             effects;
         let address = Address { place: self.draft.state().id, resident: id };
+        self.scheduler.seeds.remove(&id);
         self.clock.reach(clock);
         self.draft.counters().steps += 1;
         self.draft.change(Change::Clock(clock));

@@ -1,8 +1,8 @@
 //! Loans: a small machine that only talks leaves a copy of itself with its mailbox.
 //!
 //! A message that goes from the home to its receiver, and an answer that comes back, cost two commits.
-//! But a step that uses nothing of its place (no table, no clock, no hop, no new agent) does the same
-//! wherever it runs. So after one such step a machine sends its image along with its next wait. When
+//! But a step that uses nothing of its place (no table, clock, random number, hop or new agent) does
+//! the same wherever it runs. So after one such step a machine sends its image along with its next wait. When
 //! that wait ends, the home's leader tries the next step there and then, and if it is another of
 //! that kind, commits it in the record that brought the message. Otherwise the attempt is dropped,
 //! and the machine is *given back*: the letter that wakes it carries its newest image.

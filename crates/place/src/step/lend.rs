@@ -16,13 +16,14 @@ pub fn is_placeless(request: &Request) -> bool {
     match request {
         // The home knows the name of the machine's own place.
         Request::Here
-        | Request::Random { .. }
         | Request::Send { .. }
         | Request::Reply { .. }
         | Request::Receive { .. }
         | Request::Join { .. }
         | Request::Call { .. }
         | Request::TakeCall => true,
+        // What it drew may be why the attempt is dropped, and a second draw would load the dice.
+        Request::Random { .. } => false,
         Request::Places
         | Request::Now
         | Request::Table { .. }

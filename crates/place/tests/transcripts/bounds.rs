@@ -130,3 +130,21 @@ fn a_place_that_is_congested_for_good_still_lets_a_trickle_of_launches_start() {
     world.pass(2.0);
     assert!((10..=101).contains(&world.summary(A).agents), "{:?}", world.summary(A));
 }
+
+/// If the long run drew afresh, only a quarter of the steps would be long.
+#[test]
+fn a_draw_is_fair_though_it_decides_whether_the_step_is_long() {
+    let source = "
+from waypoint import random
+def main():
+    heads = 0
+    for _ in range(400):
+        sleep(0)
+        if random() < 0.5:
+            heads += 1
+            for _ in range(60000): pass
+    return heads
+";
+    let heads = result(&World::run(Limits::default(), source)).as_u64().unwrap();
+    assert!((160..240).contains(&heads), "{heads} heads in 400");
+}

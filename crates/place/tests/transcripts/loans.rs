@@ -1,7 +1,7 @@
 //! Machines that are lent to their home, and take their steps there.
 
 use serde_json::json;
-use waypoint_place::{Command, Limits};
+use waypoint_place::{Command, Era, Limits, Standing};
 
 use crate::world::{A, B, HOME, World, failures, result, the_launch};
 
@@ -99,4 +99,125 @@ def main():
     }
     world.ask(HOME, Command::Cancel(the_launch()));
     assert_eq!(failures(&world.finish()), ["Cancelled"]);
+}
+
+/// An attempt that is dropped for what it drew, and then made again, would turn a half into a quarter.
+#[test]
+fn a_draw_is_fair_though_it_decides_whether_the_step_needs_its_place() {
+    let source = "
+from waypoint import random
+def main():
+    heads = 0
+    for _ in range(1000):
+        for _ in range(2):
+            send(me(), 0)
+            receive()
+        if random() < 0.5:
+            heads = stock.add('heads', 1)
+    return heads
+";
+    let heads = result(&World::run(Limits::default(), source)).as_u64().unwrap();
+    assert!((420..580).contains(&heads), "{heads} heads in 1000");
+}
+
+#[test]
+fn a_home_that_has_not_heard_of_a_place_takes_no_step_in_its_name() {
+    let source = "
+def partner(other):
+    travel('b')
+    for _ in range(6):
+        receive()
+        send(other, here())
+def main():
+    other, heard = spawn(partner, me()), set()
+    for _ in range(6):
+        sleep(1)
+        send(other, 0)
+        heard.add(receive())
+    return list(heard)
+";
+    let mut world = World::new();
+    world.launch(Limits::default(), source);
+    world.pass(2.5);
+    world.set_home_ignorant_of_b(true);
+    world.fail_over(HOME);
+    world.pass(2.0);
+    world.set_home_ignorant_of_b(false);
+    assert_eq!(result(&world.finish()), json!(["b"]));
+}
+
+#[test]
+fn a_large_message_is_left_to_the_agents_own_place() {
+    let source = "
+def partner(other):
+    while True:
+        send(other, len(receive()))
+def main():
+    other = spawn(partner, me())
+    travel('b')
+    for size in [1, 2, 3, 1 << 20]:
+        sleep(1)
+        send(other, bytes(size))
+        stock.put('heard', receive())
+";
+    let mut world = World::new();
+    world.launch(Limits::default(), source);
+    world.pass(2.5);
+    world.unreachable = Some(A);
+    world.pass(5.0);
+    assert_eq!(world.row(B, "heard"), Some(json!(3)));
+    world.unreachable = None;
+    world.pass(10.0);
+    assert_eq!(world.row(B, "heard"), Some(json!(1 << 20)));
+}
+
+#[test]
+fn an_agent_whose_place_is_lost_takes_no_more_steps_at_home() {
+    let mut world = conversation("pass");
+    world.pass(2.5);
+    world.unreachable = Some(A);
+    world.pass(2.0);
+    world.set_standing(A, Standing::Lost { successor: B, era: Era(1) });
+    world.pass(10.0);
+    assert_eq!(world.row(B, "heard"), Some(json!([6, "a"])));
+}
+
+#[test]
+fn an_agent_whose_home_is_lost_does_not_go_on_from_its_old_image() {
+    let mut world = conversation("if turn == 6: stock.put('total', total)");
+    world.pass(6.5);
+    let give_back = world.intercept(HOME, A);
+    world.set_standing(HOME, Standing::Lost { successor: B, era: Era(1) });
+    world.work(A);
+    world.deliver(&give_back);
+    assert_eq!((world.summary(A).agents, world.row(A, "total")), (0, None));
+}
+
+#[test]
+fn an_image_that_is_given_back_again_and_again_is_taken_once() {
+    let mut world = conversation("if turn == 4: stock.add('total', total)");
+    world.pass(4.5);
+    let give_back = world.intercept(HOME, A);
+    for _ in 0..4 {
+        [HOME, A].into_iter().for_each(|place| world.fail_over(place));
+        world.deliver(&give_back);
+        world.pass(1.0);
+    }
+    assert_eq!((result(&world.finish()), world.row(A, "total")), (json!(45), Some(json!(10))));
+}
+
+#[test]
+fn a_budget_smaller_than_a_homes_allowance_holds_there_too() {
+    let source = "
+def main():
+    for turn in range(10):
+        send(me(), 0)
+        receive()
+        for _ in range(1000 if turn == 6 else 0): pass
+";
+    let outcome = World::run(Limits { fuel: 900, ..Limits::default() }, source);
+    let report = outcome.result.as_ref().unwrap_err();
+    assert_eq!((report.failure.kind.as_str(), report.place), ("BudgetExceeded", A));
+    let mut variables = report.failure.frames.iter().flat_map(|it| &it.variables);
+    assert!(variables.any(|(name, value)| name == "turn" && value == "6"));
 }

@@ -51,6 +51,8 @@ struct Surroundings {
     /// How far ahead the wall clock of each place is.
     skews: [Duration; 3],
     directory: Arc<Directory>,
+    /// What the home's node has instead.
+    old_directory: Option<Arc<Directory>>,
     programs: HashMap<ProgramHash, Arc<Program>>,
 }
 
@@ -59,7 +61,11 @@ impl Surroundings {
         Context {
             now: self.now,
             wall_clock: Timestamp((self.now + self.skews[at.0 as usize]).0),
-            directory: &self.directory,
+            directory: self
+                .old_directory
+                .as_ref()
+                .filter(|_| at == HOME)
+                .unwrap_or(&self.directory),
             programs: &self.programs,
             is_saturated: self.is_saturated,
             is_congested: self.is_congested,
@@ -93,6 +99,7 @@ impl World {
                 is_congested: false,
                 skews: Default::default(),
                 directory,
+                old_directory: None,
                 programs: HashMap::default(),
             },
             wire: VecDeque::new(),
@@ -310,10 +317,23 @@ impl World {
         self.ask(place, seal.clone());
         self.pass(5.0);
         assert_eq!(self.ask(place, seal), Reply::Done);
-        let listing = |at| self.around.directory.listing(at).unwrap().clone();
-        let mut listings = [HOME, A, B].map(listing);
-        listings[place.0 as usize].standing = Standing::Retired { successor };
+        self.set_standing(place, Standing::Retired { successor });
+    }
+
+    pub fn set_standing(&mut self, place: PlaceId, standing: Standing) {
+        let mut listings = [HOME, A, B].map(|at| self.listing(at));
+        listings[place.0 as usize].standing = standing;
         self.around.directory = Arc::new(Directory::new(listings.into(), 1));
+    }
+
+    /// Whether the home's node has a map from before `b` was added.
+    pub fn set_home_ignorant_of_b(&mut self, is_ignorant: bool) {
+        let listings = [HOME, A].map(|at| self.listing(at));
+        self.around.old_directory = is_ignorant.then(|| Directory::new(listings.into(), 1).into());
+    }
+
+    fn listing(&self, at: PlaceId) -> Listing {
+        self.around.directory.listing(at).unwrap().clone()
     }
 
     pub fn row(&mut self, at: PlaceId, key: &str) -> Option<Value> {

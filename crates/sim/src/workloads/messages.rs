@@ -74,3 +74,18 @@ pub fn partners(draw: &mut Draw<'_>) -> Plan {
     }
     plan
 }
+
+pub fn tellers(draw: &mut Draw<'_>) -> Plan {
+    let (place, routes) = (draw.place(), draw.routes(4, 3));
+    let burst = draw.random.scale(1..=24) as usize;
+    let marks_every = draw.random.scale(2..=40) as usize;
+    let timeout = draw.random.pick(&[None, Some(0.05), Some(2.0)]);
+    let count = burst * routes.iter().map(Vec::len).sum::<usize>();
+    let arguments = json!([place, routes, burst, marks_every, timeout]);
+    let mut plan = Plan::new(source!("tellers"), arguments, Ending::Returns(json!(count)));
+    (plan.failures, plan.dead_letters) = (vec!["KeyError"], routes.len() as u64);
+    if count >= marks_every {
+        plan.marks("teller", "counted", std::iter::repeat_n(&place, count / marks_every));
+    }
+    plan
+}

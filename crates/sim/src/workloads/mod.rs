@@ -47,6 +47,11 @@ pub const LATER: &[(Range<u64>, Workload)] = &[
     (2_060_000..2_070_000, messages::partners),
     (5_060_000..5_070_000, messages::partners),
     (7_060_000..7_070_000, travel::hermits),
+    // Several that are lent at once, and with full disks too.
+    (70_000..80_000, messages::tellers),
+    (2_070_000..2_080_000, messages::tellers),
+    (5_070_000..5_080_000, messages::tellers),
+    (9_070_000..9_080_000, messages::tellers),
 ];
 
 /// One launch, and what it means.
