@@ -5,6 +5,8 @@ use std::process::ExitCode;
 
 use waypoint_compiler::{BuildError, Diagnostics};
 
+use crate::report;
+
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
     /// Bad usage or input.
@@ -56,7 +58,9 @@ impl From<BuildError> for Error {
     fn from(error: BuildError) -> Error {
         match error {
             BuildError::Compile(diagnostics) => Error::Compile(diagnostics),
-            BuildError::Failed { failure, .. } => Error::Program(failure.traceback.clone()),
+            BuildError::Failed { failure, .. } => {
+                Error::Program(report::with_help(&failure.traceback, failure.help.as_deref()))
+            }
             BuildError::Read { .. } => Error::Input(error.to_string()),
             _ => Error::Work(error.to_string()),
         }

@@ -17,8 +17,11 @@ const LINE_INTERVAL: Duration = Duration::from_secs(1);
 const LONG_WAIT: Duration = Duration::from_secs(1);
 /// More agents than this in one kind of wait share a line.
 const WAITERS_NAMED_MAX: usize = 3;
+const PLACES_NAMED_MAX: usize = 6;
 
 pub struct Narrator {
+    /// What to say when a name is no place's.
+    known_places: String,
     agents: HashMap<String, Agent>,
     children_met: u64,
     notes_read: u64,
@@ -48,8 +51,13 @@ struct Wait {
 }
 
 impl Narrator {
-    pub fn new(now: Instant) -> Narrator {
+    pub fn new(places: &[String], now: Instant) -> Narrator {
+        let mut listed = places[..places.len().min(PLACES_NAMED_MAX)].join(", ");
+        if places.len() > PLACES_NAMED_MAX {
+            listed += &format!(" and {} more", places.len() - PLACES_NAMED_MAX);
+        }
         Narrator {
+            known_places: format!("the places are {listed}"),
             agents: HashMap::new(),
             children_met: 0,
             notes_read: 0,
@@ -84,7 +92,12 @@ impl Narrator {
                 return self.tell_hop(line, now);
             }
             Happening::Refused { reason } if reason != "too_large" => {
-                let line = agent.refuse(&note.place, reason, explain(reason))?;
+                let why = match reason.as_str() {
+                    "full" => "it has no room now",
+                    "unknown" => &self.known_places,
+                    _ => "it takes no more agents",
+                };
+                let line = self.agents.get_mut(&note.agent)?.refuse(&note.place, reason, why)?;
                 return self.tell_refusal(line, now);
             }
             Happening::TooLarge { image_bytes, limit_bytes, memory } => {
@@ -216,14 +229,6 @@ fn describe_wait(happening: &Happening) -> Option<String> {
     })
 }
 
-fn explain(reason: &str) -> &'static str {
-    match reason {
-        "full" => "it has no room now, and `travel` keeps trying",
-        "unknown" => "no place has that name; `places()` lists them",
-        _ => "it takes no more agents",
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use waypoint_client::api::Site;
@@ -245,7 +250,7 @@ mod tests {
     #[test]
     fn many_hops_take_few_lines_and_all_are_accounted_for() {
         let start = Instant::now();
-        let mut narrator = Narrator::new(start);
+        let mut narrator = Narrator::new(&[], start);
         let hop = |number: u64| {
             let arrival = note("main", number, Happening::Arrived { from: "a".to_owned() });
             narrator.hear(&arrival, start + Duration::from_micros(250 * (number - 1)))
@@ -260,7 +265,7 @@ mod tests {
     #[test]
     fn only_a_long_wait_is_told_and_a_crowd_shares_a_line() {
         let start = Instant::now();
-        let mut narrator = Narrator::new(start);
+        let mut narrator = Narrator::new(&[], start);
         narrator.hear(&note("main", 0, Happening::Joining), start);
         for agent in ["1", "2", "3", "4", "5"] {
             narrator.hear(&note(agent, 0, Happening::Receiving), start);
@@ -278,7 +283,7 @@ mod tests {
     #[test]
     fn a_refusal_that_repeats_is_told_once() {
         let start = Instant::now();
-        let mut narrator = Narrator::new(start);
+        let mut narrator = Narrator::new(&[], start);
         let attempt = [
             Happening::Going { to: "c".to_owned() },
             Happening::Refused { reason: "full".to_owned() },

@@ -2,6 +2,7 @@
 
 use bytesize::ByteSize;
 use waypoint_client::api::{Frame, Happening, Holder, Memory, Note, Outcome, Path, Report};
+use waypoint_machine::BUDGET_EXCEEDED;
 
 use crate::output::count;
 
@@ -31,11 +32,20 @@ fn describe(who: &str, report: &Report) -> String {
         text += &format!("  Path: {}\n", describe_path(&report.state.path));
     }
     let frames = &report.state.frames;
+    let has_variables = frames.iter().any(|frame| !frame.variables.is_empty());
+    if has_variables && report.error.kind == BUDGET_EXCEEDED {
+        text += "  Its last step was dropped, so these are its variables from before that step.\n";
+    }
     for frame in &frames[frames.len().saturating_sub(FRAMES_MAX)..] {
         text += &describe_variables(frame);
     }
     text.extend(report.state.memory.as_ref().map(describe_memory));
-    text + report.error.traceback.trim_end() + "\n"
+    text + &with_help(&report.error.traceback, report.error.help.as_deref())
+}
+
+pub fn with_help(traceback: &str, help: Option<&str>) -> String {
+    let help = help.map(|help| format!("help: {help}\n"));
+    format!("{}\n{}", traceback.trim_end(), help.unwrap_or_default())
 }
 
 pub fn describe_path(path: &Path) -> String {
@@ -71,7 +81,7 @@ pub fn describe_memory(memory: &Memory) -> String {
         text += &format!("    {:>10}  {name}, in {function} ({file}:{line})\n", size(*bytes));
         rest_bytes = rest_bytes.saturating_sub(*bytes);
     }
-    if rest_bytes > 0 {
+    if rest_bytes > memory.total_bytes / HOLDER_SHARE_DIVISOR {
         text += &format!("    {:>10}  the rest\n", size(rest_bytes));
     }
     text

@@ -127,3 +127,48 @@ fn a_result_has_a_line_of_its_own() {
     waypoint(source, &["run", "job.py", "1"]).expect(0, "so far\n1\n", "");
     waypoint(source, &["run", "job.py", "null"]).expect(0, "so far", "");
 }
+
+#[test]
+fn a_caught_too_large_is_explained_and_the_agent_sees_only_its_refusal() {
+    let source = "import waypoint as w\ndef main():\n blob = bytes(17 << 20)\n \
+                  print(w.go('depot-1'))";
+    let refusal = "Refusal(place='depot-1', reason='too_large')\n";
+    waypoint(source, &["run", "job.py"]).expect(0, refusal, "17.0 MiB  blob, in main (job.py:4)");
+    waypoint(source, &["run", "job.py", "--no-path"]).expect(0, refusal, "");
+}
+
+#[test]
+fn memory_is_reported_at_its_peak() {
+    let source = "import waypoint as w\ndef main():\n for size in (1, 3, 2):\n  \
+                  blob = bytes(size << 20)\n  w.sleep(0)";
+    waypoint(source, &["run", "job.py", "--memory"]).expect(0, "", "3.0 MiB  blob, in main");
+}
+
+#[test]
+fn staying_put_is_no_part_of_the_path() {
+    let source = "import waypoint as w\ndef main():\n w.travel('depot-1')\n w.travel('depot-1')";
+    let run = waypoint(source, &["run", "job.py"]);
+    assert_eq!(run.stderr.matches('→').count(), 1, "{run:?}");
+}
+
+#[test]
+fn a_common_mistake_comes_with_what_to_do() {
+    for (body, help) in [
+        ("total = 1; print(totl)", "help: did you mean `total`?"),
+        ("[].apend(1)", "help: did you mean `append`?"),
+        ("w.travle('depot-1')", "help: did you mean `travel`?"),
+        ("travel('depot-1')", "help: add `from waypoint import travel`"),
+        ("w.travel('depot1')", "the places are depot-0, depot-1, depot-2, depot-3"),
+        ("w.travel('depot1')", "help: no place has that name"),
+        ("w.rebind('stock').get('a')", "`waypoint table create NAME`"),
+        ("box = []; w.ref(box); box.append(1)", "use `r` in place of `v`"),
+        ("w.spawn(len('')).join()", "write `spawn(f, x)`"),
+        ("return {1}", "help: what `main` returns leaves as JSON"),
+        ("return [0] * 10**9", "asked for more at once"),
+    ] {
+        let source = format!("import waypoint as w\ndef main():\n {body}");
+        waypoint(&source, &["run", "job.py"]).expect(1, "", help);
+    }
+    waypoint("def main(depot): pass", &["run", "job.py"]).expect(1, "", "the launch's arguments");
+    waypoint("def mian(): pass", &["run", "job.py"]).expect(0, "", "has no `main`");
+}

@@ -187,7 +187,7 @@ fn library(compiled: &Compiled, earlier: &[Module]) -> Result<Module, BuildError
 fn failure(stop: Stop) -> Option<Box<Failure>> {
     match stop {
         Stop::Built => None,
-        Stop::Failed(failure) => Some(Box::new(failure)),
+        Stop::Failed(failure) => Some(failure),
         _ => {
             let message = "the top level stopped before its end";
             let traceback = format!("RuntimeError: {message}\n");
@@ -197,6 +197,7 @@ fn failure(stop: Stop) -> Option<Box<Failure>> {
                 traceback,
                 frames: Vec::new(),
                 is_exception: true,
+                help: None,
                 memory: None,
             }))
         }

@@ -120,9 +120,13 @@ impl Loader<'_> {
 }
 
 fn unknown(module: &str) -> ImportError {
-    ImportError::Unsupported {
-        construct: format!("the module `{module}`"),
-        remedy: "a program can import the files in its own directory, `waypoint`, and modules that \
-                 only compute, such as `math`, `json`, `collections` and `dataclasses`",
-    }
+    let remedy = match module {
+        "time" | "datetime" => "use `now()` and `sleep(seconds)`, from `waypoint`",
+        "random" | "secrets" | "uuid" => "use `random()` and `randbytes(n)`, from `waypoint`",
+        _ => {
+            "a program can import the files in its own directory, `waypoint`, and modules that \
+             only compute, such as `math`, `json`, `collections` and `dataclasses`"
+        }
+    };
+    ImportError::Unsupported { construct: format!("the module `{module}`"), remedy }
 }

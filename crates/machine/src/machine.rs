@@ -63,7 +63,7 @@ pub enum Stop {
     /// The innermost boundary has ended. If it has a caller, [`Answer::Ended`] lets that go on.
     Ended(Ending),
     /// The same, but it has failed.
-    Failed(Failure),
+    Failed(Box<Failure>),
 }
 
 impl Machine {

@@ -226,10 +226,11 @@ impl Report {
     }
 
     pub(crate) fn size_bytes(&self) -> usize {
-        let Failure { message, traceback, frames, memory, .. } = &self.failure;
+        let Failure { message, traceback, frames, help, memory, .. } = &self.failure;
         let variables = frames.iter().flat_map(|frame| &frame.variables);
         size_of::<Report>()
             + memory.as_deref().map_or(0, memory_bytes)
+            + help.as_ref().map_or(0, String::len)
             + message.len()
             + traceback.len()
             + frames.iter().map(|frame| size_of_val(frame) + frame.source.len()).sum::<usize>()
@@ -244,6 +245,7 @@ impl Report {
             traceback: format!("{kind}: {message}\n"),
             frames: Vec::new(),
             is_exception: false,
+            help: None,
             memory: None,
         };
         Report { failure, place, hops: 0, trail: Trail::default() }

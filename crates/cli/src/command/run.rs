@@ -63,12 +63,14 @@ struct Job {
 /// Standard output, on which the result needs a line of its own.
 #[derive(Default)]
 struct Printer {
+    has_printed: Cell<bool>,
     is_mid_line: Cell<bool>,
 }
 
 impl Printer {
     fn print(&self, text: &str) -> Result<(), Error> {
         if !text.is_empty() {
+            self.has_printed.set(true);
             self.is_mid_line.set(!text.ends_with('\n'));
         }
         output::write(text)
@@ -85,8 +87,7 @@ impl Run {
         let built =
             program::build(&self.file, self.budget.top_level_budget(), |text| printer.print(text))?;
         if !built.has_main {
-            let is_complete = self.arguments.is_empty();
-            return if is_complete { Ok(()) } else { Err(program::lacks_main(&self.file)) };
+            return self.end_without_main(&printer);
         }
         let job = Job {
             modules: built.modules,
@@ -103,6 +104,18 @@ impl Run {
             None => connection::block_on(job.run_on_throwaway(shape))?,
         };
         conclude(&outcome, &job.printer)
+    }
+
+    /// A script that prints is complete without a `main`. One that does nothing was meant to have one.
+    fn end_without_main(&self, printer: &Printer) -> Result<(), Error> {
+        if !self.arguments.is_empty() {
+            return Err(program::lacks_main(&self.file));
+        }
+        if !printer.has_printed.get() {
+            let file = self.file.display();
+            output::note(&format!("{file} has no `main`, so no agent ran: define `def main():`"));
+        }
+        Ok(())
     }
 }
 
@@ -142,7 +155,8 @@ impl Job {
 
     async fn launch_and_follow(&self, client: &Client) -> Result<Outcome, Error> {
         let program = client.put_program(&self.modules).await?;
-        let place = client.open_places().await.into_iter().next().unwrap_or_default();
+        let places = client.open_places().await;
+        let place = places.first().cloned().unwrap_or_default();
         let launch = Launch { id: LAUNCH_ID.to_owned(), place, args: self.arguments.clone() };
         let tracing = match (self.shows_memory, self.shows_path) {
             (true, _) => Tracing::Memory,
@@ -152,12 +166,12 @@ impl Job {
         let launches = stream::iter([launch]);
         let durable = client.launch_traced(&program, &self.batch, self.limits, tracing, launches);
         durable.try_collect::<Vec<_>>().await?;
-        self.follow(client).await
+        self.follow(client, Narrator::new(&places, Instant::now())).await
     }
 
-    async fn follow(&self, client: &Client) -> Result<Outcome, Error> {
+    async fn follow(&self, client: &Client, mut narrator: Narrator) -> Result<Outcome, Error> {
         let mut news = client.follow(&self.batch, LAUNCH_ID);
-        let (mut narrator, mut printed_bytes) = (Narrator::new(Instant::now()), 0);
+        let mut printed_bytes = 0;
         let mut checks = tokio::time::interval(WAIT_CHECK_INTERVAL);
         loop {
             let progress = tokio::select! {

@@ -18,6 +18,7 @@ mod members;
 mod night;
 mod overload;
 mod parking;
+mod paths;
 mod references;
 mod regions;
 mod release;

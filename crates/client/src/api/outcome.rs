@@ -46,6 +46,9 @@ pub struct Fault {
     pub kind: String,
     pub message: String,
     pub traceback: String,
+    /// What to do about it, if the mistake is a common one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub help: Option<String>,
 }
 
 /// Where an agent stood when it failed.

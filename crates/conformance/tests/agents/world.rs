@@ -132,7 +132,7 @@ impl World {
             Stop::Ended(Ending::Json(value)) => Answer::Json(value),
             Stop::Ended(Ending::Parcel(value)) => Answer::Parcel(value),
             Stop::Failed(failure) => {
-                self.failures.push(failure);
+                self.failures.push(*failure);
                 Answer::Error(Problem::AgentFailed, "it failed".to_owned())
             }
             Stop::Paused | Stop::Built => panic!("an agent stopped with {stop:?}"),

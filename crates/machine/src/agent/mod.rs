@@ -4,6 +4,7 @@
 //! mark up (`shift`). The machine only offers that capture: whether the hop happens is the host's to
 //! say, and until it says so nothing has changed.
 
+mod help;
 mod memory;
 mod natives;
 mod report;
@@ -38,7 +39,7 @@ impl Machine {
         arguments_json: &str,
         handle: &[u8],
         budget: Budget,
-    ) -> std::result::Result<Machine, Failure> {
+    ) -> std::result::Result<Machine, Box<Failure>> {
         let main = Value::module(ModuleId(program.modules.len().saturating_sub(1) as u32));
         Machine::new(program, budget).start(handle, "_launch", |machine| {
             Ok(vec![main, machine.heap.new_str(arguments_json)?])
@@ -51,7 +52,7 @@ impl Machine {
         task: Bytes,
         handle: &[u8],
         budget: Budget,
-    ) -> std::result::Result<Machine, Failure> {
+    ) -> std::result::Result<Machine, Box<Failure>> {
         Machine::new(program, budget)
             .start(handle, "_spawned", |machine| Ok(vec![machine.heap.new_bytes(task)?]))
     }
@@ -61,14 +62,14 @@ impl Machine {
         handle: &[u8],
         entry: &str,
         arguments: impl FnOnce(&mut Machine) -> Result<Vec<Value>>,
-    ) -> std::result::Result<Machine, Failure> {
+    ) -> std::result::Result<Machine, Box<Failure>> {
         let entered = arguments(&mut self).and_then(|arguments| {
             let handle = self.heap.new_bytes(handle.to_vec())?;
             self.enter(self.helper(entry)?, &arguments, &[], Role::Boundary, handle)
         });
         match entered {
             Ok(_) => Ok(self),
-            Err(interrupt) => Err(self.failure_from(interrupt)),
+            Err(interrupt) => Err(Box::new(self.failure_from(interrupt))),
         }
     }
 

@@ -153,6 +153,9 @@ fn mark_to_move(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 
 fn go(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [place] = args.exactly()?;
+    if !matches!(machine.heap.plain_view(&place)?, View::Str(_)) {
+        return Err(machine.heap.expected("the name of a place, as a str", place));
+    }
     machine.request(Request::Go { place: machine.string(place)? })
 }
 

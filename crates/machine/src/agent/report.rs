@@ -37,6 +37,8 @@ pub struct Failure {
     pub frames: Vec<FrameReport>,
     /// Whether the program itself raised it. If not, the step that it ended should be dropped.
     pub is_exception: bool,
+    /// What to do about it, if the mistake is a common one.
+    pub help: Option<String>,
     /// Which variables held the bytes, if it failed for its size. The host asks for it, and fills it in.
     pub memory: Option<Box<MemoryReport>>,
 }
@@ -76,6 +78,7 @@ impl Machine {
             traceback: self.format_traceback(&positions, kind, message),
             frames: self.frame_reports(),
             is_exception: false,
+            help: None,
             memory: None,
         }
     }
@@ -120,7 +123,9 @@ impl Machine {
             Cause::Unsupported(construct) => {
                 let place = self.frame_reports().pop();
                 let place = place.map(|frame| format!(" ({}, line {})", frame.file, frame.line));
-                self.failure("Unsupported", &format!("{construct} is not supported{}", place.unwrap_or_default()))
+                let message = format!("{construct} is not supported{}", place.unwrap_or_default());
+                let failure = self.failure("Unsupported", &message);
+                Failure { help: self.help_with(&failure), ..failure }
             }
             Cause::Exhausted(Resource::Fuel) => self.failure(
                 BUDGET_EXCEEDED,
@@ -290,7 +295,7 @@ pub(super) fn fail(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     };
     let (kind, message, traceback) = Default::default();
     let mut failure =
-        Failure { kind, message, traceback, frames, is_exception: true, memory: None };
+        Failure { kind, message, traceback, frames, is_exception: true, help: None, memory: None };
     for (exception, message) in
         heap.items(chain)?.iter().zip(heap.items(messages)?).take(CHAIN_LENGTH_MAX).rev()
     {
@@ -305,7 +310,8 @@ pub(super) fn fail(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
         let positions: Vec<Position> = passed.iter().rev().copied().collect();
         failure.traceback += &machine.format_traceback(&positions, &failure.kind, &failure.message);
     }
-    Err(Cause::Stop(Stop::Failed(failure)).into())
+    failure.help = machine.help_with(&failure);
+    Err(Cause::Stop(Stop::Failed(Box::new(failure))).into())
 }
 
 pub(super) fn cut(text: &str, bytes_max: usize) -> &str {

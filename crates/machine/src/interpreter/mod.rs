@@ -158,7 +158,7 @@ impl Machine {
                 Ok(Some(stop))
             }
             fatal @ (Cause::Unsupported(_) | Cause::Exhausted(_) | Cause::Fault(_)) => {
-                Ok(Some(Stop::Failed(self.failure_from(fatal.into()))))
+                Ok(Some(Stop::Failed(Box::new(self.failure_from(fatal.into())))))
             }
         }
     }

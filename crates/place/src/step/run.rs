@@ -93,14 +93,13 @@ fn start(step: &AgentStep, resident: &mut Resident, budget: Budget) -> Result<Ma
     let (program, handle) = (step.program.clone(), resident.outermost().to_handle());
     // Starting copies no more than it was given, so it is not held against a trial's fuel.
     let unhurried = Budget { fuel: u64::MAX, ..budget };
-    let failed = |failure| Dropped::Failed(Box::new(failure));
     let mut machine = match &resident.form {
         Form::Arguments(json) => {
             Machine::launch(program, &String::from_utf8_lossy(json), &handle, unhurried)
-                .map_err(failed)?
+                .map_err(Dropped::Failed)?
         }
         Form::Task(task) => {
-            Machine::spawn(program, task.clone(), &handle, unhurried).map_err(failed)?
+            Machine::spawn(program, task.clone(), &handle, unhurried).map_err(Dropped::Failed)?
         }
         Form::Image(image) => {
             Machine::restore(program, image.clone(), unhurried).map_err(unusable)?
@@ -135,7 +134,7 @@ impl Run<'_> {
                 Stop::Request(request) => self.request(request)?,
                 Stop::Ended(Ending::Json(value)) => self.end(End::Json(value))?,
                 Stop::Ended(Ending::Parcel(value)) => self.end(End::Parcel(value))?,
-                Stop::Failed(failure) => self.fail(failure)?,
+                Stop::Failed(failure) => self.fail(*failure)?,
                 Stop::Paused | Stop::Built => {
                     return Err(dropped("MachineFault", "an agent stopped for no reason"));
                 }

@@ -14,6 +14,9 @@ const TRIAL_WORK_MAX: usize = 20_000;
 /// More than the default budget of memory can hold, and about a step's time.
 const WORK_MAX: usize = 32 << 20;
 
+const ASKED_AT_ONCE: &str = "its variables held under half of its budget, so the last line of the \
+                             traceback asked for more at once than was left";
+
 impl Run<'_> {
     pub(super) fn measure(
         &self,
@@ -35,7 +38,11 @@ impl Run<'_> {
         let was_refused = self.step.resident.wait == refusal
             && self.effects.resident.boundaries.len() == self.first_depth;
         if failure.is_out_of_memory() {
-            failure.memory = Some(self.measure(&self.machine, Extent::Machine)?);
+            let memory = self.measure(&self.machine, Extent::Machine)?;
+            let limit_bytes = self.step.resident.terms.limits.memory_bytes;
+            let held_little = memory.is_complete && memory.total_bytes < limit_bytes / 2;
+            failure.help = held_little.then(|| ASKED_AT_ONCE.to_owned());
+            failure.memory = Some(memory);
         } else if was_refused && let Some(refused) = self.step.machine_before() {
             failure.memory = Some(self.measure(&refused, Extent::Agent)?);
         }

@@ -36,6 +36,7 @@ fn report(directory: &Directory, Report { failure, place, hops, trail }: &Report
         kind: failure.kind.clone(),
         message: failure.message.clone(),
         traceback: failure.traceback.clone(),
+        help: failure.help.clone(),
     };
     let frames = failure.frames.iter().cloned().map(frame).collect();
     let memory = failure.memory.as_deref().map(memory);
