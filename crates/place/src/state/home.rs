@@ -5,14 +5,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use waypoint_machine::{ProgramHash, RefusalReason};
+use waypoint_machine::RefusalReason;
 
 use super::batch::Batch;
 use super::launch::{Effects, Launch};
 use super::outcomes::outcome_bytes;
-use super::{Alarm, Event, Inbound, Item, State};
+use super::{Alarm, Event, Inbound, Item, Queued, State};
 use crate::command::{NewLaunch, Outcome, Rejection, Reply, Report, Results};
-use crate::ids::{Era, LaunchKey, Name, PlaceId, Timestamp};
+use crate::ids::{Era, LaunchKey, Name, PlaceId};
 use crate::letter::{Doom, Post, Posts, Target};
 use crate::look::{Tally, View};
 use crate::message::Verdict;
@@ -177,83 +177,6 @@ impl Home {
             ended: batch.outcomes.len(),
             running: batch.running.len() as u64,
         }
-    }
-}
-
-/// The launches that wait for room, by their first place and then oldest first.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Queue {
-    waiting: BTreeMap<(PlaceId, u64), Queued>,
-    admitted: u64,
-    bytes: u64,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Queued {
-    home: PlaceId,
-    order: u64,
-    pub since: Timestamp,
-    pub launch: NewLaunch,
-}
-
-impl Queue {
-    pub fn len(&self) -> usize {
-        self.waiting.len()
-    }
-
-    pub fn size_bytes(&self) -> usize {
-        self.bytes as usize
-    }
-
-    pub fn has_any_for(&self, start: PlaceId) -> bool {
-        self.waiting.range((start, 0)..=(start, u64::MAX)).next().is_some()
-    }
-
-    pub fn starting_at(
-        &self,
-        first: (PlaceId, u64),
-    ) -> impl Iterator<Item = (&(PlaceId, u64), &Queued)> {
-        self.waiting.range(first..)
-    }
-
-    pub fn starts(&self) -> impl Iterator<Item = PlaceId> {
-        self.waiting.keys().map(|(start, _)| *start)
-    }
-
-    pub fn programs(&self) -> impl Iterator<Item = ProgramHash> {
-        self.waiting.values().map(|queued| queued.launch.terms.program)
-    }
-
-    pub fn launches(&self) -> impl Iterator<Item = &LaunchKey> {
-        self.waiting.values().map(|queued| &queued.launch.terms.launch)
-    }
-
-    pub fn absorb(&mut self, other: Queue, events: &mut Vec<Event>) {
-        for queued in other.waiting.into_values() {
-            self.admitted += 1;
-            self.push(Queued { order: self.admitted, ..queued }, events);
-        }
-    }
-
-    fn push(&mut self, queued: Queued, events: &mut Vec<Event>) {
-        events.push(Event::Queued { start: queued.launch.start });
-        self.bytes += queued.launch.arguments.len() as u64;
-        self.waiting.insert((queued.launch.start, queued.order), queued);
-    }
-
-    fn pop(&mut self, start: PlaceId) -> Option<Queued> {
-        let (_, queued) =
-            self.waiting.extract_if((start, 0)..=(start, u64::MAX), |_, _| true).next()?;
-        self.bytes -= queued.launch.arguments.len() as u64;
-        Some(queued)
-    }
-
-    fn remove_all(&mut self, matches: impl Fn(&LaunchKey) -> bool) -> Vec<Queued> {
-        let removed = self.waiting.extract_if(.., |_, queued| matches(&queued.launch.terms.launch));
-        let removed: Vec<Queued> = removed.map(|(_, queued)| queued).collect();
-        self.bytes -=
-            removed.iter().map(|queued| queued.launch.arguments.len() as u64).sum::<u64>();
-        removed
     }
 }
 

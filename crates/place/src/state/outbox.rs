@@ -8,7 +8,7 @@ use waypoint_machine::ProgramHash;
 
 use super::Event;
 use super::by_place::ByPlace;
-use super::home::Queued;
+use super::queue::Queued;
 use crate::ids::{Era, LaunchKey, PlaceId, ResidentId, Sequence};
 use crate::letter::{Address, Letter};
 use crate::resident::Wakeup;
