@@ -77,7 +77,8 @@ fn miscounted() -> MalformedPacket {
 /// Visits those that are often large. Any other just stays in the head.
 fn visit_strings(packet: &mut Packet, mut visit: impl FnMut(&mut Bytes)) {
     let relayed = packet.relayed.iter_mut().map(|relayed| &mut relayed.item);
-    for item in packet.items.iter_mut().chain(relayed) {
+    let detoured = packet.detoured.iter_mut().map(|detoured| &mut detoured.item);
+    for item in packet.items.iter_mut().chain(relayed).chain(detoured) {
         match item {
             Item::Raft { message: RaftMessage::Append { entries, .. }, .. } => {
                 entries.iter_mut().for_each(|entry| visit(&mut entry.data));
@@ -109,7 +110,8 @@ mod tests {
     fn modules(lengths: &[usize]) -> Packet {
         let module = |length: &usize| Item::Module(vec![*length as u8; *length].into());
         let items = lengths.iter().map(module).collect();
-        Packet { envelope: None, map_version: 1, removed: Vec::new(), items, relayed: Vec::new() }
+        let (removed, relayed, detoured) = Default::default();
+        Packet { envelope: None, map_version: 1, removed, items, relayed, detoured }
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! What passes between a node and its host.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -47,6 +48,13 @@ pub enum Output {
     Forked,
     /// The node has been removed from the cluster, and is to stop for good.
     Removed,
+    /// For the operator, at most every few seconds: the peers that have not answered by the usual way.
+    OutOfReach {
+        /// These are well, and are reached through other nodes.
+        detoured: BTreeSet<NodeId>,
+        /// These answer by no way, and may be down.
+        silent: BTreeSet<NodeId>,
+    },
     Respond {
         id: RequestId,
         response: Response,

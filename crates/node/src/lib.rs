@@ -12,6 +12,7 @@
 //! | `rejoin` | when a replica whose disk may have forgotten can take part again |
 //! | `peers` | which neighbours are alive, and what goes in which packet |
 //! | `mesh` | how a large cluster's nodes reach each other through relays |
+//! | `detour` | how a node is reached when the network has failed in part |
 //! | `writer` | what waits for the disk |
 //! | `code` | which programs the node holds, and how it gets those that it lacks |
 //! | `router` | which node leads each place |
@@ -26,6 +27,7 @@
 
 mod balance;
 mod code;
+mod detour;
 mod disk;
 mod encoded;
 mod group;
@@ -35,6 +37,7 @@ mod lag;
 mod map;
 mod mesh;
 mod node;
+mod packer;
 mod packet;
 mod peers;
 pub mod rejoin;

@@ -6,6 +6,7 @@ use waypoint_machine::{Manifest, ModuleHash, ProgramHash};
 use waypoint_place::{Body, Command, Message, Moment, PlaceId, Reply};
 
 use crate::balance::Burden;
+use crate::detour::Detoured;
 use crate::disk::{Entry, GroupId, StoredGroup};
 use crate::interface::{RequestId, Status};
 use crate::map::{NodeId, Report};
@@ -17,7 +18,7 @@ use crate::vitals::Vitals;
 pub const PROTOCOL_VERSION: u8 = 4;
 
 /// Each lane between two nodes is ordered by itself, and may lose packets.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Lane {
     /// Small things that must not wait: pings, votes, acknowledgements and verdicts.
     Control,
@@ -45,6 +46,7 @@ pub struct Packet {
     pub(crate) removed: Vec<NodeId>,
     pub(crate) items: Vec<Item>,
     pub(crate) relayed: Vec<Relayed>,
+    pub(crate) detoured: Vec<Detoured>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -144,6 +146,16 @@ pub enum Item {
     Checked(Moment),
     /// From a relay: what it was given for this node may have been lost.
     CannotReach(NodeId),
+
+    /// Tries a way to a node that has not answered.
+    Scout {
+        sent_at: Moment,
+        lane: Lane,
+    },
+    Echo {
+        sent_at: Moment,
+        lane: Lane,
+    },
 }
 
 /// `held_by_all` is an index up to which no replica will need entries from another's memory.
@@ -224,6 +236,7 @@ impl Packet {
         };
         self.items.retain(keeps);
         self.relayed.retain(|relayed| keeps(&relayed.item));
+        self.detoured.retain(|detoured| keeps(&detoured.item));
     }
 
     /// It is from a neighbour, and has nothing in its envelope.
@@ -233,11 +246,12 @@ impl Packet {
 
     /// How many of its items the sender only passes on.
     pub fn forwarded_count(&self, sender: NodeId) -> usize {
-        self.relayed.iter().filter(|relayed| relayed.from != sender).count()
+        let detoured = self.detoured.iter().filter(|it| it.path.first() != Some(&sender));
+        self.relayed.iter().filter(|relayed| relayed.from != sender).count() + detoured.count()
     }
 
     pub fn item_count(&self) -> usize {
-        self.items.len() + self.relayed.len()
+        self.items.len() + self.relayed.len() + self.detoured.len()
     }
 
     /// Appends it to the buffer.
@@ -298,6 +312,9 @@ impl Item {
             Item::Command { .. } | Item::Reply { .. } | Item::Module(_) => by_size(size_bytes),
             // Its history must not hold up a ping.
             Item::Vitals(..) => Lane::Normal,
+            Item::Scout { lane, .. } => *lane,
+            // A bulk lane that works one way is of use, so it is not tried the other way as well.
+            Item::Echo { lane: Lane::Normal, .. } => Lane::Normal,
             _ => Lane::Control,
         }
     }

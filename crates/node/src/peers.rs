@@ -14,15 +14,15 @@ use std::time::Duration;
 use waypoint_place::{Moment, Timestamp};
 
 use crate::balance::Burden;
+use crate::detour::Detours;
 use crate::disk::Room;
 use crate::interface::{Now, Output};
 use crate::map::NodeId;
-use crate::mesh::{Mesh, Relayed};
+use crate::mesh::{Mesh, role};
+use crate::packer::Packer;
 use crate::packet::{Envelope, Incarnation, Item, Lane, Packet};
 use crate::settings::Settings;
 
-/// A packet takes no more items once it is this large.
-const PACKET_BYTES_FULL: usize = 2 << 20;
 /// Answers leave their own lane only if no more than this is ahead of them in the other.
 const RIDE_FLIGHT_BYTES_MAX: u64 = 512 << 10;
 /// Appends that wait for room in a neighbour's window beyond this are dropped, and Raft sends again.
@@ -44,6 +44,7 @@ pub struct Peers {
     /// What the node says to itself.
     local: VecDeque<Item>,
     pub mesh: Mesh,
+    pub detours: Detours,
 }
 
 #[derive(Default)]
@@ -98,6 +99,7 @@ impl Peers {
             me,
             incarnation,
             mesh: Mesh::new(me, settings.clone()),
+            detours: Detours::default(),
             settings,
             map_version: 0,
             removed: Vec::new(),
@@ -274,7 +276,7 @@ impl Peers {
 
     pub fn next_deadline(&self) -> Option<Moment> {
         let tick = (!self.neighbours.is_empty()).then_some(self.next_tick);
-        tick.into_iter().chain(self.mesh.next_deadline()).min()
+        [tick, self.mesh.next_deadline(), self.detours.next_deadline()].into_iter().flatten().min()
     }
 
     pub fn send(&mut self, to: NodeId, item: Item) {
@@ -284,10 +286,8 @@ impl Peers {
         let bytes = item.size_bytes();
         if !item.is_append() {
             let lane = item.lane(bytes, self.settings.bulk_bytes_min);
-            let is_far = self.settings.relays_to_neighbours || !self.neighbours.contains_key(&to);
-            match is_far && lane != Lane::Bulk && self.mesh.carries(to, &item) {
-                true => self.mesh.send(to, item, bytes),
-                false => self.outgoing.entry((to, lane)).or_default().push((item, bytes)),
+            if let Some(item) = self.detours.divert(to, lane, self.map_version, item) {
+                self.queue(to, lane, item, bytes);
             }
         } else if let Some(neighbour) = self.neighbours.get_mut(&to)
             && neighbour.alive_ticks > 0
@@ -295,6 +295,25 @@ impl Peers {
         {
             neighbour.window.waiting.push_back((item, bytes));
         }
+    }
+
+    /// Even if there is a detour.
+    pub fn send_the_usual_way(&mut self, to: NodeId, item: Item) {
+        let bytes = item.size_bytes();
+        self.queue(to, item.lane(bytes, self.settings.bulk_bytes_min), item, bytes);
+    }
+
+    fn queue(&mut self, to: NodeId, lane: Lane, item: Item, bytes: usize) {
+        match lane != Lane::Bulk && self.relays_to(to) && role(&item).is_some() {
+            true => self.mesh.send(to, item, bytes),
+            false => self.outgoing.entry((to, lane)).or_default().push((item, bytes)),
+        }
+    }
+
+    /// Whether what is small is left to the mesh.
+    pub fn relays_to(&self, node: NodeId) -> bool {
+        let is_far = self.settings.relays_to_neighbours || !self.neighbours.contains_key(&node);
+        is_far && self.mesh.reaches(node)
     }
 
     pub fn pop_local(&mut self) -> Option<Item> {
@@ -314,37 +333,24 @@ impl Peers {
             self.outgoing.entry((*node, Lane::Normal)).or_default();
         }
         self.share_rides(now);
+        let mut detoured = self.detours.take_loads();
+        for node in detoured.keys() {
+            self.outgoing.entry((*node, Lane::Normal)).or_default();
+        }
         if self.room == Room::Full {
             self.outgoing.clear();
         }
         let before = outputs.len();
-        for ((to, lane), queue) in take(&mut self.outgoing) {
-            let (mut items, mut packet_bytes) = (Vec::with_capacity(queue.len()), 0);
-            for (item, bytes) in queue {
-                if packet_bytes >= PACKET_BYTES_FULL {
-                    outputs.push_back(self.seal(now, to, lane, take(&mut items), Vec::new()));
-                    packet_bytes = 0;
-                }
-                packet_bytes += bytes;
-                items.push(item);
+        for ((to, lane), items) in take(&mut self.outgoing) {
+            let mut packer = Packer::new(self.blank_packet(now, to, lane), |packet| {
+                outputs.push_back(Output::Send { to, lane, packet });
+            });
+            packer.add(items, |packet| &mut packet.items);
+            if lane == Lane::Normal {
+                packer.add(loads.remove(&to).unwrap_or_default(), |packet| &mut packet.relayed);
+                packer.add(detoured.remove(&to).unwrap_or_default(), |packet| &mut packet.detoured);
             }
-            let load = if lane == Lane::Normal { loads.remove(&to) } else { None };
-            let mut relayed = Vec::with_capacity(load.as_ref().map_or(0, Vec::len));
-            for (item, bytes) in load.into_iter().flatten() {
-                if packet_bytes >= PACKET_BYTES_FULL {
-                    outputs.push_back(self.seal(
-                        now,
-                        to,
-                        lane,
-                        take(&mut items),
-                        take(&mut relayed),
-                    ));
-                    packet_bytes = 0;
-                }
-                packet_bytes += bytes;
-                relayed.push(item);
-            }
-            outputs.push_back(self.seal(now, to, lane, items, relayed));
+            packer.finish();
         }
         (outputs.len() - before) as u64
     }
@@ -380,14 +386,7 @@ impl Peers {
         }
     }
 
-    fn seal(
-        &mut self,
-        now: Moment,
-        to: NodeId,
-        lane: Lane,
-        items: Vec<Item>,
-        relayed: Vec<Relayed>,
-    ) -> Output {
+    fn blank_packet(&mut self, now: Moment, to: NodeId, lane: Lane) -> Packet {
         let envelope = self.neighbours.get_mut(&to).map(|neighbour| {
             if lane == Lane::Control {
                 neighbour.control_sent_at = now;
@@ -404,6 +403,7 @@ impl Peers {
             }
         });
         let (map_version, removed) = (self.map_version, self.removed.clone());
-        Output::Send { to, lane, packet: Packet { envelope, map_version, removed, items, relayed } }
+        let (items, relayed, detoured) = Default::default();
+        Packet { envelope, map_version, removed, items, relayed, detoured }
     }
 }

@@ -94,6 +94,9 @@ impl Requests {
         };
         if let Some(to) = to {
             shared.peers.send(to, item);
+            if is_retry {
+                shared.peers.detours.suspect(to);
+            }
         }
         // Slower than this, and the router would take it that nobody wants the place any more.
         self.retries.set(id, now + backoff(first_pause, pending.retries.min(1)));

@@ -22,6 +22,9 @@ const DEMAND_LASTS: Duration = Duration::from_secs(3);
 /// every retry begins a search, and at the usual pace those would be most of its work.
 const RELAYED_SEARCH_FACTOR: u32 = 4;
 
+/// After so many rounds of a search, it may be the way to the replicas that is at fault.
+const SEARCHES_BEFORE_SUSPICION: u32 = 3;
+
 pub struct Router {
     search_interval: Duration,
     /// By [`slot`].
@@ -147,6 +150,15 @@ impl Router {
         }
     }
 
+    /// What was sent to the node is worth sending again at once.
+    pub fn handle_new_way(&mut self, now: Moment, node: NodeId) {
+        for (slot, route) in (0u32..).zip(&self.routes) {
+            if route.leader == node && route.is_in_demand(now) {
+                self.rerouted.insert(PlaceId(slot.wrapping_sub(1)));
+            }
+        }
+    }
+
     /// A replica that knows of no leader remembers who asked, and tells them when there is one. So
     /// asking again is only for what gets lost, and can slow down.
     pub fn advance(&mut self, now: Moment, map: &ClusterMap, peers: &mut Peers) {
@@ -160,7 +172,12 @@ impl Router {
             route.next_search_at = now + self.search_interval * factor;
             let pause = backoff(self.search_interval, tries / 4).max(self.search_interval * factor);
             self.searches.set(place, now + pause);
-            map.replicas(place).iter().for_each(|node| peers.send(*node, Item::WhoLeads(place)));
+            for &node in map.replicas(place) {
+                peers.send(node, Item::WhoLeads(place));
+                if tries >= SEARCHES_BEFORE_SUSPICION {
+                    peers.detours.suspect(node);
+                }
+            }
         }
     }
 

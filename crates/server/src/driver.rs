@@ -3,6 +3,7 @@
 //! It never waits for a disk, a socket or a long step. Whatever came in while it was busy is handled
 //! before the next `advance`, so under load each record, write and packet carries more.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -157,6 +158,22 @@ impl Driver {
         }
     }
 
+    fn warn_of(&self, detoured: &BTreeSet<NodeId>, silent: &BTreeSet<NodeId>) {
+        let names = |nodes: &BTreeSet<NodeId>| {
+            let entries = nodes.iter().filter_map(|node| self.node.map().node(*node));
+            entries.map(|entry| entry.name.as_str()).collect::<Vec<_>>().join(", ")
+        };
+        if !detoured.is_empty() {
+            tracing::warn!(
+                "cannot reach {} but by a detour through other nodes: check the network",
+                names(detoured)
+            );
+        }
+        if !silent.is_empty() {
+            tracing::warn!("cannot reach {} at all: down, or cut off from here", names(silent));
+        }
+    }
+
     fn dispatch_outputs(&mut self) {
         let mut packets = Vec::new();
         while let Some(output) = self.node.poll_output() {
@@ -172,6 +189,7 @@ impl Driver {
                      cluster.json, and start it again",
                 ),
                 Output::Removed => self.removed.notify_one(),
+                Output::OutOfReach { detoured, silent } => self.warn_of(&detoured, &silent),
                 Output::Job(job) => self.workers.run(job, Arc::clone(&self.inbox)),
                 Output::Respond { id, response } => {
                     if let Some(responder) = self.responders.remove(&id) {

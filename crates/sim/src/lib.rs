@@ -14,6 +14,8 @@
 mod check;
 mod clients;
 mod crowd;
+#[cfg(test)]
+mod detours;
 mod faults;
 mod fuzz;
 #[cfg(test)]

@@ -36,6 +36,8 @@ pub struct Scenario {
     pub faults: Vec<Fault>,
     /// Of their own random stream, if nodes are also stopped on purpose.
     pub planned_stops_seed: Option<u64>,
+    /// The same, if some links fail for good.
+    pub lasting_cuts_seed: Option<u64>,
     /// How many faults may be under way at once.
     pub saboteurs: u64,
     pub fault_gap_max_ms: u64,
@@ -66,6 +68,7 @@ impl Scenario {
             member_changes: 0,
             has_losses: false,
             planned_stops_seed: None,
+            lasting_cuts_seed: None,
             place_names: map.places.iter().map(|place| place.listing.name.clone()).collect(),
             map: Arc::new(map),
             settings: draw_settings(random),
@@ -130,6 +133,21 @@ impl Scenario {
             .map(|number| regional_entry(number, number % hosts, number % regions));
         let map = ClusterMap::new(nodes.collect(), places, self.map.initial_capacity);
         self.map = Arc::new(ClusterMap { initial_tables: self.map.initial_tables.clone(), ..map });
+    }
+
+    /// With enough nodes that most pairs share no group, and in about a third of the seeds with no other fault.
+    pub fn add_lasting_cuts(&mut self, random: &mut Random) {
+        let nodes = random.pick(&[3, 5, 7, 8, 9, 10, 12]);
+        let places = random.number(3..=u64::from(nodes)) as u32;
+        let entries = (0..nodes).map(node_entry).collect();
+        let map = ClusterMap::new(entries, places, self.map.initial_capacity);
+        self.place_names = map.places.iter().map(|place| place.listing.name.clone()).collect();
+        self.map = Arc::new(ClusterMap { initial_tables: self.map.initial_tables.clone(), ..map });
+        self.closed = None;
+        self.lasting_cuts_seed = Some(random.number(0..=u64::from(u32::MAX)));
+        if nodes <= 5 || random.percent(15) {
+            self.saboteurs = 0;
+        }
     }
 
     /// Relays are for large clusters, and would otherwise never be used here.

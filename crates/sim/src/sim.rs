@@ -37,6 +37,11 @@ const TIMED_SEEDS: std::ops::Range<u64> = 19_000_000..20_000_000;
 /// These relay, as a large cluster does by default.
 const TIMED_RELAYING_SEEDS: std::ops::Range<u64> = 19_700_000..20_000_000;
 
+/// Some links fail for good in the seeds of this block. In the last fifth it is with the default
+/// settings and their time limit, and half of those relay.
+const LASTING_CUT_SEEDS: std::ops::Range<u64> = 21_000_000..21_050_000;
+const TIMED_LASTING_CUT_SEEDS: std::ops::Range<u64> = 21_040_000..21_050_000;
+
 /// Nodes are also stopped on purpose in this part of every hundred thousand seeds, whatever the block.
 const STOPPING_SEEDS: std::ops::Range<u64> = 50_000..60_000;
 
@@ -62,9 +67,10 @@ impl Sim {
         scenario.vary_relaying(&mut Random::new(!seed.rotate_left(32)));
         let later = crate::workloads::LATER.iter().filter(|(seeds, _)| seeds.contains(&seed));
         scenario.workloads.extend(later.map(|(_, workload)| workload));
-        if TIMED_SEEDS.contains(&seed) {
+        if TIMED_SEEDS.contains(&seed) || TIMED_LASTING_CUT_SEEDS.contains(&seed) {
             scenario.keep_default_settings();
-            if TIMED_RELAYING_SEEDS.contains(&seed) {
+            let is_cut_and_relaying = LASTING_CUT_SEEDS.contains(&seed) && seed % 2 == 1;
+            if TIMED_RELAYING_SEEDS.contains(&seed) || is_cut_and_relaying {
                 scenario.settings = crate::scenario::default_settings_with_relays();
             }
         } else if (seed / SEEDS_PER_MOOD) % 2 == 1 {
@@ -89,6 +95,9 @@ impl Sim {
         }
         if LOSING_SEEDS.contains(&seed) {
             scenario.add_losses(&mut random);
+        }
+        if LASTING_CUT_SEEDS.contains(&seed) {
+            scenario.add_lasting_cuts(&mut random);
         }
         if STOPPING_SEEDS.contains(&(seed % 100_000)) {
             scenario.planned_stops_seed = Some(!seed.rotate_left(16));

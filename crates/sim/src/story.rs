@@ -3,7 +3,9 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use futures_util::future::{Either, join_all, select, try_join, try_join_all, try_join4};
+use futures_util::future::{
+    Either, join_all, select, try_join, try_join_all, try_join3, try_join4,
+};
 
 use crate::check::{Checked, doubt};
 use crate::clients::{self, Client, Ledger};
@@ -27,7 +29,8 @@ pub async fn tell(sim: &Sim) -> Checked {
     let storm = try_join_all((0..scenario.saboteurs).map(|_| faults::sabotage(sim)));
     let mut work = pin!(work(sim, &ledger));
     let storm = pin!(async {
-        try_join(storm, faults::stop_nodes_on_purpose(sim)).await?;
+        try_join3(storm, faults::stop_nodes_on_purpose(sim), faults::cut_links_for_good(sim))
+            .await?;
         sim.sleep(scenario.storm.saturating_sub(sim.now())).await;
         sim.tell(format_args!("the storm is over"));
         Checked::Ok(())
@@ -47,6 +50,7 @@ pub async fn tell(sim: &Sim) -> Checked {
             storm.await?;
         }
     }
+    faults::mend_links_between_replicas(sim);
     within(sim, AUDIT_WITHIN, "the audit", clients::audit(sim, &ledger)).await
 }
 

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use futures_util::future::{Either, select, try_join, try_join_all};
 use serde_json::json;
-use waypoint_node::{ClusterMap, NodeId, Request, Response, Settings};
+use waypoint_node::{ClusterMap, Lane, NodeId, Request, Response, Settings};
 use waypoint_place::{Command, LaunchKey, Limits, NewLaunch, PlaceId, Reply, Terms};
 
 use crate::Detail;
@@ -81,6 +81,14 @@ pub enum Trouble {
     Kill,
     /// One node falls silent. To the others, a freeze is the same.
     PowerLoss,
+    /// So many nodes, far apart, each lose all their peers but the other replicas of their own place.
+    HalfCutOff {
+        nodes: u32,
+        is_mute: bool,
+        is_deaf: bool,
+    },
+    /// Nothing passes between the busiest node and one other.
+    BrokenPair(NodeId),
 }
 
 impl Trouble {
@@ -89,6 +97,28 @@ impl Trouble {
             Trouble::Kill => Some(Stop::Killed),
             Trouble::PowerLoss => Some(Stop::PowerLost),
             _ => None,
+        }
+    }
+
+    fn is_partial(self) -> bool {
+        matches!(self, Trouble::HalfCutOff { .. } | Trouble::BrokenPair(_))
+    }
+
+    /// The links that it cuts, if it leaves every place within reach.
+    fn partial_cuts(self, map: &ClusterMap) -> Vec<(NodeId, NodeId)> {
+        let is_parted = |victims: u32, victim: NodeId, peer: NodeId| {
+            let step = map.nodes.len() as u32 / victims;
+            victim.0 % step == VICTIM.0 && !map.replicas(PlaceId(victim.0)).contains(&peer)
+        };
+        match self {
+            Trouble::HalfCutOff { nodes, is_mute, is_deaf } => pairs(map)
+                .filter(|&(from, to)| {
+                    (is_mute && is_parted(nodes, from, to))
+                        || (is_deaf && is_parted(nodes, to, from))
+                })
+                .collect(),
+            Trouble::BrokenPair(other) => vec![(NodeId(0), other), (other, NodeId(0))],
+            _ => Vec::new(),
         }
     }
 }
@@ -102,7 +132,7 @@ pub struct Trial {
     pub hops: usize,
     pub cargo_bytes: usize,
     /// The trouble begins with the launches, and those of the first half are not measured.
-    /// But a node that stops does so just after that half.
+    /// But a node that stops does so just after that half, and a partial cut is measured from the start.
     pub length: Duration,
 }
 
@@ -161,7 +191,7 @@ impl Trial {
         let (count, directory) =
             (self.launches_per_second * self.length.as_secs() as u32, map.directory());
         let is_troubled = |place: &PlaceId| match self.trouble {
-            Trouble::None => false,
+            Trouble::None | Trouble::HalfCutOff { .. } | Trouble::BrokenPair(_) => false,
             Trouble::RegionCutOff => map.region_of_place(*place) == map.region_of_node(VICTIM),
             _ => map.replicas(*place)[0] == VICTIM,
         };
@@ -175,7 +205,9 @@ impl Trial {
             let (home, stops): (_, Vec<_>) =
                 (directory.home_of(&key), (0..=self.hops).map(next).collect());
             let is_spared = self.trouble.stop().is_some() || !stops.iter().any(is_troubled);
-            let is_measured = number >= count / 2 && is_spared && !is_troubled(&home);
+            let is_measured = (number >= count / 2 || self.trouble.is_partial())
+                && is_spared
+                && !is_troubled(&home);
             let troubled_stop = stops.iter().copied().find(is_troubled);
             let due = MARGIN + self.length * number / count;
             Courier { key, home, stops, due, is_measured, troubled_stop }
@@ -216,6 +248,11 @@ impl Trial {
             Trouble::RegionCutOff => {
                 let across = pairs(&map).filter(|(from, to)| is_inside(*from) != is_inside(*to));
                 world.network.cuts.extend(across);
+            }
+            Trouble::HalfCutOff { .. } | Trouble::BrokenPair(_) => {
+                for (from, to) in self.trouble.partial_cuts(&map) {
+                    world.network.lasting_cuts.extend(Lane::ALL.map(|lane| (from, to, lane)));
+                }
             }
             Trouble::SlowDisk(slowness) => world.host(VICTIM).disk.slowness = slowness,
             Trouble::SlowLink(delay) => {

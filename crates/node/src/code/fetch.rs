@@ -136,14 +136,20 @@ impl Shared {
                 self.code.fetches.finish(hash);
                 continue;
             }
-            // Those that named it come first, but a neighbour may have it too.
-            let mut sources = fetch.sources.clone();
+            // A neighbour may have it too. But those that named it surely do, so they get every other
+            // try: it may only have been the way to them that was broken.
             let is_other =
                 |node: &NodeId| self.peers.is_alive(*node) && !fetch.sources.contains(node);
-            sources.extend(self.peers.neighbours().filter(is_other));
-            let source = sources[fetch.retries as usize % sources.len()];
+            let others: Vec<NodeId> = self.peers.neighbours().filter(is_other).collect();
+            let tries = fetch.retries as usize;
+            let source = match others.is_empty() {
+                true => fetch.sources[tries % fetch.sources.len()],
+                false if tries.is_multiple_of(2) => fetch.sources[tries / 2 % fetch.sources.len()],
+                false => others[tries / 2 % others.len()],
+            };
             fetch.retries = fetch.retries.wrapping_add(1);
             self.pursue(hash, source);
+            self.peers.detours.suspect(source);
         }
     }
 

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use raft::eraftpb::{self, MessageType};
-use waypoint_place::{Command, Message, Moment, Output, PlaceId, Stepped, Ticket};
+use waypoint_place::{Body, Command, Message, Moment, Output, PlaceId, Stepped, Ticket};
 
 use super::{Group, wire};
 use crate::disk::Entry;
@@ -29,6 +29,11 @@ pub struct Tenure {
     /// The one entry whose commit is being timed, and when it was proposed.
     timed: Option<(u64, Moment)>,
     pub(super) hops: Pulse,
+}
+
+/// A first retry is common in a busy cluster.
+fn is_long_unanswered(message: &Message) -> bool {
+    matches!(message.body, Body::Probe { attempt: 2.., .. })
 }
 
 impl Group {
@@ -234,6 +239,9 @@ impl Group {
                 Output::Send { message, is_retry } => {
                     let place = shared.directory.resolve(message.to);
                     if let Some(to) = shared.router.route(shared.now.moment, place, is_retry) {
+                        if is_long_unanswered(&message) {
+                            shared.peers.detours.suspect(to);
+                        }
                         shared.peers.send(to, Item::Place { term: tenure.term, message });
                     }
                 }

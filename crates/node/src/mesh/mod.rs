@@ -14,6 +14,8 @@
 //! - A node that does not answer is tried by the other relay, and then directly.
 //! - A relay that cannot reach a node says so, to those that have lately sent through it.
 //! - An answer goes back the way that the question came, since that way works.
+//!
+//! When none of these ways works, or what is large does not get through, `detour` takes over.
 
 mod grid;
 mod spares;
@@ -73,7 +75,7 @@ pub struct Mesh {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Role {
+pub enum Role {
     /// Silence after it is a sign of trouble.
     Question,
     /// Its answer may rightly take long.
@@ -82,7 +84,7 @@ enum Role {
 }
 
 /// `None` for what means something only with its packet's envelope or map version.
-fn role(item: &Item) -> Option<Role> {
+pub fn role(item: &Item) -> Option<Role> {
     match item {
         Item::Place { message, .. } => Some(match message.body {
             Body::Offer { .. } | Body::Probe { .. } => Role::Question,
@@ -91,6 +93,8 @@ fn role(item: &Item) -> Option<Role> {
         Item::Command { at, .. } => (*at != KEEPER).then_some(Role::Request),
         Item::WhoLeads(_) | Item::WantStatus(_) | Item::WantReport => Some(Role::Question),
         Item::WantManifest(_) | Item::WantModules(_) => Some(Role::Question),
+        Item::Scout { .. } => Some(Role::Question),
+        Item::Echo { .. } => Some(Role::Answer),
         Item::Reply { .. } | Item::Leader { .. } | Item::Status(..) => Some(Role::Answer),
         Item::WantVitals { .. } => Some(Role::Question),
         Item::Vitals(..) => Some(Role::Answer),
@@ -140,11 +144,6 @@ impl Mesh {
 
     pub fn adopt(&mut self, grid: Grid) {
         self.grid = grid;
-    }
-
-    /// Whether to [`Mesh::send`] it, if it is small and not for a neighbour.
-    pub fn carries(&self, to: NodeId, item: &Item) -> bool {
-        self.reaches(to) && role(item).is_some()
     }
 
     pub fn reaches(&self, to: NodeId) -> bool {

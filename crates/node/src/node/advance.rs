@@ -29,6 +29,7 @@ impl Node {
         self.trim_memory();
         self.free_code();
         let shared = &mut self.shared;
+        shared.tend_detours();
         shared.outputs.extend(shared.writer.flush());
         shared.counters.packets_sent += shared.peers.flush(now.moment, &mut shared.outputs);
     }

@@ -60,6 +60,7 @@ impl Node {
             }
             // What Raft said to an earlier incarnation rests on promises that this one may not keep.
             if news.is_for_me || !item.is_raft() {
+                self.shared.peers.detours.hear_the_usual_way(from, &item);
                 self.handle_item(from, item);
             }
         }
@@ -67,6 +68,12 @@ impl Node {
             self.shared.counters.relayed += u64::from(relayed.to != self.shared.me);
             if let Some((sender, item)) = self.shared.peers.mesh.receive(now.moment, from, relayed)
             {
+                self.shared.peers.detours.hear_the_usual_way(sender, &item);
+                self.handle_item(sender, item);
+            }
+        }
+        for detoured in packet.detoured {
+            if let Some((sender, item)) = self.shared.handle_detoured(from, detoured) {
                 self.handle_item(sender, item);
             }
         }
@@ -176,6 +183,8 @@ impl Node {
             Item::Removed => self.learn_removals(&[self.shared.me]),
             Item::Check(_) | Item::Checked(_) => {}
             Item::CannotReach(node) => shared.router.handle_unreachable(shared.now.moment, node),
+            Item::Scout { sent_at, lane } => shared.handle_scout(from, sent_at, lane),
+            Item::Echo { sent_at, lane } => shared.handle_echo(from, sent_at, lane),
             Item::WantStatus(call) => {
                 let status = Box::new(self.status());
                 self.shared.peers.send(from, Item::Status(call, status));

@@ -1,9 +1,10 @@
 //! What goes wrong. A fault is a script that does its harm, waits, and undoes it, so once the last
-//! has ended the cluster is whole. Several run at once.
+//! has ended the cluster is whole. Several run at once. Only `lasting.rs` does harm that stays.
 //!
 //! To add one, write its script and list it in [`ALL`].
 
 mod disk;
+mod lasting;
 mod network;
 mod operator;
 mod planned;
@@ -14,6 +15,7 @@ use std::time::Duration;
 use futures_util::future::LocalBoxFuture;
 use waypoint_node::NodeId;
 
+pub use self::lasting::{cut_links_for_good, mend_links_between_replicas};
 pub use self::planned::stop_nodes_on_purpose;
 use crate::check::Checked;
 use crate::random::Random;

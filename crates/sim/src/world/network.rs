@@ -1,6 +1,6 @@
 //! The network. In fair weather each lane is ordered and loses nothing.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use waypoint_node::{Lane, NodeId, Packet};
@@ -13,6 +13,8 @@ const BYTES_PER_MICROSECOND: u64 = 100;
 pub struct Network {
     /// Each is a direction in which nothing passes. Faults overlap, so one may be listed twice.
     pub cuts: Vec<(NodeId, NodeId)>,
+    /// The same for single lanes, which the end of the storm does not mend.
+    pub lasting_cuts: BTreeSet<(NodeId, NodeId, Lane)>,
     /// The replicas of these are heard by nobody on another node.
     pub cut_off_places: Vec<PlaceId>,
     /// Agents still leave these, but their letters do not.
@@ -58,6 +60,7 @@ impl Network {
             gags_verdicts: false,
             distances: BTreeMap::new(),
             cuts,
+            lasting_cuts: BTreeSet::new(),
             cut_off_places,
             gagged_places,
             weather,
@@ -89,7 +92,7 @@ impl Network {
         (from, to, lane): (NodeId, NodeId, Lane),
         size_bytes: usize,
     ) -> Vec<Duration> {
-        if self.cuts.contains(&(from, to)) {
+        if self.cuts.contains(&(from, to)) || self.lasting_cuts.contains(&(from, to, lane)) {
             return Vec::new();
         }
         let random = &mut self.random;

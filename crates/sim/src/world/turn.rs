@@ -113,6 +113,11 @@ impl World {
             Output::StartFrom(map) => self.host(node).first_map = Some(map),
             Output::Forked => return Err(format!("{node} takes itself to have forked")),
             Output::Removed => self.check_is_removed(node)?,
+            Output::OutOfReach { detoured, silent } => {
+                self.log.count("node: peer reached by a detour", detoured.len() as u64);
+                self.log
+                    .note(Story, format_args!("{node} detours to {detoured:?}, not {silent:?}"));
+            }
             Output::Job(job) => {
                 let time =
                     self.random.micros(100..=self.pace.job_us) + self.host(node).job_slowness;

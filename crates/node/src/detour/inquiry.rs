@@ -1,0 +1,182 @@
+//! Finding out why a node does not answer: is it slow, is it gone, or is the way to it broken?
+//!
+//! Only a repeat begins an inquiry, so a healthy cluster has none. *Scouts* go first by the usual way,
+//! in each lane that is in use, and a node echoes them at once, however long its places take. If an
+//! echo is missing, more go along a few detours, and the first whose echo comes back is taken. So a node
+//! that is gone costs a few small items every few seconds, and nothing large is sent on a guess.
+//!
+//! While a detour is in use the inquiry is repeated, and it is left as soon as the usual way works.
+
+use std::collections::BTreeSet;
+use std::mem::take;
+use std::time::Duration;
+
+use waypoint_place::Moment;
+
+use super::{Path, has_repeats};
+use crate::interface::Output;
+use crate::map::NodeId;
+use crate::packet::{Item, Lane};
+use crate::shared::Shared;
+
+/// For an echo. It is long, for a cluster that is merely overloaded must not take to detours.
+const PATIENCE: Duration = Duration::from_secs(1);
+/// From the end of that to the next inquiry about the same node.
+const PAUSE: Duration = Duration::from_secs(2);
+/// How many neighbours of each end are tried in one inquiry.
+const NEIGHBOURS_MAX: usize = 6;
+/// The bulk lane is in use for this long. Scouting it always would dial nodes that relays spare us.
+const BULK_IN_USE_FOR: Duration = Duration::from_secs(30);
+const REPORT_INTERVAL: Duration = Duration::from_secs(10);
+
+pub struct Inquiry {
+    /// Its scouts carry this.
+    began_at: Moment,
+    stage: Stage,
+    /// Those that have yet to echo, by the usual way.
+    silent_lanes: Vec<Lane>,
+    has_detour: bool,
+}
+
+#[derive(Clone, Copy)]
+enum Stage {
+    /// The usual way, and the detour that is in use, if there is one.
+    TryingKnownWays,
+    TryingNewWays,
+    /// A late echo still counts.
+    Pausing,
+}
+
+/// What the operator has yet to be told.
+#[derive(Default)]
+pub struct Troubles {
+    detoured: BTreeSet<NodeId>,
+    silent: BTreeSet<NodeId>,
+    next_report_at: Moment,
+}
+
+impl Shared {
+    pub(super) fn tend_inquiries(&mut self) {
+        while let Some(node) = self.peers.detours.inquiry_timers.pop_due(self.now.moment) {
+            self.continue_inquiry(node);
+        }
+        while let Some(node) = self.peers.detours.suspects.pop_first() {
+            if node != self.me && self.is_member(node) {
+                self.begin_inquiry(node);
+            }
+        }
+        self.report_troubles();
+    }
+
+    fn begin_inquiry(&mut self, node: NodeId) {
+        let (now, silent_lanes) = (self.now.moment, self.lanes_in_use(node));
+        for &lane in &silent_lanes {
+            self.peers.send_the_usual_way(node, Item::Scout { sent_at: now, lane });
+        }
+        if let Some(path) = self.peers.detours.paths.get(&node) {
+            self.send_along(path.clone(), Item::Scout { sent_at: now, lane: Lane::Normal });
+        }
+        let stage = Stage::TryingKnownWays;
+        let inquiry = Inquiry { began_at: now, stage, silent_lanes, has_detour: false };
+        self.peers.detours.inquiries.insert(node, inquiry);
+        self.peers.detours.inquiry_timers.set(node, now + PATIENCE);
+    }
+
+    fn lanes_in_use(&self, node: NodeId) -> Vec<Lane> {
+        let is_in_use = |lane: &Lane| match lane {
+            // Relays carry everything in one lane.
+            Lane::Control => !self.peers.relays_to(node),
+            Lane::Normal => true,
+            Lane::Bulk => self.is_bulk_in_use(node),
+        };
+        Lane::ALL.into_iter().filter(is_in_use).collect()
+    }
+
+    fn is_bulk_in_use(&self, node: NodeId) -> bool {
+        let sent_at = self.peers.detours.bulk_sent_at.get(&node);
+        sent_at.is_some_and(|sent_at| self.now.moment.since(*sent_at) < BULK_IN_USE_FOR)
+    }
+
+    fn continue_inquiry(&mut self, node: NodeId) {
+        let detours = &mut self.peers.detours;
+        let Some(inquiry) = detours.inquiries.remove(&node) else { return };
+        let (stage, wait) = match inquiry.stage {
+            Stage::Pausing => return,
+            _ if inquiry.silent_lanes.is_empty() => (Stage::Pausing, PAUSE),
+            _ if inquiry.has_detour => {
+                detours.troubles.detoured.insert(node);
+                (Stage::Pausing, PAUSE)
+            }
+            Stage::TryingKnownWays => {
+                let scout = Item::Scout { sent_at: inquiry.began_at, lane: Lane::Normal };
+                self.paths_to(node).into_iter().for_each(|it| self.send_along(it, scout.clone()));
+                (Stage::TryingNewWays, PATIENCE)
+            }
+            Stage::TryingNewWays => {
+                detours.paths.remove(&node);
+                detours.troubles.silent.insert(node);
+                (Stage::Pausing, PAUSE)
+            }
+        };
+        self.peers.detours.inquiries.insert(node, Inquiry { stage, ..inquiry });
+        self.peers.detours.inquiry_timers.set(node, self.now.moment + wait);
+    }
+
+    /// Through each of ours, through each of its own, and through one of ours to each of its own.
+    fn paths_to(&mut self, node: NodeId) -> Vec<Path> {
+        let ours = self.peers.neighbours().filter(|it| self.peers.is_alive(*it) && *it != node);
+        let ours = self.draw_some(ours.collect());
+        let theirs = &self.map.neighbours_of(node) - &self.removed;
+        let theirs = self.draw_some(theirs.into_iter().filter(|it| *it != self.me).collect());
+        let either: BTreeSet<&NodeId> = ours.iter().chain(&theirs).collect();
+        let short = either.into_iter().map(|via| vec![self.me, *via, node]);
+        let long = theirs.iter().zip(ours.iter().cycle());
+        let long = long.map(|(theirs, ours)| vec![self.me, *ours, *theirs, node]);
+        short.chain(long).filter(|path| !has_repeats(path)).collect()
+    }
+
+    /// By chance, so that what one inquiry leaves out is tried by a later one.
+    fn draw_some(&mut self, mut nodes: Vec<NodeId>) -> Vec<NodeId> {
+        nodes.sort_by_cached_key(|_| self.random.bytes::<2>());
+        nodes.truncate(NEIGHBOURS_MAX);
+        nodes
+    }
+
+    pub fn handle_scout(&mut self, from: NodeId, sent_at: Moment, lane: Lane) {
+        self.peers.send_the_usual_way(from, Item::Echo { sent_at, lane });
+        // What it misses may be a large answer, and only this end can try that lane.
+        if self.is_bulk_in_use(from) {
+            self.peers.detours.suspect(from);
+        }
+    }
+
+    pub fn handle_echo(&mut self, from: NodeId, sent_at: Moment, lane: Lane) {
+        let detours = &mut self.peers.detours;
+        let Some(inquiry) = detours.inquiries.get_mut(&from) else { return };
+        inquiry.silent_lanes.retain(|silent| *silent != lane || inquiry.began_at != sent_at);
+        if inquiry.silent_lanes.is_empty() {
+            detours.paths.remove(&from);
+        }
+    }
+
+    pub(super) fn handle_echo_by_detour(&mut self, from: NodeId, sent_at: Moment, path: Path) {
+        let detours = &mut self.peers.detours;
+        let Some(inquiry) = detours.inquiries.get_mut(&from) else { return };
+        if inquiry.began_at != sent_at || inquiry.has_detour || inquiry.silent_lanes.is_empty() {
+            return;
+        }
+        inquiry.has_detour = true;
+        if detours.paths.insert(from, path.clone()) != Some(path) {
+            self.router.handle_new_way(self.now.moment, from);
+        }
+    }
+
+    fn report_troubles(&mut self) {
+        let (now, troubles) = (self.now.moment, &mut self.peers.detours.troubles);
+        if troubles.next_report_at <= now && troubles.detoured.len() + troubles.silent.len() > 0 {
+            troubles.next_report_at = now + REPORT_INTERVAL;
+            let (detoured, silent) = (take(&mut troubles.detoured), take(&mut troubles.silent));
+            self.outputs.push_back(Output::OutOfReach { detoured, silent });
+        }
+    }
+}

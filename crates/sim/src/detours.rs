@@ -1,0 +1,79 @@
+//! What detours cost when they are of no use: once the network has healed, and when a place is gone.
+
+use std::time::Duration;
+
+use waypoint_node::{NodeId, Request, Response};
+use waypoint_place::{Command, PlaceId};
+
+use crate::check::{Checked, require};
+use crate::scenario::Scenario;
+use crate::sim::Sim;
+use crate::world::{Host, Stop};
+
+const ASKER: NodeId = NodeId(0);
+const FAR_PLACE: PlaceId = PlaceId(8);
+const SECOND: Duration = Duration::from_secs(1);
+
+fn run(script: impl AsyncFnOnce(&Sim) -> Checked) {
+    let sim = &Sim::unobserved(Scenario::calm(16));
+    let told = sim.drive(async {
+        sim.nodes().into_iter().try_for_each(|node| sim.world().start(node))?;
+        sim.sleep(5 * SECOND).await;
+        script(sim).await
+    });
+    assert_eq!(told, Ok(()));
+}
+
+async fn is_answered_within(sim: &Sim, patience: Duration) -> bool {
+    let request = Request::Command { place: FAR_PLACE, command: Command::OpenSession };
+    matches!(sim.ask(ASKER, request, patience).await, Some(Response::Reply(_)))
+}
+
+fn count_relayed(sim: &Sim) -> u64 {
+    sim.world().hosts.iter().filter_map(Host::status).map(|status| status.counters.relayed).sum()
+}
+
+fn count_items(sim: &Sim) -> u64 {
+    sim.world().hosts.iter().map(|host| host.sent.items + host.sent.forwarded).sum()
+}
+
+#[test]
+fn a_command_takes_a_detour_until_the_link_is_mended_and_then_all_falls_silent() {
+    run(async |sim| {
+        sim.world().network.cuts.push((NodeId(FAR_PLACE.0), ASKER));
+        require!(is_answered_within(sim, 3 * SECOND).await, "no detour was found");
+        require!(is_answered_within(sim, SECOND / 10).await, "the detour was not kept");
+        sim.world().network.cuts.clear();
+        for _ in 0..8 {
+            sim.sleep(SECOND).await;
+            require!(is_answered_within(sim, SECOND / 10).await, "a command was lost");
+        }
+        let relayed = count_relayed(sim);
+        require!(is_answered_within(sim, SECOND / 10).await, "the usual way does not work");
+        require!(count_relayed(sim) == relayed, "the detour was not left");
+        sim.sleep(10 * SECOND).await;
+        let items = count_items(sim);
+        sim.sleep(10 * SECOND).await;
+        require!(count_items(sim) == items, "the idle cluster talks");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_place_that_is_gone_costs_a_few_items_a_second_and_none_once_nobody_asks() {
+    run(async |sim| {
+        let replicas = sim.map().replicas(FAR_PLACE).to_vec();
+        replicas.into_iter().try_for_each(|node| sim.world().stop(node, Stop::PowerLost))?;
+        sim.sleep(10 * SECOND).await;
+        let items = count_items(sim);
+        require!(!is_answered_within(sim, 60 * SECOND).await, "the dead have answered");
+        let per_second = (count_items(sim) - items) / 60;
+        println!("{per_second} items a second");
+        require!(per_second <= 30, "{per_second} items a second go in search of three nodes");
+        sim.sleep(10 * SECOND).await;
+        let items = count_items(sim);
+        sim.sleep(10 * SECOND).await;
+        require!(count_items(sim) == items, "the search goes on");
+        Ok(())
+    });
+}
