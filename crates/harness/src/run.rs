@@ -17,7 +17,7 @@ use waypoint_compiler::Sources;
 use waypoint_machine::Budget;
 
 use crate::check::is_empty;
-use crate::faults::{Kind, Nemesis, Rig};
+use crate::faults::{Kind, Nemesis, Rig, cut_off_by_half};
 use crate::history::{Event, Listing, Recorder};
 use crate::plan::Places;
 use crate::{clerk, owner};
@@ -39,6 +39,9 @@ pub struct Options {
 pub enum Target {
     /// A throwaway cluster, and the faults to draw from.
     Own { binary: PathBuf, nodes: usize, places: usize, faults: Vec<Kind> },
+    /// A throwaway cluster with a place for each node, and one fault that is never healed: n0 loses
+    /// all its peers but the other replicas of its own place.
+    HalfCutOff { binary: PathBuf, nodes: usize },
     /// The directory of a cluster that has no other users. Its faults are someone else's business.
     Named(PathBuf),
 }
@@ -58,14 +61,17 @@ pub(crate) struct Stage {
 pub async fn run(options: &Options, path: &Path) -> Result<()> {
     let mut rng = Rng::with_seed(options.seed);
     let (directory, mut nemesis) = match &options.target {
+        Target::HalfCutOff { binary, nodes } => {
+            return run_half_cut_off(options, &Rig::start(binary, *nodes, *nodes).await?, path)
+                .await;
+        }
         Target::Named(directory) => (directory.clone(), None),
         Target::Own { binary, nodes, places, faults } => {
             let rig = Rig::start(binary, *nodes, *places).await?;
             (rig.directory().to_owned(), Some(Nemesis::new(rig, faults, rng.fork())))
         }
     };
-    let setting = timeout(PATIENCE, Stage::set(&directory, options.seed, path));
-    let stage = Arc::new(setting.await.context("the cluster does not serve")??);
+    let stage = set_stage(options, &directory, path).await?;
 
     if let Err(trouble) = perform(&stage, options, nemesis.as_mut(), rng).await {
         stage.recorder.note(Event::Trouble(format!("{trouble:#}")));
@@ -74,6 +80,25 @@ pub async fn run(options: &Options, path: &Path) -> Result<()> {
         nemesis.rig.save_logs(&path.with_extension("log"))?;
     }
     stage.recorder.flush()
+}
+
+async fn run_half_cut_off(options: &Options, rig: &Rig, path: &Path) -> Result<()> {
+    let stage = set_stage(options, rig.directory(), path).await?;
+    cut_off_by_half(rig, &stage).await?;
+    if let Err(trouble) = perform(&stage, options, None, Rng::with_seed(options.seed)).await {
+        stage.recorder.note(Event::Trouble(format!("{trouble:#}")));
+    }
+    rig.save_logs(&path.with_extension("log"))?;
+    stage.recorder.flush()
+}
+
+async fn set_stage(options: &Options, directory: &Path, path: &Path) -> Result<Arc<Stage>> {
+    let name = match options.target {
+        Target::Named(_) => format!("harness-{}", SystemTime::UNIX_EPOCH.elapsed()?.as_millis()),
+        _ => Rig::TABLE.to_owned(),
+    };
+    let setting = timeout(PATIENCE, Stage::set(directory, name, options.seed, path));
+    Ok(Arc::new(setting.await.context("the cluster does not serve")??))
 }
 
 async fn perform(
@@ -152,14 +177,13 @@ async fn read_back(stage: &Arc<Stage>, before: &Status) -> Result<()> {
 }
 
 impl Stage {
-    async fn set(directory: &Path, seed: u64, path: &Path) -> Result<Stage> {
+    async fn set(directory: &Path, name: String, seed: u64, path: &Path) -> Result<Stage> {
         let client = Client::connect(directory).await?;
         let mut open = client.open_places().await;
         let (Some(closed), Some(fickle), 2..) = (open.pop(), open.pop(), open.len()) else {
             bail!("the harness needs a cluster of at least 4 places");
         };
         let places = Places { open, fickle, closed };
-        let name = format!("harness-{}", SystemTime::UNIX_EPOCH.elapsed()?.as_millis());
 
         let sources = Sources::single("agent.py", include_str!("../agent.py"));
         let built = waypoint_compiler::build(&sources, Budget::default());

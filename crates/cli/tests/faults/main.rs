@@ -26,3 +26,17 @@ async fn a_history_under_faults_keeps_every_promise_and_a_doctored_one_does_not(
     assert!(report.violations.is_empty(), "{report}\nThe history is in {}", path.display());
     doctored::each_is_caught(&history);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn everything_finishes_though_a_node_has_lost_most_of_its_peers_for_good() {
+    let target = Target::HalfCutOff { binary: env!("CARGO_BIN_EXE_waypoint").into(), nodes: 8 };
+    let duration = Duration::from_secs(8);
+    let options = Options { target, seed: 1, duration, owners: 20, clerks: 8, throngs: 0 };
+    let path = std::path::Path::new(env!("CARGO_TARGET_TMPDIR")).join("half-cut-off.jsonl");
+    run(&options, &path).await.unwrap();
+
+    let report = check(&history::read(&path).unwrap()).unwrap();
+    assert!(report.violations.is_empty(), "{report}\nThe history is in {}", path.display());
+    let logs = std::fs::read_to_string(path.with_extension("log")).unwrap();
+    assert!(logs.contains("cannot reach n0 but by a detour"), "{logs}");
+}

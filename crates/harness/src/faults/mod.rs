@@ -179,6 +179,22 @@ impl Nemesis {
     }
 }
 
+/// Silences every link of n0, but those to the other replicas of the first place.
+pub(crate) async fn cut_off_by_half(rig: &Rig, stage: &Stage) -> Result<()> {
+    let deadline = Instant::now() + PATIENCE;
+    let mut status = stage.client.status().await?;
+    // A replica that has just started must hear from both others.
+    while status.nodes.iter().any(|node| node.recovering != Some(0)) {
+        ensure!(Instant::now() < deadline, "the cluster never finished starting");
+        pause_ms(100).await;
+        status = stage.client.status().await?;
+    }
+    let is_stranger = |node: usize| !status.places[0].replicas.contains(&format!("n{node}"));
+    stage.recorder.note(Event::Fault("HalfCutOff n0".to_owned()));
+    rig.cut(Condition::Silent, |from, to| from.min(to) == 0 && is_stranger(from.max(to)));
+    Ok(())
+}
+
 /// Prolongs a calm until load has moved a leader, so that the next fault strikes while leaders move.
 async fn watch_leaders(stage: &Stage) -> Result<()> {
     let mut before = stage.client.status().await?.places;

@@ -22,6 +22,9 @@ pub struct Rig {
 }
 
 impl Rig {
+    /// Its map has this table from the start, because adding one would make a new version.
+    pub const TABLE: &str = "harness";
+
     pub async fn start(binary: &Path, nodes: usize, places: usize) -> Result<Rig> {
         let cluster = Throwaway::init(binary, Shape { nodes, places, capacity: None })?;
         let mut rig = Rig { cluster, links: Vec::new() };
@@ -117,6 +120,8 @@ impl Rig {
             *address = link.address.to_string().into();
             self.links.push(link);
         }
+        let tables = description["map"]["initial_tables"].as_array_mut();
+        tables.context("the map lists no tables")?.push(Rig::TABLE.into());
         let view = self.view(from);
         copy_tree(&self.directory().join("credentials"), &view.join("credentials"))?;
         Ok(fs::write(view.join("cluster.json"), description.to_string())?)
