@@ -164,13 +164,12 @@ impl Driver {
             entries.map(|entry| entry.name.as_str()).collect::<Vec<_>>().join(", ")
         };
         if !detoured.is_empty() {
-            tracing::warn!(
-                "cannot reach {} but by a detour through other nodes: check the network",
-                names(detoured)
-            );
+            let (event, count, peers) = ("peers_detoured", detoured.len(), names(detoured));
+            tracing::warn!(event, count, peers, "peers answer only by a detour: check the network");
         }
         if !silent.is_empty() {
-            tracing::warn!("cannot reach {} at all: down, or cut off from here", names(silent));
+            let (event, count, peers) = ("peers_silent", silent.len(), names(silent));
+            tracing::warn!(event, count, peers, "peers answer by no way: down, or cut off");
         }
     }
 

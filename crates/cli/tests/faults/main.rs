@@ -38,5 +38,6 @@ async fn everything_finishes_though_a_node_has_lost_most_of_its_peers_for_good()
     let report = check(&history::read(&path).unwrap()).unwrap();
     assert!(report.violations.is_empty(), "{report}\nThe history is in {}", path.display());
     let logs = std::fs::read_to_string(path.with_extension("log")).unwrap();
-    assert!(logs.contains("cannot reach n0 but by a detour"), "{logs}");
+    let names_it = |line: &str| line.contains("peers_detoured") && line.contains("n0");
+    assert!(logs.lines().any(names_it), "{logs}");
 }
