@@ -15,4 +15,5 @@ mod throwaway;
 
 pub use detached::Detached;
 pub use error::Error;
+pub use ports::Ports;
 pub use throwaway::{Shape, Throwaway};

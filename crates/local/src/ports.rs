@@ -15,7 +15,7 @@ const BLOCKS: usize = 300;
 const PORTS_PER_BLOCK: usize = 32;
 const PORTS_PER_NODE: usize = 4;
 
-pub(crate) struct Ports {
+pub struct Ports {
     pub first: u16,
     _claims: Vec<UdpSocket>,
 }

@@ -118,7 +118,7 @@ pub fn run(command: &mut Command, input: &str) -> Run {
     Running::start(command.stdin(stdin)).finish()
 }
 
-fn poll<T>(mut attempt: impl FnMut() -> Option<T>) -> Option<T> {
+pub fn poll<T>(mut attempt: impl FnMut() -> Option<T>) -> Option<T> {
     let start = Instant::now();
     while start.elapsed() < PATIENCE {
         if let Some(value) = attempt() {

@@ -8,6 +8,7 @@ mod bad_input;
 mod batches;
 mod console;
 mod costs;
+mod documents;
 mod doubt;
 mod examples;
 mod harness;
