@@ -33,3 +33,18 @@ impl Trail {
         self.0.push(place);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_journey_keeps_its_start_and_its_end_in_a_few_bytes() {
+        let encoded_bytes = |trail: &Trail| postcard::to_stdvec(trail).unwrap().len();
+        let mut trail = Trail::default();
+        assert_eq!(encoded_bytes(&trail), 1);
+        (300..600).for_each(|place| trail.leave(PlaceId(place)));
+        assert_eq!(trail.places(), [300, 593, 594, 595, 596, 597, 598, 599].map(PlaceId));
+        assert_eq!((trail.left_out(300), encoded_bytes(&trail)), (292, 17));
+    }
+}
