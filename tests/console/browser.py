@@ -108,10 +108,10 @@ class Browser:
         entries = self.command("/se/log", type="browser")
         return [entry["message"] for entry in entries if entry["source"] != "network"]
 
-    def screenshot(self, width, height=None, scale=1):
-        """A PNG, of the whole page unless there is a height."""
-        size = {"width": width, "deviceScaleFactor": scale, "mobile": False}
-        self.devtools("Emulation.setDeviceMetricsOverride", height=height or 900, **size)
-        height = height or self.evaluate("document.body.offsetHeight")
-        self.devtools("Emulation.setDeviceMetricsOverride", height=height, **size)
+    def resize(self, width, height, scale=1):
+        size = {"width": width, "height": height, "deviceScaleFactor": scale}
+        self.devtools("Emulation.setDeviceMetricsOverride", mobile=False, **size)
+
+    def screenshot(self):
+        """A PNG."""
         return base64.b64decode(self.command("/screenshot", method="GET"))

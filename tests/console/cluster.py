@@ -51,6 +51,12 @@ class Cluster:
     def status(self):
         return json.loads(self.run("status", "--json"))
 
+    def cpu_seconds(self):
+        """Of all the nodes, on Linux."""
+        stats = (Path(f"/proc/{int(pid.read_text())}/stat") for pid in self.directory.glob("*.pid"))
+        ticks = sum(int(field) for stat in stats for field in stat.read_text().split()[13:15])
+        return ticks / os.sysconf("SC_CLK_TCK")
+
     def kill(self, node):
         os.kill(int((self.directory / f"{node}.pid").read_text()), signal.SIGKILL)
 

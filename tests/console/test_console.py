@@ -97,7 +97,8 @@ class ConsoleTest(unittest.TestCase):
         browser.wait_for(".place-details h3", "depot-2")
         browser.wait_for(".place-details", "Agents2")
         browser.press(ESCAPE)
-        browser.wait_for(".place-details table")
+        browser.click("[data-measure=agents]")
+        browser.wait_for(".place-details table", "depot-22")  # its name, and then its two agents
         self.search("depot-7")
         browser.wait_for(".place-details h3", "depot-7")
 

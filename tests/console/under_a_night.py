@@ -14,13 +14,14 @@ import time
 from contextlib import contextmanager
 from statistics import median
 
-from browser import Browser
+from browser import Browser, wait_until
 from cluster import ROOT, Cluster
 
 NODES, PLACES, AGENTS = 16, 600, 2_000_000
-WIDTH, SCALE = 1360, 1.5
-SECONDS_BEFORE_KILL, SECONDS_AFTER_KILL = 38, 12
-LOADS, WATCH_SECONDS = 5, 30
+WIDTH, HEIGHT, SCALE = 1360, 1130, 1.5
+SECONDS_BEFORE_KILL, SECONDS_AFTER_KILL = 45, 12
+LOADS, WATCH_SECONDS = 5, 20
+DRAIN_SECONDS, IDLE_SECONDS = 6, 20
 
 # A small batch beside the night, so that there is a failure and a wait to show.
 AUDIT = """\
@@ -55,7 +56,8 @@ def night(cluster, browser):
     try:
         browser.open(cluster.link())
         browser.wait_for(".progress", "left")
-        yield
+        cluster.launch(AUDIT, "audit", AUDITS, file="audit.py")
+        yield running
     finally:
         running.kill()
         running.wait()
@@ -68,9 +70,8 @@ def save(name, png):
     print(f"{path}: {path.stat().st_size} bytes")
 
 
-def pictures(cluster, browser):
-    cluster.launch(AUDIT, "audit", AUDITS, file="audit.py")
-    browser.screenshot(WIDTH, 900, SCALE)
+def pictures(cluster, browser, _night):
+    browser.resize(WIDTH, HEIGHT, SCALE)
     time.sleep(SECONDS_BEFORE_KILL)
     # Two nodes of one place, neither of which is the console's.
     replicas = (place["replicas"] for place in reversed(cluster.status()["places"]))
@@ -78,41 +79,61 @@ def pictures(cluster, browser):
     cluster.kill(first)
     time.sleep(SECONDS_AFTER_KILL)
     height = browser.evaluate("Math.floor(document.querySelector('.batches').offsetTop)")
-    save("console.png", browser.screenshot(WIDTH, height, SCALE))
+    browser.resize(WIDTH, height, SCALE)
+    save("console.png", browser.screenshot())
+    browser.resize(WIDTH, HEIGHT, SCALE)
 
     cluster.kill(second)
     browser.wait_for(".waits tbody tr:first-child", "in doubt towards")
     browser.click(".waits td a")
     browser.wait_for(".line.current")
-    save("agent.png", browser.screenshot(WIDTH, None, SCALE))
+    save("agent.png", browser.screenshot())
 
 
-def times(cluster, browser):
+def times(cluster, browser, running):
     browser.devtools("Page.addScriptToEvaluateOnNewDocument", source=TIME_DRAWN)
-    browser.devtools("Performance.enable")
-    link, loads = cluster.link(), []
-    for _ in range(LOADS):
-        browser.open("about:blank")
-        browser.devtools("Network.clearBrowserCache")
-        browser.open(link)
-        browser.wait_for(".grid .cell")
-        time.sleep(1)
-        loads.append(browser.evaluate("window.drawnAt"))
+    browser.resize(WIDTH, HEIGHT)
+    loads = [time_load(browser, cluster.link()) for _ in range(LOADS)]
     print(f"from an empty cache until all places are drawn: {spread(loads)}")
 
-    def busy_seconds():
-        metrics = browser.devtools("Performance.getMetrics")["metrics"]
-        return next(metric["value"] for metric in metrics if metric["name"] == "TaskDuration")
-
-    before = busy_seconds()
-    time.sleep(WATCH_SECONDS)
-    print(f"the page's thread is busy {(busy_seconds() - before) / WATCH_SECONDS:.1%} of the time")
-    requests = browser.evaluate("performance.getEntriesByType('resource').map((each) => each.toJSON())")
-    for route in ("overview", "batches", "stuck"):
-        asked = [each for each in requests if f"/v1/{route}?" in each["name"]]
-        durations = [each["duration"] for each in asked]
-        print(f"/v1/{route}: {spread(durations)}, {asked[-1]['encodedBodySize']} bytes")
+    browser.devtools("Performance.enable")
+    busy = per_second(lambda: busy_seconds(browser), WATCH_SECONDS)
+    print(f"the page's thread is busy {busy:.1%} of the time")
     print("meanwhile:", *browser.texts(".plot header"), sep="\n  ")
+    browser.open(cluster.link(batch="audit", id="audit-4"))
+    time.sleep(5)
+    requests = browser.evaluate("performance.getEntriesByType('resource').map((each) => each.toJSON())")
+    for route in ("overview", "batches", "stuck", "agents"):
+        asked = [each for each in requests if f"/{route}?" in each["name"]]
+        durations = [each["duration"] for each in asked]
+        print(f"{route}: {spread(durations)}, {asked[-1]['encodedBodySize']} bytes")
+
+    # A night's own CPU varies by far more than the console takes, so that is measured without one.
+    running.kill()
+    browser.open(cluster.link())
+    time.sleep(DRAIN_SECONDS)
+    watched = per_second(cluster.cpu_seconds, IDLE_SECONDS)
+    browser.open("about:blank")
+    unwatched = per_second(cluster.cpu_seconds, IDLE_SECONDS)
+    print(f"all nodes, after the night: {watched:.3f} cores with the page open, {unwatched:.3f} without")
+
+
+def time_load(browser, link):
+    browser.open("about:blank")
+    browser.devtools("Network.clearBrowserCache")
+    browser.open(link)
+    return wait_until(lambda: browser.evaluate("window.drawnAt"), lambda: "the places")
+
+
+def busy_seconds(browser):
+    metrics = browser.devtools("Performance.getMetrics")["metrics"]
+    return next(metric["value"] for metric in metrics if metric["name"] == "TaskDuration")
+
+
+def per_second(read, seconds):
+    before = read()
+    time.sleep(seconds)
+    return (read() - before) / seconds
 
 
 def spread(ms):
@@ -123,8 +144,8 @@ def main():
     jobs = {"pictures": pictures, "times": times}
     if len(sys.argv) != 2 or sys.argv[1] not in jobs:
         sys.exit(__doc__)
-    with Cluster(NODES, PLACES) as cluster, Browser() as browser, night(cluster, browser):
-        jobs[sys.argv[1]](cluster, browser)
+    with Cluster(NODES, PLACES) as cluster, Browser() as browser, night(cluster, browser) as running:
+        jobs[sys.argv[1]](cluster, browser, running)
 
 
 if __name__ == "__main__":

@@ -8,9 +8,10 @@ import { silentPlaces } from "./notices.js";
 import { get } from "./session.js";
 import { listing } from "./source.js";
 
-const EVERY_MS = 2000;
+/** Finding an agent asks every place. */
+const EVERY_MS = 3000;
 const TEXT_CHARACTERS_MAX = 50_000;
-const STATUS_TONES = { running: "plain", done: "good", failed: "bad", unknown: "warn" };
+const STATUS_TONES = { running: "plain", done: "good", failed: "bad" };
 /** The waits that are the cluster's doing, and not the program's. */
 const HELD_UP = ["in_doubt", "home", "reporting", "table", "refused"];
 
@@ -63,6 +64,7 @@ function keepBigIntegers(_key, value, context) {
 }
 
 function statusBadges({ status, stopping, outcome }) {
+  if (status === "unknown") return badge("warn", "its home does not answer");
   return [badge(STATUS_TONES[status], status), stopping && !outcome && badge("warn", "stopping")];
 }
 
@@ -134,7 +136,8 @@ function frameButton(frame, index, isChosen) {
 
 function variables(frame) {
   const pairs = Object.entries(frame.variables);
-  const pair = ([name, value]) => h("div", h("dt", h("code", name)), h("dd", h("code", value)));
+  const pair = ([name, value]) =>
+    h("div", h("dt", h("code", name)), h("dd", { tabindex: 0 }, h("code", value)));
   return pairs.length > 0 ? h("dl", pairs.map(pair)) : empty("None.");
 }
 

@@ -15,8 +15,8 @@ export class Feed {
   answeredAt = null;
   /** Why the last request failed, if it did. */
   error = null;
+  isStopped = false;
   #dueAt = Date.now();
-  #isStopped = false;
 
   /** `gaps(data)` says in words what an answer lacks, if anything. */
   constructor({ ask, everyMs, gaps }, onChange) {
@@ -26,19 +26,19 @@ export class Feed {
 
   /** For good: the page has been left, or the answer can no longer change. */
   stop() {
-    this.#isStopped = true;
+    this.isStopped = true;
   }
 
   get isStale() {
-    if (this.data === null || this.#isStopped) return false;
+    if (this.data === null || this.isStopped) return false;
     return this.error !== null || Date.now() > this.#dueAt + GRACE_MS;
   }
 
   async #run(onChange) {
-    while (!this.#isStopped) {
+    while (!this.isStopped) {
       const started = performance.now();
       const answer = await this.ask().then(accepted, (error) => ({ error }));
-      if (this.#isStopped) return;
+      if (this.isStopped) return;
       Object.assign(this, answer);
       const earnedMs = Math.min(PAUSE_PER_WAIT * (performance.now() - started), PAUSE_MAX_MS);
       const pauseMs = Math.max(this.everyMs, earnedMs);

@@ -41,7 +41,7 @@ export function showNotices(feeds) {
   const element = notice && h(`p.notice.${tone}`, h("b", headline), " ", rest);
   fill(document.querySelector("#notices"), element);
 
-  let state = answered.length > 0 && badge("good", "Live");
+  let state = answered.some((feed) => !feed.isStopped) && badge("good", "Live");
   if (gaps.length > 0) state = badge("warn", "Partial");
   if (stale.length > 0) state = badge("bad", `Stale for ${duration((Date.now() - since) / 1000)}`);
   fill(document.querySelector("#freshness"), state && [`via ${thisNode()}`, state]);

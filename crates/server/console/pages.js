@@ -14,8 +14,8 @@ import { failuresPanel, waitsPanel } from "./trouble.js";
 
 const OVERVIEW_EVERY_MS = 2000;
 /** These ask every place, so they are asked less often. */
-const BATCHES_EVERY_MS = 3000;
-const WAITS_EVERY_MS = 5000;
+const BATCHES_EVERY_MS = 5000;
+const WAITS_EVERY_MS = 10_000;
 const FAILING_BATCHES_MAX = 3;
 
 export function overviewPage(_fields, watch) {

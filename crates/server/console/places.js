@@ -3,7 +3,7 @@
 // A few places take most of the load, so the shades go by its logarithm. The grid is one stop for the
 // Tab key, and the arrow keys move within it.
 
-import { badge, card, facts, fill, h, table } from "./dom.js";
+import { badge, card, empty, facts, fill, h, table } from "./dom.js";
 import { UNKNOWN, count, duration, plural, short, sum } from "./format.js";
 import { amend, here } from "./links.js";
 
@@ -64,7 +64,7 @@ export class Places {
       return h("button.cell", attributes, place.name);
     };
     this.#grid.classList.toggle("few", places.length <= FEW_PLACES);
-    fill(this.#totals, totals(places));
+    fill(this.#totals, doubtInAll(places));
     fill(this.#switch, Object.entries(MEASURES).map(option));
     fill(this.#grid, places.map(cell));
     fill(this.#footer, legend(places, most), nodeStrip(nodes));
@@ -107,14 +107,14 @@ function legend(places, most) {
   return h("div.legend", h("span", "0", ramp, short(most)), Object.keys(HEALTHS).map(key));
 }
 
-function totals(places) {
-  const agents = plural(sum(places, (place) => place.agents), "agent");
+/** Agents are not summed: one that has just been accepted still counts at its source too. */
+function doubtInAll(places) {
   const doubts = sum(places, (place) => place.in_doubt);
   const oldest = Math.max(0, ...places.map((place) => place.oldest_doubt_seconds ?? 0));
   const age = doubts > 0 ? `, the oldest for ${duration(oldest)}` : "";
   const doubt = oldest > LONG_DOUBT_SECONDS ? "b.attention" : "span";
-  const bound = places.some((place) => place.agents === null) && "At least ";
-  return [bound, agents, " · ", h(doubt, `${plural(doubts, "hop")} in doubt${age}`)];
+  const bound = places.some((place) => place.in_doubt === null) && "At least ";
+  return h(doubt, bound, `${plural(doubts, "hop")} in doubt${age}`);
 }
 
 function nodeStrip(nodes) {
@@ -150,7 +150,9 @@ function details(place) {
 /** Those that do not serve come first, and then the busiest. */
 function ranking(places, measure) {
   const rank = (place) => (HEALTHS[place.health][0] === "bad" ? Number.MAX_VALUE : place[measure]);
-  const ranked = places.toSorted((one, other) => rank(other) - rank(one)).slice(0, RANKED_MAX);
+  const notable = places.filter((place) => rank(place) > 0);
+  if (notable.length === 0) return empty("Choose a place to see its figures.");
+  const ranked = notable.sort((one, other) => rank(other) - rank(one)).slice(0, RANKED_MAX);
   const row = (place) => [
     h("button.link.name", { "data-place": place.name }, place.name),
     rank(place) === Number.MAX_VALUE ? badge("bad", place.health) : count(place[measure]),

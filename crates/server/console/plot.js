@@ -120,12 +120,13 @@ function curve(points, value, chosen, { x, y, bottom }, index) {
     else runs.push([]);
   }
   const drawn = runs.filter((run) => run.length > 0);
-  const line = (run) => `M${run.map((pair) => pair.map((n) => n.toFixed(1))).join("L")}h0`;
+  const corners = (run) => run.map((pair) => pair.map((each) => each.toFixed(1))).join("L");
+  const line = (run) => `M${corners(run)}${run.length === 1 ? "m-2,0h4" : ""}`;
   const area = (run) => `${line(run)}V${bottom}H${run[0][0].toFixed(1)}Z`;
   const hasDot = Number.isFinite(value(chosen));
   return svg(
     `g.series-${index}`,
-    index === 0 && svg("path.area", { d: drawn.map(area).join("") }),
+    svg("path.area", { d: drawn.map(area).join("") }),
     svg("path.line", { d: drawn.map(line).join("") }),
     hasDot && svg("circle", { cx: x(chosen.at_ms), cy: y(value(chosen)), r: 3 }),
   );

@@ -11,7 +11,7 @@ import { batchLink } from "./links.js";
 /** The pace is taken over this long, once the page has watched for the shorter time. */
 const PACE_WINDOW_MS = 60_000;
 const PACE_WINDOW_MIN_MS = 10_000;
-const LAUNCHING_WINDOW_MS = 10_000;
+const LAUNCHING_WINDOW_MS = 15_000;
 const LISTED_MAX = 100;
 
 /** One batch, in large. */
@@ -62,18 +62,21 @@ export class Progress {
     if (batch.running === 0 && !isLaunching) {
       return [h("b", "Ended"), `at ${clock(1000 * (batch.began + batch.seconds))}`];
     }
-    const seconds = (expected(batch) - ended(batch)) / this.#endedPerSecond(batch);
+    const { perSecond, isAverage } = this.#pace(batch);
+    const seconds = Math.ceil((expected(batch) - ended(batch)) / perSecond);
     if (!Number.isFinite(seconds)) return [h("b", "No estimate"), "no launch has ended lately"];
     if (isLaunching && expected(batch) === batch.acknowledged) {
       return [h("b", `≥ ${duration(seconds)}`), "left, and launches are still coming"];
     }
-    return [h("b", duration(seconds)), `left, until about ${clock(Date.now() + 1000 * seconds)}`];
+    const until = `left, until about ${clock(Date.now() + 1000 * seconds).slice(0, 5)}`;
+    return [h("b", duration(seconds)), isAverage ? "left, at its average pace" : until];
   }
 
-  #endedPerSecond(batch) {
+  #pace(batch) {
     const spanMs = Date.now() - this.#seen[0].at;
-    if (spanMs < PACE_WINDOW_MIN_MS) return ended(batch) / batch.seconds;
-    return (1000 * (ended(batch) - ended(this.#seen[0]))) / spanMs;
+    const isAverage = spanMs < PACE_WINDOW_MIN_MS;
+    const lately = (1000 * (ended(batch) - ended(this.#seen[0]))) / spanMs;
+    return { perSecond: isAverage ? ended(batch) / batch.seconds : lately, isAverage };
   }
 }
 
