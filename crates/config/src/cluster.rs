@@ -90,9 +90,10 @@ impl Cluster {
         }
         self.description.map = map;
         let path = self.layout.description();
-        let draft = path.with_extension(format!("json.{}", std::process::id()));
-        let json = serde_json::to_string_pretty(&self.description).expect("a map is plain data");
-        files::create(&draft, PUBLIC, &(json + "\n"))?;
+        let draft = path.with_extension("json.new");
+        // The lock is ours, so any draft was left by a writer that died.
+        let _ = fs::remove_file(&draft);
+        files::create(&draft, PUBLIC, &self.description.to_json())?;
         fs::rename(&draft, &path).map_err(|cause| Error::io("replace", &path, cause))?;
         files::sync_directory(self.dir())
     }
@@ -156,13 +157,16 @@ impl Cluster {
     /// `cluster.json` comes last, so a directory that has it is complete.
     fn write(&self) -> Result<(), Error> {
         credentials::write(&self.layout, self.id(), self.map())?;
-        let json = serde_json::to_string_pretty(&self.description).expect("a map is plain data");
-        files::create(&self.layout.description(), PUBLIC, &(json + "\n"))?;
+        files::create(&self.layout.description(), PUBLIC, &self.description.to_json())?;
         files::sync_directory(self.dir())
     }
 }
 
 impl Description {
+    fn to_json(&self) -> String {
+        serde_json::to_string_pretty(self).expect("a map is plain data") + "\n"
+    }
+
     /// People edit this file, and everything downstream indexes by what it says.
     fn check(&self) -> Result<(), String> {
         let map = &self.map;

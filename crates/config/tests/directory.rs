@@ -99,3 +99,18 @@ fn damage_is_named() {
     fs::write(path("cluster.json"), "{").unwrap();
     assert!(matches!(Cluster::open(dir.path()), Err(Error::Damaged { .. })));
 }
+
+#[test]
+fn a_map_is_recorded_although_an_earlier_writer_died_half_way() {
+    let dir = TempDir::new().unwrap();
+    let mut cluster = Cluster::init(dir.path(), &InitOptions::new(2, 2)).unwrap();
+    // In a container, a node that starts again has the pid that it had before.
+    for ending in ["new".to_owned(), std::process::id().to_string()] {
+        fs::write(dir.path().join(format!("cluster.json.{ending}")), "{").unwrap();
+    }
+
+    let mut map = cluster.map().clone();
+    map.version += 1;
+    cluster.record_map(map.clone()).unwrap();
+    assert_eq!(Cluster::open(dir.path()).unwrap().map(), &map);
+}
