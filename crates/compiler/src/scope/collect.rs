@@ -155,7 +155,8 @@ impl Collector<'_, '_> {
         class.decorator_list.iter().for_each(|each| self.visit_decorator(each));
         class.arguments.iter().for_each(|each| self.visit_arguments(each));
         self.within(class.range(), ScopeKind::Class, class.name.as_str(), |this| {
-            this.hidden("namespace");
+            // It holds the namespace. No pattern can capture a keyword, and so take its slot.
+            this.hidden("class");
             this.bind("__module__", class.range());
             this.bind("__doc__", class.range());
             this.visit_body(&class.body);
