@@ -3,7 +3,7 @@
 The general path was written to define the instructions, and ran at about a quarter of CPython's speed. The aim was to be
 no slower than CPython 3.11 in the geometric mean of four cases, without a second definition of the language.
 
-`benchmarks/interpreter.py` takes the least CPU time of several runs of the whole process. The machine was a shared Xeon
+`benches/interpreter.py` takes the least CPU time of several runs of the whole process. The machine was a shared Xeon
 with no performance counters, usually under load, so differences under a tenth mean little.
 
 ## Where the first round ended

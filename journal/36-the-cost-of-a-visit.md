@@ -46,7 +46,7 @@ the route and the findings themselves.
 
 The cache of what classes inherit was filled (6 KiB) and warmed at every step; it now stays with the thread while it holds only frozen
 classes. A trial no longer keeps its reads. Slices, items of `bytes`, dict displays, `to_bytes`, `hex` and JSON strings have quicker paths
-at the same price in fuel. The programs in `benchmarks/interpreter/` did not move: their profiles are flat, or all dispatch.
+at the same price in fuel. The programs in `benches/interpreter/` did not move: their profiles are flat, or all dispatch.
 
 ## Wrong guesses, and what is left
 

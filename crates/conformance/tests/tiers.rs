@@ -10,7 +10,7 @@ const FUELS: [u64; 8] = [17, 100, 333, 1_000, 3_001, 10_007, 50_021, 3_000_000];
 
 #[test]
 fn both_tiers_leave_the_same_state() {
-    let benchmarks = programs_in(&repository_path("benchmarks/interpreter"));
+    let benchmarks = programs_in(&repository_path("benches/interpreter"));
     let mut differences = Vec::new();
     for program in corpus().into_iter().chain(benchmarks) {
         let budget = Budget::default();

@@ -1,6 +1,7 @@
+#!/usr/bin/env python3
 """Times each program in interpreter/ under Waypoint and under the CPython that runs this script.
 
-    cargo build --release && python3 benchmarks/interpreter.py [--repeats N] [case ...]
+    cargo build --release && benches/interpreter.py [--repeats N] [case ...]
 
 A time is the least CPU time of several runs of the whole process, start-up included, which a busy
 machine disturbs less than the clock. The two must print the same. CPython runs without its site
