@@ -58,10 +58,14 @@ def pids():
     return [pid for pid in all_pids if Path(f"/proc/{pid}").exists()]
 
 
+def cpu_clock_of(pid):
+    """The id that `clock_getcpuclockid` would give, which Python does not offer."""
+    return (~pid << 3) | 2
+
+
 def cpu_seconds():
     """To the nanosecond, since a node may use less than one tick in a sample."""
-    clock_of = lambda pid: (~pid << 3) | 2
-    return sum(time.clock_gettime(clock_of(pid)) for pid in pids())
+    return sum(time.clock_gettime(cpu_clock_of(pid)) for pid in pids())
 
 
 def resident_mb(pid):
@@ -173,7 +177,7 @@ def restart():
         os.kill(pid, signal.SIGKILL)
     began, first_opens = time.monotonic(), tcp_count("PassiveOpens")
     serving = timed("cluster", "up", directory)
-    elections, calm_since = None, None
+    elections, calm_since, opened = None, None, None
     while time.monotonic() - began < RESTART_SECONDS_MAX:
         now = cluster_status()["totals"]["elections"]
         opens, looked_at = tcp_count("PassiveOpens"), time.monotonic()
