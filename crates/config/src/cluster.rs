@@ -10,7 +10,7 @@ use std::{fmt, str};
 use serde::{Deserialize, Serialize};
 use waypoint_node::{ClusterMap, NodeEntry, NodeId};
 
-use crate::files::{self, Layout, PUBLIC};
+use crate::files::{self, Layout, PUBLIC, SECRET_DIRECTORY};
 use crate::{Error, InitOptions, Token, address, credentials};
 
 const FORMAT: u32 = 1;
@@ -151,7 +151,8 @@ impl Cluster {
             return Err(Error::NotEmpty(dir.to_owned()));
         }
         let path = self.layout.credentials();
-        DirBuilder::new().mode(0o700).create(&path).map_err(|e| Error::io("create", &path, e))
+        let created = DirBuilder::new().mode(SECRET_DIRECTORY).create(&path);
+        created.map_err(|cause| Error::io("create", &path, cause))
     }
 
     /// `cluster.json` comes last, so a directory that has it is complete.
@@ -178,7 +179,7 @@ impl Description {
         }
         let mut replicas = map.places.iter().flat_map(|place| &place.replicas);
         match replicas.find(|node| node.0 as usize >= map.nodes.len()) {
-            Some(node) => Err(format!("a replica is on n{}, which is not listed", node.0)),
+            Some(node) => Err(format!("a replica is on {node}, which is not listed")),
             None => Ok(()),
         }
     }

@@ -12,7 +12,7 @@ use crate::files::{self, Layout, PUBLIC, SECRET};
 use crate::{ClusterId, Error, tls};
 
 /// Each node's file is synced, and a disk serves syncs that wait together as one.
-const MAX_WRITER_THREADS: usize = 32;
+const WRITER_THREADS_MAX: usize = 32;
 
 pub(crate) fn random_bits() -> Result<u128, Error> {
     let mut bytes = [0; 16];
@@ -26,7 +26,7 @@ pub(crate) fn write(layout: &Layout, id: ClusterId, map: &ClusterMap) -> Result<
     let authority = &write_authority(layout, id)?;
     let nodes: Vec<_> = map.nodes.iter().zip((0..).map(NodeId)).collect();
     thread::scope(|scope| {
-        let shares = nodes.chunks(nodes.len().div_ceil(MAX_WRITER_THREADS));
+        let shares = nodes.chunks(nodes.len().div_ceil(WRITER_THREADS_MAX));
         let writers: Vec<_> = shares
             .map(|share| {
                 scope.spawn(move || {

@@ -11,6 +11,7 @@ use crate::Error;
 
 pub(crate) const SECRET: u32 = 0o600;
 pub(crate) const PUBLIC: u32 = 0o644;
+pub(crate) const SECRET_DIRECTORY: u32 = 0o700;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Layout {
@@ -35,7 +36,7 @@ impl Layout {
     }
 
     pub(crate) fn identity(&self, node: NodeId) -> PathBuf {
-        self.credentials().join(format!("n{}.pem", node.0))
+        self.credentials().join(format!("{node}.pem"))
     }
 
     pub(crate) fn token(&self) -> PathBuf {
@@ -64,5 +65,6 @@ pub(crate) fn lock(path: &Path) -> Result<File, Error> {
 }
 
 pub(crate) fn sync_directory(path: &Path) -> Result<(), Error> {
-    File::open(path).and_then(|file| file.sync_all()).map_err(|e| Error::io("sync", path, e))
+    let synced = File::open(path).and_then(|file| file.sync_all());
+    synced.map_err(|cause| Error::io("sync", path, cause))
 }

@@ -10,7 +10,7 @@ pub const DEFAULT_CAPACITY: u64 = 100_000;
 /// One for peers, and the next for HTTP.
 const PORTS_PER_NODE: u64 = 2;
 /// Every node holds the whole map, so a slip of the keyboard must not make it enormous.
-const MAX_PLACES: u32 = 100_000;
+const PLACES_MAX: u32 = 100_000;
 
 #[derive(Clone, Debug)]
 pub struct InitOptions {
@@ -58,8 +58,8 @@ impl InitOptions {
         if self.nodes == 0 {
             return Err("--nodes must be at least 1".to_owned());
         }
-        if !(1..=MAX_PLACES).contains(&self.places) {
-            return Err(format!("--places must be from 1 to {MAX_PLACES}"));
+        if !(1..=PLACES_MAX).contains(&self.places) {
+            return Err(format!("--places must be from 1 to {PLACES_MAX}"));
         }
         if self.base_port == 0 {
             return Err("--base-port must be at least 1".to_owned());

@@ -26,7 +26,7 @@ pub struct PeerTls {
 }
 
 pub(crate) fn node_name(node: NodeId) -> String {
-    format!("n{}{NODE_NAME_SUFFIX}", node.0)
+    format!("{node}{NODE_NAME_SUFFIX}")
 }
 
 /// The name to expect when dialling this node, on either of its ports.
