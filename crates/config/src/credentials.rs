@@ -6,7 +6,7 @@ use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, date_time_ymd,
 };
-use waypoint_node::{ClusterMap, NodeId};
+use waypoint_node::{ClusterMap, NodeEntry, NodeId};
 
 use crate::files::{self, Layout, PUBLIC, SECRET};
 use crate::{ClusterId, Error, tls};
@@ -23,20 +23,7 @@ pub(crate) fn random_bits() -> Result<u128, Error> {
 pub(crate) fn write(layout: &Layout, id: ClusterId, map: &ClusterMap) -> Result<(), Error> {
     let token = format!("{:032x}{:032x}\n", random_bits()?, random_bits()?);
     files::create(&layout.token(), SECRET, &token)?;
-    let authority = &write_authority(layout, id)?;
-    let nodes: Vec<_> = map.nodes.iter().zip((0..).map(NodeId)).collect();
-    thread::scope(|scope| {
-        let shares = nodes.chunks(nodes.len().div_ceil(WRITER_THREADS_MAX));
-        let writers: Vec<_> = shares
-            .map(|share| {
-                scope.spawn(move || {
-                    let mut share = share.iter();
-                    share.try_for_each(|(at, node)| write_node(layout, authority, *node, &at.host))
-                })
-            })
-            .collect();
-        writers.into_iter().try_for_each(|writer| writer.join().expect("a writer does not panic"))
-    })?;
+    write_nodes(layout, &write_authority(layout, id)?, map)?;
     files::sync_directory(&layout.credentials())
 }
 
@@ -60,6 +47,22 @@ fn write_authority(layout: &Layout, id: ClusterId) -> Result<Issuer<'static, Key
     files::create(&layout.authority_certificate(), PUBLIC, &params.self_signed(&key)?.pem())?;
     files::create(&layout.authority_key(), SECRET, &key.serialize_pem())?;
     Ok(Issuer::new(params, key))
+}
+
+fn write_nodes(
+    layout: &Layout,
+    authority: &Issuer<'_, KeyPair>,
+    map: &ClusterMap,
+) -> Result<(), Error> {
+    let write_share = |share: &[(NodeId, &NodeEntry)]| {
+        share.iter().try_for_each(|(node, entry)| write_node(layout, authority, *node, &entry.host))
+    };
+    let nodes: Vec<_> = (0..).map(NodeId).zip(&map.nodes).collect();
+    let shares = nodes.chunks(nodes.len().div_ceil(WRITER_THREADS_MAX));
+    thread::scope(|scope| {
+        let writers: Vec<_> = shares.map(|share| scope.spawn(|| write_share(share))).collect();
+        writers.into_iter().try_for_each(|writer| writer.join().expect("a writer does not panic"))
+    })
 }
 
 /// Peers check the node's own name. The host's is there for outside clients, such as `curl`.

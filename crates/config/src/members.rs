@@ -9,13 +9,15 @@ use crate::{Cluster, Error, address, credentials};
 /// Every node and client will dial what the map says, so it must be an address on that host.
 pub fn check_node(node: &NodeEntry) -> Result<(), Error> {
     let host = address::normalise_host(&node.host)?;
-    node.region.as_deref().map_or(Ok(()), address::check_region)?;
+    if let Some(region) = &node.region {
+        address::check_region(region)?;
+    }
     let is_on_host =
         |it: &String| port_of(it).is_some_and(|port| *it == address::join(&host, port));
-    match [&node.peer_address, &node.http_address].into_iter().all(is_on_host) {
-        true => Ok(()),
-        false => Err(Error::BadOptions(format!("a node's addresses must be ports of {host}"))),
+    if is_on_host(&node.peer_address) && is_on_host(&node.http_address) {
+        return Ok(());
     }
+    Err(Error::BadOptions(format!("a node's addresses must be ports of {host}")))
 }
 
 fn port_of(address: &str) -> Option<u16> {
