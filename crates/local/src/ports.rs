@@ -13,6 +13,7 @@ use crate::error::Error;
 const FIRST_PORT: usize = 10_240;
 const BLOCKS: usize = 300;
 const PORTS_PER_BLOCK: usize = 32;
+/// A node has two. The rest are for nodes that are added later.
 const PORTS_PER_NODE: usize = 4;
 
 pub struct Ports {
