@@ -103,10 +103,12 @@ impl<'t> StatementVisitor<'t> for Wanted<'t, '_, '_> {
         match statement {
             Stmt::Import(import) => {
                 for alias in &import.names {
-                    self.modules.push((alias.name.as_str(), alias.range()));
-                    let package =
-                        alias.name.as_str().split_once('.').filter(|_| alias.asname.is_none());
-                    self.modules.extend(package.map(|(package, _)| (package, alias.range())));
+                    let module = alias.name.as_str();
+                    self.modules.push((module, alias.range()));
+                    // `import a.b` binds `a`.
+                    if alias.asname.is_none() && package_of(module) != module {
+                        self.modules.push((package_of(module), alias.range()));
+                    }
                 }
             }
             Stmt::ImportFrom(import) => match &import.module {
@@ -130,6 +132,11 @@ impl<'t> StatementVisitor<'t> for Wanted<'t, '_, '_> {
             _ => statement_visitor::walk_stmt(self, statement),
         }
     }
+}
+
+/// The `a` of `a.b`.
+pub fn package_of(module: &str) -> &str {
+    module.split_once('.').map_or(module, |(package, _)| package)
 }
 
 pub fn is_import(statement: &Stmt) -> bool {

@@ -5,12 +5,12 @@ use waypoint_machine::bytecode::Op;
 use waypoint_machine::cpython_module_lacks;
 
 use super::Generator;
-use crate::unit::{Compiled, is_import};
+use crate::unit::{Compiled, is_import, package_of};
 
 impl<'a> Generator<'a, '_> {
     pub fn import(&mut self, alias: &ast::Alias) {
         let module = alias.name.as_str();
-        let package = module.split_once('.').map_or(module, |(package, _)| package);
+        let package = package_of(module);
         let (module, name) = match &alias.asname {
             Some(name) => (module, name.as_str()),
             None => (package, package),

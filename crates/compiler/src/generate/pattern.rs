@@ -157,7 +157,7 @@ impl<'a> Generator<'a, '_> {
     }
 
     fn captured(&mut self, name: &str, op: fn(u32) -> Op) {
-        let hidden = Variable { scope: self.frame.scope, name: format!(".{name}") };
+        let hidden = Variable { scope: self.frame.scope, name: scope::hidden_name(name) };
         self.emit(op(self.frame.slots[&hidden]));
     }
 

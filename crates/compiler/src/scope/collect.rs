@@ -7,7 +7,7 @@ use ruff_text_size::{Ranged, TextRange};
 use super::{CLASS_CELL, Holds, MODULE, Scope, ScopeId, ScopeKind, Scopes};
 use crate::diagnostic::Reporter;
 use crate::subset;
-use crate::unit::{FUTURE, File, Imports};
+use crate::unit::{FUTURE, File, Imports, package_of};
 
 pub fn collect(body: &[Stmt], file: &File, imports: &Imports, reporter: &mut Reporter) -> Scopes {
     let scopes = Scopes::default();
@@ -111,9 +111,8 @@ impl Collector<'_, '_> {
         self.bind(name.as_str(), name.range());
     }
 
-    /// Adds a slot that no name of the program can mean.
     fn hidden(&mut self, name: &str) {
-        let name = format!(".{name}");
+        let name = super::hidden_name(name);
         if !self.scope().variables.contains(&name) {
             self.scope().variables.push(name);
         }
@@ -240,7 +239,7 @@ impl Collector<'_, '_> {
 
     fn import(&mut self, alias: &ast::Alias) {
         let module = alias.name.as_str();
-        let package = module.split_once('.').map_or(module, |(package, _)| package);
+        let package = package_of(module);
         let name = alias.asname.as_ref().map_or(package, ast::Identifier::as_str);
         let holds = if module == "waypoint" { Holds::WaypointModule } else { Holds::Anything };
         self.bind_in(self.current, name, alias.range(), holds);

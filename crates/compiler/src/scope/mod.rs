@@ -132,6 +132,11 @@ pub fn analyse(body: &[Stmt], file: &File, imports: &Imports, reporter: &mut Rep
     scopes
 }
 
+/// The name of a slot that the compiler has invented, which no name of the program can mean.
+pub fn hidden_name(name: &str) -> String {
+    format!(".{name}")
+}
+
 /// The name that a pattern binds itself, rather than through its parts.
 pub fn captured_name(pattern: &Pattern) -> Option<&Identifier> {
     match pattern {
