@@ -160,7 +160,9 @@ impl Builder {
                     if let Some(at) = self.unheard.iter().position(|each| each.name == module) {
                         let sibling = self.unheard.remove(at);
                         self.splice(sibling.printed, text)?;
-                        sibling.failure.map_or(Ok(()), Err)?;
+                        if let Some(failure) = sibling.failure {
+                            return Err(failure);
+                        }
                     }
                 }
             }

@@ -15,6 +15,8 @@ use crate::sources::FILE_BYTES_MAX;
 
 /// Of statements, expressions and patterns together. A long `a + b + …` nests too.
 const DEPTH_MAX: usize = 3000;
+/// How much is shown of a file that is too large.
+const EXCERPT_BYTES_MAX: usize = 80;
 
 /// The source as Python reads it: no byte order mark, and one kind of line ending.
 pub fn normalize(source: &str) -> String {
@@ -60,7 +62,8 @@ pub fn check_size(file: &str, source: &str) -> Result<(), Diagnostics> {
     if source.len() <= FILE_BYTES_MAX {
         return Ok(());
     }
-    let mut reporter = Reporter::new(file, &source[..source.floor_char_boundary(80)]);
+    let mut reporter =
+        Reporter::new(file, &source[..source.floor_char_boundary(EXCERPT_BYTES_MAX)]);
     let construct = format!("a file of more than {} KiB", FILE_BYTES_MAX >> 10);
     reporter.unsupported(TextRange::default(), construct, "split it into files that it imports");
     Err(reporter.take())

@@ -122,11 +122,9 @@ impl<'t> StatementVisitor<'t> for Wanted<'t, '_, '_> {
                 }
             },
             Stmt::If(choice) if is_for_type_checkers(choice) => {
-                choice
-                    .body
-                    .iter()
-                    .filter(|each| !is_import(each))
-                    .for_each(|each| self.visit_stmt(each));
+                for inner in choice.body.iter().filter(|inner| !is_import(inner)) {
+                    self.visit_stmt(inner);
+                }
                 choice.elif_else_clauses.iter().for_each(|clause| self.visit_body(&clause.body));
             }
             _ => statement_visitor::walk_stmt(self, statement),

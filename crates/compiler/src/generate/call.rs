@@ -97,8 +97,9 @@ impl<'a> Generator<'a, '_> {
         match self.scope().kind {
             ScopeKind::Function if self.frame.has_positional_parameter => {
                 self.variable(&class, Op::LoadLocal, Op::LoadCell);
-                let first = self.scopes.variables(self.frame.scope).next();
-                first.inspect(|first| self.variable(first, Op::LoadLocal, Op::LoadCell));
+                if let Some(first) = self.scopes.variables(self.frame.scope).next() {
+                    self.variable(&first, Op::LoadLocal, Op::LoadCell);
+                }
             }
             // CPython takes the comprehension's iterator for the instance, and raises `TypeError`.
             ScopeKind::Comprehension | ScopeKind::GeneratorExpression => {

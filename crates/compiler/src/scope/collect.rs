@@ -136,8 +136,8 @@ impl Collector<'_, '_> {
         let named = || parameters.into_iter().flat_map(ast::Parameters::iter_non_variadic_params);
         named().filter_map(|each| each.default()).for_each(|value| self.visit_expr(value));
         let starred = parameters.into_iter().flat_map(|all| all.vararg.iter().chain(&all.kwarg));
-        let names: Vec<_> =
-            named().map(|each| each.name()).chain(starred.map(|p| &p.name)).collect();
+        let mut names: Vec<_> = named().map(|each| each.name()).collect();
+        names.extend(starred.map(|each| &each.name));
         self.within(node, ScopeKind::Function, name, |this| {
             for (index, name) in names.iter().enumerate() {
                 this.bind_identifier(name);
@@ -265,7 +265,10 @@ impl Collector<'_, '_> {
 
     fn yields(&mut self, at: TextRange) {
         let message = match self.scope().kind {
-            ScopeKind::Function => return self.scope().is_generator = true,
+            ScopeKind::Function => {
+                self.scope().is_generator = true;
+                return;
+            }
             ScopeKind::Module | ScopeKind::Class => "'yield' outside function",
             _ => "'yield' inside a comprehension or a generator expression",
         };
@@ -297,7 +300,9 @@ impl<'t> Visitor<'t> for Collector<'_, '_> {
                 }
             }
             Stmt::AugAssign(assign) => {
-                assign.target.as_name_expr().inspect(|name| self.note_use(&name.id));
+                if let Expr::Name(name) = &*assign.target {
+                    self.note_use(&name.id);
+                }
                 visitor::walk_stmt(self, statement);
             }
             Stmt::AnnAssign(assign) => self.annotated(assign),
@@ -325,8 +330,8 @@ impl<'t> Visitor<'t> for Collector<'_, '_> {
             Expr::SetComp(set) => self.comprehension(node, &set.generators, &[&set.elt]),
             Expr::Generator(each) => self.comprehension(node, &each.generators, &[&each.elt]),
             Expr::DictComp(dict) => {
-                let results: Vec<&Expr> =
-                    dict.key.iter().chain([&dict.value]).map(|e| &**e).collect();
+                let mut results = Vec::from_iter(dict.key.as_deref());
+                results.push(&dict.value);
                 self.comprehension(node, &dict.generators, &results);
             }
             Expr::Yield(_) | Expr::YieldFrom(_) => {
