@@ -1,7 +1,10 @@
 //! What the tests of this crate share: the corpus of programs, and the ways to run one.
 //!
-//! `tests/language.rs` holds the language to CPython's output. `tests/hostile/` feeds it input that
-//! is meant to break it.
+//! - `tests/language.rs` holds the language to CPython's output.
+//! - `tests/tiers.rs` holds the fast tier to the general path.
+//! - `tests/agents/` runs agents that move, on a host in which nothing fails.
+//! - `tests/pinned.rs` wakes an agent that an earlier binary saved.
+//! - `tests/hostile/` feeds the compiler and the machine input that is meant to break them.
 
 use std::path::{Path, PathBuf};
 

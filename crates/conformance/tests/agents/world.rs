@@ -47,20 +47,18 @@ pub struct World {
 impl World {
     /// Launches `main`, and runs until nothing more can happen.
     pub fn run(program: Arc<Program>, mode: Mode) -> World {
-        let (agents, mailboxes, callers, outcomes, tables, output, failures, hop_bytes) =
-            Default::default();
         let mut world = World {
             program,
             mode,
-            agents,
-            mailboxes,
-            callers,
-            outcomes,
-            tables,
+            agents: VecDeque::new(),
+            mailboxes: BTreeMap::new(),
+            callers: BTreeMap::new(),
+            outcomes: BTreeMap::new(),
+            tables: BTreeMap::new(),
             handles: 0,
-            output,
-            failures,
-            hop_bytes,
+            output: String::new(),
+            failures: Vec::new(),
+            hop_bytes: Vec::new(),
         };
         let handle = world.new_handle();
         let main =
