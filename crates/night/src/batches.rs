@@ -4,17 +4,18 @@
 //! night's length. With a size, each batch is forgotten once it has been collected, as a client that
 //! runs for ever would have to. A batch is launched while the one before is still running.
 
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::SystemTime;
 
+use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 use waypoint_client::Client;
 
+use crate::Error;
 use crate::collector::Collector;
 use crate::launcher::Launcher;
 use crate::programs::Programs;
-use crate::{Error, lock};
 
 #[derive(Clone)]
 pub(crate) struct Batches {
@@ -53,7 +54,7 @@ impl Batches {
     }
 
     pub fn open(&self) -> Vec<String> {
-        lock(&self.open).clone()
+        self.open.lock().clone()
     }
 
     /// A forgotten batch's name cannot be used again, so the seed will not do. The console reads a
@@ -62,7 +63,7 @@ impl Batches {
         let since_1970 = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let size = agents_left.map(|left| format!("-of-{}", left.min(self.size)));
         let batch = format!("night-{:x}{}", since_1970.as_micros(), size.unwrap_or_default());
-        lock(&self.open).push(batch.clone());
+        self.open.lock().push(batch.clone());
         batch
     }
 
@@ -75,7 +76,7 @@ impl Batches {
         collecting.await?;
         if !launcher.is_done() {
             self.client.forget(&batch).await?;
-            lock(&self.open).retain(|each| *each != batch);
+            self.open.lock().retain(|each| *each != batch);
         }
         Ok(())
     }

@@ -5,19 +5,20 @@
 //! counts from the moment at which it was due, and those behind it follow at once.
 
 use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, stream};
+use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
 use waypoint_client::api::{Json, Launch, Limits};
 use waypoint_client::{Client, Program};
 
+use crate::Error;
 use crate::programs::Programs;
 use crate::timing::Timing;
 use crate::workload::{FIRST_VERSION, Workload, launch_id, salted_launch_id};
-use crate::{Error, lock};
 
 /// Of launches that wait for the client to take them: a few seconds' worth, for an upload's sake.
 const QUEUE_MAX: usize = 4096;
@@ -157,7 +158,7 @@ impl Launcher {
         let launches = stream::iter(earliest).chain(stream::poll_fn(move |cx| rest.poll_recv(cx)));
         let mut acknowledgements = client.launch(program, batch, Limits::default(), launches);
         while let Some(acknowledged) = acknowledgements.next().await {
-            if let Some(due) = lock(&self.due).remove(&acknowledged?.id) {
+            if let Some(due) = self.due.lock().remove(&acknowledged?.id) {
                 self.timing.note_acknowledgement(due.elapsed());
             }
         }
@@ -176,7 +177,7 @@ impl Launcher {
         };
         self.timing.note_launch();
         self.hops.fetch_add(plan.route.len() as u64, Ordering::Relaxed);
-        lock(&self.due).insert(launch.id.clone(), due);
+        self.due.lock().insert(launch.id.clone(), due);
         (launch, self.workload.version_of(agent))
     }
 

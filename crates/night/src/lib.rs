@@ -26,8 +26,6 @@ mod timing;
 mod usage;
 pub mod workload;
 
-use std::sync::{Mutex, MutexGuard, PoisonError};
-
 pub use crashes::{CrashPlan, Nodes};
 pub use launcher::Pace;
 pub use night::Night;
@@ -66,9 +64,4 @@ pub enum Error {
     Interrupted,
     #[error("a task of the night's own failed: {0}")]
     Task(#[from] tokio::task::JoinError),
-}
-
-/// A panic in another thread ends the night anyway, when its task is joined.
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

@@ -3,16 +3,15 @@
 //! The length is by this process's steady clock. Hop times are by the places' clocks, as the agents
 //! read them, so across machines they are only as good as those clocks agree.
 
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
 use hdrhistogram::Histogram;
+use parking_lot::Mutex;
 use serde::Serialize;
 
 use crate::checker::Journey;
 use crate::crashes::{DOWNTIME, Fault};
-use crate::lock;
 use crate::workload::{BANDS, band_of};
 
 const SIGNIFICANT_DIGITS: u8 = 3;
@@ -137,22 +136,22 @@ impl Timing {
     }
 
     pub fn note_acknowledgement(&self, wait: Duration) {
-        lock(&self.launch_waits).record(wait.as_micros() as u64);
+        self.launch_waits.lock().record(wait.as_micros() as u64);
     }
 
     pub fn note_release(&self) {
-        lock(&self.books).released_at.get_or_insert(self.started.elapsed());
+        self.books.lock().released_at.get_or_insert(self.started.elapsed());
     }
 
     pub fn note_crash(&self, nodes: Vec<String>, fault: Fault) {
         let at_seconds = self.started.elapsed().as_secs_f64();
         let crash =
             Crash { at_seconds, nodes, fault, stall_seconds: 0.0, return_stall_seconds: 0.0 };
-        lock(&self.books).crashes.push(crash);
+        self.books.lock().crashes.push(crash);
     }
 
     pub fn note_outcome(&self, received: Instant, journey: Option<&Journey>) {
-        let mut books = lock(&self.books);
+        let mut books = self.books.lock();
         books.outcomes += 1;
         books.last_outcome = books.last_outcome.max(received - self.started);
         let Some(journey) = journey else { return };
@@ -176,12 +175,12 @@ impl Timing {
 
     /// How many agents have ended, and how many hops they made.
     pub fn done(&self) -> (u64, u64) {
-        let books = lock(&self.books);
+        let books = self.books.lock();
         (books.outcomes, books.hops)
     }
 
     pub fn figures(&self) -> Figures {
-        let books = lock(&self.books);
+        let books = self.books.lock();
         let seconds = books.last_outcome.as_secs_f64();
         let regional = |side: usize| by_band(books.regional_times.iter().map(|both| &both[side]));
         let stalls = books.crashes.iter().map(|crash| crash.stall_seconds);
@@ -197,7 +196,7 @@ impl Timing {
             hop_times_across_regions: regional(1),
             released_at_seconds: books.released_at.map(|at| at.as_secs_f64()),
             held: Held::new(PEAK_HOPS_PER_SECOND, &books.hops_by_second),
-            launch_wait: lock(&self.launch_waits).spread(),
+            launch_wait: self.launch_waits.lock().spread(),
             crashes: books.crashes.clone(),
             longest_stall_seconds: stalls.reduce(f64::max),
             hops_by_second: books.hops_by_second.clone(),
@@ -293,7 +292,7 @@ mod tests {
     #[test]
     fn a_stall_is_the_longest_hop_that_met_the_crash() {
         let timing = Timing::start();
-        lock(&timing.books).crashes.push(Crash {
+        timing.books.lock().crashes.push(Crash {
             at_seconds: 10.0,
             nodes: Vec::new(),
             fault: Fault::Kill,

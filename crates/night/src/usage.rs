@@ -12,7 +12,7 @@ use tokio::sync::Mutex;
 use waypoint_client::Client;
 use waypoint_client::api::Usage;
 
-use crate::{Error, lock};
+use crate::Error;
 
 const SAMPLE_INTERVAL_MIN: Duration = Duration::from_secs(1);
 /// A large cluster is sampled less often, but before the client closes an idle connection.
@@ -26,7 +26,7 @@ pub(crate) struct Meter {
     interval: Duration,
     started: Instant,
     own_cpu_at_start: Duration,
-    footprints: std::sync::Mutex<Footprints>,
+    footprints: parking_lot::Mutex<Footprints>,
 }
 
 pub(crate) struct Used {
@@ -111,7 +111,7 @@ impl Meter {
         }
         // A sample stands for all the seconds since the one before.
         let (footprint, seconds) = (sum(&accounts), self.started.elapsed().as_secs() as usize);
-        let mut footprints = lock(&self.footprints);
+        let mut footprints = self.footprints.lock();
         footprints.memory_bytes_by_second.resize(seconds, footprint.memory_bytes);
         footprints.disk_in_use_bytes_by_second.resize(seconds, footprint.disk_in_use_bytes);
         footprint
@@ -134,14 +134,14 @@ impl Meter {
     /// For when the last batch has just been forgotten.
     pub async fn watch_settling(&self, time: Duration) {
         self.sample().await;
-        lock(&self.footprints).forgotten_at_seconds = Some(self.started.elapsed().as_secs_f64());
+        self.footprints.lock().forgotten_at_seconds = Some(self.started.elapsed().as_secs_f64());
         let _ = tokio::time::timeout(time, self.keep_sampling()).await;
         let settled = self.sample().await;
-        lock(&self.footprints).footprint_settled = Some(settled);
+        self.footprints.lock().footprint_settled = Some(settled);
     }
 
     pub fn into_footprints(self) -> Footprints {
-        std::mem::take(&mut lock(&self.footprints))
+        std::mem::take(&mut self.footprints.lock())
     }
 }
 

@@ -9,12 +9,12 @@ mod chain;
 mod tests;
 mod violation;
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex};
 
+use parking_lot::Mutex;
 use serde::Deserialize;
 
-use crate::lock;
 use crate::workload::{self, Plan, Stop, Workload};
 use chain::Chain;
 pub use chain::Row;
@@ -111,7 +111,7 @@ impl Checker {
         if let Err(violation) = self.mark_ended(id) {
             self.note(violation);
         }
-        lock(&self.verdict).failures.add(format!("launch {id}: {report}"));
+        self.verdict.lock().failures.add(format!("launch {id}: {report}"));
     }
 
     /// For when every launch has been acknowledged, and the cluster has no more outcomes to give.
@@ -138,7 +138,7 @@ impl Checker {
                 *value = Some(json);
             }
         }
-        let chains = lock(&self.chains[depot]);
+        let chains = self.chains[depot].lock();
         for (sku, (chain, json)) in (0..).zip(chains.iter().zip(values)) {
             if let Err(violation) = self.check_row(depot, sku, chain, json) {
                 self.note(violation);
@@ -153,7 +153,7 @@ impl Checker {
     }
 
     pub fn take_verdict(&self) -> Verdict {
-        std::mem::take(&mut lock(&self.verdict))
+        std::mem::take(&mut self.verdict.lock())
     }
 
     fn journey(&self, id: &str, json: &str) -> Result<Journey, Violation> {
@@ -218,7 +218,7 @@ impl Checker {
     }
 
     fn add_visit(&self, stop: &Stop, seen: Row) {
-        let added = lock(&self.chains[stop.depot])[stop.sku as usize].add(seen, stop.correction);
+        let added = self.chains[stop.depot].lock()[stop.sku as usize].add(seen, stop.correction);
         if let Err(cause) = added {
             let (depot, key) = self.names(stop.depot, stop.sku);
             self.note(Violation::BrokenChain { depot, key, cause });
@@ -249,7 +249,7 @@ impl Checker {
     }
 
     fn note(&self, violation: Violation) {
-        lock(&self.verdict).violations.add(violation);
+        self.verdict.lock().violations.add(violation);
     }
 }
 
