@@ -81,11 +81,11 @@ impl Night {
         let timing = Arc::new(Timing::start());
 
         let mut tasks = self.spawn_tasks(programs, batches, &checker, &timing);
+        let crashing =
+            self.crashes.carry_out(&self.nodes, &self.workload, &meter, &timing, &self.progress);
         tokio::select! {
             ended = join_all(&mut tasks) => ended?,
-            Err(error) = self.crashes.carry_out(&self.nodes, &self.workload, &meter, &timing, &self.progress) => {
-                return Err(error);
-            }
+            Err(error) = crashing => return Err(error),
             () = meter.keep_sampling() => {}
             () = self.progress.keep_showing(&self.workload, &timing, self.time_limit) => {}
         }

@@ -285,14 +285,15 @@ impl Summary {
 
     fn write_times(&self, to: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(to, "{:<20}{:>12}{:>10}{:>10}{:>10}", "ms", "count", "p50", "p99", "max")?;
-        for band in &self.figures.hop_times {
-            write_spread(to, &format!("hop, {}", band.band), &band.times)?;
-        }
-        for band in &self.figures.hop_times_within_region {
-            write_spread(to, &format!("near {}", band.band), &band.times)?;
-        }
-        for band in &self.figures.hop_times_across_regions {
-            write_spread(to, &format!("far  {}", band.band), &band.times)?;
+        let kinds = [
+            ("hop,", &self.figures.hop_times),
+            ("near", &self.figures.hop_times_within_region),
+            ("far ", &self.figures.hop_times_across_regions),
+        ];
+        for (kind, bands) in kinds {
+            for band in bands {
+                write_spread(to, &format!("{kind} {}", band.band), &band.times)?;
+            }
         }
         if let Some(times) = &self.figures.talk_times {
             write_spread(to, "message and answer", times)?;

@@ -15,6 +15,7 @@ use crate::crashes::{DOWNTIME, Fault};
 use crate::workload::{BANDS, band_of};
 
 const SIGNIFICANT_DIGITS: u8 = 3;
+const SECONDS_PER_MINUTE: usize = 60;
 /// The rate at the peak of a real night.
 const PEAK_HOPS_PER_SECOND: u64 = 40_000;
 
@@ -35,8 +36,8 @@ struct Books {
     last_outcome: Duration,
     talk_times: Durations,
     hop_times: [Durations; BANDS.len()],
-    /// By band: those within a region, and those across.
-    regional_times: [[Durations; 2]; BANDS.len()],
+    times_within_region: [Durations; BANDS.len()],
+    times_across_regions: [Durations; BANDS.len()],
     released_at: Option<Duration>,
     hops_by_second: Vec<u64>,
     longest_hop_ms_by_second: Vec<u64>,
@@ -161,8 +162,10 @@ impl Timing {
         for (stop, &time_us) in journey.hop_times_us.iter().enumerate() {
             let arrived = left + time_us as f64 / 1e6;
             books.hop_times[band].record(time_us.max(0) as u64);
-            if let Some(&is_across) = journey.crossings.get(stop) {
-                books.regional_times[band][usize::from(is_across)].record(time_us.max(0) as u64);
+            match journey.crossings.get(stop) {
+                Some(true) => books.times_across_regions[band].record(time_us.max(0) as u64),
+                Some(false) => books.times_within_region[band].record(time_us.max(0) as u64),
+                None => {}
             }
             books.note_hop(left, arrived);
             left = arrived;
@@ -182,7 +185,7 @@ impl Timing {
     pub fn figures(&self) -> Figures {
         let books = self.books.lock();
         let seconds = books.last_outcome.as_secs_f64();
-        let regional = |side: usize| by_band(books.regional_times.iter().map(|both| &both[side]));
+
         let stalls = books.crashes.iter().map(|crash| crash.stall_seconds);
         Figures {
             hops: books.hops,
@@ -191,9 +194,9 @@ impl Timing {
             mean_state_bytes: books.cargo_bytes as f64 / books.hops.max(1) as f64,
             talk_times: Some(books.talk_times.spread()).filter(|times| times.count > 0),
             longest_hop_ms_by_second: books.longest_hop_ms_by_second.clone(),
-            hop_times: by_band(books.hop_times.iter()),
-            hop_times_within_region: regional(0),
-            hop_times_across_regions: regional(1),
+            hop_times: by_band(&books.hop_times),
+            hop_times_within_region: by_band(&books.times_within_region),
+            hop_times_across_regions: by_band(&books.times_across_regions),
             released_at_seconds: books.released_at.map(|at| at.as_secs_f64()),
             held: Held::new(PEAK_HOPS_PER_SECOND, &books.hops_by_second),
             launch_wait: self.launch_waits.lock().spread(),
@@ -204,7 +207,7 @@ impl Timing {
     }
 }
 
-fn by_band<'a>(times: impl Iterator<Item = &'a Durations>) -> Vec<BandTimes> {
+fn by_band(times: &[Durations]) -> Vec<BandTimes> {
     let bands = BANDS.iter().zip(times);
     let bands = bands.map(|(band, times)| BandTimes { band: band.name, times: times.spread() });
     bands.filter(|band| band.times.count > 0).collect()
@@ -213,14 +216,15 @@ fn by_band<'a>(times: impl Iterator<Item = &'a Durations>) -> Vec<BandTimes> {
 impl Held {
     fn new(hops_per_second: u64, hops_by_second: &[u64]) -> Held {
         let stretches = || hops_by_second.split(|hops| *hops < hops_per_second).map(<[u64]>::len);
-        let minutes = hops_by_second.as_chunks::<60>().0.iter();
+        let (minutes, _) = hops_by_second.as_chunks::<SECONDS_PER_MINUTE>();
+        let hops_per_minute = SECONDS_PER_MINUTE as u64 * hops_per_second;
+        let means_reached =
+            minutes.iter().filter(|hops| hops.iter().sum::<u64>() >= hops_per_minute);
         Held {
             hops_per_second,
             seconds: stretches().sum(),
             seconds_unbroken: stretches().max().unwrap_or(0),
-            minutes: minutes
-                .filter(|hops| hops.iter().sum::<u64>() >= 60 * hops_per_second)
-                .count(),
+            minutes: means_reached.count(),
         }
     }
 }

@@ -22,6 +22,7 @@ pub use violation::Violation;
 
 /// One fault can break thousands of chains. All are counted, but only so many are described.
 const EXAMPLES_KEPT: usize = 20;
+const AGENTS_PER_WORD: u64 = u64::BITS as u64;
 
 pub struct Checker {
     workload: Arc<Workload>,
@@ -88,7 +89,9 @@ impl Checker {
             Mutex::new((0..workload.skus_at(depot)).map(open_chain).collect())
         };
         Checker {
-            ended: (0..workload.agents.div_ceil(64)).map(|_| AtomicU64::new(0)).collect(),
+            ended: (0..workload.agents.div_ceil(AGENTS_PER_WORD))
+                .map(|_| AtomicU64::new(0))
+                .collect(),
             chains: (0..workload.depots().len()).map(open_depot).collect(),
             verdict: Mutex::default(),
             allows_salted_ids: false,
@@ -203,7 +206,7 @@ impl Checker {
     }
 
     fn ended_bit(&self, agent: u64) -> (&AtomicU64, u64) {
-        (&self.ended[(agent / 64) as usize], 1 << (agent % 64))
+        (&self.ended[(agent / AGENTS_PER_WORD) as usize], 1 << (agent % AGENTS_PER_WORD))
     }
 
     /// Each stop must have one finding and one hop, and nothing may follow the last.
