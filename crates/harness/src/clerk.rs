@@ -1,5 +1,6 @@
 //! The clients that use tables from outside, and the operator who keeps changing a capacity.
 
+use std::ops::RangeTo;
 use std::sync::Arc;
 
 use anyhow::{Result, bail};
@@ -11,17 +12,20 @@ use crate::plan::{Cell, Found};
 use crate::run::{Stage, pause_ms};
 
 pub const AMPLE_CAPACITY: u64 = 100_000;
+const BETWEEN_OPERATIONS_MS: RangeTo<u64> = ..60;
+const BETWEEN_CAPACITIES_MS: RangeTo<u64> = ..200;
 
 /// Half of the clerks only read, so that a deposed leader is still asked while writers are held up.
 pub async fn work(stage: Arc<Stage>, number: usize, mut rng: Rng) {
     let cells = stage.places.cells();
     for serial in (0u64..).take_while(|_| stage.is_open()) {
         let cell = &cells[rng.usize(..cells.len())];
-        match number.is_multiple_of(2) {
-            true => read(&stage, cell).await,
-            false => write(&stage, cell, format!("clerk-{number}/{serial}")).await,
+        if number.is_multiple_of(2) {
+            read(&stage, cell).await;
+        } else {
+            write(&stage, cell, format!("clerk-{number}/{serial}")).await;
         }
-        pause_ms(rng.u64(..60)).await;
+        pause_ms(rng.u64(BETWEEN_OPERATIONS_MS)).await;
     }
 }
 
@@ -29,7 +33,7 @@ pub async fn open_and_close(stage: Arc<Stage>, mut rng: Rng) {
     while stage.is_open() {
         for capacity in [0, AMPLE_CAPACITY] {
             set_capacity(&stage, &stage.places.fickle, capacity).await;
-            pause_ms(rng.u64(..200)).await;
+            pause_ms(rng.u64(BETWEEN_CAPACITIES_MS)).await;
         }
     }
 }

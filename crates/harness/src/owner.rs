@@ -3,6 +3,7 @@
 //! They are awkward on purpose. Some launch a rival under the same id at the same time, or later,
 //! or after the end; some cancel.
 
+use std::ops::RangeTo;
 use std::sync::Arc;
 
 use anyhow::{Context, bail};
@@ -14,13 +15,19 @@ use crate::history::{Event, Listing, Reply, Request};
 use crate::plan::{Finish, Job, Places, Plan, Tour};
 use crate::run::{Stage, pause_ms};
 
+/// Of each of the three kinds of rival.
+const RIVAL_ONE_IN: u32 = 8;
+const CANCEL_ONE_IN: u32 = 12;
+const CANCEL_AFTER_MS: RangeTo<u64> = ..150;
+const BETWEEN_LAUNCHES_MS: RangeTo<u64> = ..300;
+
 pub type Draw = fn(&Places, String, &mut Rng) -> Plan;
 
 pub async fn work(stage: Arc<Stage>, number: usize, draw: Draw, mut rng: Rng) {
     for serial in (0u64..).take_while(|_| stage.is_open()) {
         let plan = draw(&stage.places, format!("{number}-{serial}"), &mut rng);
         let rival = |variant| launch(&stage, Plan { variant, ..plan.clone() });
-        let [at_once, meanwhile, afterwards] = [(); 3].map(|()| rng.u32(..8) == 0);
+        let [at_once, meanwhile, afterwards] = [(); 3].map(|()| rng.u32(..RIVAL_ONE_IN) == 0);
         let cancel_after_ms = draw_cancel(&plan, &mut rng);
 
         tokio::join!(rival(0), only_if(at_once, rival(1)));
@@ -31,7 +38,7 @@ pub async fn work(stage: Arc<Stage>, number: usize, draw: Draw, mut rng: Rng) {
             only_if(cancel_after_ms.is_some(), cancelling),
         );
         only_if(afterwards, rival(3)).await;
-        pause_ms(rng.u64(..300)).await;
+        pause_ms(rng.u64(BETWEEN_LAUNCHES_MS)).await;
     }
 }
 
@@ -50,7 +57,7 @@ pub async fn list(
 
 fn draw_cancel(plan: &Plan, rng: &mut Rng) -> Option<u64> {
     let lingers = matches!(plan.job, Job::Tour(Tour { finish: Finish::Linger, .. }));
-    (lingers || rng.u32(..12) == 0).then(|| rng.u64(..150))
+    (lingers || rng.u32(..CANCEL_ONE_IN) == 0).then(|| rng.u64(CANCEL_AFTER_MS))
 }
 
 async fn only_if(condition: bool, work: impl Future<Output = ()>) {

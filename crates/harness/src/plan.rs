@@ -11,6 +11,8 @@ pub const NOWHERE: &str = "nowhere";
 pub const KEYS: [&str; 2] = ["a", "b"];
 const THRONG_MEMBERS: usize = 100;
 const THRONG_STOPS: usize = 40;
+/// A log quotes only entries of this size or more.
+pub const LARGE_BYTES: usize = 64 << 10;
 
 /// The places of a run, by what an arrival may expect of them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -136,7 +138,7 @@ impl Places {
         let mut draw_skewed = || rng.usize(..self.open.len()).min(rng.usize(..self.open.len()));
         let route = (0..THRONG_STOPS).map(|_| self.open[draw_skewed()].clone()).collect();
         let mut draw_cargo = || match rng.u32(..25) {
-            0 => rng.usize(64 << 10..300 << 10),
+            0 => rng.usize(LARGE_BYTES..300 << 10),
             _ => rng.usize(..4000),
         };
         let cargoes = (0..THRONG_MEMBERS).map(|_| draw_cargo()).collect();

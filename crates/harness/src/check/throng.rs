@@ -5,10 +5,7 @@ use waypoint_client::api::Outcome;
 
 use super::launches::{Finding, require};
 use super::{Promise, Report, Violation};
-use crate::plan::{Throng, Thronged};
-
-/// A log quotes only entries of this size or more.
-const LARGE_BYTES: usize = 64 << 10;
+use crate::plan::{LARGE_BYTES, Throng, Thronged};
 
 /// Gives the variant that ran, unless the launch has no result.
 pub fn check(job: &Throng, outcome: &Outcome, report: &mut Report) -> Finding<Option<u32>> {

@@ -7,6 +7,8 @@
 mod link;
 mod rig;
 
+use std::ops::{Range, RangeTo};
+
 use anyhow::{Result, ensure};
 use fastrand::Rng;
 use tokio::time::Instant;
@@ -17,8 +19,19 @@ use crate::history::Event;
 use crate::run::{PATIENCE, Stage, pause_ms};
 
 const OVERLAP_MAX: usize = 3;
+const CALM_MS: Range<u64> = 300..1200;
+const BETWEEN_FAULTS_MS: RangeTo<u64> = ..600;
+/// Until the healing: mostly about as long as an election, and sometimes past every timeout.
+const USUAL_HOLD_MS: RangeTo<u64> = ..3000;
+const LONG_HOLD_MS: RangeTo<u64> = ..12_000;
+const LONG_HOLD_ONE_IN: u32 = 5;
 const STUTTERS: usize = 50;
+const STUTTER_MS: Range<u64> = 20..120;
+/// How long a node goes on after a backup is taken for it to be rolled back to.
+const BACKUP_AGE_MS: u64 = 2000;
+const HEALING_POLL_MS: u64 = 100;
 const WATCHES_MAX: usize = 20;
+const WATCH_INTERVAL_MS: u64 = 200;
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
 pub enum Kind {
@@ -67,18 +80,17 @@ impl Nemesis {
     pub async fn rage(&mut self, stage: &Stage, until: Instant, is_heavy: bool) -> Result<()> {
         let mut struck = 0;
         while Instant::now() < until || struck < self.kinds.len() {
-            pause_ms(self.rng.u64(300..1200)).await;
+            pause_ms(self.rng.u64(CALM_MS)).await;
             if is_heavy {
                 watch_leaders(stage).await?;
             }
             for kind in self.deal() {
                 self.strike(stage, kind).await?;
                 struck += 1;
-                pause_ms(self.rng.u64(..600)).await;
+                pause_ms(self.rng.u64(BETWEEN_FAULTS_MS)).await;
             }
-            // Mostly about as long as an election, and sometimes past every timeout.
-            let longest_ms = if self.rng.u32(..5) == 0 { 12_000 } else { 3000 };
-            pause_ms(self.rng.u64(..longest_ms)).await;
+            let is_long = self.rng.u32(..LONG_HOLD_ONE_IN) == 0;
+            pause_ms(self.rng.u64(if is_long { LONG_HOLD_MS } else { USUAL_HOLD_MS })).await;
             self.heal(stage).await?;
         }
         Ok(())
@@ -136,7 +148,7 @@ impl Nemesis {
         let nodes = self.rig.cluster.node_count();
         for _ in 0..STUTTERS {
             let link = (self.rng.usize(..nodes), self.rng.usize(..nodes));
-            self.rig.stall(link, self.rng.u64(20..120)).await;
+            self.rig.stall(link, self.rng.u64(STUTTER_MS)).await;
         }
     }
 
@@ -146,7 +158,7 @@ impl Nemesis {
             self.rig.cluster.kill(node)?;
             self.rig.back_up(node)?;
             self.rig.start_node(node)?;
-            pause_ms(2000).await;
+            pause_ms(BACKUP_AGE_MS).await;
         }
         self.rig.cluster.kill(node)?;
         match kind {
@@ -174,7 +186,7 @@ impl Nemesis {
                 "still stuck {PATIENCE:?} after healing: {}",
                 serde_json::to_string(&status)?
             );
-            pause_ms(100).await;
+            pause_ms(HEALING_POLL_MS).await;
         }
     }
 }
@@ -199,7 +211,7 @@ pub(crate) async fn cut_off_by_half(rig: &Rig, stage: &Stage) -> Result<()> {
 async fn watch_leaders(stage: &Stage) -> Result<()> {
     let mut before = stage.client.status().await?.places;
     for _ in 0..WATCHES_MAX {
-        pause_ms(200).await;
+        pause_ms(WATCH_INTERVAL_MS).await;
         let after = stage.client.status().await?.places;
         let mut has_moved = false;
         for (old, new) in before.iter().zip(&after) {
