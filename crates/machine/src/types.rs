@@ -174,7 +174,7 @@ impl Type {
     }
 
     /// Whether it is one of the exceptions of the module `waypoint`.
-    pub fn is_waypoints(self) -> bool {
+    fn is_waypoints(self) -> bool {
         use self::Type::*;
         matches!(self, Moved | AgentFailed | Deadlock | Gone | NoSuchResource)
     }

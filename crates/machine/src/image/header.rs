@@ -53,7 +53,7 @@ pub fn seal(mut bytes: Vec<u8>) -> Bytes {
 }
 
 /// Reads only the header.
-pub fn program_hash(magic: Magic, bytes: &[u8]) -> Result<ProgramHash, ImageError> {
+fn program_hash(magic: Magic, bytes: &[u8]) -> Result<ProgramHash, ImageError> {
     let header = bytes.get(..HEADER_BYTES).filter(|header| header.starts_with(magic.bytes()));
     let header = header.ok_or(ImageError::NotAnImage)?;
     if header[VERSION_AT] != VERSION {

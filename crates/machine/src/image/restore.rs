@@ -11,18 +11,13 @@ use super::{History, ImageError, frames};
 use crate::error::{self, fault};
 use crate::heap::Id;
 use crate::machine::{Budget, Machine};
-use crate::module::ProgramHash;
+
 use crate::program::Program;
 use crate::stack::{SPARE_SLOTS_MIN, Stack};
 
 impl Machine {
     pub fn program(&self) -> &Arc<Program> {
         self.heap.program()
-    }
-
-    /// The program that an image needs. It reads only the header.
-    pub fn image_program(image: &[u8]) -> Result<ProgramHash, ImageError> {
-        header::program_hash(Magic::Image, image)
     }
 
     /// The machine that was saved, with a full tank of fuel. It keeps the image's buffer.

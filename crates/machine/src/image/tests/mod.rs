@@ -214,7 +214,7 @@ fn a_small_agent_is_a_small_image() {
     set_state(&mut machine, vec![Value::int(1), short("two"), Value::float(3.0)]);
     let image = machine.save().unwrap();
     assert!(image.len() < 120, "{} bytes", image.len());
-    assert_eq!(Machine::image_program(&image), Ok(machine.program().hash()));
+
     assert_eq!(restore(&machine, image).unwrap().frames, machine.frames);
 }
 

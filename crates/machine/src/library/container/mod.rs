@@ -17,7 +17,7 @@ mod reduce;
 mod set;
 pub mod slice;
 mod sort;
-pub mod wide_range;
+mod wide_range;
 
 pub use advance::{ENTRY_BITS, Step, advance};
 pub use compare::compare;

@@ -67,7 +67,7 @@ pub fn small_binary(op: BinaryOp, left: i64, right: i64) -> Option<Value> {
 
 /// The floor of the quotient, and a remainder with the divisor's sign.
 #[inline]
-pub fn small_divide(dividend: i64, divisor: i64) -> Option<(i64, i64)> {
+fn small_divide(dividend: i64, divisor: i64) -> Option<(i64, i64)> {
     let (quotient, remainder) = (dividend.checked_div(divisor)?, dividend % divisor);
     if remainder != 0 && (remainder < 0) != (divisor < 0) {
         return Some((quotient - 1, remainder + divisor));
