@@ -312,9 +312,9 @@ fn order_of_leaves(heap: &Heap, left: View<'_>, right: View<'_>) -> Result<Optio
         },
         (View::BigInt(big), _) | (_, View::BigInt(big)) => {
             heap.charge_bytes(big.bits() as usize / 8)?;
-            return Ok(number::order(left, right)?.map(Order::Known));
+            return Ok(number::order(left, right).map(Order::Known));
         }
-        _ => return Ok(number::order(left, right)?.map(Order::Known)),
+        _ => return Ok(number::order(left, right).map(Order::Known)),
     };
     Ok(Some(Order::Known(order)))
 }

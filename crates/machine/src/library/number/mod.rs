@@ -156,16 +156,15 @@ pub fn unary(machine: &mut Machine, op: UnaryOp, operand: Value) -> Result<Optio
 
 /// The exact order of two numbers, which a NaN lacks; or `None` unless both are numbers.
 #[inline]
-pub fn order(left: View<'_>, right: View<'_>) -> Result<Option<Option<Ordering>>> {
-    let (Some(left), Some(right)) = (Number::of(left), Number::of(right)) else { return Ok(None) };
-    Ok(Some(match (left, right) {
+pub fn order(left: View<'_>, right: View<'_>) -> Option<Option<Ordering>> {
+    Some(match (Number::of(left)?, Number::of(right)?) {
         (Number::Int(left), Number::Int(right)) => Some(int::order(left, right)),
         (Number::Float(left), Number::Float(right)) => left.partial_cmp(&right),
         (Number::Int(left), Number::Float(right)) => convert::order(left, right),
         (Number::Float(left), Number::Int(right)) => {
             convert::order(right, left).map(Ordering::reverse)
         }
-    }))
+    })
 }
 
 /// The exact `int` that a bool or any other instance of `int` equals.
