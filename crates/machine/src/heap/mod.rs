@@ -21,7 +21,7 @@ use std::sync::Arc;
 
 pub use attributes::Access;
 pub use dict::Dict;
-pub use key::check_identity;
+pub use key::{check_identity, is_simple};
 pub use object::*;
 pub use restored::{Restored, Stored};
 pub use view::{INHERITANCE_DEPTH_MAX, View};

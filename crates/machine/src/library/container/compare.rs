@@ -12,7 +12,7 @@ use super::is_set_view;
 use super::wide_range::Wide;
 use crate::bytecode::Comparison;
 use crate::error::{Interrupt, Result, raise, type_error};
-use crate::heap::{Dict, DictPart, Heap, Object, Range, View, check_identity};
+use crate::heap::{Dict, DictPart, Heap, Object, Range, View, check_identity, is_simple};
 use crate::library::number;
 use crate::machine::Machine;
 use crate::types::Type;
@@ -90,7 +90,6 @@ pub fn same(heap: &Heap, left: Value, right: Value) -> Result<Option<bool>> {
 
 #[inline]
 fn same_by_bits(left: Value, right: Value) -> Option<bool> {
-    let is_simple = |value: Value| value.is_short_str() || value.as_int().is_some();
     (left == right || (is_simple(left) && is_simple(right))).then_some(left == right)
 }
 

@@ -102,6 +102,7 @@ pub fn position(index: i64, length: usize) -> Option<usize> {
     usize::try_from(index).ok().filter(|index| *index < length)
 }
 
+/// Whether a value can stand for an integer.
 pub fn is_index(heap: &Heap, value: Value) -> Result<bool> {
     let is_int = matches!(heap.plain_view(&value)?, View::Int(_) | View::Bool(_) | View::BigInt(_));
     Ok(is_int || heap.special(value, "__index__")?.is_some())

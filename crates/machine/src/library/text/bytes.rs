@@ -2,9 +2,9 @@
 
 use super::codec::encode;
 use super::kind::{Text, buffer, charge_units};
-use super::sequence::is_index;
 use crate::error::{Result, type_error, value_error};
 use crate::heap::{Heap, Object, View};
+use crate::library::container::is_index;
 use crate::library::{Args, Native};
 use crate::machine::Machine;
 use crate::value::Value;

@@ -5,7 +5,8 @@ use super::offset::{length, offset};
 use super::{percent, search};
 use crate::bytecode::BinaryOp;
 use crate::error::{Result, raise, type_error};
-use crate::heap::{Heap, Object, View};
+use crate::heap::{Heap, Object};
+use crate::library::container::is_index;
 use crate::library::container::slice::{Selection, Span};
 use crate::machine::Machine;
 use crate::types::Type;
@@ -42,12 +43,6 @@ pub fn binary(
         }
         _ => Ok(None),
     }
-}
-
-/// Whether a value can stand for an integer.
-pub fn is_index(heap: &Heap, value: Value) -> Result<bool> {
-    Ok(matches!(heap.plain_view(&value)?, View::Int(_) | View::Bool(_) | View::BigInt(_))
-        || heap.special(value, "__index__")?.is_some())
 }
 
 fn repeat<T: Text + ?Sized>(
