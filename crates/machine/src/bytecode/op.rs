@@ -200,6 +200,40 @@ pub enum Comparison {
 }
 
 impl Comparison {
+    pub(crate) fn symbol(self) -> &'static str {
+        match self {
+            Comparison::Equal => "==",
+            Comparison::NotEqual => "!=",
+            Comparison::Less => "<",
+            Comparison::LessOrEqual => "<=",
+            Comparison::Greater => ">",
+            Comparison::GreaterOrEqual => ">=",
+        }
+    }
+
+    /// The special method by which a class defines it.
+    pub(crate) const fn method(self) -> &'static str {
+        match self {
+            Comparison::Equal => "__eq__",
+            Comparison::NotEqual => "__ne__",
+            Comparison::Less => "__lt__",
+            Comparison::LessOrEqual => "__le__",
+            Comparison::Greater => "__gt__",
+            Comparison::GreaterOrEqual => "__ge__",
+        }
+    }
+
+    /// The one that says the same with the operands exchanged.
+    pub(crate) fn reflected(self) -> Comparison {
+        match self {
+            Comparison::Equal | Comparison::NotEqual => self,
+            Comparison::Less => Comparison::Greater,
+            Comparison::LessOrEqual => Comparison::GreaterOrEqual,
+            Comparison::Greater => Comparison::Less,
+            Comparison::GreaterOrEqual => Comparison::LessOrEqual,
+        }
+    }
+
     /// Whether it holds of operands in this order, where `None` is the disorder of a NaN.
     #[inline]
     pub fn holds(self, order: Option<std::cmp::Ordering>) -> bool {

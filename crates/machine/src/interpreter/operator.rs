@@ -2,7 +2,7 @@
 
 use super::stand_in::is_same_object;
 use crate::bytecode::{BinaryOp, Comparison, UnaryOp};
-use crate::error::{Interrupt, Result, key_error, type_error};
+use crate::error::{Result, key_error, type_error};
 use crate::heap::View;
 use crate::library::{container, number, text};
 use crate::machine::Machine;
@@ -48,20 +48,6 @@ spellings! {
     Or "|" "or",
     Xor "^" "xor",
     DivMod "divmod()" "divmod",
-}
-
-/// A comparison's symbol and method, and the one that says the same with the operands exchanged.
-pub(super) const fn comparison_spelling(
-    op: Comparison,
-) -> (&'static str, &'static str, Comparison) {
-    match op {
-        Comparison::Equal => ("==", "__eq__", Comparison::Equal),
-        Comparison::NotEqual => ("!=", "__ne__", Comparison::NotEqual),
-        Comparison::Less => ("<", "__lt__", Comparison::Greater),
-        Comparison::LessOrEqual => ("<=", "__le__", Comparison::GreaterOrEqual),
-        Comparison::Greater => (">", "__gt__", Comparison::Less),
-        Comparison::GreaterOrEqual => (">=", "__ge__", Comparison::LessOrEqual),
-    }
 }
 
 pub(super) fn unary_spelling(op: UnaryOp) -> (&'static str, &'static str) {
@@ -252,14 +238,8 @@ impl Machine {
             (None, Comparison::NotEqual) => {
                 Ok(Value::bool(!is_same_object(&self.heap, left, right)?))
             }
-            (None, _) => Err(self.unordered(op, left, right)),
+            (None, _) => Err(container::incomparable(&self.heap, op, left, right)),
         }
-    }
-
-    fn unordered(&self, op: Comparison, left: Value, right: Value) -> Interrupt {
-        let (left, right) = (self.heap.type_name(left), self.heap.type_name(right));
-        let (symbol, ..) = comparison_spelling(op);
-        type_error(format!("'{symbol}' not supported between instances of '{left}' and '{right}'"))
     }
 
     fn overloaded_compare(
@@ -269,12 +249,12 @@ impl Machine {
         right: Value,
     ) -> Result<Option<Value>> {
         let (left_class, right_class) = (self.heap.class_of(left)?, self.heap.class_of(right)?);
-        let mut sides = [(op, left, right), (comparison_spelling(op).2, right, left)];
+        let mut sides = [(op, left, right), (op.reflected(), right, left)];
         if left_class != right_class && self.heap.is_subclass(right_class, left_class)? {
             sides.reverse();
         }
         for (op, receiver, other) in sides {
-            let name = comparison_spelling(op).1;
+            let name = op.method();
             let value = match self.heap.special(receiver, name)? {
                 Some(_) => self.try_special(receiver, name, other)?,
                 None => self.builtin_compare(op, receiver, other)?,

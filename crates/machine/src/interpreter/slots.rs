@@ -4,7 +4,7 @@
 //! namesake has in CPython, which `members` sees to. Taken from a class of data, as `int.__add__`,
 //! it is a copy that insists on an instance of that class.
 
-use super::operator::{SPELLINGS, comparison_spelling, unary_spelling};
+use super::operator::{SPELLINGS, unary_spelling};
 use crate::bytecode::{BinaryOp, Comparison, UnaryOp};
 use crate::error::{Result, fault};
 use crate::heap::Heap;
@@ -148,7 +148,7 @@ fn compare(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     use Comparison::*;
     let [receiver, other] = args.exactly()?;
     let all = [Equal, NotEqual, Less, LessOrEqual, Greater, GreaterOrEqual];
-    let op = all.into_iter().find(|op| comparison_spelling(*op).1 == own_name(args));
+    let op = all.into_iter().find(|op| op.method() == own_name(args));
     let value = machine.builtin_compare(op.unwrap_or(Equal), receiver, other)?;
     Ok(value.unwrap_or(Value::NOT_IMPLEMENTED))
 }

@@ -5,7 +5,7 @@ use super::{Sprint, require};
 use crate::bytecode::{BinaryOp, Comparison, Op, UnaryOp};
 use crate::heap::{Heap, Object};
 use crate::interpreter::callback::QUESTION_SLOTS;
-use crate::interpreter::operator::{SPELLINGS, comparison_spelling};
+use crate::interpreter::operator::SPELLINGS;
 use crate::library::number::small_binary;
 use crate::library::text::short_decimal;
 use crate::stack::{Frame, Role};
@@ -16,7 +16,7 @@ const EMPTY: Value = Value::name("");
 const COMPARISON_NAMES: [Value; 6] = {
     use Comparison::*;
     const fn name(op: Comparison) -> Value {
-        Value::name(comparison_spelling(op).1)
+        Value::name(op.method())
     }
     [
         name(Equal),

@@ -75,7 +75,7 @@ fn compare_by_twin(
         (View::Other(Object::Slice { .. }), _) => "_compare_slices",
         _ => "_compare_as_sets",
     };
-    let symbol = machine.heap.new_str(symbol(op))?;
+    let symbol = machine.heap.new_str(op.symbol())?;
     machine.ask(twin, &[symbol, left, right]).map(Some)
 }
 
@@ -337,20 +337,9 @@ fn inclusion(heap: &Heap, left: &Dict, right: &Dict) -> Result<Option<Ordering>>
     Ok(super::set::is_subset(heap, smaller, larger)?.then_some(order))
 }
 
-fn symbol(op: Comparison) -> &'static str {
-    match op {
-        Comparison::Equal => "==",
-        Comparison::NotEqual => "!=",
-        Comparison::Less => "<",
-        Comparison::LessOrEqual => "<=",
-        Comparison::Greater => ">",
-        Comparison::GreaterOrEqual => ">=",
-    }
-}
-
 #[cold]
 pub fn incomparable(heap: &Heap, op: Comparison, left: Value, right: Value) -> Interrupt {
-    let (op, left, right) = (symbol(op), heap.type_name(left), heap.type_name(right));
+    let (op, left, right) = (op.symbol(), heap.type_name(left), heap.type_name(right));
     type_error(format!("'{op}' not supported between instances of '{left}' and '{right}'"))
 }
 

@@ -20,7 +20,7 @@ mod sort;
 mod wide_range;
 
 pub use advance::{ENTRY_BITS, Step, advance};
-pub use compare::compare;
+pub use compare::{compare, incomparable};
 pub use item::{contains, delete_item, get_item, is_index, length, position, set_item};
 pub use iterate::builtin_iter;
 pub use iterate::{new_iterator, range_iterator};
