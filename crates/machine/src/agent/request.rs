@@ -7,6 +7,7 @@ use bytes::Bytes;
 use num_bigint::BigInt;
 use serde::{Deserialize, Serialize};
 
+use crate::library::number::DECIMAL_DIGITS_MAX;
 use crate::types::Type;
 
 /// Each says what answers it. [`Answer::Error`] can answer any.
@@ -134,9 +135,6 @@ pub enum Ending {
     Parcel(Bytes),
 }
 
-/// As CPython's limit on converting between integers and text, beyond which JSON cannot hold one.
-const INTEGER_DIGITS_MAX: usize = 4300;
-
 /// The sum of two JSON numbers as Python would add them, for a table's `add`.
 pub fn add_json(left: &str, right: &str) -> Result<String, (Problem, String)> {
     let is_number =
@@ -146,12 +144,12 @@ pub fn add_json(left: &str, right: &str) -> Result<String, (Problem, String)> {
     if !is_number(left) || !is_number(right) {
         return Err(not_a_number());
     }
-    if left.len().max(right.len()) > INTEGER_DIGITS_MAX + 1 {
+    if left.len().max(right.len()) > DECIMAL_DIGITS_MAX + 1 {
         return Err(too_large());
     }
     if let (Ok(left), Ok(right)) = (left.parse::<BigInt>(), right.parse::<BigInt>()) {
         let sum = (left + right).to_string();
-        return (sum.trim_start_matches('-').len() <= INTEGER_DIGITS_MAX)
+        return (sum.trim_start_matches('-').len() <= DECIMAL_DIGITS_MAX)
             .then_some(sum)
             .ok_or_else(too_large);
     }

@@ -24,6 +24,7 @@ pub use format::{format, format_with, repr};
 pub use int::small_binary;
 use num_bigint::BigInt;
 use num_traits::Signed;
+pub use parse::{DECIMAL_DIGITS_MAX, too_many_digits};
 
 use super::Native;
 use crate::bytecode::{BinaryOp, UnaryOp};

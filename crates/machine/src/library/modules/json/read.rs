@@ -11,16 +11,15 @@ use smallvec::SmallVec;
 
 use super::check_nesting;
 use super::scan::{Number, Scanned, Scanner};
-use crate::error::{Result, fault, value_error};
+use crate::error::{Result, fault};
 use crate::heap::{Dict, Heap, Object, VALUE_BYTES};
+use crate::library::number::{DECIMAL_DIGITS_MAX, too_many_digits};
 use crate::value::Value;
 
 /// Reading a value costs about as much as this many instructions.
 const FUEL_PER_VALUE: usize = 4;
 /// Scanning is slower than copying.
 const BYTES_PER_FUEL: usize = 4;
-/// CPython's limit on converting text to an integer, which takes quadratic time.
-const INT_DIGITS_MAX: usize = 4300;
 /// Up to this many keys, comparing each pair is the quickest way to find a duplicate.
 const PAIRWISE_KEYS_MAX: usize = 24;
 
@@ -198,9 +197,8 @@ impl<'h, 't> Reader<'h, 't> {
 
     #[cold]
     fn big_int(&mut self, text: &str) -> Result<Value> {
-        if text.trim_start_matches('-').len() > INT_DIGITS_MAX {
-            let message = "Exceeds the limit (4300 digits) for integer string conversion";
-            return Err(value_error(message));
+        if text.trim_start_matches('-').len() > DECIMAL_DIGITS_MAX {
+            return Err(too_many_digits());
         }
         self.heap.charge(text.len())?;
         let number: BigInt = text.parse().map_err(|_| fault("a JSON integer was misread"))?;
