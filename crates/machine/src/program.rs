@@ -15,6 +15,10 @@ use crate::value::Value;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ModuleId(pub u32);
 
+impl ModuleId {
+    pub const PRELUDE: ModuleId = ModuleId(0);
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RoutineId(pub u32);
 
@@ -83,6 +87,14 @@ impl Program {
         &self.modules[id.0 as usize]
     }
 
+    pub(crate) fn module_of(&self, routine: RoutineId) -> &LinkedModule {
+        self.module(self.routine(routine).module)
+    }
+
+    pub(crate) fn main_module(&self) -> ModuleId {
+        ModuleId(self.modules.len().saturating_sub(1) as u32)
+    }
+
     /// A bound global of a module that has been built.
     pub(crate) fn global(&self, module: ModuleId, name: &str) -> Option<Value> {
         let slot = *self.modules.get(module.0 as usize)?.globals.get(name)?;
@@ -97,18 +109,17 @@ impl Program {
 
     /// Whether its main module defines a `main` to launch.
     pub fn has_main(&self) -> bool {
-        let last = ModuleId(self.modules.len().saturating_sub(1) as u32);
-        self.global(last, "main").is_some()
+        self.global(self.main_module(), "main").is_some()
     }
 
     /// A global of the prelude, a built-in class or a native function.
     pub(crate) fn builtin(&self, name: &str) -> Option<Value> {
-        self.global(ModuleId(0), name).or_else(|| library::builtin(name))
+        self.global(ModuleId::PRELUDE, name).or_else(|| library::builtin(name))
     }
 
     /// The same, if a program may name it.
     pub(crate) fn public_builtin(&self, name: &str) -> Option<Value> {
-        let from_prelude = self.global(ModuleId(0), name).filter(|_| !name.starts_with('_'));
+        let from_prelude = self.global(ModuleId::PRELUDE, name).filter(|_| !name.starts_with('_'));
         from_prelude.or_else(|| library::builtin(name).filter(|_| library::is_builtin(name, false)))
     }
 
@@ -116,7 +127,7 @@ impl Program {
     #[inline(always)]
     pub(crate) fn is_builtin_routine(&self, id: RoutineId) -> bool {
         let Routine { module, code, .. } = self.routine(id);
-        *module == ModuleId(0) && !code.qualified_name.contains(['_', '.', '<'])
+        *module == ModuleId::PRELUDE && !code.qualified_name.contains(['_', '.', '<'])
     }
 
     /// Adds a unit's code, whose imports must have been added already. It adds no globals' values.

@@ -23,7 +23,7 @@ use crate::error::{Result, fault, raise};
 use crate::heap::{Id, View};
 use crate::library::modules::json;
 use crate::machine::{Budget, Machine};
-use crate::program::{ModuleId, Program};
+use crate::program::Program;
 use crate::stack::Role;
 use crate::value::Value;
 
@@ -40,7 +40,7 @@ impl Machine {
         handle: &[u8],
         budget: Budget,
     ) -> std::result::Result<Machine, Box<Failure>> {
-        let main = Value::module(ModuleId(program.modules.len().saturating_sub(1) as u32));
+        let main = Value::module(program.main_module());
         Machine::new(program, budget).start(handle, "_launch", |machine| {
             Ok(vec![main, machine.heap.new_str(arguments_json)?])
         })

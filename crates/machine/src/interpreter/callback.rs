@@ -146,7 +146,7 @@ impl Machine {
 
     pub(crate) fn helper(&self, name: &str) -> Result<Value> {
         self.heap.charge(HELPER_FUEL)?;
-        let helper = self.heap.program().global(ModuleId(0), name);
+        let helper = self.heap.program().global(ModuleId::PRELUDE, name);
         helper.ok_or_else(|| fault(format!("the prelude has no `{name}`")))
     }
 

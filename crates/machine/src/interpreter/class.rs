@@ -260,9 +260,7 @@ fn type_of(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     match *args.any_number()? {
         [value] => machine.visible_class(value),
         [name, bases, namespace] => {
-            let program = machine.heap.program();
-            let module =
-                program.module(program.routine(machine.frame().routine).module).name.clone();
+            let module = machine.heap.program().module_of(machine.frame().routine).name.clone();
             let module = machine.heap.new_str(module)?;
             machine.delegate("_type", &[name, bases, namespace, module])
         }

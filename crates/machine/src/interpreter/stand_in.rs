@@ -15,8 +15,7 @@ const FUNCTION_FIELDS: [&str; 4] = ["__name__", "__qualname__", "__doc__", "__mo
 impl Machine {
     pub(super) fn is_in_library(&self) -> bool {
         let (program, routine) = (self.heap.program(), self.frame().routine);
-        program.is_builtin_routine(routine)
-            || program.module(program.routine(routine).module).is_library
+        program.is_builtin_routine(routine) || program.module_of(routine).is_library
     }
 
     /// `type(value)`.

@@ -165,7 +165,7 @@ impl Machine {
     fn extend_traceback(&mut self, exception: Value) -> Result<()> {
         let Frame { routine, pc, .. } = self.frame();
         let program = self.heap.program();
-        if !program.module(program.routine(routine).module).is_library && !is_frozen(exception) {
+        if !program.module_of(routine).is_library && !is_frozen(exception) {
             self.heap.grow(VALUE_BYTES)?;
             self.exception_mut(exception)?.traceback.push(Position { routine, pc });
         }

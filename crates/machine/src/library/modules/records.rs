@@ -183,8 +183,7 @@ fn calling_module(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [] = args.exactly()?;
     machine.heap.charge_bytes(machine.frames.len())?;
     let program = machine.heap.program();
-    let mut modules =
-        machine.frames.iter().map(|it| program.module(program.routine(it.routine).module));
+    let mut modules = machine.frames.iter().map(|frame| program.module_of(frame.routine));
     let name = modules.rfind(|module| !module.is_library).map(|module| module.name.clone());
     machine.heap.new_str(name.unwrap_or_default())
 }
