@@ -3,7 +3,7 @@
 use smallvec::SmallVec;
 
 use super::Flow;
-use super::price::NATIVE_CALL_FUEL;
+use super::price::{NATIVE_CALL_FUEL, SPREAD_ARGUMENTS_PER_FUEL};
 use crate::bytecode::Op;
 use crate::error::{Result, fault, raise, type_error, unsupported};
 use crate::heap::{Object, View};
@@ -81,7 +81,7 @@ impl Machine {
                     keywords.extend(self.heap.dict(arguments[1])?.iter());
                 }
                 arguments = self.heap.items(arguments[0])?;
-                self.heap.charge(arguments.len() / 4 + keywords.len())?;
+                self.heap.charge(arguments.len() / SPREAD_ARGUMENTS_PER_FUEL + keywords.len())?;
             }
             _ => {}
         }

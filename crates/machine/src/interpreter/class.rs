@@ -2,6 +2,7 @@
 
 use super::attribute::UNSUPPORTED_METHODS;
 use super::dispatch::name_error;
+use super::price::FRAMES_PER_FUEL;
 use crate::error::{Result, fault, raise, type_error, unsupported};
 use crate::heap::{Class, INHERITANCE_DEPTH_MAX, Object, View};
 use crate::library::{self, Args, Native};
@@ -328,7 +329,7 @@ fn is_active(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
         return Err(args.error("needs a function"));
     };
     let frames = &machine.frames[machine.innermost_boundary()..machine.frames.len() - 1];
-    machine.heap.charge(frames.len() / 4)?;
+    machine.heap.charge(frames.len() / FRAMES_PER_FUEL)?;
     Ok(Value::bool(frames.iter().any(|frame| {
         frame.routine == function.routine
             && machine.stack.get(frame.base as usize) == Some(&subject)

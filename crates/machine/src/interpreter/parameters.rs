@@ -1,6 +1,7 @@
 //! Entering a function: matching arguments to parameters, in a new frame.
 
 use super::Flow;
+use super::price::NAME_COMPARISONS_PER_FUEL;
 use crate::bytecode::Code;
 use crate::error::{Interrupt, Result, fault, raise, type_error};
 use crate::heap::{Heap, Object, VALUE_BYTES};
@@ -105,7 +106,7 @@ impl Binding<'_> {
     fn place_keywords(&mut self, keywords: &[(Value, Value)]) -> Result<Vec<(Value, Value)>> {
         let mut extra = Vec::new();
         let first = self.code.parameters.positional_only as usize;
-        self.heap.charge(keywords.len() * self.slots.len() / 4)?;
+        self.heap.charge(keywords.len() * self.slots.len() / NAME_COMPARISONS_PER_FUEL)?;
         for (keyword, value) in keywords {
             let name = self.heap.str(keyword)?;
             match (first..self.slots.len()).find(|slot| self.code.locals[*slot] == name) {

@@ -4,6 +4,7 @@
 //! code's tables by each frame's `pc`, so there is nothing more to save, or to split at a boundary.
 
 use super::Flow;
+use super::price::{FRAMES_PER_FUEL, HANDLERS_PER_FUEL};
 use crate::bytecode::{Handling, Op};
 use crate::error::{Result, fault, raise, type_error};
 use crate::heap::{Exception, Object, Position, Region, VALUE_BYTES};
@@ -130,7 +131,7 @@ impl Machine {
     fn catch(&mut self, exception: Value) -> Result<bool> {
         let Frame { routine, pc, base, .. } = self.frame();
         let code = &self.heap.program().routine(routine).code;
-        self.heap.charge(1 + code.handlers.len() / 8)?;
+        self.heap.charge(1 + code.handlers.len() / HANDLERS_PER_FUEL)?;
         let Some(&handler) = code.handlers.iter().find(|each| (each.start..each.end).contains(&pc))
         else {
             return Ok(false);
@@ -175,7 +176,7 @@ impl Machine {
     /// What the frames from `first` up are handling. The library's own handlers do not count.
     fn handled_exception(&self, first: usize) -> Result<Option<Value>> {
         let program = self.heap.program();
-        self.heap.charge((self.frames.len() - first) / 4)?;
+        self.heap.charge((self.frames.len() - first) / FRAMES_PER_FUEL)?;
         for (depth, frame) in self.frames[first..].iter().rev().enumerate() {
             let routine = program.routine(frame.routine);
             let covers = |each: &&Handling| (each.start..each.end).contains(&frame.pc);

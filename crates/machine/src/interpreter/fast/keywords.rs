@@ -2,6 +2,7 @@
 
 use super::{FUEL_MARGIN, Sprint, require};
 use crate::heap::{Function, Heap, Object};
+use crate::interpreter::price::NAME_COMPARISONS_PER_FUEL;
 use crate::value::Value;
 
 impl Sprint<'_> {
@@ -44,7 +45,8 @@ impl Sprint<'_> {
                 *slot = *defaults.iter().nth_back(from_end)?;
             }
         }
-        Some((slots.len(), (names.len() * (receivers + slots.len()) / 4) as u64))
+        let comparisons = names.len() * (receivers + slots.len());
+        Some((slots.len(), (comparisons / NAME_COMPARISONS_PER_FUEL) as u64))
     }
 }
 

@@ -10,6 +10,8 @@ use crate::machine::Machine;
 use crate::types::Type;
 use crate::value::Value;
 
+const FUEL_PER_MERGED_ENTRY: usize = 2;
+
 pub const NATIVES: &[Native] = &[
     Native::constructor("dict()", dict),
     Native::method("dict.__init__", update_method),
@@ -54,7 +56,7 @@ fn merge(heap: &mut Heap, target: Value, source: Value) -> Result<()> {
     }
     let mut position = 0;
     while let Some(&(key, value)) = heap.dict(source)?.entries().get(position) {
-        heap.charge(2)?;
+        heap.charge(FUEL_PER_MERGED_ENTRY)?;
         if !key.is_unbound() {
             heap.insert(target, key, value)?;
         }

@@ -11,6 +11,9 @@ use crate::machine::Machine;
 use crate::types::Type;
 use crate::value::Value;
 
+/// Stopping at bytes that mean nothing, and starting again after them.
+const FUEL_PER_PROBLEM: usize = 4;
+
 pub const NATIVES: &[Native] = &[
     Native::constructor("str()", construct),
     Native::method("str.encode", |machine, args| {
@@ -127,7 +130,7 @@ fn decode(heap: &mut Heap, source: Value, choices: [Option<Value>; 2]) -> Result
     }
     let (mut out, mut done) = (String::new(), 0);
     while let Some(problem) = decode_until_problem(encoding, bytes, done, &mut out) {
-        heap.charge(4)?;
+        heap.charge(FUEL_PER_PROBLEM)?;
         heap.reserve(out.len())?;
         done = problem.range.end;
         match handler {

@@ -1,6 +1,7 @@
 //! `str`, `repr`, `ascii` and `print`: from any value to text, by the program's methods if it has any.
 
 use super::exception::{Message, message};
+use super::kind::charge_units;
 use super::quote;
 use super::repr::{NESTING_MAX, builtin_repr, too_deep, write_repr};
 use crate::error::{Result, raise, type_error, unsupported, value_error};
@@ -63,7 +64,7 @@ impl Machine {
     pub(super) fn ascii(&mut self, value: Value) -> Result<Value> {
         let repr = self.repr(value)?;
         let text = self.heap.str(&repr)?;
-        self.heap.charge(text.len() / 4)?;
+        charge_units(&self.heap, text.len())?;
         self.heap.reserve(text.len())?;
         self.heap.new_str(quote::escape_non_ascii(text))
     }

@@ -10,6 +10,8 @@ use crate::error::{Result, fault};
 use crate::heap::{Heap, Object, View};
 use crate::value::Value;
 
+const SCANNED_BYTES_PER_FUEL: usize = 4;
+
 /// A copy of some text that no longer borrows the heap, and so can be put on it.
 pub enum Piece {
     Short(Value),
@@ -180,7 +182,7 @@ pub fn buffer(heap: &Heap, bytes: usize) -> Result<Vec<u8>> {
 /// Pays for looking at text one unit at a time, which is slower than copying it.
 #[inline]
 pub fn charge_units(heap: &Heap, bytes: usize) -> Result<()> {
-    heap.charge(bytes / 4)
+    heap.charge(bytes / SCANNED_BYTES_PER_FUEL)
 }
 
 /// Lists a method that both classes have.
