@@ -54,7 +54,7 @@ pub enum Output {
 /// Why [`Machine::run`] returned.
 #[derive(Debug)]
 pub enum Stop {
-    /// It has run as many instructions as it was asked to.
+    /// [`Machine::step`] has run its one instruction.
     Paused,
     /// The top level has run to its end.
     Built,

@@ -167,10 +167,10 @@ impl Machine {
     fn leave(&mut self, value: Value) -> Result<Flow> {
         if self.frame().role == Role::Boundary {
             // An agent ends by telling its host, so only a top level gets here.
-            return self
-                .at_top_level()
-                .then_some(Some(Stop::Built))
-                .ok_or_else(|| fault("an agent returned past its boundary"));
+            if !self.at_top_level() {
+                return Err(fault("an agent returned past its boundary"));
+            }
+            return Ok(Some(Stop::Built));
         }
         let (role, anchor) = self.pop_frame();
         match role {

@@ -155,12 +155,8 @@ pub fn member(class: Type, name: &str) -> Option<NativeId> {
 /// A method of `object` as this class has it, if the class has a copy of its own.
 pub fn slot(class: Type, shared: NativeId) -> Option<NativeId> {
     let class = if class == Type::Bool { Type::Int } else { class };
-    let name = shared.get().short_name();
-    INDEX
-        .slots
-        .get(&(class as usize, name))
-        .copied()
-        .filter(|_| shared.owner() == Some(Type::Object))
+    let own = INDEX.slots.get(&(class as usize, shared.get().short_name()));
+    own.copied().filter(|_| shared.owner() == Some(Type::Object))
 }
 
 /// A shortcut to [`member`], for a method with a short name that the class does not inherit.

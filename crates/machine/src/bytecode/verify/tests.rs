@@ -1,3 +1,5 @@
+//! Each flaw is found, in code that is written by hand.
+
 use super::*;
 use crate::bytecode::Op::*;
 use crate::bytecode::{Handler, Handling};

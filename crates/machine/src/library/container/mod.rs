@@ -22,8 +22,7 @@ mod wide_range;
 pub use advance::{ENTRY_BITS, Step, advance};
 pub use compare::{compare, incomparable};
 pub use item::{contains, delete_item, get_item, is_index, length, position, set_item};
-pub use iterate::builtin_iter;
-pub use iterate::{new_iterator, range_iterator};
+pub use iterate::{builtin_iter, new_iterator, range_iterator};
 
 use super::Native;
 use crate::bytecode::BinaryOp;

@@ -122,11 +122,9 @@ fn decode(heap: &mut Heap, source: Value, choices: [Option<Value>; 2]) -> Result
     let bytes = <[u8]>::of(heap, &source)?;
     let (encoding, handler) = options(heap, &choices)?;
     heap.reserve(bytes.len())?;
-    let is_copied = encoding == Encoding::Utf8;
-    if is_copied {
-        heap.charge_bytes(bytes.len())?
-    } else {
-        charge_units(heap, bytes.len())?
+    match encoding {
+        Encoding::Utf8 => heap.charge_bytes(bytes.len())?,
+        Encoding::Ascii | Encoding::Latin1 => charge_units(heap, bytes.len())?,
     }
     let (mut out, mut done) = (String::new(), 0);
     while let Some(problem) = decode_until_problem(encoding, bytes, done, &mut out) {
@@ -137,9 +135,9 @@ fn decode(heap: &mut Heap, source: Value, choices: [Option<Value>; 2]) -> Result
             "ignore" => {}
             "replace" => out.push(char::REPLACEMENT_CHARACTER),
             "backslashreplace" => {
-                bytes[problem.range]
-                    .iter()
-                    .for_each(|byte| quote::escape(&mut out, (*byte).into()));
+                for &byte in &bytes[problem.range] {
+                    quote::escape(&mut out, byte.into());
+                }
             }
             "strict" => return Err(problem.raise(heap, Type::UnicodeDecodeError, source)?),
             _ => return Err(other_handler(handler)),

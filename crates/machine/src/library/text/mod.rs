@@ -25,8 +25,7 @@ mod template;
 mod translate;
 mod unicode;
 
-pub use convert::builtin_str;
-pub use convert::short_decimal;
+pub use convert::{builtin_str, short_decimal};
 pub use format::builtin_format;
 pub use kind::part;
 pub use repr::{builtin_repr, describe};

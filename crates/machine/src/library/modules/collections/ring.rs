@@ -11,7 +11,9 @@ use crate::types::Type;
 use crate::value::Value;
 
 const HEADER_VALUES: usize = 4;
+const LENGTH: usize = 0;
 const VERSION: usize = 1;
+const HEAD: usize = 3;
 const CAPACITY_MIN: usize = 4;
 
 /// Only a method binds to an instance, and only a built-in class has native ones. So the four that
@@ -220,9 +222,9 @@ impl Ring {
 
     #[inline]
     fn write_header(&self, values: &mut [Value]) {
-        values[0] = Value::count(self.length);
-        values[1] = Value::int(values[1].as_int().unwrap_or(0).wrapping_add(1));
-        values[3] = Value::count(self.head);
+        values[LENGTH] = Value::count(self.length);
+        values[VERSION] = Value::int(values[VERSION].as_int().unwrap_or(0).wrapping_add(1));
+        values[HEAD] = Value::count(self.head);
     }
 
     /// Leaves it half full.
