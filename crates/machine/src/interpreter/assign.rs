@@ -1,14 +1,150 @@
-//! Assigning to the attributes that are an object's own structure, and no entry of its `__dict__`.
+//! Setting and deleting attributes: by a hook, by a descriptor, in a `__dict__`, or in what is the
+//! object's own structure. Throughout, a value of `None` means deleting.
 
 use crate::error::{Interrupt, Result, raise, type_error, unsupported};
-use crate::heap::{Instance, Object, View};
+use crate::heap::{Instance, Object, View, frozen};
+use crate::library::{Args, Native};
 use crate::machine::Machine;
 use crate::types::Type;
 use crate::value::Value;
 
+pub const NATIVES: &[Native] = &[
+    Native::function("setattr", setattr),
+    Native::function("delattr", delattr),
+    Native::method("object.__setattr__", object_setattr),
+    Native::method("object.__delattr__", object_delattr),
+];
+
+/// Special methods that would change what a program means, and that we would not call.
+pub(super) const UNSUPPORTED_METHODS: [&str; 3] = ["__hash__", "__del__", "__getattribute__"];
+
 impl Machine {
+    /// Sets an attribute, or with `None` deletes it. May delegate.
+    pub(super) fn change_attribute(
+        &mut self,
+        object: Value,
+        name: Value,
+        value: Option<Value>,
+    ) -> Result<()> {
+        let hook = if value.is_some() { "__setattr__" } else { "__delattr__" };
+        match self.heap.special(object, hook)? {
+            Some(method) => {
+                self.delegate_method(method, object, &[&[name], value.as_slice()].concat())
+            }
+            None => self.change_without_hook(object, name, value),
+        }
+    }
+
+    fn change_without_hook(
+        &mut self,
+        object: Value,
+        name: Value,
+        value: Option<Value>,
+    ) -> Result<()> {
+        let text = self.heap.str(&name)?;
+        self.check_assignable(object, text, value)?;
+        let table = match self.heap.view(&object)? {
+            View::Instance(&instance) => {
+                return self.change_in_instance(object, instance, name, value);
+            }
+            View::Other(Object::Class(_)) if UNSUPPORTED_METHODS.contains(&text) => {
+                return Err(unsupported(format!("defining `{text}`")));
+            }
+            View::Other(Object::Class(_)) if matches!(text, "__name__" | "__qualname__") => {
+                return self.rename_class(object, text == "__name__", value);
+            }
+            View::Other(Object::Class(_)) => object,
+            View::Other(Object::Function(_)) => self.function_attributes(object)?,
+            View::Module(_) => return Err(frozen()),
+            View::Type(class) => {
+                return Err(type_error(format!(
+                    "cannot change the immutable type '{}'",
+                    class.name()
+                )));
+            }
+            View::Other(Object::Generator(_)) if matches!(text, "__name__" | "__qualname__") => {
+                return Err(unsupported("renaming a generator"));
+            }
+            _ => return Err(self.no_attribute(object, name)),
+        };
+        self.change_entry(object, table, name, value)
+    }
+
+    fn change_in_instance(
+        &mut self,
+        object: Value,
+        instance: Instance,
+        name: Value,
+        value: Option<Value>,
+    ) -> Result<()> {
+        let text = self.heap.str(&name)?;
+        if let Some(attribute) = self.heap.class_attribute(instance.class, text)? {
+            if let Some((function, arguments)) = self.descriptor_change(attribute, object, value)? {
+                return self.delegate("_call_for_effect", &[&[function], &arguments[..]].concat());
+            }
+        } else if text == "__class__" {
+            return self.change_class(object, value);
+        } else if text == "__dict__" && self.has_open_attributes(instance.class)? {
+            return self.change_dict(object, value);
+        } else if self.heap.exception(object)?.is_some()
+            && self.change_exception_field(object, name, value)?
+        {
+            return Ok(());
+        }
+        if !self.permits_attribute(instance.class, name)? {
+            return Err(self.no_attribute(object, name));
+        }
+        self.change_entry(object, instance.attributes, name, value)
+    }
+
+    /// The call by which a descriptor takes over a change, if it does.
+    pub(super) fn descriptor_change(
+        &self,
+        attribute: Value,
+        object: Value,
+        value: Option<Value>,
+    ) -> Result<Option<(Value, Vec<Value>)>> {
+        let (set, delete, mut arguments) = match self.heap.object(attribute)? {
+            Some(&Object::Property { set, delete, .. }) => (set, delete, vec![object]),
+            Some(Object::Instance(_)) => {
+                let set = self.heap.special(attribute, "__set__")?;
+                let delete = self.heap.special(attribute, "__delete__")?;
+                if set.is_none() && delete.is_none() {
+                    return Ok(None);
+                }
+                (set.unwrap_or(Value::NONE), delete.unwrap_or(Value::NONE), vec![attribute, object])
+            }
+            _ => return Ok(None),
+        };
+        let (function, role) = if value.is_some() { (set, "setter") } else { (delete, "deleter") };
+        if function.is_none() {
+            let class = self.heap.type_name(object);
+            return Err(raise(
+                Type::AttributeError,
+                format!("property of '{class}' object has no {role}"),
+            ));
+        }
+        arguments.extend(value);
+        Ok(Some((function, arguments)))
+    }
+
+    fn change_entry(
+        &mut self,
+        object: Value,
+        table: Value,
+        name: Value,
+        value: Option<Value>,
+    ) -> Result<()> {
+        let name = self.heap.plain(name)?;
+        if let Some(value) = value {
+            return self.heap.insert(table, name, value).map(drop);
+        }
+        let removed = self.heap.remove(table, name)?;
+        removed.map(drop).ok_or_else(|| self.no_attribute(object, name))
+    }
+
     /// `instance.__class__ = class`, between classes whose instances are laid out alike.
-    pub(super) fn change_class(&mut self, object: Value, class: Option<Value>) -> Result<()> {
+    fn change_class(&mut self, object: Value, class: Option<Value>) -> Result<()> {
         let (old, new) = (self.heap.class_of(object)?, class.unwrap_or(Value::NONE));
         let (Some(from), Some(to)) = (self.heap.class(old)?, self.heap.class(new)?) else {
             return Err(type_error("__class__ can only change between a program's own classes"));
@@ -22,7 +158,7 @@ impl Machine {
     }
 
     /// `instance.__dict__ = attributes`. Deleting it leaves an empty one.
-    pub(super) fn change_dict(&mut self, object: Value, attributes: Option<Value>) -> Result<()> {
+    fn change_dict(&mut self, object: Value, attributes: Option<Value>) -> Result<()> {
         let attributes = attributes.map_or_else(|| self.heap.new_dict(), Ok)?;
         self.heap.dict(self.heap.plain(attributes)?)?;
         if self.heap.instance(attributes)?.is_some() {
@@ -39,12 +175,7 @@ impl Machine {
     }
 
     /// Refuses a change that a class or a function does not allow.
-    pub(super) fn check_assignable(
-        &self,
-        object: Value,
-        name: &str,
-        value: Option<Value>,
-    ) -> Result<()> {
+    fn check_assignable(&self, object: Value, name: &str, value: Option<Value>) -> Result<()> {
         match (self.heap.view(&object)?, name) {
             (View::Other(Object::Class(_)), "__bases__" | "__class__") => Err(unassignable(name)),
             (View::Other(Object::Class(_)), "__mro__" | "__base__" | "__dict__") => {
@@ -64,4 +195,40 @@ impl Machine {
 
 fn unassignable(name: &str) -> Interrupt {
     unsupported(format!("assigning to `{name}`"))
+}
+
+fn setattr(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [object, name, value] = args.exactly()?;
+    change_by_builtin(machine, object, name, Some(value))
+}
+
+fn delattr(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [object, name] = args.exactly()?;
+    change_by_builtin(machine, object, name, None)
+}
+
+/// Unlike the statements, the functions must turn whatever a hook returns into `None`.
+fn change_by_builtin(
+    machine: &mut Machine,
+    object: Value,
+    name: Value,
+    value: Option<Value>,
+) -> Result<Value> {
+    machine.heap.str(&name)?;
+    let hook = if value.is_some() { "__setattr__" } else { "__delattr__" };
+    let Some(method) = machine.heap.special(object, hook)? else {
+        return machine.change_without_hook(object, name, value).map(|()| Value::NONE);
+    };
+    let method = machine.bound(method, object)?;
+    machine.delegate("_call_for_effect", &[&[method, name], value.as_slice()].concat())
+}
+
+fn object_setattr(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [object, name, value] = args.exactly()?;
+    machine.change_without_hook(object, name, Some(value)).map(|()| Value::NONE)
+}
+
+fn object_delattr(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [object, name] = args.exactly()?;
+    machine.change_without_hook(object, name, None).map(|()| Value::NONE)
 }

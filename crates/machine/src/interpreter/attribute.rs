@@ -1,8 +1,8 @@
-//! Reading, setting and deleting attributes, by Python's rules for descriptors.
+//! Reading attributes, by Python's rules for descriptors. `assign` sets and deletes them.
 
 use super::members::{exists_in_cpython, native_member};
-use crate::error::{Interrupt, Result, raise, type_error, unsupported};
-use crate::heap::{Instance, Object, View, frozen};
+use crate::error::{Interrupt, Result, raise};
+use crate::heap::{Instance, Object, View};
 use crate::library::{Args, Native, NativeKind, slot};
 use crate::machine::Machine;
 use crate::types::Type;
@@ -11,17 +11,10 @@ use crate::value::{Unpacked, Value};
 pub const NATIVES: &[Native] = &[
     Native::function("getattr", getattr),
     Native::function("hasattr", hasattr),
-    Native::function("setattr", setattr),
-    Native::function("delattr", delattr),
     Native::function("_special", special),
     Native::function("_bind", bind),
     Native::method("object.__getattribute__", object_getattribute),
-    Native::method("object.__setattr__", object_setattr),
-    Native::method("object.__delattr__", object_delattr),
 ];
-
-/// Special methods that would change what a program means, and that we would not call.
-pub(super) const UNSUPPORTED_METHODS: [&str; 3] = ["__hash__", "__del__", "__getattribute__"];
 
 pub(super) enum Found {
     Value(Value),
@@ -223,135 +216,8 @@ impl Machine {
         })
     }
 
-    /// Sets an attribute, or with `None` deletes it. May delegate.
-    pub(super) fn change_attribute(
-        &mut self,
-        object: Value,
-        name: Value,
-        value: Option<Value>,
-    ) -> Result<()> {
-        let hook = if value.is_some() { "__setattr__" } else { "__delattr__" };
-        match self.heap.special(object, hook)? {
-            Some(method) => {
-                self.delegate_method(method, object, &[&[name], value.as_slice()].concat())
-            }
-            None => self.change_without_hook(object, name, value),
-        }
-    }
-
-    fn change_without_hook(
-        &mut self,
-        object: Value,
-        name: Value,
-        value: Option<Value>,
-    ) -> Result<()> {
-        let text = self.heap.str(&name)?;
-        self.check_assignable(object, text, value)?;
-        let table = match self.heap.view(&object)? {
-            View::Instance(&instance) => {
-                return self.change_in_instance(object, instance, name, value);
-            }
-            View::Other(Object::Class(_)) if UNSUPPORTED_METHODS.contains(&text) => {
-                return Err(unsupported(format!("defining `{text}`")));
-            }
-            View::Other(Object::Class(_)) if matches!(text, "__name__" | "__qualname__") => {
-                return self.rename_class(object, text == "__name__", value);
-            }
-            View::Other(Object::Class(_)) => object,
-            View::Other(Object::Function(_)) => self.function_attributes(object)?,
-            View::Module(_) => return Err(frozen()),
-            View::Type(class) => {
-                return Err(type_error(format!(
-                    "cannot change the immutable type '{}'",
-                    class.name()
-                )));
-            }
-            View::Other(Object::Generator(_)) if matches!(text, "__name__" | "__qualname__") => {
-                return Err(unsupported("renaming a generator"));
-            }
-            _ => return Err(self.no_attribute(object, name)),
-        };
-        self.change_entry(object, table, name, value)
-    }
-
-    fn change_in_instance(
-        &mut self,
-        object: Value,
-        instance: Instance,
-        name: Value,
-        value: Option<Value>,
-    ) -> Result<()> {
-        let text = self.heap.str(&name)?;
-        if let Some(attribute) = self.heap.class_attribute(instance.class, text)? {
-            if let Some((function, arguments)) = self.descriptor_change(attribute, object, value)? {
-                return self.delegate("_call_for_effect", &[&[function], &arguments[..]].concat());
-            }
-        } else if text == "__class__" {
-            return self.change_class(object, value);
-        } else if text == "__dict__" && self.has_open_attributes(instance.class)? {
-            return self.change_dict(object, value);
-        } else if self.heap.exception(object)?.is_some()
-            && self.change_exception_field(object, name, value)?
-        {
-            return Ok(());
-        }
-        if !self.permits_attribute(instance.class, name)? {
-            return Err(self.no_attribute(object, name));
-        }
-        self.change_entry(object, instance.attributes, name, value)
-    }
-
-    /// The call by which a descriptor takes over a change, if it does.
-    pub(super) fn descriptor_change(
-        &self,
-        attribute: Value,
-        object: Value,
-        value: Option<Value>,
-    ) -> Result<Option<(Value, Vec<Value>)>> {
-        let (set, delete, mut arguments) = match self.heap.object(attribute)? {
-            Some(&Object::Property { set, delete, .. }) => (set, delete, vec![object]),
-            Some(Object::Instance(_)) => {
-                let set = self.heap.special(attribute, "__set__")?;
-                let delete = self.heap.special(attribute, "__delete__")?;
-                if set.is_none() && delete.is_none() {
-                    return Ok(None);
-                }
-                (set.unwrap_or(Value::NONE), delete.unwrap_or(Value::NONE), vec![attribute, object])
-            }
-            _ => return Ok(None),
-        };
-        let (function, role) = if value.is_some() { (set, "setter") } else { (delete, "deleter") };
-        if function.is_none() {
-            let class = self.heap.type_name(object);
-            return Err(raise(
-                Type::AttributeError,
-                format!("property of '{class}' object has no {role}"),
-            ));
-        }
-        arguments.extend(value);
-        Ok(Some((function, arguments)))
-    }
-
-    fn change_entry(
-        &mut self,
-        object: Value,
-        table: Value,
-        name: Value,
-        value: Option<Value>,
-    ) -> Result<()> {
-        let name = self.heap.plain(name)?;
-        match value {
-            Some(value) => self.heap.insert(table, name, value).map(drop),
-            None => self
-                .heap
-                .remove(table, name)?
-                .map(drop)
-                .ok_or_else(|| self.no_attribute(object, name)),
-        }
-    }
-
     #[cold]
-    fn no_attribute(&self, object: Value, name: Value) -> Interrupt {
+    pub(super) fn no_attribute(&self, object: Value, name: Value) -> Interrupt {
         let owner = match (object.unpack(), self.heap.class_name(object)) {
             (Unpacked::Module(module), _) => {
                 format!("module '{}'", self.heap.program().module(module).name)
@@ -392,32 +258,6 @@ fn hasattr(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     }
 }
 
-fn setattr(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
-    let [object, name, value] = args.exactly()?;
-    change_by_builtin(machine, object, name, Some(value))
-}
-
-fn delattr(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
-    let [object, name] = args.exactly()?;
-    change_by_builtin(machine, object, name, None)
-}
-
-/// Unlike the statements, the functions must turn whatever a hook returns into `None`.
-fn change_by_builtin(
-    machine: &mut Machine,
-    object: Value,
-    name: Value,
-    value: Option<Value>,
-) -> Result<Value> {
-    machine.heap.str(&name)?;
-    let hook = if value.is_some() { "__setattr__" } else { "__delattr__" };
-    let Some(method) = machine.heap.special(object, hook)? else {
-        return machine.change_without_hook(object, name, value).map(|()| Value::NONE);
-    };
-    let method = machine.bound(method, object)?;
-    machine.delegate("_call_for_effect", &[&[method, name], value.as_slice()].concat())
-}
-
 /// Like `getattr`, but it does not fall back on `__getattr__`.
 fn object_getattribute(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [object, name] = args.exactly()?;
@@ -425,16 +265,6 @@ fn object_getattribute(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
         Found::Missing => Err(machine.no_attribute(object, name)),
         found => machine.resolve(found, Value::NONE, name),
     }
-}
-
-fn object_setattr(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
-    let [object, name, value] = args.exactly()?;
-    machine.change_without_hook(object, name, Some(value)).map(|()| Value::NONE)
-}
-
-fn object_delattr(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
-    let [object, name] = args.exactly()?;
-    machine.change_without_hook(object, name, None).map(|()| Value::NONE)
 }
 
 /// `_special(object, name)`: the bound special method of the object's class, or `None`.

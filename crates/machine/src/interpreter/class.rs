@@ -1,6 +1,6 @@
 //! Making classes and instances, and the builtins that are about them.
 
-use super::attribute::UNSUPPORTED_METHODS;
+use super::assign::UNSUPPORTED_METHODS;
 use super::dispatch::name_error;
 use super::price::FRAMES_PER_FUEL;
 use crate::error::{Result, fault, raise, type_error, unsupported};

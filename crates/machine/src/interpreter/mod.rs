@@ -40,6 +40,7 @@ use crate::stack::{Frame, Role};
 use crate::value::Value;
 
 pub const NATIVES: &[&[Native]] = &[
+    assign::NATIVES,
     attribute::NATIVES,
     class::NATIVES,
     descriptor::NATIVES,
