@@ -5,7 +5,7 @@ use super::dispatch::name_error;
 use super::price::FRAMES_PER_FUEL;
 use crate::error::{Result, fault, raise, type_error, unsupported};
 use crate::heap::{Class, INHERITANCE_DEPTH_MAX, Object, View};
-use crate::library::{self, Args, Native};
+use crate::library::{self, Args, Native, NativeId};
 use crate::machine::Machine;
 use crate::types::Type;
 use crate::value::Value;
@@ -220,29 +220,38 @@ fn object_new(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
         }
         return machine.heap.new_instance(class, Value::UNBOUND);
     }
-    let constructor = library::constructor(builtin).filter(|_| has_own);
-    let constructor =
-        constructor.ok_or_else(|| unsupported(format!("`{}.__new__`", builtin.name())))?;
+    let Some(constructor) = library::constructor(builtin).filter(|_| has_own) else {
+        return Err(unsupported(format!("`{}.__new__`", builtin.name())));
+    };
+    let plain = new_payload(machine, constructor, class, Args { positional, ..args })?;
+    if class.as_type().is_some() { Ok(plain) } else { machine.heap.new_instance(class, plain) }
+}
+
+/// The plain value for an instance of `class`, made from the arguments that follow the class. May ask.
+fn new_payload(
+    machine: &mut Machine,
+    constructor: NativeId,
+    class: Value,
+    args: Args<'_>,
+) -> Result<Value> {
+    let builtin = machine.heap.builtin_ancestor(class)?;
     let mut arguments = vec![Value::builtin_type(builtin)];
     let mut keywords = &[][..];
     if !matches!(builtin, Type::List | Type::Dict | Type::Set) {
-        arguments.extend(positional);
+        arguments.extend(args.positional);
         // These three take no keywords, and leave them to a subclass's own `__init__`.
         let leaves_keywords = matches!(builtin, Type::Float | Type::Tuple | Type::FrozenSet)
             && machine.heap.class_attribute(class, "__init__")?.is_some();
         keywords = if leaves_keywords { &[] } else { args.keywords };
     }
     // A constructor may delegate, and its value is not yet ours, so it is asked for.
-    let plain = match arguments.len() + keywords.len() {
-        1 => machine.call_native(constructor, &mut [], &[])?,
-        _ => {
-            let (positional, keywords) =
-                (machine.heap.new_tuple(&arguments[1..])?, machine.dict_of(keywords)?);
-            let made = machine.ask("_apply", &[arguments[0], positional, keywords])?;
-            machine.heap.plain(made)?
-        }
-    };
-    if class.as_type().is_some() { Ok(plain) } else { machine.heap.new_instance(class, plain) }
+    if arguments.len() == 1 && keywords.is_empty() {
+        return machine.call_native(constructor, &mut [], &[]);
+    }
+    let positional = machine.heap.new_tuple(&arguments[1..])?;
+    let keywords = machine.dict_of(keywords)?;
+    let made = machine.ask("_apply", &[arguments[0], positional, keywords])?;
+    machine.heap.plain(made)
 }
 
 fn object_init(machine: &mut Machine, args: Args<'_>) -> Result<Value> {

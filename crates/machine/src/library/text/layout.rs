@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use crate::error::Result;
+use crate::error::{Result, unsupported};
 use crate::heap::{DictPart, Function, Heap, Instance, Object, Range, View};
 use crate::library::{NativeId, NativeKind};
 use crate::program::ModuleId;
@@ -95,20 +95,7 @@ pub fn label(heap: &Heap, value: Value) -> Result<String> {
         View::Ellipsis => "Ellipsis".to_owned(),
         View::Range(Range { start, stop, step: 1 }) => format!("range({start}, {stop})"),
         View::Range(Range { start, stop, step }) => format!("range({start}, {stop}, {step})"),
-        View::Other(&Object::WideRange([start, stop, step])) => {
-            let digits = |bound: Value| match heap.view(&bound)? {
-                View::BigInt(number) if number.bits() > SHOWN_BOUND_BITS_MAX => {
-                    Err(crate::error::unsupported("printing a range of thousands of digits"))
-                }
-                View::BigInt(number) => {
-                    heap.charge(number.bits() as usize).map(|()| number.to_string())
-                }
-                _ => Ok(bound.as_int().unwrap_or(0).to_string()),
-            };
-            let step =
-                if step == Value::int(1) { String::new() } else { format!(", {}", digits(step)?) };
-            format!("range({}, {}{step})", digits(start)?, digits(stop)?)
-        }
+        View::Other(&Object::WideRange(bounds)) => wide_range_label(heap, bounds)?,
         View::Instance(Instance { class, .. }) => format!("<{} object>", class_path(heap, *class)?),
         View::Type(_) | View::Other(Object::Class(_)) => {
             format!("<class '{}'>", class_path(heap, value)?)
@@ -140,6 +127,18 @@ pub fn label(heap: &Heap, value: Value) -> Result<String> {
         }
         _ => format!("<{} object>", heap.type_name(value)),
     })
+}
+
+fn wide_range_label(heap: &Heap, [start, stop, step]: [Value; 3]) -> Result<String> {
+    let digits = |bound: Value| match heap.view(&bound)? {
+        View::BigInt(number) if number.bits() > SHOWN_BOUND_BITS_MAX => {
+            Err(unsupported("printing a range of thousands of digits"))
+        }
+        View::BigInt(number) => heap.charge(number.bits() as usize).map(|()| number.to_string()),
+        _ => Ok(bound.as_int().unwrap_or(0).to_string()),
+    };
+    let step = if step == Value::int(1) { String::new() } else { format!(", {}", digits(step)?) };
+    Ok(format!("range({}, {}{step})", digits(start)?, digits(stop)?))
 }
 
 fn native_label(id: NativeId) -> String {
