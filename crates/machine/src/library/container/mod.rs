@@ -1,8 +1,8 @@
 //! Lists, tuples, dicts, sets, ranges and slices; comparing, sorting and iterating over anything.
 //!
 //! Almost every operation here may meet a generator or an item with the program's own `__eq__`. So
-//! each comes twice: a native that works for as long as the data is plain, and a twin in
-//! `prelude.py` that it hands over to. A native that only reads gives up, and its twin starts
+//! each comes twice: a native that works for as long as the data is plain, and a twin in a
+//! `.py` file here that it hands over to. A native that only reads gives up, and its twin starts
 //! afresh. One that consumes an iterator passes on the iterator and the item that stopped it.
 
 mod adapter;
