@@ -9,7 +9,7 @@ import time
 from pathlib import Path
 
 import pytest
-from support import ROOT
+from support import ROOT, command
 
 from waypoint.client import Error, Invalid, LaunchFailed, Limits, Program, Unavailable
 from waypoint.testing import Cluster, NoBinary, binary
@@ -150,6 +150,15 @@ def test_closing_leaves_nothing():
     for pid in pids:
         with pytest.raises(ProcessLookupError):
             os.kill(pid, 0)
+
+
+def test_closing_stops_a_node_that_a_command_started():
+    with Cluster(places=1, nodes=3) as cluster:
+        command(cluster, "node", "add")
+        cluster.client.places()
+        port = int(cluster.client._nodes.chart.nodes[3].address.split(":")[1])
+        assert is_listening(port)
+    assert not is_listening(port) and not cluster.directory.parent.exists()
 
 
 HANGING_TEST = """

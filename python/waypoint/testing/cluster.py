@@ -102,7 +102,7 @@ class Cluster:
         node_count = places if nodes is None else nodes
         with ExitStack() as resources:
             first_port = claim_ports(node_count, resources)
-            self._sweeper = Sweeper()
+            self._sweeper = Sweeper(self.binary)
             resources.callback(self._sweeper.close)
             self.directory = self._sweeper.directory / "cluster"
             """What `--cluster` and `Client` take."""

@@ -6,7 +6,8 @@ wait for the end of a pipe that nobody writes to:
 - The *killer* leads the process group that every node joins. Only the owner holds its pipe, and at
   the end of that it kills the group, itself included.
 - The *remover's* pipe is held by the owner and by every node. So it removes the directory only when
-  nothing can write there any more.
+  nothing can write there any more. A node that `waypoint node add` or `cluster up` started is in no
+  such group, but has a pid file: so the remover first has `cluster down` stop those.
 
 Neither is in the owner's process group, so a signal to that does not stop them.
 """
@@ -21,11 +22,15 @@ from typing import IO
 
 # A group that loses its parent while one member is frozen gets SIGHUP.
 _KILLER = "trap '' HUP INT TERM; read -r line; kill -KILL 0"
-_REMOVER = "trap '' HUP INT TERM; read -r line; rm -rf -- \"$1\""
+_REMOVER = """trap '' HUP INT TERM; read -r line
+for pid in "$1"/*/*.pid; do [ -e "$pid" ] && "$2" cluster down "${pid%/*}"; done
+rm -rf -- "$1"
+"""
 
 
 class Sweeper:
-    def __init__(self) -> None:
+    def __init__(self, binary: Path) -> None:
+        self._binary = binary
         self.directory = Path(tempfile.mkdtemp(prefix="waypoint-"))
         self._remover = self._start_shell(_REMOVER)
         self._killer = self._start_shell(_KILLER)
@@ -54,7 +59,7 @@ class Sweeper:
 
     def _start_shell(self, script: str) -> subprocess.Popen[bytes]:
         return subprocess.Popen(
-            ["/bin/sh", "-c", script, "sweeper", self.directory],
+            ["/bin/sh", "-c", script, "sweeper", self.directory, self._binary],
             stdin=subprocess.PIPE,
             stdout=subprocess.DEVNULL,
             stderr=subprocess.DEVNULL,
