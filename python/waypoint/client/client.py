@@ -17,7 +17,7 @@ from .values import batch_path, check_name, dump, launch_path, path
 
 
 class Client:
-    """Talks to a cluster, and waits out whatever is down. Threads may share it.
+    """Talks to a cluster, and waits out whatever is down. Threads and forks may share it.
 
     `cluster` is the cluster's directory, or by default `WAYPOINT_CLUSTER`. `token` is an owner's,
     or by default `WAYPOINT_TOKEN`, or else the operator's from the directory. No node has to be up.
@@ -63,6 +63,7 @@ class Client:
         raises, once all before it are durable.
 
         `on_acknowledged` gets each id when it is durable: on other threads, but one at a time.
+        What it raises ends the call.
         """
         check_name("a batch's name", batch)
         upload = Upload(self._nodes, as_program(program))

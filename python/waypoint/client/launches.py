@@ -170,9 +170,12 @@ class Launcher:
         except Abandoned:
             pass
         except BaseException as failure:
-            with self._progress:
-                self._failure = self._failure or failure
-                self._progress.notify()
+            self._fail(failure)
+
+    def _fail(self, failure: BaseException) -> None:
+        with self._progress:
+            self._failure = self._failure or failure
+            self._progress.notify()
 
     def _take_share(self, lane: _Lane, quota: int) -> list[_Pending]:
         share: list[_Pending] = []
@@ -232,8 +235,13 @@ class Launcher:
             if self._over.is_set():
                 raise Abandoned
             if self._on_acknowledged is not None:
-                for _ in range(pending.copies):
-                    self._on_acknowledged(pending.id)
+                try:
+                    for _ in range(pending.copies):
+                        self._on_acknowledged(pending.id)
+                except Problem as problem:
+                    # It is not the request's, so it must not be ridden out.
+                    self._fail(problem)
+                    raise Abandoned from None
             had_room = self._has_room()
             del self._window[pending.id]
             self._window_bytes -= len(pending.text)

@@ -17,6 +17,7 @@ from typing import Any
 
 from .directory import Chart, Directory, Node
 from .errors import Problem, Silent, is_transient, parse_problem
+from .forks import keep_from_children
 from .wire import Connection, Watch
 
 PROBE_INTERVAL_SECONDS = 0.5
@@ -71,6 +72,11 @@ class _Pool:
     def __init__(self) -> None:
         self._lock = threading.Lock()
         self._idle: deque[tuple[Node, Connection, float]] = deque()
+        keep_from_children(self)
+
+    def start_afresh(self) -> None:
+        self._lock = threading.Lock()
+        self.clear()
 
     def take(self, node: Node) -> Connection | None:
         with self._lock:
@@ -106,11 +112,15 @@ class Nodes:
         self._directory = directory
         self._pool = _Pool()
         self._suspects: set[Node] = set()
-        self._probing: set[Node] = set()
         self._probed_at: dict[Node, float] = {}
+        self.start_afresh()
+        keep_from_children(self)
+        weakref.finalize(self, self._pool.clear)
+
+    def start_afresh(self) -> None:
+        self._probing: set[Node] = set()
         self._lock = threading.Lock()
         self._catching_up = threading.Lock()
-        weakref.finalize(self, self._pool.clear)
 
     def close(self) -> None:
         self._pool.clear()
@@ -165,11 +175,7 @@ class Nodes:
     def _exchange(
         self, node: Node, request: Request, patience: float, watch: Watch
     ) -> Iterator[Response]:
-        headers = {
-            "Authorization": f"Bearer {self._directory.token}",
-            "Waypoint-Cluster": self._directory.id,
-            "Waypoint-Timeout": f"{patience:.3f}",
-        }
+        headers = {"Waypoint-Cluster": self._directory.id, "Waypoint-Timeout": f"{patience:.3f}"}
         connection = self._pool.take(node) or Connection(self._directory, node)
         try:
             connection.watch(watch)

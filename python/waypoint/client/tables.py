@@ -10,6 +10,7 @@ from dataclasses import dataclass
 from typing import Any, NamedTuple
 
 from .errors import PlaceRetired, Problem
+from .forks import keep_from_children
 from .nodes import Nodes, Request
 from .route import PATIENCE_SECONDS_MAX, Route, check_place, refresh_map
 from .values import check_name, dump, encode, encode_text, path
@@ -72,6 +73,10 @@ class Sessions:
 
     def __init__(self, nodes: Nodes) -> None:
         self.nodes = nodes
+        self.start_afresh()
+        keep_from_children(self)
+
+    def start_afresh(self) -> None:
         self._lock = threading.Lock()
         self._idle: dict[str, list[tuple[dict[str, int], float]]] = {}
 

@@ -75,6 +75,7 @@ class Connection:
             if tls:
                 plain = tls.wrap_socket(plain, server_hostname=self._http.host)
         self._node = node
+        self._authorization = {"Authorization": f"Bearer {directory.token}"}
         self._socket = self._http.sock = _WatchedSocket(plain)
         self.is_reusable = False
 
@@ -86,7 +87,11 @@ class Connection:
     ) -> http.client.HTTPResponse:
         self.is_reusable = False
         with _as_silence(self._node):
-            self._http.request(method, path, body, headers)
+            try:
+                self._http.request(method, path, body, headers | self._authorization)
+            except BaseException as error:
+                # Those frames hold the token, and pytest and error trackers show their variables.
+                raise error.with_traceback(None)
             self._response = self._http.getresponse()
         return self._response
 

@@ -1,0 +1,80 @@
+"""What a script may do around the client: fork, raise in a callback, or show its variables."""
+
+import multiprocessing
+import subprocess
+import sys
+import threading
+from concurrent.futures import Future
+
+import pytest
+
+from waypoint.client import NoSuchTable, Program, Unavailable, tables
+
+NOTHING = Program.from_source("def main(): pass")
+
+
+def in_time(call, *arguments, **keywords):
+    """Turns a hang into a failure."""
+    future = Future()
+
+    def run():
+        try:
+            future.set_result(call(*arguments, **keywords))
+        except Exception as error:
+            future.set_exception(error)
+
+    threading.Thread(target=run, daemon=True).start()
+    return future.result(timeout=30)
+
+
+@pytest.mark.parametrize("error", [NoSuchTable, Unavailable, ZeroDivisionError])
+def test_an_error_in_a_callback_is_the_callers_own(cluster, error):
+    def record(id):
+        raise error("in the callback")
+
+    with pytest.raises(error, match="in the callback"):
+        in_time(cluster.client.launch, NOTHING, "b", [("a", "depot-0")], on_acknowledged=record)
+
+
+def test_forked_processes_share_no_session_and_no_connection(cluster, monkeypatch):
+    # However slow the fork is, the parent's session is fresh.
+    monkeypatch.setattr(tables, "SESSION_IDLE_SECONDS_MAX", 600)
+    table = cluster.client.table("depot-1", "inventory")
+    table.put("sum", 0)
+
+    def work(name):
+        for number in range(50):
+            table.add("sum", 1)
+            table.put(name, [name, number])
+            assert table.get(name) == [name, number]
+
+    forking = multiprocessing.get_context("fork")
+    children = [forking.Process(target=work, args=(name,), daemon=True) for name in "abc"]
+    for child in children:
+        child.start()
+    work("parent")
+    for child in children:
+        child.join()
+    assert [child.exitcode for child in children] == [0, 0, 0]
+    assert table.get("sum") == 200
+
+
+INTERRUPTED_TEST = """
+import http.client
+from waypoint.client import Client
+
+def test_it(monkeypatch):
+    # As when Ctrl-C, or a plugin that limits a test's time, strikes during a request.
+    monkeypatch.setattr(http.client.HTTPConnection, "{}", lambda *arguments: 1 / 0)
+    Client().places()
+"""
+
+
+@pytest.mark.parametrize("method", ["send", "getresponse"])
+def test_a_traceback_with_variables_does_not_show_the_token(cluster, tmp_path, method):
+    (tmp_path / "test_it.py").write_text(INTERRUPTED_TEST.format(method))
+    line = [sys.executable, "-m", "pytest", "-vv", "--showlocals", "--full-trace", tmp_path]
+    report = subprocess.run(line, capture_output=True, text=True).stdout
+    token = (cluster.directory / "credentials/operator.token").read_text().strip()
+    assert "ZeroDivisionError" in report and "Waypoint-Cluster" in report
+    assert token not in report
