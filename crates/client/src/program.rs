@@ -1,5 +1,5 @@
-//! A program, and which nodes have been given it. A node keeps an upload only for a while, and not
-//! across a restart, so the client keeps the bytes.
+//! A program, and which nodes have been given it. A node keeps an upload only for a while, and
+//! acknowledges it before it is on disk, so a crash may lose it. So the client keeps the bytes.
 
 use std::collections::HashMap;
 use std::sync::{Arc, PoisonError};
