@@ -4,7 +4,7 @@
 //! so a fast writer costs few wake-ups and a slow one is never held back. The queue is short, so a
 //! cluster that asks for patience slows the writer down.
 
-use std::io::{self, BufRead, BufReader, Read};
+use std::io::{self, BufRead, BufReader, IsTerminal, Read};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use futures_util::{Stream, StreamExt, stream};
@@ -12,6 +12,7 @@ use tokio::sync::mpsc;
 use waypoint_client::api::{BODY_BYTES_MAX, Problem};
 
 use crate::error::Error;
+use crate::output;
 
 const BUFFER_BYTES: usize = 64 << 10;
 const QUEUED_CHUNKS_MAX: usize = 2;
@@ -32,6 +33,9 @@ impl Input {
     pub fn read<T: Send + 'static>(
         parse: fn(&[u8]) -> Result<T, Problem>,
     ) -> (Input, impl Stream<Item = T> + Send + 'static) {
+        if io::stdin().is_terminal() {
+            output::note("reading lines of JSON from the terminal, until Ctrl-D: see --help");
+        }
         let (sender, mut receiver) = mpsc::channel::<Vec<T>>(QUEUED_CHUNKS_MAX);
         let input = Input::default();
         let reader = input.clone();

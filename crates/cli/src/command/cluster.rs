@@ -4,7 +4,7 @@ use std::net::{ToSocketAddrs, UdpSocket};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use waypoint_client::api::NodeStatus;
+use waypoint_client::api::{Code, NodeStatus};
 use waypoint_config::{DEFAULT_BASE_PORT, DEFAULT_CAPACITY, InitOptions};
 use waypoint_local::Detached;
 use waypoint_node::{ClusterMap, Membership};
@@ -126,7 +126,13 @@ fn start(nodes: &mut Detached, directory: &Path, local: &[String]) -> Result<(),
 /// Places can serve without one of their nodes, so that alone would hide a node that fails to start.
 async fn wait_until_ready(directory: &Path, local: &[String]) -> Result<(), Error> {
     let client = connection::connect(directory).await?;
-    client.wait_for_service().await?;
+    client.wait_for_service().await.map_err(|error| match error {
+        waypoint_client::Error::Refused(problem) if problem.code == Code::WrongCluster => {
+            let remedy = "stop that one, or make this one in a new directory with a --base-port";
+            Error::Input(format!("{}: {remedy}", problem.message))
+        }
+        other => other.into(),
+    })?;
     while !are_ready(&client.status().await?.nodes, local) {
         tokio::time::sleep(READY_POLL).await;
     }

@@ -98,3 +98,17 @@ fn a_data_directory_serves_one_process_of_one_node_of_one_cluster() {
     cluster.start_nodes([0, 1]);
     assert_eq!(cluster.stock("depot-0", "kept"), true);
 }
+
+#[test]
+fn a_newcomers_slips_are_explained() {
+    let cluster = Cluster::start(1, 1);
+    let mistyped = cluster.run(&["results", "mnoday", "--wait"], "").succeeds();
+    assert!(mistyped.stdout.is_empty() && mistyped.stderr.contains("`mnoday` has no launches"));
+
+    cluster.write("job.py", "def main(sku, depots, count, *, dry): pass");
+    let run = |given: &[&str]| cluster.run(&[&["run", "job.py"], given].concat(), "");
+    run(&[]).fails(1, "missing 3 required positional arguments: 'sku', 'depots', and 'count'");
+    run(&["1"]).fails(1, "missing 2 required positional arguments: 'depots' and 'count'");
+    run(&["1", "2"]).fails(1, "missing 1 required positional argument: 'count'");
+    run(&["1", "2", "3"]).fails(1, "missing 1 required keyword-only argument: 'dry'");
+}

@@ -125,6 +125,7 @@ impl Binding<'_> {
 
     fn place_defaults(&mut self, defaults: Value, keyword_defaults: Value) -> Result<()> {
         let positional = self.code.parameters.positional as usize;
+        let mut missing = Vec::new();
         for slot in 0..self.slots.len() {
             if !self.slots[slot].is_unbound() {
                 continue;
@@ -137,11 +138,32 @@ impl Binding<'_> {
             } else {
                 None
             };
-            let kind = if slot < positional { "positional" } else { "keyword-only" };
-            let missing = || self.error(format!("missing 1 required {kind} argument: '{name}'"));
-            self.slots[slot] = default.ok_or_else(missing)?;
+            match default {
+                Some(default) => self.slots[slot] = default,
+                None => missing.push(slot),
+            }
         }
-        Ok(())
+        if missing.is_empty() { Ok(()) } else { Err(self.lacks(&missing)) }
+    }
+
+    /// As in CPython, keyword-only ones are named only if no positional one is missing.
+    #[cold]
+    fn lacks(&self, slots: &[usize]) -> Interrupt {
+        let positional = self.code.parameters.positional as usize;
+        let (kind, slots) = match slots.partition_point(|slot| *slot < positional) {
+            0 => ("keyword-only", slots),
+            count => ("positional", &slots[..count]),
+        };
+        let quoted = |slot: &usize| format!("'{}'", self.code.locals[*slot]);
+        let names: Vec<String> = slots.iter().map(quoted).collect();
+        let (plural, list) = match names.as_slice() {
+            [first, second] => ("s", format!("{first} and {second}")),
+            [others @ .., last] if !others.is_empty() => {
+                ("s", format!("{}, and {last}", others.join(", ")))
+            }
+            _ => ("", names.concat()),
+        };
+        self.error(format!("missing {} required {kind} argument{plural}: {list}", names.len()))
     }
 
     #[cold]
