@@ -54,6 +54,19 @@ async fn an_owner_cannot_use_anothers_session_program_or_batch() {
 }
 
 #[tokio::test]
+async fn an_owner_cannot_watch_the_cluster() {
+    let (cluster, operator) = start(1, 1).await;
+    let ann = admit(&cluster, &operator, "ann", &[]).await;
+    for path in ["/metrics", "/v1/overview", "/v1/status", "/v1/usage"] {
+        let mut socket = TcpStream::connect(&ann.address).unwrap();
+        write!(socket, "GET {path} HTTP/1.0\r\nAuthorization: Bearer {}\r\n\r\n", ann.token)
+            .unwrap();
+        let response = std::io::read_to_string(socket).unwrap();
+        assert!(response.starts_with("HTTP/1.0 403"), "{path}: {response}");
+    }
+}
+
+#[tokio::test]
 async fn revoking_a_token_ends_its_open_streams() {
     let (cluster, operator) = start(1, 1).await;
     let ann = admit(&cluster, &operator, "ann", &[]).await;

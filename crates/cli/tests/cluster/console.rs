@@ -49,6 +49,7 @@ fn any_node_that_is_up_serves_the_console_s_files_and_no_data_without_a_token() 
         ("/console/..%2Fsrc%2Flib.rs", "", " 404 "),
         ("/console/../v1/map", "", " 401 "),
         ("/v1/map", "", " 401 "),
+        ("/v1/map", "Waypoint-Protocol: 0\r\n", " 401 "),
     ] {
         let (head, _) = get(&address, path, headers);
         assert!(head.contains(status), "{path}: {head}");

@@ -93,6 +93,8 @@ fn admit(gateway: &Gateway, headers: &HeaderMap) -> Result<Caller, Problem> {
     if headers.get(CLUSTER_HEADER).is_some_and(|meant| meant != &gateway.cluster) {
         return Err(Problem::new(Code::WrongCluster, "this node belongs to another cluster"));
     }
+    let caller = Caller::identify(gateway, bearer_token(headers)?)?;
+    // Only now, for a stranger is not told what this node runs.
     if headers.get(PROTOCOL_HEADER).is_some_and(|theirs| *theirs != PROTOCOL_VERSION.to_string()) {
         // Not for good, since this node may be the odd one out.
         let message = format!(
@@ -101,11 +103,13 @@ fn admit(gateway: &Gateway, headers: &HeaderMap) -> Result<Caller, Problem> {
         );
         return Err(Problem::new(Code::Unavailable, message));
     }
+    Ok(caller)
+}
+
+fn bearer_token(headers: &HeaderMap) -> Result<&str, Problem> {
     let credentials = headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok());
     match credentials.and_then(|text| text.split_once(' ')) {
-        Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => {
-            Caller::identify(gateway, token.trim())
-        }
+        Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => Ok(token.trim()),
         _ => Err(Problem::new(Code::Unauthorized, "there is no `Authorization: Bearer` token")),
     }
 }
