@@ -16,7 +16,7 @@ use crate::usage::{Meters, Usage, bytes_in_use};
 
 /// Further requests wait until one of these is answered or dropped.
 const OPEN_REQUESTS_MAX: usize = 1 << 16;
-/// For what the node or its disk should be able to say at once.
+/// For what the node should be able to say at once.
 const LOOK_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The way to this process's node. It is cheap to clone.
@@ -89,14 +89,11 @@ impl NodeHandle {
         tokio::task::spawn_blocking(move || bytes_in_use(&path)).await.unwrap_or(0)
     }
 
-    /// `None` if the disk does not say in time.
     pub async fn disk_used_and_free_bytes(&self) -> Option<(u64, u64)> {
         let path = self.shared.data_path.clone();
-        let weighing = tokio::task::spawn_blocking(move || {
-            let system = rustix::fs::statvfs(&path).ok()?;
-            Some((bytes_in_use(&path), system.f_bavail.saturating_mul(system.f_frsize)))
-        });
-        timeout(LOOK_TIMEOUT, weighing).await.ok()?.ok()?
+        let system = tokio::task::spawn_blocking(move || rustix::fs::statvfs(&path));
+        let system = system.await.ok()?.ok()?;
+        Some((self.disk_in_use_bytes().await, system.f_bavail.saturating_mul(system.f_frsize)))
     }
 
     pub fn release(&self) -> &str {

@@ -40,6 +40,8 @@ pub struct Gateway {
     pub compiler: Arc<Semaphore>,
     pub overviews: Overviews,
     pub readiness: Recent<Option<bool>>,
+    /// The bytes that are used, and those that are free.
+    pub disk: Recent<Option<(u64, u64)>>,
 }
 
 impl Gateway {
@@ -55,6 +57,7 @@ impl Gateway {
             compiler: Arc::new(Semaphore::new(1)),
             overviews: Overviews::default(),
             readiness: Recent::default(),
+            disk: Recent::default(),
         }
     }
 }

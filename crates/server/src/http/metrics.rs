@@ -12,13 +12,16 @@ use prometheus::proto::{
     self, Bucket, Counter, Gauge, LabelPair, Metric, MetricFamily, MetricType,
 };
 use prometheus::{TEXT_FORMAT, TextEncoder};
+use tokio::time::timeout;
 use waypoint_client::api::{Code, Problem};
 use waypoint_node::{Counters, Histogram, Vitals};
 use waypoint_place::Glance;
 
-use super::gateway::Call;
+use super::gateway::{Call, Gateway};
 use super::guard::Answered;
 use crate::NodeHandle;
+
+const DISK_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A [`Histogram`] is exact at these.
 const BUCKETS_MICROS: [u64; 15] = [
@@ -50,7 +53,7 @@ pub async fn metrics(Call { gateway, .. }: Call) -> Answered {
     page.add_places(&vitals);
     page.add_health(&vitals);
     page.add_process(&gateway.node, &vitals);
-    page.add_disk(&gateway.node).await;
+    page.add_disk(&gateway).await;
     let text = TextEncoder::new().encode_to_string(&page.0);
     let text = text.map_err(|error| Problem::new(Code::Internal, error.to_string()))?;
     Ok(([(CONTENT_TYPE, TEXT_FORMAT)], text).into_response())
@@ -137,8 +140,12 @@ impl Page {
     }
 
     /// They are left out while the disk is too slow to say, which is when the others matter most.
-    async fn add_disk(&mut self, node: &NodeHandle) {
-        let Some((used, free)) = node.disk_used_and_free_bytes().await else { return };
+    /// One weighing is under way at most, so a disk that hangs does not take a thread for each scrape.
+    async fn add_disk(&mut self, gateway: &Gateway) {
+        let node = gateway.node.clone();
+        let weighing = async move { node.disk_used_and_free_bytes().await };
+        let weighed = timeout(DISK_TIMEOUT, gateway.disk.get(Duration::ZERO, weighing)).await;
+        let Ok(Some(Some((used, free)))) = weighed else { return };
         self.gauge("waypoint_disk_used_bytes", "What its data directory takes.", used as f64);
         self.gauge("waypoint_disk_free_bytes", "What its file system has left.", free as f64);
     }

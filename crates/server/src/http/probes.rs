@@ -34,8 +34,9 @@ pub async fn ready(State(gateway): State<Arc<Gateway>>) -> Verdict {
 
 /// `None` if the node does not answer.
 async fn readiness(gateway: &Gateway) -> Option<bool> {
-    let asking = async { Some(gateway.node.vitals().await?.is_ready()) };
-    gateway.readiness.get(SHARED_FOR, asking).await
+    let node = gateway.node.clone();
+    let asking = async move { Some(node.vitals().await?.is_ready()) };
+    gateway.readiness.get(SHARED_FOR, asking).await?
 }
 
 fn verdict(is_so: bool) -> Verdict {

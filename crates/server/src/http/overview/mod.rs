@@ -14,7 +14,9 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout_at};
-use waypoint_client::api::{NodeHealth, NodeOverview, Overview, PlaceHealth, PlaceOverview};
+use waypoint_client::api::{
+    Code, NodeHealth, NodeOverview, Overview, PlaceHealth, PlaceOverview, Problem,
+};
 use waypoint_node::{ClusterMap, Membership, NodeId, PlaceEntry, PlaceVitals, STEP, Vitals};
 use waypoint_place::{Standing, Timestamp};
 
@@ -40,8 +42,10 @@ pub struct Overviews {
 #[utoipa::path(get, path = "/v1/overview", operation_id = "get_overview",
     tag = "cluster", responses((status = OK, body = Overview)))]
 pub async fn overview(Call { gateway, .. }: Call) -> Answered {
-    let gathering = async { Bytes::from(line(&gather(&gateway).await)) };
+    let shared = gateway.clone();
+    let gathering = async move { Bytes::from(line(&gather(&shared).await)) };
     let body = gateway.overviews.last.get(SHARED_FOR, gathering).await;
+    let body = body.ok_or_else(|| Problem::new(Code::Unavailable, "the node is stopping"))?;
     Ok(([(CONTENT_TYPE, JSON)], body).into_response())
 }
 
