@@ -43,6 +43,10 @@ is only in the counters. With one wrong address in its `cluster.json`, a node no
 With `info` as the default, a log on a full disk matters. The subscriber is told not to report its own failed writes, which it does with `eprintln!`. A node
 whose standard error is `/dev/full` serves a night, and exits with 0.
 
+**A standard error that blocks was overlooked.** Only the lines about changes had a thread of their own. With a full pipe, SIGTERM left the node
+hanging in its `stopping` line, on the thread that also carries its network, and a failed disk would have hung in its last words. Now every line goes through
+one bounded queue, which took over that thread. `tracing-appender` was not used, since only the owner of its guard can flush it, and any thread may have to halt the node.
+
 ## The library
 
 `prometheus-client` writes only OpenMetrics, and `promtool check metrics` reads the classic format, which `prometheus` writes. Only its model and its encoder are used,

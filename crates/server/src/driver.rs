@@ -116,7 +116,7 @@ impl Driver {
 
     fn finish(mut self) {
         self.log.finish();
-        self.diary.finish(self.clock.now().moment, &mut self.node);
+        self.diary.look(self.clock.now().moment, &mut self.node);
     }
 
     fn handle(&mut self, now: Now, input: Input) {

@@ -8,6 +8,8 @@ use std::thread::{self, JoinHandle};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
+use crate::logging::write_last_lines;
+
 /// Plenty for a connection to each node and many clients, and below what any system allows at most.
 const WANTED_OPEN_FILES: u64 = 65_536;
 
@@ -37,6 +39,7 @@ pub fn spawn_vital(
                 event = "failed",
                 "the {name} thread panicked, so this node stops. This is a bug: please report it"
             );
+            write_last_lines();
             std::process::abort();
         }
     })
@@ -44,14 +47,18 @@ pub fn spawn_vital(
 
 /// Stops the node for a reason outside it, such as a failing disk.
 pub fn halt(reason: impl Display) -> ! {
-    tracing::error!(event = "failed", "this node stops: {reason}");
-    std::process::exit(1);
+    exit(1, reason)
 }
 
 /// The same, with the status that tells a supervisor not to start it again.
 pub fn halt_for_good(reason: impl Display) -> ! {
+    exit(2, reason)
+}
+
+fn exit(status: i32, reason: impl Display) -> ! {
     tracing::error!(event = "failed", "this node stops: {reason}");
-    std::process::exit(2);
+    write_last_lines();
+    std::process::exit(status);
 }
 
 /// Makes the calling thread yield to the others. Only Linux gives each thread its own priority.

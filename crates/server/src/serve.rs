@@ -99,7 +99,7 @@ async fn run(
         maps,
         node,
         cluster: cluster.clone(),
-        diary: Diary::start(clock.now().moment)?,
+        diary: Diary::new(clock.now().moment),
         clock,
         inbox: Arc::clone(&inbox),
         log: LogWriter::start(log, Arc::clone(&inbox), meters)?,

@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::io::{Read, Seek, Write};
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, ExitStatus};
+use std::process::{Child, Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
@@ -13,7 +13,7 @@ use waypoint_local::{Shape, Throwaway};
 pub const BINARY: &str = env!("CARGO_BIN_EXE_waypoint");
 
 /// Only turns a hang into a failure.
-const PATIENCE: Duration = Duration::from_secs(120);
+pub const PATIENCE: Duration = Duration::from_secs(120);
 
 /// Every program of a [`Cluster`] can import this as `gates`.
 const GATES: &str = "
@@ -60,10 +60,15 @@ pub struct Running {
 
 impl Running {
     pub fn start(command: &mut Command) -> Running {
-        let appending = || tempfile::Builder::new().append(true).tempfile().unwrap().into_file();
         let (stdout, stderr) = (appending(), appending());
         command.stdout(stdout.try_clone().unwrap()).stderr(stderr.try_clone().unwrap());
         Running { child: command.spawn().unwrap(), stdout, stderr }
+    }
+
+    /// What it says is then not kept.
+    pub fn start_with_stderr(command: &mut Command, stderr: impl Into<Stdio>) -> Running {
+        let child = command.stderr(stderr).spawn().unwrap();
+        Running { child, stdout: appending(), stderr: appending() }
     }
 
     pub fn stdout(&self) -> String {
@@ -92,6 +97,10 @@ impl Drop for Running {
         let _ = self.child.kill();
         let _ = self.child.wait();
     }
+}
+
+fn appending() -> File {
+    tempfile::Builder::new().append(true).tempfile().unwrap().into_file()
 }
 
 fn contents(mut file: &File) -> String {

@@ -29,4 +29,5 @@ mod storm;
 mod tables;
 mod tokens;
 mod upgrade;
+mod warnings;
 mod watching;

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 
 use crate::harness::{Cluster, Running, launches, run, text, wait_until, waypoint};
 
-const PROGRAM: &str = "
+pub const PROGRAM: &str = "
 from waypoint import travel
 from gates import wait_at
 def main(number):
@@ -30,18 +30,18 @@ fn get(cluster: &Cluster, node: usize, path: &str, has_token: bool) -> Option<(u
     Some((head[9..12].parse().unwrap(), body.to_owned()))
 }
 
-fn probe(cluster: &Cluster, node: usize, path: &str) -> Option<u16> {
+pub fn probe(cluster: &Cluster, node: usize, path: &str) -> Option<u16> {
     let (status, body) = get(cluster, node, path, false)?;
     assert!(["ok\n", "no\n"].contains(&&*body), "{body}");
     Some(status)
 }
 
-fn overview(cluster: &Cluster, node: usize) -> Value {
+pub fn overview(cluster: &Cluster, node: usize) -> Value {
     serde_json::from_str(&get(cluster, node, "/v1/overview", true).unwrap().1).unwrap()
 }
 
 /// Summed over the nodes that are up.
-fn metric(cluster: &Cluster, name: &str) -> f64 {
+pub fn metric(cluster: &Cluster, name: &str) -> f64 {
     let pages = (0..cluster.nodes.node_count()).filter_map(|n| get(cluster, n, "/metrics", true));
     let value = |line: &str| line.strip_prefix(name)?.strip_prefix(' ')?.parse::<f64>().ok();
     pages.filter_map(|(_, page)| page.lines().find_map(value)).sum()
@@ -117,7 +117,7 @@ fn a_node_is_alive_but_not_ready_until_it_has_recovered() {
 }
 
 /// The whole lines of the log so far that tell of this event.
-fn events(node: &Running, event: &str) -> Vec<Value> {
+pub fn events(node: &Running, event: &str) -> Vec<Value> {
     let log = node.stderr();
     let lines = log.split_inclusive('\n').filter(|line| line.ends_with('\n'));
     let lines = lines.map(|line| serde_json::from_str::<Value>(line).expect(line));

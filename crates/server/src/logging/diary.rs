@@ -2,32 +2,22 @@
 //!
 //! Logging changes and not events is what prevents floods: a node that takes over a hundred leads says
 //! so in one line, and a peer that stays down is named once. It looks when the node is awake anyway.
-//! The lines are written by a thread of their own, since standard error may block, and the node may not.
 
 use std::collections::BTreeSet;
-use std::io;
-use std::sync::Arc;
-use std::sync::mpsc::{self, SyncSender};
-use std::thread::JoinHandle;
 use std::time::Duration;
 
-use waypoint_node::{ClusterMap, KEEPER, Node, Vitals};
+use waypoint_node::{KEEPER, Node, Vitals};
 use waypoint_place::{Moment, PlaceId};
 
 use super::news::{self, Outlook};
-use crate::process;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// For this long after the start, a peer that has not answered yet is no news.
 const GREETING_TIME: Duration = Duration::from_secs(2);
 /// Longer than a failover takes.
 const LONG_DOUBT: Duration = Duration::from_secs(10);
-/// While this many wait to be written, further changes are merged into one.
-const OUTLOOKS_QUEUED_MAX: usize = 4;
 
 pub struct Diary {
-    outlooks: SyncSender<(Outlook, Arc<ClusterMap>)>,
-    thread: JoinHandle<()>,
     told: Outlook,
     /// At the last look. An election between two looks is no news.
     leaderless: BTreeSet<PlaceId>,
@@ -38,18 +28,9 @@ pub struct Diary {
 }
 
 impl Diary {
-    pub fn start(now: Moment) -> io::Result<Diary> {
-        let (outlooks, queue) = mpsc::sync_channel::<(_, Arc<_>)>(OUTLOOKS_QUEUED_MAX);
-        let thread = process::spawn_vital("diary", move || {
-            let mut before = Outlook::default();
-            for (outlook, map) in queue {
-                news::tell(&before, &outlook, &map);
-                before = outlook;
-            }
-        })?;
+    pub fn new(now: Moment) -> Diary {
         let (told, leaderless) = Default::default();
-        let greeted_at = now + GREETING_TIME;
-        Ok(Diary { outlooks, thread, told, leaderless, greeted_at, look_at: now, is_behind: false })
+        Diary { told, leaderless, greeted_at: now + GREETING_TIME, look_at: now, is_behind: false }
     }
 
     /// After each of the node's rounds.
@@ -65,21 +46,11 @@ impl Diary {
         self.is_behind.then(|| self.look_at + LOOK_EVERY)
     }
 
-    /// Returns when all has been written.
-    pub fn finish(mut self, now: Moment, node: &mut Node) {
-        self.look(now, node);
-        drop(self.outlooks);
-        let _ = self.thread.join();
-    }
-
-    fn look(&mut self, now: Moment, node: &mut Node) {
+    pub fn look(&mut self, now: Moment, node: &mut Node) {
         self.look_at = now + LOOK_EVERY;
         let outlook = self.outlook(now, node.vitals(u64::MAX));
-        if outlook != self.told
-            && self.outlooks.try_send((outlook.clone(), Arc::clone(node.map()))).is_ok()
-        {
-            self.told = outlook;
-        }
+        news::tell(&self.told, &outlook, node.map());
+        self.told = outlook;
     }
 
     fn outlook(&mut self, now: Moment, vitals: Vitals) -> Outlook {

@@ -11,7 +11,7 @@ use waypoint_place::PlaceId;
 const NAMES_SHOWN_MAX: usize = 8;
 
 /// All that is worth a line when it changes.
-#[derive(Clone, Default, PartialEq)]
+#[derive(Default)]
 pub struct Outlook {
     /// With the term of each, so that a lead that was lost and won again shows.
     pub led: BTreeSet<(PlaceId, u64)>,
