@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use hyper::Method;
+use serde::de::IgnoredAny;
 use tokio::time::sleep;
 use waypoint_node::{ClusterMap, Membership, NodeEntry, NodeId};
 
@@ -40,16 +41,22 @@ impl Client {
         self.call(&mut Route::anywhere(), &request).await
     }
 
-    /// Returns once a new node has its share of the replicas.
+    /// Returns once a new node is up, and has its share of the replicas.
     pub async fn wait_until_joined(&self, node: NodeId) {
         let mut looks = 0;
-        while self.map().await.node(node).is_none_or(|it| it.membership == Membership::Joining) {
+        while !self.has_joined(node).await {
             sleep(LOOK_INTERVAL).await;
             looks += 1;
             if looks % LOOKS_PER_ROLL_CALL == 0 {
                 self.report_absent_nodes(node).await;
             }
         }
+    }
+
+    /// One whose share is nothing becomes a member without having run.
+    async fn has_joined(&self, node: NodeId) -> bool {
+        self.map().await.node(node).is_some_and(|it| it.membership != Membership::Joining)
+            && matches!(self.ask::<IgnoredAny>(node, "health").await, Ok(Some(_)))
     }
 
     async fn report_absent_nodes(&self, newcomer: NodeId) {
