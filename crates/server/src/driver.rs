@@ -3,7 +3,6 @@
 //! It never waits for a disk, a socket or a long step. Whatever came in while it was busy is handled
 //! before the next `advance`, so under load each record, write and packet carries more.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -15,7 +14,7 @@ use waypoint_node::{ClusterMap, Encoded, Job, Node, NodeId, Now, Output, Request
 use crate::clock::Clock;
 use crate::inbox::{Inbox, Input};
 use crate::log::LogWriter;
-use crate::logging::Diary;
+use crate::logging::{self, Diary};
 use crate::memory;
 use crate::pace::Pace;
 use crate::pool::Pool;
@@ -158,21 +157,6 @@ impl Driver {
         }
     }
 
-    fn warn_of(&self, detoured: &BTreeSet<NodeId>, silent: &BTreeSet<NodeId>) {
-        let names = |nodes: &BTreeSet<NodeId>| {
-            let entries = nodes.iter().filter_map(|node| self.node.map().node(*node));
-            entries.map(|entry| entry.name.as_str()).collect::<Vec<_>>().join(", ")
-        };
-        if !detoured.is_empty() {
-            let (event, count, peers) = ("peers_detoured", detoured.len(), names(detoured));
-            tracing::warn!(event, count, peers, "peers answer only by a detour: check the network");
-        }
-        if !silent.is_empty() {
-            let (event, count, peers) = ("peers_silent", silent.len(), names(silent));
-            tracing::warn!(event, count, peers, "peers answer by no way: down, or cut off");
-        }
-    }
-
     fn dispatch_outputs(&mut self) {
         let mut packets = Vec::new();
         while let Some(output) = self.node.poll_output() {
@@ -188,7 +172,9 @@ impl Driver {
                      cluster.json, and start it again",
                 ),
                 Output::Removed => self.removed.notify_one(),
-                Output::OutOfReach { detoured, silent } => self.warn_of(&detoured, &silent),
+                Output::OutOfReach { detoured, silent } => {
+                    logging::tell_of_reach(self.node.map(), detoured, silent)
+                }
                 Output::Job(job) => self.workers.run(job, Arc::clone(&self.inbox)),
                 Output::Respond { id, response } => {
                     if let Some(responder) = self.responders.remove(&id) {

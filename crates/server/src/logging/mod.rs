@@ -17,6 +17,7 @@ use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::writer::BoxMakeWriter;
 
 pub use self::diary::Diary;
+pub use self::news::tell_of_reach;
 use self::outlet::Outlet;
 
 /// It takes a level, or one for each module, as in `WAYPOINT_LOG=info,waypoint_server::transport=debug`.

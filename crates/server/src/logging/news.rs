@@ -39,9 +39,7 @@ pub fn tell(before: &Outlook, after: &Outlook, map: &ClusterMap) {
 }
 
 fn tell_of_peers(before: &Outlook, after: &Outlook, map: &ClusterMap) {
-    let list = |nodes: BTreeSet<NodeId>| {
-        list(nodes.into_iter().filter_map(|node| Some(map.node(node)?.name.as_str())))
-    };
+    let list = |nodes| peers(map, nodes);
     if let Some((count, peers)) = list(&after.unreachable - &before.unreachable) {
         warn!(event = "peers_unreachable", count, peers, "peers do not answer");
     }
@@ -51,6 +49,17 @@ fn tell_of_peers(before: &Outlook, after: &Outlook, map: &ClusterMap) {
     }
     if let Some((count, peers)) = list(&before.unreachable - &after.unreachable) {
         info!(event = "peers_back", count, peers, "peers answer again, or are no longer needed");
+    }
+}
+
+/// The node says this itself, since it concerns peers that its vitals leave out.
+pub fn tell_of_reach(map: &ClusterMap, detoured: BTreeSet<NodeId>, silent: BTreeSet<NodeId>) {
+    if let Some((count, peers)) = peers(map, detoured) {
+        let message = "peers answer only by a detour: check the network";
+        warn!(event = "peers_detoured", count, peers, "{message}");
+    }
+    if let Some((count, peers)) = peers(map, silent) {
+        warn!(event = "peers_silent", count, peers, "peers answer by no way: down, or cut off");
     }
 }
 
@@ -84,6 +93,10 @@ fn tell_of_places(before: &Outlook, after: &Outlook, map: &ClusterMap) {
             "places have forgotten their past, and wait for `waypoint place declare-lost`";
         error!(event = "places_halted", count, places, "{message}");
     }
+}
+
+fn peers(map: &ClusterMap, ids: BTreeSet<NodeId>) -> Option<(usize, String)> {
+    list(ids.into_iter().filter_map(|node| Some(map.node(node)?.name.as_str())))
 }
 
 fn places(map: &ClusterMap, ids: impl IntoIterator<Item = PlaceId>) -> Option<(usize, String)> {
