@@ -9,13 +9,12 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 use waypoint_node::{ClusterMap, Membership};
 
-use crate::api::Status;
+use crate::api::{NodeStatus, Status, name_some};
 use crate::{Client, Result};
 
 const LOOK_INTERVAL: Duration = Duration::from_millis(200);
 /// An ordinary restart is over by then.
 const REPORT_AFTER: Duration = Duration::from_secs(2);
-const NAMES_MAX: usize = 5;
 
 impl Client {
     /// Returns once any one node could be stopped, with the status that showed it.
@@ -35,7 +34,7 @@ impl Client {
 
 /// What to wait for. Causes come before their effects.
 fn ailment(Status { nodes, places, .. }: &Status) -> Option<String> {
-    let of_nodes = |is_ill: fn(&crate::api::NodeStatus) -> bool, cure| {
+    let of_nodes = |is_ill: fn(&NodeStatus) -> bool, cure| {
         awaited(nodes.iter().filter(|node| is_ill(node)).map(|node| &node.name), cure)
     };
     let idle = places.iter().filter(|place| place.leader.is_none() || place.halted);
@@ -59,12 +58,5 @@ fn unfinished_change(map: &ClusterMap) -> Option<String> {
 
 fn awaited<'a>(names: impl Iterator<Item = &'a String>, cure: &str) -> Option<String> {
     let names: Vec<&str> = names.map(String::as_str).collect();
-    match names.len() {
-        0 => None,
-        1..=NAMES_MAX => Some(format!("{} {cure}", names.join(", "))),
-        count => {
-            let first = names[..NAMES_MAX].join(", ");
-            Some(format!("{first} and {} more {cure}", count - NAMES_MAX))
-        }
-    }
+    (!names.is_empty()).then(|| format!("{} {cure}", name_some(&names)))
 }

@@ -25,14 +25,19 @@ pub struct NodeHandle {
     shared: Arc<Shared>,
 }
 
+/// What can be reached from any thread.
+pub struct Parts {
+    pub id: NodeId,
+    pub map: watch::Receiver<Arc<ClusterMap>>,
+    pub inbox: Arc<Inbox>,
+    pub meters: Arc<Meters>,
+    pub transport: Arc<Transport>,
+    pub data_path: PathBuf,
+    pub release: String,
+}
+
 struct Shared {
-    id: NodeId,
-    map: watch::Receiver<Arc<ClusterMap>>,
-    inbox: Arc<Inbox>,
-    meters: Arc<Meters>,
-    transport: Arc<Transport>,
-    data_path: PathBuf,
-    release: String,
+    parts: Parts,
     permits: Semaphore,
     next_request: AtomicU64,
 }
@@ -45,63 +50,42 @@ struct OpenRequest<'a> {
 }
 
 impl NodeHandle {
-    pub(crate) fn new(
-        id: NodeId,
-        map: watch::Receiver<Arc<ClusterMap>>,
-        inbox: Arc<Inbox>,
-        meters: Arc<Meters>,
-        transport: Arc<Transport>,
-        data_path: PathBuf,
-        release: String,
-    ) -> NodeHandle {
-        let permits = Semaphore::new(OPEN_REQUESTS_MAX);
-        let next_request = AtomicU64::new(1);
-        NodeHandle {
-            shared: Arc::new(Shared {
-                id,
-                map,
-                inbox,
-                meters,
-                transport,
-                data_path,
-                release,
-                permits,
-                next_request,
-            }),
-        }
+    pub fn new(parts: Parts) -> NodeHandle {
+        let (permits, next_request) = (Semaphore::new(OPEN_REQUESTS_MAX), AtomicU64::new(1));
+        NodeHandle { shared: Arc::new(Shared { parts, permits, next_request }) }
     }
 
     pub fn id(&self) -> NodeId {
-        self.shared.id
+        self.shared.parts.id
     }
 
     pub fn map(&self) -> Arc<ClusterMap> {
-        Arc::clone(&self.shared.map.borrow())
+        Arc::clone(&self.shared.parts.map.borrow())
     }
 
     pub fn usage(&self) -> Usage {
-        self.shared.meters.usage(self.shared.transport.traffic())
+        self.shared.parts.meters.usage(self.shared.parts.transport.traffic())
     }
 
     /// It is weighed on another thread, since a slow disk can hold up even a listing.
     pub async fn disk_in_use_bytes(&self) -> u64 {
-        let path = self.shared.data_path.clone();
+        let path = self.shared.parts.data_path.clone();
         tokio::task::spawn_blocking(move || bytes_in_use(&path)).await.unwrap_or(0)
     }
 
     pub async fn disk_used_and_free_bytes(&self) -> Option<(u64, u64)> {
-        let path = self.shared.data_path.clone();
+        let path = self.shared.parts.data_path.clone();
         let system = tokio::task::spawn_blocking(move || rustix::fs::statvfs(&path));
         let system = system.await.ok()?.ok()?;
         Some((self.disk_in_use_bytes().await, system.f_bavail.saturating_mul(system.f_frsize)))
     }
 
     pub fn release(&self) -> &str {
-        &self.shared.release
+        &self.shared.parts.release
     }
 
     pub fn sync_times(&self) -> Histogram {
-        self.shared.meters.sync_times.lock().clone()
+        self.shared.parts.meters.sync_times.lock().clone()
     }
 
     /// This node's own, without its history. `None` if its thread does not answer in time.
@@ -124,9 +108,9 @@ impl NodeHandle {
         let _permit = shared.permits.acquire().await;
         let id = RequestId(shared.next_request.fetch_add(1, Ordering::Relaxed));
         let (responder, response) = oneshot::channel();
-        shared.inbox.push(Input::Request { id, request, responder });
+        shared.parts.inbox.push(Input::Request { id, request, responder });
 
-        let mut open = OpenRequest { id, inbox: &shared.inbox, is_answered: false };
+        let mut open = OpenRequest { id, inbox: &shared.parts.inbox, is_answered: false };
         // Without a response the node has stopped, and the client's connection is about to close.
         let Ok(response) = response.await else { return future::pending().await };
         open.mark_answered();

@@ -27,16 +27,15 @@ mod pace;
 mod pings;
 mod pool;
 mod process;
+mod recovery;
 mod serve;
 pub mod transport;
 mod usage;
 
 pub use error::ServeError;
-pub use handle::NodeHandle;
 pub use http::openapi_document;
 pub use log::LogError;
 pub use logging::{LogFormat, Logging, start_logging};
 pub use memory::{Allocator, allow_huge_pages};
 pub use process::raise_open_file_limit;
 pub use serve::{compatibility, serve};
-pub use usage::Usage;

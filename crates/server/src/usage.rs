@@ -8,15 +8,12 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
-use serde::{Deserialize, Serialize};
 use waypoint_node::Histogram;
 
 use crate::transport::Traffic;
 
 const STAT_BLOCK_BYTES: u64 = 512;
 
-/// What this process has used since it started.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Usage {
     /// User and system time of all threads.
     pub cpu_micros: u64,
@@ -36,19 +33,19 @@ pub struct Usage {
 
 /// What the log has cost so far.
 #[derive(Default)]
-pub(crate) struct Meters {
+pub struct Meters {
     disk_bytes: AtomicU64,
     syncs: AtomicU64,
-    pub(crate) sync_times: Mutex<Histogram>,
+    pub sync_times: Mutex<Histogram>,
 }
 
 impl Meters {
-    pub(crate) fn count_sync(&self, written_bytes: usize) {
+    pub fn count_sync(&self, written_bytes: usize) {
         self.disk_bytes.fetch_add(written_bytes as u64, Relaxed);
         self.syncs.fetch_add(1, Relaxed);
     }
 
-    pub(crate) fn usage(&self, traffic: Traffic) -> Usage {
+    pub fn usage(&self, traffic: Traffic) -> Usage {
         let cpu = Duration::try_from(clock_gettime(ClockId::ProcessCPUTime)).unwrap_or_default();
         Usage {
             cpu_micros: cpu.as_micros() as u64,
@@ -63,7 +60,7 @@ impl Meters {
 }
 
 /// The space that the files under a directory take. One that vanishes meanwhile takes none.
-pub(crate) fn bytes_in_use(directory: &Path) -> u64 {
+pub fn bytes_in_use(directory: &Path) -> u64 {
     let weigh = |entry: fs::DirEntry| match entry.metadata() {
         Ok(metadata) if metadata.is_dir() => bytes_in_use(&entry.path()),
         Ok(metadata) => metadata.blocks() * STAT_BLOCK_BYTES,

@@ -15,6 +15,8 @@ mod table;
 mod token;
 mod trace;
 
+use std::borrow::Borrow;
+
 pub use inspect::{
     Agent, BatchProgress, Batches, Cause, FailedLaunch, Failures, Inspection, LaunchStatus,
     SourceFile, Stuck, Wait, WaitGroup, Waiting, describe_seconds,
@@ -51,6 +53,16 @@ pub const VALUE_BYTES_MAX: usize = 33 << 20;
 pub const BODY_BYTES_MAX: usize = 40 << 20;
 /// Of launches or operations in one request.
 pub const ITEMS_MAX: usize = 16_384;
+/// Of those that one message lists.
+const NAMES_SHOWN_MAX: usize = 5;
+
+/// Such as "n0, n1, n2, n3, n4 and 7 more".
+pub fn name_some(names: &[impl Borrow<str>]) -> String {
+    match names.split_at_checked(NAMES_SHOWN_MAX) {
+        Some((shown, rest @ [_, ..])) => format!("{} and {} more", shown.join(", "), rest.len()),
+        _ => names.join(", "),
+    }
+}
 
 /// `what` is how a message would call it, such as "a batch's name".
 pub fn check_name(what: &str, name: &str) -> Result<(), Problem> {

@@ -1,14 +1,15 @@
 //! Asking places on a client's behalf, for as long as the client is willing to wait.
 
-use std::sync::{Arc, Mutex, PoisonError};
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use futures_util::future::join_all;
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
-use waypoint_client::api::{Code, Problem, TIMEOUT_HEADER};
+use waypoint_client::api::{Code, Problem, TIMEOUT_HEADER, name_some};
 use waypoint_config::{ClusterId, Token};
 use waypoint_node::{ClusterMap, Edit, NodeId, Request, Response};
 use waypoint_place::{Command, Directory, PlaceId, Rejection, Reply};
@@ -17,15 +18,13 @@ use super::caller::Caller;
 use super::guard::Refused;
 use super::overview::Overviews;
 use super::recent::Recent;
-use crate::NodeHandle;
+use crate::handle::NodeHandle;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 const TIMEOUT_MAX: Duration = Duration::from_secs(600);
 /// Of all the request bodies under way. Beyond it, the next is not read yet.
 const BODIES_BYTES_MAX: usize = 256 << 20;
 const BUSY_PAUSE: Duration = Duration::from_millis(20);
-/// Of the places that a message names.
-const NAMES_SHOWN_MAX: usize = 5;
 
 /// What all requests share.
 pub struct Gateway {
@@ -93,7 +92,7 @@ impl Call {
     /// As of the node's newest map.
     pub fn directory(&self) -> Arc<Directory> {
         let map = self.gateway.node.map();
-        let mut cached = self.gateway.directory.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut cached = self.gateway.directory.lock();
         if cached.0 < map.version {
             *cached = (map.version, Arc::new(map.directory()));
         }
@@ -189,20 +188,14 @@ impl Call {
 
     fn unavailable(&self, places: &[PlaceId]) -> Problem {
         let directory = self.directory();
-        let shown = places.iter().take(NAMES_SHOWN_MAX).map(|place| directory.name(*place));
-        let mut names = shown.collect::<Vec<_>>().join(", ");
-        if places.len() > NAMES_SHOWN_MAX {
-            names += &format!(" and {} more", places.len() - NAMES_SHOWN_MAX);
-        }
+        let names: Vec<&str> = places.iter().map(|place| directory.name(*place)).collect();
+        let names = name_some(&names);
         Problem::new(Code::Unavailable, format!("{} has no answer from {names}", self.gateway.me))
     }
 }
 
 pub fn disk_full() -> Problem {
-    Problem::new(
-        Code::Unavailable,
-        "this node's disk is full, and some space must be freed".to_owned(),
-    )
+    Problem::new(Code::Unavailable, "this node's disk is full, and some space must be freed")
 }
 
 fn rejected(place: &str, rejection: Rejection) -> Problem {

@@ -17,8 +17,9 @@ use waypoint_config::{Cluster, ClusterId, Token};
 use waypoint_node::NodeId;
 
 use super::gateway::Gateway;
+use crate::ServeError;
+use crate::handle::NodeHandle;
 use crate::transport::socket::listen;
-use crate::{NodeHandle, ServeError};
 
 /// Beyond this many, new connections wait in the kernel's queue.
 const CONNECTIONS_MAX: usize = 4096;

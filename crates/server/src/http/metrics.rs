@@ -19,7 +19,7 @@ use waypoint_place::Glance;
 
 use super::gateway::{Call, Gateway};
 use super::guard::Answered;
-use crate::NodeHandle;
+use crate::handle::NodeHandle;
 
 const DISK_TIMEOUT: Duration = Duration::from_secs(2);
 

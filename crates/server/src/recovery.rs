@@ -1,0 +1,156 @@
+//! Making a node from what its log holds, which is how every start begins.
+//!
+//! A log that is damaged is set aside, and the node starts empty. One that is whole, but that a new
+//! release cannot read, is left for the release that wrote it.
+
+use std::io;
+use std::sync::Arc;
+
+use waypoint_node::{ClusterMap, Node, NodeId, Settings, StartError};
+
+use crate::clock::Clock;
+use crate::data_directory::DataDirectory;
+use crate::error::ServeError;
+use crate::log::{Directory, Log, LogError, Space};
+
+/// A replica may forget everything, for it asks its peers before it takes part again. But it must not
+/// act on half of what it knew, so damage anywhere costs the whole log.
+pub fn recover(
+    map: &Arc<ClusterMap>,
+    id: NodeId,
+    data: &DataDirectory,
+    clock: &Clock,
+    release: &str,
+) -> Result<(Log<Directory>, Node), ServeError> {
+    let unless_upgraded = |reason: String| data.check_release(release, &reason).map(|()| reason);
+    let reason = match start_from_log(map, id, data, clock, release) {
+        // A wrong checksum is the disk's doing, whichever binary finds it.
+        Err(ServeError::LogUnreadable { source: LogError::Damaged(reason), .. }) => reason,
+        Err(ServeError::LogUnreadable { source: error @ LogError::Senseless, .. }) => {
+            unless_upgraded(error.to_string())?
+        }
+        Err(ServeError::Node(error @ StartError::DamagedGroup { .. })) => {
+            unless_upgraded(error.to_string())?
+        }
+        outcome => return outcome,
+    };
+    data.set_log_aside(&reason)?;
+    start_from_log(map, id, data, clock, release)
+}
+
+fn start_from_log(
+    map: &Arc<ClusterMap>,
+    id: NodeId,
+    data: &DataDirectory,
+    clock: &Clock,
+    release: &str,
+) -> Result<(Log<Directory>, Node), ServeError> {
+    let no_randomness = |error: getrandom::Error| io::Error::other(error.to_string());
+    let (mut seed, log_seed) = ([0; 32], getrandom::u64().map_err(no_randomness)?);
+    getrandom::fill(&mut seed).map_err(no_randomness)?;
+
+    let path = data.log_path();
+    let replicas = map.places.iter().filter(|place| place.replicas.contains(&id)).count();
+    let (log, stored) = Log::open(Directory::open(&path)?, Space::for_replicas(replicas), log_seed)
+        .map_err(|source| ServeError::LogUnreadable { path, source })?;
+    if data.is_new_release(release)
+        && let Some(reason) = stored.find_unreadable()
+    {
+        data.check_release(release, &reason)?;
+    }
+    let node = Node::new(Settings::default(), id, Arc::clone(map), stored, seed, clock.now())?;
+    Ok((log, node))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use waypoint_config::{Cluster, InitOptions};
+    use waypoint_node::{BlobKey, Entry, GroupId, Write};
+
+    use super::*;
+    use crate::data_directory::{Copies, Identity};
+
+    const NONSENSE: &[u8] = b"no binary can read this checkpoint";
+
+    struct Machine {
+        map: Arc<ClusterMap>,
+        data: DataDirectory,
+        _root: tempfile::TempDir,
+    }
+
+    impl Machine {
+        /// The release "old" has run here, and has stored [`NONSENSE`].
+        fn new() -> Machine {
+            let (group, data) = (GroupId(0), NONSENSE.into());
+            Machine::with(&[Write::Checkpoint {
+                group,
+                index: 1,
+                term: 1,
+                data,
+                discards_log: true,
+            }])
+        }
+
+        fn with(writes: &[Write]) -> Machine {
+            let root = tempfile::tempdir().unwrap();
+            let cluster = Cluster::init(&root.path().join("c"), &InitOptions::new(3, 1)).unwrap();
+            let identity = Identity::new("c".into(), "n0".into());
+            let data = DataDirectory::claim(&root.path().join("n0"), &identity, Copies::Elsewhere);
+            let map = Arc::new(cluster.map().clone());
+            let machine = Machine { map, data: data.unwrap(), _root: root };
+            machine.data.note_release("old");
+            let mut log = machine.start("old").unwrap();
+            log.write_and_sync(writes).unwrap();
+            log.seal().unwrap();
+            machine
+        }
+
+        fn start(&self, release: &str) -> Result<Log<Directory>, ServeError> {
+            recover(&self.map, NodeId(0), &self.data, &Clock::start(), release).map(|(log, _)| log)
+        }
+
+        fn has_set_log_aside(&self) -> bool {
+            self.data.path().join("damaged-1").exists()
+        }
+    }
+
+    #[test]
+    fn a_new_release_leaves_a_whole_log_that_it_cannot_read() {
+        let machine = Machine::new();
+        assert!(matches!(machine.start("new"), Err(ServeError::DataOfAnotherRelease { .. })));
+        assert!(!machine.has_set_log_aside());
+        assert!(machine.start("old").is_ok() && machine.has_set_log_aside());
+    }
+
+    #[test]
+    fn a_new_release_does_not_start_on_a_map_or_a_record_that_it_cannot_read() {
+        let (group, data) = (GroupId(0), || NONSENSE.into());
+        let entry = Entry { index: 1, term: 1, data: data(), programs: Vec::new() };
+        for write in [
+            Write::PutBlob { key: BlobKey::Map, data: data() },
+            Write::PutBlob { key: BlobKey::Removed, data: data() },
+            Write::Entries { group, entries: vec![entry] },
+        ] {
+            let committed = Write::HardState { group, term: 1, vote: None, commit: 1 };
+            let machine = Machine::with(&[write, committed]);
+            assert!(matches!(machine.start("new"), Err(ServeError::DataOfAnotherRelease { .. })));
+            assert!(!machine.has_set_log_aside());
+        }
+    }
+
+    #[test]
+    fn a_new_release_heals_a_damaged_disk() {
+        let machine = Machine::new();
+        for file in fs::read_dir(machine.data.log_path()).unwrap() {
+            let path = file.unwrap().path();
+            let mut bytes = fs::read(&path).unwrap();
+            if let Some(at) = bytes.windows(NONSENSE.len()).position(|it| it == NONSENSE) {
+                bytes[at] ^= 1;
+                fs::write(&path, bytes).unwrap();
+            }
+        }
+        assert!(machine.start("new").is_ok() && machine.has_set_log_aside());
+    }
+}
