@@ -4,11 +4,11 @@ use std::io::{self, Write};
 
 use futures_util::{Stream, StreamExt};
 use serde::Serialize;
+use waypoint_client::api::name_some;
 
 use crate::error::Error;
 
 const LINES_PER_WRITE_MAX: usize = 256;
-const NAMES_SHOWN_MAX: usize = 5;
 
 pub fn write(text: &str) -> Result<(), Error> {
     let mut stdout = io::stdout().lock();
@@ -46,9 +46,7 @@ pub fn incomplete(unreachable: &[String], consequence: &str) -> String {
     if unreachable.is_empty() {
         return String::new();
     }
-    let (shown, rest) = unreachable.split_at(unreachable.len().min(NAMES_SHOWN_MAX));
-    let rest = if rest.is_empty() { String::new() } else { format!(" and {} more", rest.len()) };
-    format!("\nINCOMPLETE: no answer from {}{rest}. {consequence}\n", shown.join(", "))
+    format!("\nINCOMPLETE: no answer from {}. {consequence}\n", name_some(unreachable))
 }
 
 /// Names and messages come from owners, who must not be able to steer an operator's terminal.

@@ -16,15 +16,15 @@ impl Clock {
     }
 
     pub fn now(&self) -> Now {
-        let since_epoch = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        Now {
-            moment: Moment(self.started.elapsed().as_micros() as u64),
-            wall_clock: Timestamp(since_epoch.as_micros() as u64),
-        }
+        Now { moment: Moment(self.started.elapsed().as_micros() as u64), wall_clock: wall_clock() }
     }
 
     /// `None` for a moment too far off to come.
     pub fn instant(&self, moment: Moment) -> Option<Instant> {
         self.started.checked_add(Duration::from_micros(moment.0))
     }
+}
+
+pub fn wall_clock() -> Timestamp {
+    Timestamp(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64)
 }

@@ -118,8 +118,7 @@ impl Night {
     pub fn run(self, named: &ClusterOption) -> Result<(), Error> {
         let summary = connection::block_on(self.run_night(named))?;
         if self.json {
-            let json = serde_json::to_string(&summary).expect("a summary is JSON");
-            output::write(&(json + "\n"))?;
+            output::write(&output::json_line(&summary)?)?;
         } else {
             output::write(&summary.to_string())?;
         }

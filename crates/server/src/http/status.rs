@@ -30,8 +30,7 @@ pub async fn health(_: Call) -> HttpResponse {
 #[utoipa::path(get, path = "/v1/condition", operation_id = "get_condition",
     tag = "cluster", responses((status = OK, body = Condition)))]
 pub async fn condition(Call { gateway, .. }: Call) -> Answered {
-    let view = view_of(&gateway, gateway.me).await;
-    let view = view.ok_or_else(|| Problem::new(Code::Unavailable, "the node gave no status"))?;
+    let view = own_view(&gateway).await?;
     Ok(json(&Condition { disk_full: view.is_disk_full }))
 }
 
@@ -72,8 +71,7 @@ pub async fn status(Call { gateway, .. }: Call) -> Answered {
 #[utoipa::path(get, path = "/v1/usage", operation_id = "get_usage",
     tag = "cluster", responses((status = OK, body = Usage)))]
 pub async fn usage(Call { gateway, .. }: Call) -> Answered {
-    let view = view_of(&gateway, gateway.me).await;
-    let view = view.ok_or_else(|| Problem::new(Code::Unavailable, "the node gave no status"))?;
+    let view = own_view(&gateway).await?;
     let disk_in_use_bytes = gateway.node.disk_in_use_bytes().await;
     let used = gateway.node.usage();
     Ok(json(&Usage {
@@ -107,6 +105,11 @@ pub async fn set_capacity(call: Call, Path(place): Path<String>, mut body: Paylo
 /// By node, with `None` for one that does not answer.
 pub async fn views(gateway: &Gateway, map: &ClusterMap) -> Vec<Option<waypoint_node::Status>> {
     join_all(map.node_ids().map(|node| view_of(gateway, node))).await
+}
+
+async fn own_view(gateway: &Gateway) -> Result<waypoint_node::Status, Problem> {
+    let view = view_of(gateway, gateway.me).await;
+    view.ok_or_else(|| Problem::new(Code::Unavailable, "the node gave no status"))
 }
 
 async fn view_of(gateway: &Gateway, node: NodeId) -> Option<waypoint_node::Status> {

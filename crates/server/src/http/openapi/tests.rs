@@ -1,3 +1,5 @@
+//! What the document must be, whichever routes it has.
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use waypoint_client::api::Code;

@@ -6,7 +6,7 @@
 
 mod past;
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
@@ -17,14 +17,17 @@ use tokio::time::{Instant, timeout_at};
 use waypoint_client::api::{
     Code, NodeHealth, NodeOverview, Overview, PlaceHealth, PlaceOverview, Problem,
 };
-use waypoint_node::{ClusterMap, Membership, NodeId, PlaceEntry, PlaceVitals, STEP, Vitals};
-use waypoint_place::{Standing, Timestamp};
+use waypoint_node::{
+    ClusterMap, Membership, NodeEntry, NodeId, PlaceEntry, PlaceVitals, STEP, Vitals,
+};
+use waypoint_place::Standing;
 
 use self::past::Past;
 use super::body::{JSON, line};
 use super::gateway::{Call, Gateway};
 use super::guard::Answered;
 use super::recent::Recent;
+use crate::clock::wall_clock;
 
 const SHARED_FOR: Duration = Duration::from_millis(1500);
 /// For a whole round. History that has not come by then is fetched in the next.
@@ -49,10 +52,6 @@ pub async fn overview(Call { gateway, .. }: Call) -> Answered {
     Ok(([(CONTENT_TYPE, JSON)], body).into_response())
 }
 
-fn wall_clock() -> Timestamp {
-    Timestamp(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64)
-}
-
 async fn gather(gateway: &Gateway) -> Overview {
     let (map, began) = (gateway.node.map(), wall_clock());
     let members = || map.node_ids().zip(&map.nodes);
@@ -61,7 +60,7 @@ async fn gather(gateway: &Gateway) -> Overview {
     let deadline = Instant::now() + ROUND_TIMEOUT;
     let by_node = join_all(map.node_ids().map(|node| visit(gateway, node, deadline))).await;
 
-    let describe = |(id, node): (NodeId, &waypoint_node::NodeEntry)| {
+    let describe = |(id, node): (NodeId, &NodeEntry)| {
         let vitals = by_node[id.0 as usize].as_ref();
         let leads = vitals.map(|vitals| vitals.led.len() as u64);
         NodeOverview { name: node.name.clone(), health: node_health(vitals), leads }
