@@ -104,8 +104,7 @@ impl Driver {
             if batch.iter().any(|input| matches!(input, Input::Stop)) {
                 return self.finish();
             }
-            let (commit_time, queueing) = (self.node.commit_time(), self.node.agents_queueing());
-            self.pace.begin_round(Instant::now(), commit_time, queueing);
+            self.pace.begin_round(Instant::now(), self.node.commit_time());
             let now = self.clock.now();
             for input in batch.drain(..) {
                 self.handle(now, input);

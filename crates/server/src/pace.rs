@@ -6,8 +6,7 @@
 //! they do not wake it. Otherwise the next input starts a round at once.
 //!
 //! The slower its commits are anyway, the longer it lets them gather. So the pause is a small part of a
-//! hop's time in a busy cluster, and nothing in a quiet one. Once agents queue, they gain more from
-//! a faster node than from a prompt one, and it is longer still.
+//! hop's time in a busy cluster, and nothing in a quiet one.
 
 use std::time::{Duration, Instant};
 
@@ -19,10 +18,6 @@ const BUSY_ROUND_MIN: Duration = Duration::from_micros(1500);
 /// longer rounds do not feed on themselves.
 const BUSY_ROUND_MAX: Duration = Duration::from_millis(8);
 const ROUNDS_PER_COMMIT: u32 = 5;
-/// The same, while at least [`QUEUE_MIN`] agents queue.
-const QUEUED_ROUND_MAX: Duration = Duration::from_millis(25);
-const QUEUED_ROUNDS_PER_COMMIT: u32 = 3;
-const QUEUE_MIN: usize = 192;
 /// It is busy if such a round would have had this many items from peers, on average.
 const BUSY_ITEMS_PER_ROUND_MIN: usize = 16;
 /// With fewer peers than this talking, a round makes few packets anyway.
@@ -52,12 +47,8 @@ impl Pace {
         }
     }
 
-    pub fn begin_round(&mut self, now: Instant, commit_time: Duration, agents_queueing: usize) {
-        self.busy_round = match agents_queueing >= QUEUE_MIN {
-            true => (commit_time / QUEUED_ROUNDS_PER_COMMIT).min(QUEUED_ROUND_MAX),
-            false => (commit_time / ROUNDS_PER_COMMIT).min(BUSY_ROUND_MAX),
-        }
-        .max(BUSY_ROUND_MIN);
+    pub fn begin_round(&mut self, now: Instant, commit_time: Duration) {
+        self.busy_round = (commit_time / ROUNDS_PER_COMMIT).clamp(BUSY_ROUND_MIN, BUSY_ROUND_MAX);
         self.round_began_at = now;
         let window = now - self.window_began_at;
         if window >= self.busy_round * ROUNDS_PER_WINDOW {
@@ -88,7 +79,7 @@ mod tests {
 
     fn pause_after_a_while_of(items_per_millisecond: usize, pace: &mut Pace) -> Duration {
         for round in 0..30 {
-            pace.begin_round(pace.round_began_at + Duration::from_millis(1), Duration::ZERO, 0);
+            pace.begin_round(pace.round_began_at + Duration::from_millis(1), Duration::ZERO);
             pace.count(NodeId(round % 8), items_per_millisecond);
         }
         pace.pause(pace.round_began_at, None)
@@ -101,15 +92,5 @@ mod tests {
         assert_eq!(pause_after_a_while_of(100, pace), BUSY_ROUND_MIN);
         assert_eq!(pace.pause(pace.round_began_at, Some(pace.round_began_at)), Duration::ZERO);
         assert_eq!(pause_after_a_while_of(5, pace), Duration::ZERO);
-    }
-
-    #[test]
-    fn slow_commits_make_the_longest_rounds_only_while_agents_queue() {
-        let pace = &mut Pace::new(Instant::now());
-        pause_after_a_while_of(100, pace);
-        for (queueing, pause) in [(0, BUSY_ROUND_MAX), (QUEUE_MIN, QUEUED_ROUND_MAX)] {
-            pace.begin_round(pace.round_began_at, Duration::from_secs(1), queueing);
-            assert_eq!(pace.pause(pace.round_began_at, None), pause);
-        }
     }
 }

@@ -133,11 +133,6 @@ impl Node {
         self.shared.balancer.handicap.commit_time()
     }
 
-    /// How many of its agents wait for a verdict, leaving out those that are just far away.
-    pub fn agents_queueing(&self) -> usize {
-        self.shared.totals.agents_under_way
-    }
-
     fn note_input(&mut self, now: Now) {
         self.shared.now = now;
         self.has_input = true;
