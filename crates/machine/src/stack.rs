@@ -3,6 +3,7 @@
 //! A frame's slots start at its `base`: its locals, then its operands, then any answers. The slot
 //! just below `base` is its *anchor*, which holds what its role needs.
 
+use crate::heap::Position;
 use crate::program::RoutineId;
 use crate::value::Value;
 
@@ -22,6 +23,12 @@ pub struct Frame {
     /// How many slots hold the questions of the instruction at `pc`, and the answers so far.
     pub answers: u32,
     pub role: Role,
+}
+
+impl Frame {
+    pub fn position(&self) -> Position {
+        Position { routine: self.routine, pc: self.pc }
+    }
 }
 
 /// Why a frame was entered, which decides what becomes of its value.

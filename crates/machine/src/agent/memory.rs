@@ -13,7 +13,7 @@ use std::cmp::Reverse;
 use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
 
-use super::report::cut;
+use super::report::{Site, cut};
 use crate::heap::{Heap, Id, Object, Position, Region, Stored};
 use crate::machine::Machine;
 use crate::stack::Frame;
@@ -96,15 +96,16 @@ impl Machine {
     fn roots(&self, extent: Extent) -> Vec<Root<'_>> {
         let first = if extent == Extent::Agent { self.innermost_boundary() } else { 0 };
         let frames = &self.frames[first..];
-        let position = |frame: &Frame| Position { routine: frame.routine, pc: frame.pc };
-        let visible = frames.iter().map(position).find(|each| self.is_visible(*each));
-        let Some(mut owner) = visible.or(frames.first().map(position)) else { return Vec::new() };
+
+        let Some(outermost) = frames.first() else { return Vec::new() };
+        let visible = frames.iter().map(Frame::position).find(|each| self.is_visible(*each));
+        let mut owner = visible.unwrap_or(outermost.position());
         let (mut named, mut unnamed) = (Vec::new(), Vec::new());
         for (index, frame) in frames.iter().enumerate() {
             let end = frames.get(index + 1).map_or(self.stack.len(), |next| next.base as usize - 1);
             let slots = self.stack.get(frame.base as usize - 1..end).unwrap_or_default();
-            if self.is_visible(position(frame)) {
-                owner = position(frame);
+            if self.is_visible(frame.position()) {
+                owner = frame.position();
                 let names = &self.heap.program().routine(frame.routine).code.locals;
                 // The first slot is the frame's anchor.
                 let locals = names.iter().zip(slots.chunks(1).skip(1));
@@ -122,7 +123,7 @@ impl Machine {
     }
 
     fn holder(&self, owner: Position, variable: Option<&str>, bytes: u64) -> Holder {
-        let super::Site { file, line, function } = self.site(owner);
+        let Site { file, line, function } = self.site(owner);
         let variable = variable.map(|name| cut(name, NAME_BYTES_MAX).to_owned());
         Holder { file, line, function, variable, bytes }
     }

@@ -5,11 +5,11 @@ use std::fmt::Write;
 use serde::{Deserialize, Serialize};
 
 use super::MemoryReport;
-use crate::error::{Cause, Interrupt, Resource, Result};
+use crate::error::{Cause, Interrupt, Resource, Result, fault};
 use crate::heap::{Object, Position, View};
 use crate::library::{Args, text};
 use crate::machine::{Machine, Stop};
-use crate::stack::Role;
+use crate::stack::{Frame, Role};
 use crate::value::Value;
 
 /// Bounds that keep a report small, however large the agent.
@@ -155,7 +155,7 @@ impl Machine {
                 self.heap.type_name(exception),
                 text::describe(self, exception, MESSAGE_BYTES_MAX)?,
             );
-            return Err(crate::error::fault(format!("the prelude raised {class}: {text}")));
+            return Err(fault(format!("the prelude raised {class}: {text}")));
         };
         // The old frame stays until the new one stands, so that the stack is never empty.
         let old = self.frame();
@@ -163,7 +163,7 @@ impl Machine {
         let new = self.frames.pop().expect("it was just entered");
         self.stack.remove_range(old.base as usize..new.base as usize);
         self.frames.pop();
-        self.frames.push(crate::stack::Frame { base: old.base, ..new });
+        self.frames.push(Frame { base: old.base, ..new });
         Ok(())
     }
 
@@ -191,19 +191,16 @@ impl Machine {
 
     fn with_slots(
         &self,
-        frames: &[crate::stack::Frame],
+        frames: &[Frame],
     ) -> impl DoubleEndedIterator<Item = (Position, &[Value])> {
         frames.iter().map(|frame| {
-            (
-                Position { routine: frame.routine, pc: frame.pc },
-                self.stack.get(frame.base as usize..).unwrap_or(&[]),
-            )
+            let slots = self.stack.get(frame.base as usize..).unwrap_or_default();
+            (frame.position(), slots)
         })
     }
 
     pub(super) fn is_visible(&self, position: Position) -> bool {
-        let program = self.heap.program();
-        !program.module(program.routine(position.routine).module).is_library
+        !self.heap.program().module_of(position.routine).is_library
     }
 
     fn report_frames(&self, mut frames: Vec<(Position, &[Value])>) -> Vec<FrameReport> {
