@@ -25,8 +25,14 @@ const REPEATS_SHOWN_MAX: usize = 3;
 /// The kind of every failure that comes of a limit, whether the machine keeps it or the place.
 pub const BUDGET_EXCEEDED: &str = "BudgetExceeded";
 const OUT_OF_MEMORY: &str = "the agent ran out of memory: hold less, or raise --max-memory";
+const OUT_OF_FUEL: &str =
+    "this step ran out of fuel: raise --fuel, or end the step sooner with a wait such as sleep(0)";
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// What Python prints between two exceptions of a chain.
+const AFTER_CAUSE: &str = "The above exception was the direct cause of the following exception:";
+const AFTER_CONTEXT: &str = "During handling of the above exception, another exception occurred:";
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Failure {
     /// The exception's class, or `Unsupported`, `BudgetExceeded` or `MachineFault`.
     pub kind: String,
@@ -77,9 +83,7 @@ impl Machine {
             message: message.to_owned(),
             traceback: self.format_traceback(&positions, kind, message),
             frames: self.frame_reports(),
-            is_exception: false,
-            help: None,
-            memory: None,
+            ..Failure::default()
         }
     }
 
@@ -127,12 +131,11 @@ impl Machine {
                 let failure = self.failure("Unsupported", &message);
                 Failure { help: self.help_with(&failure), ..failure }
             }
-            Cause::Exhausted(Resource::Fuel) => self.failure(
-                BUDGET_EXCEEDED,
-                "this step ran out of fuel: raise --fuel, or end the step sooner with a wait such as sleep(0)",
-            ),
+            Cause::Exhausted(Resource::Fuel) => self.failure(BUDGET_EXCEEDED, OUT_OF_FUEL),
             Cause::Exhausted(Resource::Memory) => self.out_of_memory(),
-            Cause::Fault(message) | Cause::Raise(_, message) => self.failure("MachineFault", &message),
+            Cause::Fault(message) | Cause::Raise(_, message) => {
+                self.failure("MachineFault", &message)
+            }
             other => self.failure("MachineFault", &format!("unexpected {other:?}")),
         }
     }
@@ -151,10 +154,8 @@ impl Machine {
         }
         let arguments = [self.heap.new_list(chain)?, state];
         let Ok(reporter) = self.helper("_uncaught") else {
-            let (class, text) = (
-                self.heap.type_name(exception),
-                text::describe(self, exception, MESSAGE_BYTES_MAX)?,
-            );
+            let class = self.heap.type_name(exception);
+            let text = text::describe(self, exception, MESSAGE_BYTES_MAX)?;
             return Err(fault(format!("the prelude raised {class}: {text}")));
         };
         // The old frame stays until the new one stands, so that the stack is never empty.
@@ -171,15 +172,9 @@ impl Machine {
     fn earlier_exception(&self, exception: Value) -> Result<Option<(Value, &'static str)>> {
         let Some(payload) = self.heap.exception(exception)? else { return Ok(None) };
         Ok(if !payload.cause.is_none() {
-            Some((
-                payload.cause,
-                "The above exception was the direct cause of the following exception:",
-            ))
+            Some((payload.cause, AFTER_CAUSE))
         } else if !payload.context.is_none() && !payload.suppress_context {
-            Some((
-                payload.context,
-                "During handling of the above exception, another exception occurred:",
-            ))
+            Some((payload.context, AFTER_CONTEXT))
         } else {
             None
         })
@@ -290,14 +285,11 @@ pub(super) fn fail(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
         View::Bytes(state) => postcard::from_bytes(state).unwrap_or_default(),
         _ => Vec::new(),
     };
-    let (kind, message, traceback) = Default::default();
-    let mut failure =
-        Failure { kind, message, traceback, frames, is_exception: true, help: None, memory: None };
-    for (exception, message) in
-        heap.items(chain)?.iter().zip(heap.items(messages)?).take(CHAIN_LENGTH_MAX).rev()
-    {
-        if let Some((_, sentence)) =
-            machine.earlier_exception(*exception)?.filter(|_| !failure.traceback.is_empty())
+    let mut failure = Failure { frames, is_exception: true, ..Failure::default() };
+    let latest_first = heap.items(chain)?.iter().zip(heap.items(messages)?);
+    for (exception, message) in latest_first.take(CHAIN_LENGTH_MAX).rev() {
+        if let Some((_, sentence)) = machine.earlier_exception(*exception)?
+            && !failure.traceback.is_empty()
         {
             let _ = write!(failure.traceback, "\n{sentence}\n\n");
         }
