@@ -102,14 +102,14 @@ impl Machine {
             }
             _ => false,
         };
-        value.as_object().filter(|id| is_mutable && id.region() != Region::Frozen).ok_or_else(
-            || {
-                let class = self.heap.type_name(value);
-                type_error(format!(
-                    "this '{class}' is immutable or frozen, so it can only be copied"
-                ))
-            },
-        )
+        if is_mutable
+            && let Some(id) = value.as_object()
+            && id.region() != Region::Frozen
+        {
+            return Ok(id);
+        }
+        let class = self.heap.type_name(value);
+        Err(type_error(format!("this '{class}' is immutable or frozen, so it can only be copied")))
     }
 }
 
