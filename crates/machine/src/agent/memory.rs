@@ -96,7 +96,6 @@ impl Machine {
     fn roots(&self, extent: Extent) -> Vec<Root<'_>> {
         let first = if extent == Extent::Agent { self.innermost_boundary() } else { 0 };
         let frames = &self.frames[first..];
-
         let Some(outermost) = frames.first() else { return Vec::new() };
         let visible = frames.iter().map(Frame::position).find(|each| self.is_visible(*each));
         let mut owner = visible.unwrap_or(outermost.position());

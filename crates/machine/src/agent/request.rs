@@ -149,11 +149,13 @@ pub fn add_json(left: &str, right: &str) -> Result<String, (Problem, String)> {
     }
     if let (Ok(left), Ok(right)) = (left.parse::<BigInt>(), right.parse::<BigInt>()) {
         let sum = (left + right).to_string();
-        return (sum.trim_start_matches('-').len() <= DECIMAL_DIGITS_MAX)
-            .then_some(sum)
-            .ok_or_else(too_large);
+        let digits = sum.trim_start_matches('-').len();
+        return if digits <= DECIMAL_DIGITS_MAX { Ok(sum) } else { Err(too_large()) };
     }
     let float = |text: &str| text.parse::<f64>().map_err(|_| not_a_number());
     let sum = float(left)? + float(right)?;
-    sum.is_finite().then(|| ryu::Buffer::new().format_finite(sum).to_owned()).ok_or_else(too_large)
+    if !sum.is_finite() {
+        return Err(too_large());
+    }
+    Ok(ryu::Buffer::new().format_finite(sum).to_owned())
 }
