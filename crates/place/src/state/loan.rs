@@ -36,9 +36,10 @@ pub struct Woken {
 pub type WokenLoans = VecDeque<(PlaceId, LaunchKey, Woken)>;
 
 impl State {
-    /// The oldest woken machine has taken a step here, and posted this.
+    /// The oldest woken machine has taken a step here, and posted this. If none is woken the record
+    /// is false, and every replica alike ignores the step.
     pub(super) fn step_at_home(&mut self, posts: Vec<Post>, events: &mut Vec<Event>) {
-        let (home, key, woken) = self.woken.pop_front().expect("only a woken machine steps");
+        let Some((home, key, woken)) = self.woken.pop_front() else { return };
         self.with_launch(home, &key, events, |launch, effects| {
             launch.read_unnumbered(woken.agent, woken.address, posts, effects)
         });
