@@ -16,6 +16,10 @@ use crate::value::Value;
 const FRAMES_SHOWN_MAX: usize = 40;
 const VARIABLES_SHOWN_MAX: usize = 64;
 const VARIABLE_BYTES_MAX: usize = 400;
+/// A report is free of charge and may be made on a place's own thread, and a small agent can name large
+/// frozen values. So its variables share this much work, counted as fuel is: a millisecond or two.
+const REPORT_WORK_MAX: u64 = 120_000;
+const VARIABLE_WORK_MAX: u64 = REPORT_WORK_MAX / 4;
 const MESSAGE_BYTES_MAX: usize = 16 << 10;
 const CHAIN_LENGTH_MAX: usize = 8;
 const TRACEBACK_ENTRIES_MAX: usize = 100;
@@ -98,6 +102,13 @@ impl Machine {
         let mut visible = positions.filter(|position| self.is_visible(*position));
         let outermost = visible.next()?;
         Some([self.site(outermost), self.site(visible.next_back().unwrap_or(outermost))])
+    }
+
+    /// The same number whenever the machine stands at the same call, reached by the same calls.
+    pub fn fingerprint_of_calls(&self) -> u64 {
+        const FNV_PRIME: u64 = 0x100_0000_01b3;
+        let calls = self.frames.iter().flat_map(|frame| [frame.routine.0, frame.pc]);
+        calls.fold(1, |sum, part| (sum ^ u64::from(part)).wrapping_mul(FNV_PRIME))
     }
 
     pub(super) fn site(&self, position: Position) -> Site {
@@ -203,10 +214,20 @@ impl Machine {
         if frames.len() > FRAMES_SHOWN_MAX {
             frames.drain(FRAMES_SHOWN_MAX / 2..frames.len() - FRAMES_SHOWN_MAX / 2);
         }
-        frames.into_iter().map(|(position, slots)| self.report_frame(position, slots)).collect()
+        // The innermost say the most, so they have the first claim on the work.
+        let mut work_left = REPORT_WORK_MAX;
+        let report = |(position, slots)| self.report_frame(position, slots, &mut work_left);
+        let mut reports: Vec<FrameReport> = frames.into_iter().rev().map(report).collect();
+        reports.reverse();
+        reports
     }
 
-    fn report_frame(&self, position: Position, slots: &[Value]) -> FrameReport {
+    fn report_frame(
+        &self,
+        position: Position,
+        slots: &[Value],
+        work_left: &mut u64,
+    ) -> FrameReport {
         let program = self.heap.program();
         let routine = program.routine(position.routine);
         let module = program.module(routine.module);
@@ -215,8 +236,10 @@ impl Machine {
             module.source.lines().nth((line as usize).saturating_sub(1)).unwrap_or_default();
         let named =
             routine.code.locals.iter().zip(slots).filter(|(name, _)| !name.starts_with('.'));
-        let variables =
-            named.filter_map(|(name, value)| Some((name.clone(), self.describe_variable(*value)?)));
+        let variables = named.filter_map(|(name, value)| {
+            let shown = self.describe_variable(*value, work_left)?;
+            Some((cut(name, VARIABLE_BYTES_MAX).to_owned(), shown))
+        });
         FrameReport {
             file,
             line,
@@ -226,13 +249,19 @@ impl Machine {
         }
     }
 
-    fn describe_variable(&self, slot: Value) -> Option<String> {
+    fn describe_variable(&self, slot: Value, work_left: &mut u64) -> Option<String> {
         let value = match self.heap.object(slot) {
             Ok(Some(Object::Cell(held))) => *held,
             _ => slot,
         };
         let describe = || {
-            text::describe(self, value, VARIABLE_BYTES_MAX).unwrap_or_else(|_| "<moved>".to_owned())
+            if *work_left == 0 {
+                return "...".to_owned();
+            }
+            let work_max = VARIABLE_WORK_MAX.min(*work_left);
+            let (text, work) = text::describe_within(self, value, VARIABLE_BYTES_MAX, work_max);
+            *work_left -= work;
+            text
         };
         (!value.is_unbound()).then(describe)
     }
@@ -263,7 +292,8 @@ impl Machine {
     }
 
     fn format_run(&self, out: &mut String, run: &[Position]) {
-        let FrameReport { file, line, function, source, .. } = self.report_frame(run[0], &[]);
+        let FrameReport { file, line, function, source, .. } =
+            self.report_frame(run[0], &[], &mut 0);
         for _ in 0..run.len().min(REPEATS_SHOWN_MAX) {
             let _ = writeln!(out, "  File \"{file}\", line {line}, in {function}\n    {source}");
         }

@@ -12,8 +12,8 @@ use super::View;
 const PORTRAITS_MAX: usize = 8;
 /// No more images are taken on once they come to this.
 const IMAGES_BYTES_MAX: usize = 32 << 20;
-/// More is too much for the place's own thread.
-const QUICK_BYTES_MAX: usize = 32 << 10;
+/// Of images, and of the sources in which their lines are sought. More is too much for the place's own thread.
+const QUICK_BYTES_MAX: usize = 64 << 10;
 /// Some tens of milliseconds.
 const MEASURED_VALUES_MAX: usize = 1 << 20;
 
@@ -64,7 +64,8 @@ impl Sitting {
     }
 
     pub fn is_quick(&self) -> bool {
-        self.bytes() <= QUICK_BYTES_MAX
+        let sources = self.sitters.iter().flat_map(|sitter| sitter.program.sources());
+        self.bytes() + sources.map(|(_, text)| text.len()).sum::<usize>() <= QUICK_BYTES_MAX
     }
 
     pub fn finish(mut self) -> View {

@@ -62,16 +62,26 @@ pub fn builtin_repr(machine: &mut Machine, value: Value) -> Result<Value> {
 
 /// A `repr` for a report, cut off at about `bytes_max`. It uses no fuel, and never calls the program.
 pub fn describe(machine: &Machine, value: Value, bytes_max: usize) -> Result<String> {
+    Ok(describe_within(machine, value, bytes_max, u64::MAX).0)
+}
+
+/// The same, but it is also cut off after so much work, counted as fuel is. Gives the work done too.
+pub fn describe_within(
+    machine: &Machine,
+    value: Value,
+    bytes_max: usize,
+    work_max: u64,
+) -> (String, u64) {
     let mut text = String::new();
-    let fuel = machine.heap.fuel.replace(u64::MAX);
+    let fuel = machine.heap.fuel.replace(work_max);
     let walked = Writer { machine, out: &mut text, open: Vec::new(), bytes_max: Some(bytes_max) }
         .walk(value);
-    machine.heap.fuel.set(fuel);
+    let work = work_max - machine.heap.fuel.replace(fuel);
     if text.len() > bytes_max || walked.is_err() {
         text.truncate(text.floor_char_boundary(bytes_max));
         text.push_str("...");
     }
-    Ok(text)
+    (text, work)
 }
 
 #[cold]
