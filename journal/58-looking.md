@@ -21,7 +21,13 @@ Only the last was built. The others were ruled out by argument, and have no numb
   A passing agent's record gains two empty options, which is two bytes. A leader's own timer would have restarted at each failover, which is
   just when it is wanted. Letters have only that timer, and say "at least".
 - **"Refused" is inferred.** `travel` is plain code: a refusal, a sleep, a hop. The place counts such a run on the resident, and ends it at any
-  other wait, so loops written by hand are recognised too. An agent that gives up and sleeps for under a minute is shown as refused for that sleep.
+  other wait, so loops written by hand are recognised too. At first any sleep of under a minute after a refusal counted, which showed an agent
+  that had given up as refused, and missed a patient loop. Now a sleep counts once the agent has slept twice at the same call.
+- **An answer that cannot get through takes a second look.** The letter names only a resident, and to add the launch would cost every
+  message. So the home lists such letters, and their places say whose they are.
+- **A report's variables share a bound on work.** A small image says nothing of the cost: frozen values and names belong to the code.
+  Two agents with 2,400 variables each, all naming one frozen dict with 99,000 deleted entries, took 4,652 ms to inspect, and under 24 looks
+  at once a table dump at their place took 8,359 ms. With the bound those are 20 and 10 ms (one run each, debug build, three nodes).
 - **Counts, not scans, for batches.** A home counts failures as it files them, and keeps the gist of the first 32. Outcomes are compressed,
   and are never opened for this.
 
@@ -44,6 +50,4 @@ The 600 nodes' first two rows were taken straight after they started. The cost t
 ## What it cannot see
 
 - An agent that polls is never in a long wait.
-- `stuck` counts an agent that waits for its home at that home. Once the home has answered, and the answer cannot get through, it is counted
-  nowhere. `inspect` still shows it.
 - An agent that is in doubt at its source may be running at a destination that does not answer.

@@ -65,6 +65,22 @@ pub struct Refusals {
     pub count: u64,
     pub since: Option<Timestamp>,
     has_slept: bool,
+    backoff: Backoff,
+}
+
+/// Where in its program an agent has slept after its refusals. One sleep may be that of an agent which
+/// has given up. A second at the same call shows a loop, be it `travel` or one written by hand.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+enum Backoff {
+    None,
+    Once { calls: u64 },
+    Again { calls: u64 },
+}
+
+impl Refusals {
+    pub fn is_in_a_loop(&self) -> bool {
+        matches!(self.backoff, Backoff::Again { .. })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -200,9 +216,24 @@ impl Resident {
     /// Its hop has been refused as full.
     pub fn count_refusal(&mut self) {
         let Wait::Hop { to: by, .. } = self.wait else { return };
-        let (count, since) =
-            self.refusals.take().map_or((0, self.since), |it| (it.count, it.since));
-        self.refusals = Some(Box::new(Refusals { by, count: count + 1, since, has_slept: false }));
+        let first =
+            Refusals { by, count: 0, since: self.since, has_slept: false, backoff: Backoff::None };
+        let refusals = self.refusals.get_or_insert_with(|| Box::new(first));
+        (refusals.by, refusals.has_slept) = (by, false);
+        refusals.count += 1;
+    }
+
+    /// It is about to sleep. At another call than before, it has left its loop.
+    pub fn note_sleep(&mut self, fingerprint_of_calls: impl FnOnce() -> u64) {
+        let Some(refusals) = &mut self.refusals else { return };
+        let now = fingerprint_of_calls();
+        match refusals.backoff {
+            Backoff::None => refusals.backoff = Backoff::Once { calls: now },
+            Backoff::Once { calls } | Backoff::Again { calls } if calls == now => {
+                refusals.backoff = Backoff::Again { calls };
+            }
+            _ => self.refusals = None,
+        }
     }
 
     /// Whether its image has been left out, because it is known to have gone. No image is empty.

@@ -1,6 +1,6 @@
 //! Answering each kind of look, within its bounds.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,7 +8,7 @@ use foldhash::HashMap;
 use waypoint_machine::{Program, ProgramHash};
 
 use super::walk::Stop;
-use super::{Bookmark, Cause, Example, Look, Seen, Sitting, View, WaitGroup, Waited};
+use super::{Bookmark, Cause, Example, Look, Seen, Sitting, Undelivered, View, WaitGroup, Waited};
 use crate::command::Rejection;
 use crate::ids::{AgentId, LaunchKey, PlaceId, Sequence, Timestamp};
 use crate::resident::{Form, Resident};
@@ -31,15 +31,19 @@ pub struct Looker<'a> {
 impl<'a> Looker<'a> {
     pub fn look(self, at: PlaceId, look: Look) -> Result<Sitting, Rejection> {
         let view = match look {
-            Look::Waits { .. } | Look::Agents { .. } if at != self.state.id => {
+            Look::Waits { .. } | Look::Agents { .. } | Look::Addressees { .. }
+                if at != self.state.id =>
+            {
                 return Err(Rejection::Retired);
             }
             Look::Waits { prefix, older_than, from } => self.waits(&prefix, older_than, &from),
             Look::Agents { launch, only, from } => return Ok(self.agents(&launch, only, &from)),
+            Look::Addressees { prefix, answers } => self.addressees(&prefix, answers),
             Look::Sources(program) => self.sources(program),
             Look::Launch { launch, agents } => return self.launch(at, &launch, agents),
             Look::Batches { prefix, after } => {
-                self.state.homes.get(&at).ok_or(Rejection::Busy)?.tallies(&prefix, &after)
+                let home = self.state.homes.get(&at).ok_or(Rejection::Busy)?;
+                home.tallies(&prefix, &after, |batch| self.state.forgotten.contains(batch))?
             }
             Look::Failures(batch) => self.state.home_for(at, &batch)?.failures(&batch),
         };
@@ -47,21 +51,39 @@ impl<'a> Looker<'a> {
     }
 
     fn waits(self, prefix: &str, older_than: Duration, from: &Bookmark) -> View {
-        let mut groups: BTreeMap<_, WaitGroup> = BTreeMap::new();
+        let (mut groups, mut undelivered, mut writers) =
+            (Groups::new(), Vec::new(), BTreeSet::new());
         let stops = self.walk_agents(from).chain(self.walk_mailboxes(from));
-        let next = take_a_part(stops, |bookmark, launch, Seen { place, wait, .. }| {
+        let stops = stops.inspect(|(bookmark, _)| {
+            undelivered.extend(self.undelivered(bookmark).filter(|(_, it)| it.length >= older_than))
+        });
+        let next = take_a_part(stops, |bookmark, launch, Seen { agent, place, wait, .. }| {
             // Such a resident is counted at its mailbox, or by its letter until that has arrived.
             let is_counted_elsewhere =
                 wait.cause == Cause::Home && matches!(bookmark, Bookmark::Resident(_));
             let is_of_note = wait.cause != Cause::Call && wait.length >= Some(older_than);
-            if is_of_note && !is_counted_elsewhere && launch.batch.starts_with(prefix) {
-                let group = groups.entry((wait.cause, wait.towards)).or_default();
-                group.count += 1;
-                group.consider(Example { launch, place, wait });
+            if !is_of_note || is_counted_elsewhere || !launch.batch.starts_with(prefix) {
+                return;
+            }
+            // An agent's oldest letter stands for all of them.
+            if !matches!(bookmark, Bookmark::Outbox(..)) || writers.insert((launch.clone(), agent))
+            {
+                count_in(&mut groups, Example { launch, place, wait });
             }
         });
         let is_full = self.state.residents.agents() >= self.state.capacity;
-        View::Waits { groups: groups.into_values().collect(), is_full, next }
+        View::Waits { groups: groups.into_values().collect(), undelivered, is_full, next }
+    }
+
+    fn addressees(self, prefix: &str, answers: Vec<Undelivered>) -> View {
+        let mut groups = Groups::new();
+        let waiting =
+            answers.into_iter().take(Undelivered::COUNT_MAX).filter_map(|it| self.addressee(it));
+        for example in waiting.filter(|example| example.launch.batch.starts_with(prefix)) {
+            count_in(&mut groups, example);
+        }
+        let groups = groups.into_values().collect();
+        View::Waits { groups, undelivered: Vec::new(), is_full: false, next: None }
     }
 
     fn agents(self, key: &LaunchKey, only: Option<u32>, from: &Bookmark) -> Sitting {
@@ -135,6 +157,14 @@ impl<'a> Looker<'a> {
         });
         View::Sources(fitting.map(|(file, text)| (file.to_owned(), text.to_owned())).collect())
     }
+}
+
+type Groups = BTreeMap<(Cause, Option<PlaceId>), WaitGroup>;
+
+fn count_in(groups: &mut Groups, example: Example) {
+    let group = groups.entry((example.wait.cause, example.wait.towards)).or_default();
+    group.count += 1;
+    group.consider(example);
 }
 
 /// Gives where the next part begins.

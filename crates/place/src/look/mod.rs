@@ -22,7 +22,7 @@ pub use self::portrait::Portrait;
 pub(crate) use self::portrait::Sitting;
 pub use self::walk::Bookmark;
 use crate::command::Outcome;
-use crate::ids::{AgentId, LaunchKey, Name, PlaceId, Timestamp};
+use crate::ids::{AgentId, LaunchKey, Name, PlaceId, ResidentId, Timestamp};
 use crate::resident::Boundary;
 use crate::trail::Trail;
 
@@ -43,12 +43,17 @@ pub enum Look {
     Batches { prefix: Name, after: Name },
     /// `Failures`.
     Failures(Name),
+
+    /// `Waits`, of the agents at this place that still wait for these answers.
+    Addressees { prefix: Name, answers: Vec<Undelivered> },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum View {
     Waits {
         groups: Vec<WaitGroup>,
+        /// With the place that each is for, which is to be asked for its `Addressees`.
+        undelivered: Vec<(PlaceId, Undelivered)>,
         is_full: bool,
         next: Option<Bookmark>,
     },
@@ -138,6 +143,19 @@ pub struct Example {
     pub wait: Waited,
 }
 
+/// An answer that a home has been offering for so long. Neither its mailbox nor its agent's place
+/// takes that agent to be held up.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Undelivered {
+    pub resident: ResidentId,
+    pub length: Duration,
+}
+
+impl Undelivered {
+    /// In one look.
+    pub const COUNT_MAX: usize = 8192;
+}
+
 /// One batch at one home.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Tally {
@@ -176,6 +194,10 @@ impl Waited {
     pub(crate) fn new(cause: Cause, since: Option<Timestamp>, now: Timestamp) -> Waited {
         let length = since.map(|since| now.since(since));
         Waited { cause, towards: None, length, is_at_least: false, left: None, refusals: 0 }
+    }
+
+    pub(crate) fn at_least(cause: Cause, length: Duration) -> Waited {
+        Waited { length: Some(length), is_at_least: true, ..Waited::new(cause, None, Timestamp(0)) }
     }
 
     pub(crate) fn towards(self, place: PlaceId) -> Waited {

@@ -4,15 +4,13 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Cause, Looker, Seen, Waited};
+use super::{Cause, Example, Looker, Seen, Undelivered, Waited};
 use crate::ids::{AgentId, LaunchKey, PlaceId, ResidentId, Sequence};
 use crate::letter::{Letter, Post, Posts};
 use crate::resident::{Resident, Wait};
 use crate::state::{Item, Queued};
 
-/// An agent that sleeps for longer after a refusal is taken to have given up.
-const BACKOFF_MAX: Duration = Duration::from_secs(60);
-/// An agent that tries again after a refusal counts as in doubt only once that try has lasted this long.
+/// An agent that tries again after a refusal counts as running, or in doubt, only after this long.
 const RETRY_TIME_MAX: Duration = Duration::from_secs(2);
 
 /// Where a walk is. It goes through the variants in their order.
@@ -82,15 +80,14 @@ impl<'a> Looker<'a> {
 
     fn wait_of(self, resident: &Resident) -> Waited {
         let waited = |cause| Waited::new(cause, resident.since, self.now);
+        let is_brief = waited(Cause::Running).length < Some(RETRY_TIME_MAX);
+        let is_in_a_loop = resident.refusals.as_ref().is_some_and(|it| it.is_in_a_loop());
         let (wait, is_retrying) = match resident.wait {
-            Wait::Over(_) => (waited(Cause::Running), false),
-            Wait::Hop { to, .. } => {
-                let wait = waited(Cause::InDoubt).towards(to);
-                (wait, wait.length < Some(RETRY_TIME_MAX))
-            }
+            Wait::Over(_) => (waited(Cause::Running), is_brief && is_in_a_loop),
+            Wait::Hop { to, .. } => (waited(Cause::InDoubt).towards(to), is_brief),
             Wait::Sleep { until } => {
                 let wait = Waited { left: Some(until.since(self.now)), ..waited(Cause::Timer) };
-                (wait, resident.since.is_some_and(|since| until.since(since) <= BACKOFF_MAX))
+                (wait, is_in_a_loop)
             }
             Wait::Home { home, .. } => (waited(Cause::Home).towards(home), false),
             Wait::Table { place } => (waited(Cause::Table).towards(place), false),
@@ -115,16 +112,37 @@ impl<'a> Looker<'a> {
         }
     }
 
-    /// Only a letter that ends its machine or holds it up stands for a wait.
+    /// Any letter holds up its launch, for the home reads none of that machine's later ones before it.
     fn letter(self, to: PlaceId, sequence: Sequence, letter: &Posts) -> Option<(LaunchKey, Seen)> {
         let (agent, cause) = match letter.posts.last()? {
             Post::Ended { agent, .. } => (*agent, Cause::Reporting),
-            Post::Await { agent, .. } => (*agent, Cause::Home),
-            _ => return None,
+            _ => (letter.machine, Cause::Home),
         };
-        let length = Some((self.offered_for)(to, sequence)?);
-        let wait = Waited { length, is_at_least: true, ..Waited::new(cause, None, self.now) };
-        Some((letter.launch.clone(), Seen::new(agent, self.state.id, wait.towards(to))))
+        let wait = Waited::at_least(cause, (self.offered_for)(to, sequence)?).towards(to);
+        Some((letter.launch.clone(), Seen::new(agent, self.state.id, wait)))
+    }
+
+    /// The answer at this stop, if it is one. It does not say whose it is: only its place knows that.
+    pub(super) fn undelivered(self, bookmark: &Bookmark) -> Option<(PlaceId, Undelivered)> {
+        let Bookmark::Outbox(to, sequence) = *bookmark else { return None };
+        let Item::Letter(letter) = self.state.outbox.get(to, sequence)? else { return None };
+        let (Letter::Wakeup { resident, .. } | Letter::GiveBack { resident, .. }) = **letter else {
+            return None;
+        };
+        Some((to, Undelivered { resident, length: (self.offered_for)(to, sequence)? }))
+    }
+
+    /// Whoever still waits for that answer. A wait that is younger than the answer is a later one.
+    pub(super) fn addressee(self, answer: Undelivered) -> Option<Example> {
+        let resident = self.state.residents.get(answer.resident)?;
+        let Wait::Home { home, .. } = resident.wait else { return None };
+        let wait = Waited::at_least(Cause::Home, answer.length).towards(home);
+        let is_as_old = self.now.since(resident.since?) >= answer.length;
+        is_as_old.then(|| Example {
+            launch: resident.terms.launch.clone(),
+            place: self.state.id,
+            wait,
+        })
     }
 
     fn queued(self, queued: &Queued) -> (LaunchKey, Seen) {

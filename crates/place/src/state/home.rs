@@ -101,20 +101,31 @@ impl Home {
         })
     }
 
-    pub fn tallies(&self, prefix: &Name, after: &Name) -> View {
+    /// A stand-in cannot say that a batch is whole before the census has told it which are not.
+    pub fn tallies(
+        &self,
+        prefix: &Name,
+        after: &Name,
+        is_forgotten: impl Fn(&Name) -> bool,
+    ) -> Result<View, Rejection> {
+        if self.loss == Loss::Uncounted {
+            return Err(Rejection::Busy);
+        }
         let first = prefix.max(after).clone();
         let is_wanted = |name: &&Name| name.starts_with(prefix.as_str());
         let kept = self.batches.range(first.clone()..).take_while(|(name, _)| is_wanted(name));
         let kept = kept.map(|(name, batch)| (name.clone(), batch.tally()));
         let mut batches: BTreeMap<Name, Tally> = kept.take(BATCHES_LISTED_MAX + 2).collect();
         if let Loss::Of(lost) = &self.loss {
-            for name in lost.range(first..).take_while(is_wanted).take(BATCHES_LISTED_MAX + 2) {
+            let lost = lost.range(first..).take_while(is_wanted).filter(|name| !is_forgotten(name));
+            for name in lost.take(BATCHES_LISTED_MAX + 2) {
                 batches.entry(name.clone()).or_default().is_lost = true;
             }
         }
         batches.remove(after);
         let has_more = batches.len() > BATCHES_LISTED_MAX;
-        View::Batches { batches: batches.into_iter().take(BATCHES_LISTED_MAX).collect(), has_more }
+        let batches = batches.into_iter().take(BATCHES_LISTED_MAX).collect();
+        Ok(View::Batches { batches, has_more })
     }
 
     pub fn failures(&self, batch: &str) -> View {

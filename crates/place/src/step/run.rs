@@ -252,6 +252,7 @@ impl Run<'_> {
             }
             Request::Go { place } => return self.go(&place),
             Request::Sleep { seconds } => {
+                self.effects.resident.note_sleep(|| self.machine.fingerprint_of_calls());
                 return Ok(Next::Wait(Wait::Sleep { until: self.now().after_seconds(seconds) }));
             }
             Request::Receive { timeout_seconds } => return self.receive(timeout_seconds),

@@ -7,6 +7,7 @@ mod bounds;
 mod clients;
 mod handoff;
 mod loans;
+mod looks;
 mod messages;
 mod retirement;
 mod scans;

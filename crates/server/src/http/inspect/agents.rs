@@ -41,6 +41,8 @@ struct Search {
     /// With a place that has it.
     program: Option<(PlaceId, ProgramHash)>,
     silent: Vec<PlaceId>,
+    /// The launch's record went with it. Its agents may well run on, and are still worth finding.
+    is_home_lost: bool,
 }
 
 /// Show where a launch's agents are, their frames and variables, and what each waits for.
@@ -52,8 +54,15 @@ pub async fn inspect(
     Query(Only { agent }): Query<Only>,
 ) -> Answered {
     let (launch, only) = (call.launch_key(&batch, &id)?, agent.as_deref().map(tag).transpose()?);
-    let mut search =
-        Search { call, launch, only, found: BTreeMap::new(), program: None, silent: Vec::new() };
+    let mut search = Search {
+        call,
+        launch,
+        only,
+        found: BTreeMap::new(),
+        program: None,
+        silent: Vec::new(),
+        is_home_lost: false,
+    };
     // This fails for a launch that does not exist, and spares the places one that has ended.
     let mut standing = search.ask_home().await?;
     for _ in 0..SWEEPS_MAX {
@@ -81,7 +90,8 @@ fn tag(id: &str) -> Result<u32, Problem> {
 impl Search {
     fn home(&self) -> PlaceId {
         let directory = self.call.directory();
-        directory.resolve(directory.home_of(&self.launch))
+        let first = directory.home_of(&self.launch);
+        if self.is_home_lost { first } else { directory.resolve(first) }
     }
 
     async fn ask_places(&mut self) -> Result<(), Problem> {
@@ -109,7 +119,9 @@ impl Search {
         }
         let agents = self.found.keys().copied().collect();
         let look = Look::Launch { launch: self.launch.clone(), agents };
-        let mut view = self.call.look(self.call.directory().home_of(&self.launch), look).await?;
+        let view = self.call.look(self.call.directory().home_of(&self.launch), look).await;
+        self.is_home_lost = view.as_ref().is_err_and(|problem| problem.code == Code::PlaceLost);
+        let mut view = if self.is_home_lost { None } else { view? };
         match &mut view {
             Some(View::Running { waiting, ended, .. }) => {
                 ended.iter().for_each(|agent| drop(self.found.remove(agent)));

@@ -29,6 +29,13 @@ struct Sweep {
     silent: Vec<PlaceId>,
 }
 
+impl Sweep {
+    fn absorb(&mut self, other: Sweep) {
+        self.views.extend(other.views);
+        self.silent.extend(other.silent);
+    }
+}
+
 impl Call {
     /// Gives `None` if the place is silent.
     async fn look(&self, place: PlaceId, look: Look) -> Result<Option<View>, Problem> {
@@ -48,9 +55,7 @@ impl Call {
     ) -> Result<Sweep, Problem> {
         let mut sweep = Sweep::default();
         for part in join_all(places.map(|place| self.walk(place, &look))).await {
-            let Sweep { views, silent } = part?;
-            sweep.views.extend(views);
-            sweep.silent.extend(silent);
+            sweep.absorb(part?);
         }
         Ok(sweep)
     }

@@ -6,10 +6,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use axum::extract::Query;
+use futures_util::future::join_all;
 use serde::Deserialize;
 use utoipa::IntoParams;
 use waypoint_client::api::{self, Code, Problem, Stuck, Waiting};
-use waypoint_place::{Cause, Example, Look, PlaceId, View, WaitGroup, Waited};
+use waypoint_place::{Cause, Example, Look, PlaceId, Undelivered, View, WaitGroup, Waited};
 
 use super::{Sweep, waits};
 use crate::http::body::json;
@@ -44,12 +45,40 @@ pub async fn list(call: Call, Query(threshold): Query<Threshold>) -> Answered {
     let older_than = Duration::try_from_secs_f64(seconds)
         .map_err(|_| Problem::new(Code::Invalid, "`older_than` must be seconds"))?;
     let look = |from| Look::Waits { prefix: call.prefix(), older_than, from };
-    let sweep = call.sweep(call.directory().living(), look).await?;
+    let mut sweep = call.sweep(call.directory().living(), look).await?;
+    add_addressees(&call, &mut sweep).await?;
     let unreachable = call.place_names(&sweep.silent);
     let (groups, troubles) = merge(sweep);
     let groups = rank(groups, &troubles).into_iter();
     let groups = groups.filter_map(|ranked| publish(&call, ranked, &troubles)).collect();
     Ok(json(&Stuck { older_than: seconds, groups, unreachable }))
+}
+
+/// A home knows which of its answers have not got through, and only their places know whose they are.
+async fn add_addressees(call: &Call, sweep: &mut Sweep) -> Result<(), Problem> {
+    let mut by_place: BTreeMap<PlaceId, Vec<Undelivered>> = BTreeMap::new();
+    for (_, view) in &sweep.views {
+        let View::Waits { undelivered, .. } = view else { continue };
+        for (place, answer) in undelivered.iter().filter(|(to, _)| !sweep.silent.contains(to)) {
+            by_place.entry(*place).or_default().push(*answer);
+        }
+    }
+    let mut walks = Vec::new();
+    for (place, answers) in &mut by_place {
+        // One that is at the edge of a part is told twice.
+        answers.sort_unstable_by_key(|answer| answer.resident);
+        answers.dedup_by_key(|answer| answer.resident);
+        for answers in answers.chunks(Undelivered::COUNT_MAX) {
+            let look = Look::Addressees { prefix: call.prefix(), answers: answers.to_vec() };
+            walks.push(call.sweep([*place].into_iter(), move |_| look.clone()));
+        }
+    }
+    for part in join_all(walks).await {
+        sweep.absorb(part?);
+    }
+    sweep.silent.sort_unstable();
+    sweep.silent.dedup();
+    Ok(())
 }
 
 type Key = (Cause, Option<PlaceId>);
