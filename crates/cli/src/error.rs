@@ -5,7 +5,7 @@ use std::process::ExitCode;
 
 use waypoint_compiler::{BuildError, Diagnostics};
 
-use crate::report;
+use crate::{output, report};
 
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
@@ -36,13 +36,21 @@ impl Error {
         if is_bad_input { Error::Input(error.to_string()) } else { Error::Work(error.to_string()) }
     }
 
+    /// Reports and names may come from anyone's agents. Only the compiler's colours are ours.
+    fn for_a_terminal(&self) -> String {
+        match self {
+            Error::Compile(_) => self.to_string(),
+            _ => output::defuse(&self.to_string()),
+        }
+    }
+
     pub fn report(&self) -> ExitCode {
         // A reader that has seen enough, such as `head`, needs no message.
         let reader_left =
             matches!(self, Error::Output(error) if error.kind() == io::ErrorKind::BrokenPipe);
         if !reader_left && !matches!(self, Error::Logged { .. }) {
             // If standard error is closed too, the exit status is all that can be said.
-            let _ = writeln!(io::stderr(), "{self}");
+            let _ = writeln!(io::stderr(), "{}", self.for_a_terminal());
         }
         match self {
             Error::Program(_) | Error::Work(_) | Error::Output(_) => ExitCode::from(1),

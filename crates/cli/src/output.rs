@@ -17,12 +17,27 @@ pub fn write(text: &str) -> Result<(), Error> {
 
 /// A line of progress, on standard error. It is not worth failing for.
 pub fn note(line: &str) {
-    let _ = writeln!(io::stderr(), "{line}");
+    let _ = writeln!(io::stderr(), "{}", defuse(line));
 }
 
 pub fn json_line(value: &impl Serialize) -> Result<String, Error> {
     let json = serde_json::to_string(value).map_err(|error| Error::Output(error.into()))?;
-    Ok(json + "\n")
+    Ok(escape_in_json(json) + "\n")
+}
+
+/// JSON lets a string hold the control codes above 127, which terminals obey as well.
+fn escape_in_json(json: String) -> String {
+    if json.is_ascii() {
+        return json;
+    }
+    let mut escaped = String::with_capacity(json.len());
+    for letter in json.chars() {
+        match !letter.is_ascii() && steers(letter) {
+            true => escaped += &format!("\\u{:04x}", letter as u32),
+            false => escaped.push(letter),
+        }
+    }
+    escaped
 }
 
 /// Prints a line for each item, up to the first error. Items that are ready together share a
@@ -51,8 +66,21 @@ pub fn incomplete(unreachable: &[String], consequence: &str) -> String {
 
 /// Names and messages come from owners, who must not be able to steer an operator's terminal.
 pub fn write_defused(text: &str) -> Result<(), Error> {
-    let is_harmful = |letter: char| letter.is_control() && !matches!(letter, '\n' | '\t');
-    write(&text.replace(is_harmful, "\u{fffd}"))
+    write(&defuse(text))
+}
+
+pub fn defuse(text: &str) -> String {
+    text.replace(|letter| steers(letter) && !matches!(letter, '\n' | '\t'), "\u{fffd}")
+}
+
+/// For a name. With a line break in it, its second half could pass for a line of ours.
+pub fn one_line(text: &str) -> String {
+    text.replace(steers, "\u{fffd}")
+}
+
+/// Control codes, and those that reorder the text around them.
+pub fn steers(letter: char) -> bool {
+    letter.is_control() || matches!(letter, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
 }
 
 /// Such as "1 node" or "3 nodes".

@@ -1,5 +1,7 @@
 //! Columns of text, for people.
 
+use crate::output::one_line;
+
 /// The first `text_columns` are aligned to the left, and the rest, being numbers, to the right.
 /// A column with nothing in it is left out.
 pub fn table<const COLUMNS: usize>(
@@ -9,8 +11,8 @@ pub fn table<const COLUMNS: usize>(
     rows_max: usize,
 ) -> String {
     let left_out = rows.len().saturating_sub(rows_max);
-    let rows: Vec<_> =
-        [headings.map(str::to_owned)].into_iter().chain(rows.take(rows_max)).collect();
+    let rows = rows.take(rows_max).map(|row| row.map(|cell| one_line(&cell)));
+    let rows: Vec<_> = [headings.map(str::to_owned)].into_iter().chain(rows).collect();
     let widths: [usize; COLUMNS] = std::array::from_fn(|column| {
         rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0)
     });

@@ -119,9 +119,11 @@ fn headline(launch: &Inspection) -> String {
         LaunchStatus::Running => format!("is running, with {agents}"),
         LaunchStatus::Done => format!("is done: {}", result.unwrap_or_default()),
         LaunchStatus::Failed => "has failed".to_owned(),
-        LaunchStatus::Unknown => format!("has its home at {home}, which does not answer"),
+        LaunchStatus::Unknown => {
+            format!("has its home at {home}, which does not answer, or was lost with its record")
+        }
     };
-    format!("{id} of {batch} {standing}\n")
+    output::one_line(&format!("{id} of {batch} {standing}")) + "\n"
 }
 
 fn row(agent: &Agent) -> [String; 4] {

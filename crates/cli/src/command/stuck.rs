@@ -50,8 +50,7 @@ fn describe_held_up(group: &WaitGroup) -> String {
     let mut text = format!("{agents} {}, {time} {}\n", group.title, longest(group));
     for Waiting { batch, id, place, seconds } in &group.examples {
         let time = describe_seconds(*seconds);
-        text +=
-            &format!("    waypoint inspect {} {}  # at {place}, {time}\n", quote(batch), quote(id));
+        text += &format!("    waypoint inspect {}  # at {place}, {time}\n", arguments(batch, id));
     }
     text.extend(
         group.advice.iter().map(|advice| format!("  → {}\n", advice.replace('\n', "\n    "))),
@@ -60,8 +59,7 @@ fn describe_held_up(group: &WaitGroup) -> String {
 }
 
 fn row(group: &WaitGroup) -> [String; 4] {
-    let example =
-        group.examples.first().map(|it| format!("{} {}", quote(&it.batch), quote(&it.id)));
+    let example = group.examples.first().map(|it| arguments(&it.batch, &it.id));
     [group.title.clone(), example.unwrap_or_default(), group.count.to_string(), longest(group)]
 }
 
@@ -71,10 +69,23 @@ fn longest(group: &WaitGroup) -> String {
 }
 
 /// For a shell. An owner chooses these names, and an operator pastes them.
+fn arguments(batch: &str, id: &str) -> String {
+    let end_of_options = if batch.starts_with('-') || id.starts_with('-') { "-- " } else { "" };
+    format!("{end_of_options}{} {}", quote(batch), quote(id))
+}
+
 fn quote(name: &str) -> String {
     let is_plain = |letter: char| letter.is_ascii_alphanumeric() || "-_./@:".contains(letter);
     if name.chars().all(is_plain) {
         return name.to_owned();
+    }
+    // The other way of quoting is safe only if the line is pasted whole, and cannot show these.
+    if name.contains(output::steers) {
+        let spell = |byte: u8| match byte.is_ascii() && is_plain(byte.into()) {
+            true => char::from(byte).to_string(),
+            false => format!("\\x{byte:02x}"),
+        };
+        return format!("$'{}'", name.bytes().map(spell).collect::<String>());
     }
     format!("'{}'", name.replace('\'', r"'\''"))
 }

@@ -37,11 +37,11 @@ def main(number):
     sleep(3600)
 ";
 
-fn look(cluster: &Cluster, arguments: &[&str]) -> Value {
+pub fn look(cluster: &Cluster, arguments: &[&str]) -> Value {
     cluster.run(&[arguments, &["--json"]].concat(), "").succeeds().lines().remove(0)
 }
 
-fn look_until(cluster: &Cluster, arguments: &[&str], holds: impl Fn(&Value) -> bool) -> Value {
+pub fn look_until(cluster: &Cluster, arguments: &[&str], holds: impl Fn(&Value) -> bool) -> Value {
     let mut last = Value::Null;
     wait_until(&format!("{arguments:?} shows it"), || {
         last = look(cluster, arguments);
@@ -56,13 +56,13 @@ fn causes(waiting: &Value) -> Vec<&str> {
 }
 
 #[track_caller]
-fn says(cluster: &Cluster, arguments: &[&str], phrases: &[&str]) {
+pub fn says(cluster: &Cluster, arguments: &[&str], phrases: &[&str]) {
     let text = cluster.run(arguments, "").succeeds().stdout;
     println!("{text}");
     phrases.iter().for_each(|phrase| assert!(text.contains(phrase), "no `{phrase}` in:\n{text}"));
 }
 
-const STUCK: &[&str] = &["stuck", "--older-than", "0"];
+pub const STUCK: &[&str] = &["stuck", "--older-than", "0"];
 
 #[test]
 fn each_agent_shows_what_it_waits_for() {

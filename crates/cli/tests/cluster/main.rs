@@ -13,6 +13,7 @@ mod doubt;
 mod examples;
 mod harness;
 mod inspect;
+mod inspect_edges;
 mod lifetime;
 mod lost;
 mod members;
