@@ -38,6 +38,8 @@ pub struct Scenario {
     pub planned_stops_seed: Option<u64>,
     /// The same, if some links fail for good.
     pub lasting_cuts_seed: Option<u64>,
+    /// Whether operators look at the places all along, and some launches are traced.
+    pub is_watched: bool,
     /// How many faults may be under way at once.
     pub saboteurs: u64,
     pub fault_gap_max_ms: u64,
@@ -68,6 +70,7 @@ impl Scenario {
             member_changes: 0,
             has_losses: false,
             planned_stops_seed: None,
+            is_watched: false,
             lasting_cuts_seed: None,
             place_names: map.places.iter().map(|place| place.listing.name.clone()).collect(),
             map: Arc::new(map),

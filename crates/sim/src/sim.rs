@@ -44,6 +44,8 @@ const TIMED_LASTING_CUT_SEEDS: std::ops::Range<u64> = 21_040_000..21_050_000;
 
 /// Nodes are also stopped on purpose in this part of every hundred thousand seeds, whatever the block.
 const STOPPING_SEEDS: std::ops::Range<u64> = 50_000..60_000;
+/// Likewise, in this part the places are looked at and launches are traced.
+const WATCHED_SEEDS: std::ops::Range<u64> = 80_000..90_000;
 
 pub struct Sim {
     pub scenario: Scenario,
@@ -101,6 +103,10 @@ impl Sim {
         }
         if STOPPING_SEEDS.contains(&(seed % 100_000)) {
             scenario.planned_stops_seed = Some(!seed.rotate_left(16));
+        }
+        scenario.is_watched = WATCHED_SEEDS.contains(&(seed % 100_000));
+        if scenario.is_watched {
+            scenario.workloads.push(crate::workloads::lent(scenario.has_losses));
         }
         let sim = Sim::of(scenario, random, detail);
         sim.world().network.gags_verdicts = VERDICTLESS_SEEDS.contains(&seed);

@@ -63,6 +63,7 @@ async fn work(sim: &Sim, ledger: &Ledger) -> Checked {
     let clerks = try_join_all((0..sim.scenario.clerks).map(|_| clients::clerk(sim, ledger)));
     let batches = clients::run_batches(sim, ledger, &orders);
     let operators = try_join(clients::retire_places(sim), clients::change_members(sim));
+    let operators = try_join(operators, clients::look_all_along(sim, ledger, &orders));
     try_join4(owners, clerks, batches, operators).await.map(drop)
 }
 

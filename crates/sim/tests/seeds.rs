@@ -16,6 +16,8 @@ const MEMBER_SEEDS: Range<u64> = 5_000_000..5_000_025;
 const REGIONAL_SEEDS: Range<u64> = 5_500_000..5_500_015;
 const STOPPING_SEEDS: [Range<u64>; 3] =
     [50_000..50_015, 5_550_000..5_550_005, 19_750_000..19_750_005];
+const WATCHED_SEEDS: [Range<u64>; 4] =
+    [80_000..80_010, 81_000..81_003, 2_080_000..2_080_005, 7_080_000..7_080_005];
 const THREADS: usize = 2;
 
 fn require_no_violation(seeds: impl Iterator<Item = u64> + Send) {
@@ -56,6 +58,15 @@ fn planned_stops_break_no_promise() {
     let survey = survey(STOPPING_SEEDS.into_iter().flatten(), THREADS, 1);
     assert_eq!(survey.violations.first_key_value(), None);
     for path in ["planned stop: no lead left", "planned stop: some lead left"] {
+        assert!(survey.paths[path].0 > 0, "no seed reaches {path}");
+    }
+}
+
+#[test]
+fn looks_and_traces_break_no_promise() {
+    let survey = survey(WATCHED_SEEDS.into_iter().flatten(), THREADS, 1);
+    assert_eq!(survey.violations.first_key_value(), None);
+    for path in ["look: a wait", "look: a portrait", "look: an outcome"] {
         assert!(survey.paths[path].0 > 0, "no seed reaches {path}");
     }
 }

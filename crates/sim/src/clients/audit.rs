@@ -10,6 +10,7 @@ use waypoint_place::{Command, PlaceId, Reply, Summary};
 
 use super::batches::{CANCELLED_BATCH, KEPT_BATCH};
 use super::clerk::read_counter;
+use super::looker::look_at_rest;
 use super::{Client, Ledger};
 use crate::check::launch::Mark;
 use crate::check::{Checked, losses, require};
@@ -30,6 +31,10 @@ pub async fn audit(sim: &Sim, ledger: &Ledger) -> Checked {
     }
     sim.tell(format_args!("the audit waits for the places to empty"));
     wait_until(sim, |statuses| is_at_rest(sim, statuses)).await;
+    if sim.scenario.is_watched {
+        wait_until(sim, |statuses| is_at_rest(sim, statuses) && has_committed_its_rest(sim)).await;
+        look_at_rest(sim, ledger).await?;
+    }
     let mut client = Client::new(sim);
     let mut rows = Vec::new();
     for place in sim.places() {
@@ -112,9 +117,7 @@ fn is_at_rest(sim: &Sim, statuses: &[Status]) -> bool {
     let (map, mut led_places) = (sim.map(), 0);
     for status in statuses {
         for led in status.led.iter().filter(|led| led.place != KEEPER) {
-            let Summary { capacity, rows, .. } = led.summary;
-            let is_empty = led.summary == Summary { capacity, rows, ..Summary::default() };
-            if !is_empty || map.replicas(led.place).first() != Some(&status.node) {
+            if !is_empty(led.summary) || map.replicas(led.place).first() != Some(&status.node) {
                 return false;
             }
             led_places += 1;
@@ -122,6 +125,19 @@ fn is_at_rest(sim: &Sim, statuses: &[Status]) -> bool {
     }
     let added = map.place_ids().filter(|place| sim.is_added(*place)).count();
     led_places == sim.places().len() + added && statuses.iter().all(|status| status.recovering == 0)
+}
+
+fn is_empty(summary: Summary) -> bool {
+    summary == Summary { capacity: summary.capacity, rows: summary.rows, ..Summary::default() }
+}
+
+/// A status includes what a leader has yet to commit, and a look does not.
+fn has_committed_its_rest(sim: &Sim) -> bool {
+    sim.places().into_iter().all(|place| {
+        let (leader, mut world) = (sim.map().replicas(place)[0], sim.world());
+        let replica = world.host(leader).node().and_then(|node| node.replica(place));
+        replica.is_some_and(|(_, state)| is_empty(state.summary()))
+    })
 }
 
 fn has_only_its_seats(sim: &Sim, node: NodeId) -> bool {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures_util::future::try_join3;
 use serde_json::Value;
 use waypoint_place::{
-    Command, LaunchKey, NewLaunch, Outcome, PlaceId, Rejection, Reply, Report, Terms,
+    Command, LaunchKey, NewLaunch, Outcome, PlaceId, Rejection, Reply, Report, Terms, Tracing,
 };
 
 use super::batches::{CANCELLED_BATCH, KEPT_BATCH};
@@ -30,6 +30,14 @@ pub struct Order {
     plan: Plan,
     due: Duration,
     version: u64,
+}
+
+impl Order {
+    /// The same promises are asked of a traced launch as of any other.
+    fn tracing(&self, sim: &Sim) -> Tracing {
+        let all = [Tracing::Off, Tracing::Path, Tracing::Memory];
+        all[if sim.scenario.is_watched { self.due.as_micros() as usize % all.len() } else { 0 }]
+    }
 }
 
 /// Launches come in bursts, so that their agents meet.
@@ -101,7 +109,7 @@ async fn launch(sim: &Sim, order: &Order, version: u64) -> Checked {
         program: code.manifest.hash(),
         limits: plan.limits,
         tables: None,
-        tracing: Default::default(),
+        tracing: order.tracing(sim),
     };
     let rest = plan.arguments.as_array().into_iter().flatten().cloned();
     let arguments: Value = std::iter::once(Value::from(&*key.id)).chain(rest).collect();

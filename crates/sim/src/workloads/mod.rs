@@ -70,6 +70,11 @@ pub struct Plan {
     pub bystanders: Vec<&'static str>,
 }
 
+/// A workload whose machines are lent to their homes.
+pub fn lent(has_losses: bool) -> Workload {
+    if has_losses { travel::hermits } else { messages::partners }
+}
+
 pub enum Ending {
     Returns(Value),
     /// `variable` is one that the report must show, with its `repr`.
