@@ -16,14 +16,13 @@ use crate::{Detail, Run, describe_panic, story};
 
 /// The checks that a replica makes of a committed record against its state. Only then can they be
 /// made, and a replica that skipped the record would differ from the others for ever, so it stops.
-const FALSE_RECORDS: [&str; 7] = [
+const FALSE_RECORDS: [&str; 6] = [
     "an offer is decided twice",
     "only a resident is revised",
     "a revision copies only what the earlier image has",
     "an agent in doubt has taken a step",
     "a verdict is for an agent in doubt",
     "a launch is made twice",
-    "only a woken machine steps",
 ];
 
 pub fn is_stop_at_a_false_record(panic: &str) -> bool {
