@@ -180,7 +180,7 @@ impl Mesh {
             (Item::Checked(sent_at), _) => self.handle_checked(now, from, *sent_at),
             (Item::CannotReach(node), _) if self.grid.has(*node) => {
                 // If it is dead, dialling it says so at once. If not, that is the way to it.
-                self.correspondent(*node).take_detour(now, Way::Direct);
+                self.correspondent(*node).fall_back(now, Way::Direct);
                 return true;
             }
             (_, Some(Role::Answer)) => {

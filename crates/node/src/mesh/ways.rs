@@ -21,7 +21,7 @@ const USELESS_DELAY: Duration = Duration::from_secs(2);
 const FIRST_PATIENCE: Duration = Duration::from_millis(400);
 const LATER_PATIENCE: Duration = Duration::from_millis(1500);
 /// Longer than the pause between any retries.
-const DETOUR_LASTS: Duration = Duration::from_secs(5);
+const FALLBACK_LASTS: Duration = Duration::from_secs(5);
 /// For so long, answers go back the way that the last question came.
 const WAY_BACK_LASTS: Duration = Duration::from_secs(2);
 /// Longer than it usually takes to decide on an offer.
@@ -117,7 +117,7 @@ pub enum Way {
 pub struct Correspondent {
     /// Since when it has owed an answer, and to which node the question was handed.
     awaited: Option<(Moment, NodeId)>,
-    detour: Option<(Way, Moment)>,
+    fallback: Option<(Way, Moment)>,
     /// When its last question came, and from which node.
     asked: Option<(Moment, NodeId)>,
     eager_until: Moment,
@@ -130,8 +130,8 @@ pub struct Correspondent {
 impl Correspondent {
     /// Each way is tried in turn while the silence lasts, and the one that ends it is kept a while.
     pub fn way(&mut self, now: Moment) -> Way {
-        self.detour.take_if(|(_, until)| *until <= now);
-        let way = self.detour.map_or(Way::BetterRelay, |(way, _)| way);
+        self.fallback.take_if(|(_, until)| *until <= now);
+        let way = self.fallback.map_or(Way::BetterRelay, |(way, _)| way);
         let Some((since, tried)) = self.awaited else { return way };
         let (patience, next) = match way {
             Way::BetterRelay => (FIRST_PATIENCE, Way::RelayOtherThan(tried)),
@@ -141,12 +141,12 @@ impl Correspondent {
         if now.since(since) < patience {
             return way;
         }
-        self.take_detour(now, next);
+        self.fall_back(now, next);
         next
     }
 
-    pub fn take_detour(&mut self, now: Moment, way: Way) {
-        (self.detour, self.awaited) = (Some((way, now + DETOUR_LASTS)), None);
+    pub fn fall_back(&mut self, now: Moment, way: Way) {
+        (self.fallback, self.awaited) = (Some((way, now + FALLBACK_LASTS)), None);
     }
 
     pub fn await_answer(&mut self, now: Moment, by: NodeId) {
