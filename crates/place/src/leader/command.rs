@@ -7,10 +7,10 @@ use waypoint_machine::{Answer, TableOperation};
 use super::Leader;
 use super::draft::Held;
 use crate::command::{Command, NewLaunch, Once, Rejection, Reply, Ticket};
-use crate::ids::{LaunchKey, Moment, Name, PlaceId};
+use crate::ids::{LaunchKey, Moment, Name, PlaceId, SessionId};
 use crate::place::{Context, Output};
 use crate::record::Change;
-use crate::state::{Recalled, State};
+use crate::state::{CensusOrder, Recalled, State};
 use crate::tables::{Transaction, answer_bytes, is_write, too_many_answers};
 
 /// A home with more launches than this waiting for room takes no more.
@@ -96,22 +96,7 @@ impl Leader {
             Command::Seal { attempt, successor, drops_tables } => {
                 return self.seal(at, attempt, successor, drops_tables);
             }
-            // A later fence empties channels without verdicts, which an earlier census must not
-            // take for their having been settled.
-            Command::Census(order) if order.era != state.census.era() => {
-                return Err(Rejection::Busy);
-            }
-            Command::Census(order) => {
-                let phase = order.phase;
-                if !state.census.has_begun(&order) {
-                    self.draft.change(Change::Census(order));
-                }
-                let state = self.draft.state();
-                return state
-                    .is_census_phase_over(phase)
-                    .then(|| Reply::Batches(state.census.batches()))
-                    .ok_or(Rejection::Busy);
-            }
+            Command::Census(order) => return self.take_census(order),
             // It is asked again, and by then the successor answers.
             _ if state.lifecycle.is_sealed() => return Err(Rejection::Busy),
             Command::Ping => return Ok(Reply::Done),
@@ -120,13 +105,7 @@ impl Leader {
             Command::Close => return own(state, at).map(|()| self.close(0)),
             Command::SetCapacity { capacity, session } => {
                 own(state, at)?;
-                if session.0 == 0 || session > state.sessions.newest() {
-                    return Err(Rejection::Invalid("there is no such session".to_owned()));
-                }
-                if session <= state.capacity_session {
-                    return Ok(Reply::Done);
-                }
-                Change::SetCapacity { capacity, session }
+                return self.set_capacity(capacity, session);
             }
             Command::Publish(document) => {
                 if document.version > state.document.version {
@@ -167,6 +146,34 @@ impl Leader {
             }
         };
         self.draft.change(change);
+        Ok(Reply::Done)
+    }
+
+    fn take_census(&mut self, order: CensusOrder) -> Obeyed {
+        let (census, phase) = (&self.draft.state().census, order.phase);
+        // A later fence empties channels without verdicts, which an earlier census must not
+        // take for their having been settled.
+        if order.era != census.era() {
+            return Err(Rejection::Busy);
+        }
+        if !census.has_begun(&order) {
+            self.draft.change(Change::Census(order));
+        }
+        let state = self.draft.state();
+        match state.is_census_phase_over(phase) {
+            true => Ok(Reply::Batches(state.census.batches())),
+            false => Err(Rejection::Busy),
+        }
+    }
+
+    fn set_capacity(&mut self, capacity: u64, session: SessionId) -> Obeyed {
+        let state = self.draft.state();
+        if session.0 == 0 || session > state.sessions.newest() {
+            return Err(Rejection::Invalid("there is no such session".to_owned()));
+        }
+        if session > state.capacity_session {
+            self.draft.change(Change::SetCapacity { capacity, session });
+        }
         Ok(Reply::Done)
     }
 
