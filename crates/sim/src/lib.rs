@@ -23,6 +23,7 @@ mod idle;
 mod programs;
 mod random;
 mod scenario;
+mod seeds;
 mod sim;
 mod story;
 mod survey;

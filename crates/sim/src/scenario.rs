@@ -72,7 +72,7 @@ impl Scenario {
             planned_stops_seed: None,
             is_watched: false,
             lasting_cuts_seed: None,
-            place_names: map.places.iter().map(|place| place.listing.name.clone()).collect(),
+            place_names: place_names(&map),
             map: Arc::new(map),
             settings: draw_settings(random),
             pace: Pace {
@@ -96,7 +96,7 @@ impl Scenario {
     pub fn calm(nodes: u32) -> Scenario {
         let map = ClusterMap::new((0..nodes).map(node_entry).collect(), nodes, ROOMY);
         Scenario {
-            place_names: map.places.iter().map(|place| place.listing.name.clone()).collect(),
+            place_names: place_names(&map),
             map: Arc::new(map),
             closed: None,
             settings: Settings::default(),
@@ -135,7 +135,7 @@ impl Scenario {
         let nodes = (0..hosts + random.number(0..=3) as u32)
             .map(|number| regional_entry(number, number % hosts, number % regions));
         let map = ClusterMap::new(nodes.collect(), places, self.map.initial_capacity);
-        self.map = Arc::new(ClusterMap { initial_tables: self.map.initial_tables.clone(), ..map });
+        self.replace_map(map);
     }
 
     /// With enough nodes that most pairs share no group, and in about a third of the seeds with no other fault.
@@ -144,8 +144,7 @@ impl Scenario {
         let places = random.number(3..=u64::from(nodes)) as u32;
         let entries = (0..nodes).map(node_entry).collect();
         let map = ClusterMap::new(entries, places, self.map.initial_capacity);
-        self.place_names = map.places.iter().map(|place| place.listing.name.clone()).collect();
-        self.map = Arc::new(ClusterMap { initial_tables: self.map.initial_tables.clone(), ..map });
+        self.replace_map(map);
         self.closed = None;
         self.lasting_cuts_seed = Some(random.number(0..=u64::from(u32::MAX)));
         if nodes <= 5 || random.percent(15) {
@@ -183,10 +182,15 @@ impl Scenario {
         let lasting = self.map.places.len().min(3);
         let count = lasting as u32 + random.pick(&[1, 2, 2, 3, 4]);
         let map = ClusterMap::new(self.map.nodes.clone(), count, self.map.initial_capacity);
-        self.place_names = map.places.iter().map(|place| place.listing.name.clone()).collect();
         (self.closed, self.retiring) = (None, map.place_ids().skip(lasting).collect());
-        self.map = Arc::new(ClusterMap { initial_tables: self.map.initial_tables.clone(), ..map });
+        self.replace_map(map);
         self.workloads.extend(vec![visitors; self.workloads.len()]);
+    }
+
+    /// The tables stay.
+    fn replace_map(&mut self, map: ClusterMap) {
+        self.place_names = place_names(&map);
+        self.map = Arc::new(ClusterMap { initial_tables: self.map.initial_tables.clone(), ..map });
     }
 
     /// With a short storm, so that there is still work in doubt when it ends.
@@ -226,6 +230,10 @@ impl Scenario {
         }
         settings.code_kept_for = settings.code_kept_for.min(Duration::from_secs(2));
     }
+}
+
+fn place_names(map: &ClusterMap) -> Vec<String> {
+    map.places.iter().map(|place| place.listing.name.clone()).collect()
 }
 
 fn some_of<T: Clone>(random: &mut Random, all: &[T]) -> Vec<T> {

@@ -14,38 +14,8 @@ use crate::Detail;
 use crate::check::Checked;
 use crate::random::Random;
 use crate::scenario::Scenario;
+use crate::seeds;
 use crate::world::World;
-
-/// Blocks of this many seeds are by turns ordinary and frenzied.
-const SEEDS_PER_MOOD: u64 = 1000;
-
-/// Places retire in the seeds of this block.
-const RETIRING_SEEDS: std::ops::Range<u64> = 2_000_000..3_000_000;
-/// Nodes come and go in the seeds of this block. In some, places retire or disks fill up as well.
-const MEMBER_SEEDS: std::ops::Range<u64> = 5_000_000..6_000_000;
-/// In this half of it, the nodes have regions.
-const REGIONAL_SEEDS: std::ops::Range<u64> = 5_500_000..6_000_000;
-/// From here on, every third seed also has disks that fill up.
-const FULL_DISK_SEEDS_FROM: u64 = 9_000_000;
-/// Places are lost in the seeds of this block.
-const LOSING_SEEDS: std::ops::Range<u64> = 7_000_000..8_000_000;
-/// In this half of it, a place that is about to be lost may withhold verdicts rather than letters.
-const VERDICTLESS_SEEDS: std::ops::Range<u64> = 7_500_000..8_000_000;
-
-/// The seeds of this block keep the default settings, for which recovery has a time limit.
-const TIMED_SEEDS: std::ops::Range<u64> = 19_000_000..20_000_000;
-/// These relay, as a large cluster does by default.
-const TIMED_RELAYING_SEEDS: std::ops::Range<u64> = 19_700_000..20_000_000;
-
-/// Some links fail for good in the seeds of this block. In the last fifth it is with the default
-/// settings and their time limit, and half of those relay.
-const LASTING_CUT_SEEDS: std::ops::Range<u64> = 21_000_000..21_050_000;
-const TIMED_LASTING_CUT_SEEDS: std::ops::Range<u64> = 21_040_000..21_050_000;
-
-/// Nodes are also stopped on purpose in this part of every hundred thousand seeds, whatever the block.
-const STOPPING_SEEDS: std::ops::Range<u64> = 50_000..60_000;
-/// Likewise, in this part the places are looked at and launches are traced.
-const WATCHED_SEEDS: std::ops::Range<u64> = 80_000..90_000;
 
 pub struct Sim {
     pub scenario: Scenario,
@@ -64,52 +34,9 @@ impl Wake for Woken {
 impl Sim {
     pub fn new(seed: u64, detail: Detail) -> Sim {
         let mut random = Random::new(seed);
-        let mut scenario = Scenario::draw(&mut random);
-        scenario.vary_later_settings(&mut Random::new(!seed));
-        scenario.vary_relaying(&mut Random::new(!seed.rotate_left(32)));
-        let later = crate::workloads::LATER.iter().filter(|(seeds, _)| seeds.contains(&seed));
-        scenario.workloads.extend(later.map(|(_, workload)| workload));
-        if TIMED_SEEDS.contains(&seed) || TIMED_LASTING_CUT_SEEDS.contains(&seed) {
-            scenario.keep_default_settings();
-            let is_cut_and_relaying = LASTING_CUT_SEEDS.contains(&seed) && seed % 2 == 1;
-            if TIMED_RELAYING_SEEDS.contains(&seed) || is_cut_and_relaying {
-                scenario.settings = crate::scenario::default_settings_with_relays();
-            }
-        } else if (seed / SEEDS_PER_MOOD) % 2 == 1 {
-            scenario.whip_into_frenzy();
-        }
-        if RETIRING_SEEDS.contains(&seed) {
-            scenario.add_retirements(&mut random);
-        }
-        if seed >= FULL_DISK_SEEDS_FROM && seed.is_multiple_of(3) {
-            scenario.faults.extend(crate::faults::FULL_DISKS.repeat(2));
-        }
-        if REGIONAL_SEEDS.contains(&seed) {
-            scenario.divide_into_regions(&mut Random::new(!seed).fork());
-        }
-        if MEMBER_SEEDS.contains(&seed) {
-            scenario.member_changes = random.number(2..=8);
-            match seed % 8 {
-                0 => scenario.add_retirements(&mut random),
-                1 => scenario.faults.extend(crate::faults::FULL_DISKS),
-                _ => {}
-            }
-        }
-        if LOSING_SEEDS.contains(&seed) {
-            scenario.add_losses(&mut random);
-        }
-        if LASTING_CUT_SEEDS.contains(&seed) {
-            scenario.add_lasting_cuts(&mut random);
-        }
-        if STOPPING_SEEDS.contains(&(seed % 100_000)) {
-            scenario.planned_stops_seed = Some(!seed.rotate_left(16));
-        }
-        scenario.is_watched = WATCHED_SEEDS.contains(&(seed % 100_000));
-        if scenario.is_watched {
-            scenario.workloads.push(crate::workloads::lent(scenario.has_losses));
-        }
+        let scenario = seeds::scenario_of(seed, &mut random);
         let sim = Sim::of(scenario, random, detail);
-        sim.world().network.gags_verdicts = VERDICTLESS_SEEDS.contains(&seed);
+        sim.world().network.gags_verdicts = seeds::VERDICTLESS_SEEDS.contains(&seed);
         sim
     }
 
