@@ -97,7 +97,7 @@ pub struct Draft {
 
 impl Draft {
     pub fn put(&mut self, key: Key, fields: &impl Serialize, data: &Bytes) {
-        let fields = encode(fields);
+        let fields = encode_exactly(fields);
         self.changes.push(Change::Put { key, value: Digest::of(&fields, data) });
         self.parts.extend([fields.into(), data.clone()]);
     }
@@ -119,6 +119,13 @@ impl Draft {
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("plain data can always be encoded")
+}
+
+/// In one allocation. A vector with room to spare would need a second to become [`Bytes`].
+fn encode_exactly(value: &impl Serialize) -> Vec<u8> {
+    postcard::experimental::serialized_size(value)
+        .and_then(|size_bytes| postcard::to_extend(value, Vec::with_capacity(size_bytes)))
+        .expect("plain data can always be encoded")
 }
 
 #[derive(Clone, Copy)]
