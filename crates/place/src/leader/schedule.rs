@@ -33,7 +33,7 @@ pub struct Scheduler {
     tenure: u64,
     seed: [u8; 32],
     steps: u64,
-    /// Of the steps that have been tried and not yet recorded.
+    /// Of the steps that were not recorded on the spot. Nearly all are, and never touch this tree.
     seeds: BTreeMap<ResidentId, [u8; 32]>,
     runnable: VecDeque<ResidentId>,
     /// Those whose trial was too short.
@@ -129,7 +129,11 @@ impl Scheduler {
         self.steps += 1;
         let mut seed = self.seed;
         seed.iter_mut().zip(self.steps.to_le_bytes()).for_each(|(byte, count)| *byte ^= count);
-        *self.seeds.entry(id).or_insert(seed)
+        self.seeds.get(&id).copied().unwrap_or(seed)
+    }
+
+    fn keep_seed(&mut self, id: ResidentId, seed: [u8; 32]) {
+        self.seeds.insert(id, seed);
     }
 }
 
@@ -216,10 +220,16 @@ impl Leader {
         if resident.size_bytes() > TRIAL_BYTES_MAX {
             return Err(Deferred::TooLong);
         }
+        let step = self.prepare(context, id, resident);
+        let seed = step.seed;
+        self.take_trial(context, step).inspect_err(|_| self.scheduler.keep_seed(id, seed))
+    }
+
+    fn take_trial(&mut self, context: Context<'_>, step: AgentStep) -> Result<(), Deferred> {
+        let (id, attempt) = (step.id, step.attempt(TRIAL_FUEL));
         // The step's copy of the tables is gone by the time they change, so they change in place.
-        let Some((effects, _)) = self.prepare(context, id, resident).attempt(TRIAL_FUEL) else {
-            return Err(Deferred::TooLong);
-        };
+        drop(step);
+        let (effects, _) = attempt.ok_or(Deferred::TooLong)?;
         if !effects.posts.is_empty()
             && let Some(home) = self.backed_up_home(context, &effects.resident)
         {
@@ -232,6 +242,7 @@ impl Leader {
     fn start_long(&mut self, context: Context<'_>, id: ResidentId) {
         self.scheduler.running += 1;
         let step = self.prepare(context, id, self.runnable(id));
+        self.scheduler.keep_seed(id, step.seed);
         self.run_elsewhere(Work::Agent(Box::new(step)));
     }
 
