@@ -63,7 +63,7 @@ pub enum Command {
     Forget(Name),
 
     /// `View`. It changes nothing, and costs no record.
-    Look(Look),
+    Look(Box<Look>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

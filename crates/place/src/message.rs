@@ -44,10 +44,11 @@ pub struct Advice {
     pub held_micros: u32,
 }
 
+/// Boxed, or it would set the size of every item in a node's queues, most of which are Raft's.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Cargo {
-    Agent(Traveller),
-    Letter(Letter),
+    Agent(Box<Traveller>),
+    Letter(Box<Letter>),
 }
 
 /// What a cargo asks of its destination.
@@ -67,7 +68,7 @@ pub enum Verdict {
 impl Cargo {
     pub fn claim(&self) -> Claim {
         match self {
-            Cargo::Agent(Traveller { form: Form::Arguments(_), .. }) => Claim::Launch,
+            Cargo::Agent(it) if matches!(it.form, Form::Arguments(_)) => Claim::Launch,
             Cargo::Agent(_) => Claim::Hop,
             Cargo::Letter(_) => Claim::Letter,
         }
@@ -88,7 +89,7 @@ impl Message {
             Body::Offer { cargo: Cargo::Agent(traveller), .. } => {
                 (Some(traveller.terms.program), None)
             }
-            Body::Offer { cargo: Cargo::Letter(letter), .. } => (None, Some(letter)),
+            Body::Offer { cargo: Cargo::Letter(letter), .. } => (None, Some(&**letter)),
             _ => (None, None),
         };
         of_agent.into_iter().chain(letter.into_iter().flat_map(Letter::programs))

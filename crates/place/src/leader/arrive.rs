@@ -187,11 +187,7 @@ impl Leader {
             Body::Offer { cargo: Cargo::Letter(letter), .. } => {
                 // A timeout that it sets counts from now.
                 self.draft.change(Change::Clock(self.clock.now()));
-                self.draft.change(Change::Read {
-                    at: message.to,
-                    from: message.from,
-                    letter: Box::new(letter),
-                });
+                self.draft.change(Change::Read { at: message.to, from: message.from, letter });
                 self.run_woken_loans(context);
             }
             _ => {}

@@ -170,7 +170,7 @@ impl Leader {
 
     pub fn handle_command(&mut self, ticket: Ticket, at: PlaceId, command: Command) {
         if let Command::Look(look) = command {
-            return self.handle_look(ticket, at, look);
+            return self.handle_look(ticket, at, *look);
         }
         if !self.enqueue(Input::Command { ticket, at, command }) {
             self.outputs

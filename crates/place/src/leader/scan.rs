@@ -57,7 +57,7 @@ impl Leader {
     /// performs a short one for itself, but only the answer to a long one is replicated.
     pub(super) fn put_off_long_scan(&mut self, offer: &Message) -> bool {
         let Body::Offer { cargo: Cargo::Letter(letter), .. } = &offer.body else { return false };
-        let Letter::TableCall { reply_to, table, operation } = letter else { return false };
+        let Letter::TableCall { reply_to, table, operation } = &**letter else { return false };
         let tables = self.draft.tables();
         let is_long = matches!(operation, TableOperation::Scan { .. })
             && offer.to == self.draft.state().id

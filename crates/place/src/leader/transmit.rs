@@ -15,7 +15,6 @@ use super::Leader;
 use super::throng::{Share, Throng};
 use crate::glance::OldestDoubt;
 use crate::ids::{AgentId, Moment, PlaceId, Sequence};
-use crate::letter::Letter;
 use crate::message::{Advice, Body, Cargo, Claim, Message, Verdict};
 use crate::place::{Context, Output};
 use crate::record::Change;
@@ -204,17 +203,17 @@ impl Transmitter {
 
 fn cargo(committed: &State, (to, sequence): Key) -> Option<Cargo> {
     Some(match committed.outbox.get(to, sequence)? {
-        Item::Letter(letter) => Cargo::Letter(Letter::clone(letter)),
-        Item::Launch(queued) => Cargo::Agent(Traveller {
+        Item::Letter(letter) => Cargo::Letter(letter.clone()),
+        Item::Launch(queued) => Cargo::Agent(Box::new(Traveller {
             terms: queued.launch.terms.clone(),
             boundary: Boundary::new(AgentId::FIRST, false),
             letters_sent: 0,
             form: Form::Arguments(queued.launch.arguments.clone()),
-        }),
+        })),
         Item::Hop(id) => {
             let resident = committed.residents.get(*id)?;
             let Wait::Hop { traveller, .. } = &resident.wait else { return None };
-            Cargo::Agent(resident.traveller(traveller.as_ref())?)
+            Cargo::Agent(Box::new(resident.traveller(traveller.as_ref())?))
         }
     })
 }

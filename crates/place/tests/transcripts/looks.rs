@@ -9,7 +9,9 @@ use waypoint_place::{
 use crate::world::{A, B, HOME, World, the_launch};
 
 fn look(world: &mut World, at: PlaceId, look: Look) -> View {
-    let Reply::View(view) = world.ask(at, Command::Look(look)) else { panic!("there is no view") };
+    let Reply::View(view) = world.ask(at, Command::Look(Box::new(look))) else {
+        panic!("there is no view")
+    };
     *view
 }
 

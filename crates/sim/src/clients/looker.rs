@@ -67,7 +67,7 @@ impl<'a> Looker<'a> {
 
     async fn look(&mut self, place: PlaceId, look: Look) -> Result<Option<View>, String> {
         let is_passing = self.sim.scenario.retiring.contains(&place);
-        match self.client.command(place, Command::Look(look.clone())).await {
+        match self.client.command(place, Command::Look(Box::new(look.clone()))).await {
             Reply::View(view) => Ok(Some(*view)),
             Reply::Rejected(Rejection::NoSuchLaunch) if matches!(look, Look::Launch { .. }) => {
                 Ok(None)

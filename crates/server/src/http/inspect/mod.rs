@@ -40,7 +40,7 @@ impl Call {
     /// Gives `None` if the place is silent.
     async fn look(&self, place: PlaceId, look: Look) -> Result<Option<View>, Problem> {
         let brief = Call { timeout: self.timeout.min(LOOK_TIMEOUT), ..self.clone() };
-        match brief.ask(place, Command::Look(look)).await {
+        match brief.ask(place, Command::Look(Box::new(look))).await {
             Ok(Reply::View(view)) => Ok(Some(*view)),
             Ok(_) => Err(unexpected()),
             Err(problem) if problem.code == Code::Unavailable => Ok(None),
