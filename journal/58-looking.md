@@ -51,3 +51,9 @@ The 600 nodes' first two rows were taken straight after they started. The cost t
 
 - An agent that polls is never in a long wait.
 - An agent that is in doubt at its source may be running at a destination that does not answer.
+
+## A launch that had started was shown as not started
+
+A cluster test failed about two runs in five with a `not_started` group beside groups that already held every agent. A home commits the verdict on a
+launch at leisure. One that lost its quorum in that time still answered looks, from a state in which the launch was on offer. So the test was right. `stuck` now
+asks the first place whether it has accepted each launch that is on offer, and counts it only if it has not, or does not answer.

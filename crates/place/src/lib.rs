@@ -44,8 +44,8 @@ pub use glance::{Glance, OldestDoubt};
 pub use ids::{AgentId, Era, LaunchKey, Moment, Name, PlaceId, Sequence, SessionId, Timestamp};
 pub use long::{Step, Stepped};
 pub use look::{
-    Bookmark, Cause, Example, Failed, Look, Portrait, Seen, Tally, Undelivered, View, WaitGroup,
-    Waited,
+    Bookmark, Cause, Example, Failed, Look, Offered, Portrait, Seen, Tally, Undelivered, View,
+    WaitGroup, Waited,
 };
 pub use message::{Advice, Body, Cargo, Claim, Message, Verdict};
 pub use place::{Context, Counters, Output, Place, Proposal};

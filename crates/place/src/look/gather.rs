@@ -8,11 +8,14 @@ use foldhash::HashMap;
 use waypoint_machine::{Program, ProgramHash};
 
 use super::walk::Stop;
-use super::{Bookmark, Cause, Example, Look, Seen, Sitting, Undelivered, View, WaitGroup, Waited};
+use super::{
+    Bookmark, Cause, Example, Look, Offered, Seen, Sitting, Undelivered, View, WaitGroup, Waited,
+};
 use crate::command::Rejection;
 use crate::ids::{AgentId, LaunchKey, PlaceId, Sequence, Timestamp};
+use crate::message::Verdict;
 use crate::resident::{Form, Resident};
-use crate::state::{Home, State};
+use crate::state::{Home, Known, State};
 
 /// For one look. It comes to a millisecond or two.
 const STOPS_MAX: usize = 8192;
@@ -39,6 +42,7 @@ impl<'a> Looker<'a> {
             Look::Waits { prefix, older_than, from } => self.waits(&prefix, older_than, &from),
             Look::Agents { launch, only, from } => return Ok(self.agents(&launch, only, &from)),
             Look::Addressees { prefix, answers } => self.addressees(&prefix, answers),
+            Look::Accepted(offers) => self.accepted(at, &offers)?,
             Look::Sources(program) => self.sources(program),
             Look::Launch { launch, agents } => return self.launch(at, &launch, agents),
             Look::Batches { prefix, after } => {
@@ -51,8 +55,8 @@ impl<'a> Looker<'a> {
     }
 
     fn waits(self, prefix: &str, older_than: Duration, from: &Bookmark) -> View {
-        let (mut groups, mut undelivered, mut writers) =
-            (Groups::new(), Vec::new(), BTreeSet::new());
+        let (mut groups, mut writers) = (Groups::new(), BTreeSet::new());
+        let (mut undelivered, mut offered) = (Vec::new(), Vec::new());
         let stops = self.walk_agents(from).chain(self.walk_mailboxes(from));
         let stops = stops.inspect(|(bookmark, _)| {
             undelivered.extend(self.undelivered(bookmark).filter(|(_, it)| it.length >= older_than))
@@ -65,14 +69,18 @@ impl<'a> Looker<'a> {
             if !is_of_note || is_counted_elsewhere || !launch.batch.starts_with(prefix) {
                 return;
             }
-            // An agent's oldest letter stands for all of them.
-            if !matches!(bookmark, Bookmark::Outbox(..)) || writers.insert((launch.clone(), agent))
-            {
-                count_in(&mut groups, Example { launch, place, wait });
+            let example = Example { launch, place, wait };
+            match bookmark {
+                Bookmark::Outbox(to, sequence) if wait.cause == Cause::NotStarted => {
+                    offered.push(Offered { to, sequence, example })
+                }
+                // An agent's oldest letter stands for all of them.
+                Bookmark::Outbox(..) if !writers.insert((example.launch.clone(), agent)) => {}
+                _ => count_in(&mut groups, example),
             }
         });
         let is_full = self.state.residents.agents() >= self.state.capacity;
-        View::Waits { groups: groups.into_values().collect(), undelivered, is_full, next }
+        View::Waits { groups: groups.into_values().collect(), undelivered, offered, is_full, next }
     }
 
     fn addressees(self, prefix: &str, answers: Vec<Undelivered>) -> View {
@@ -83,7 +91,24 @@ impl<'a> Looker<'a> {
             count_in(&mut groups, example);
         }
         let groups = groups.into_values().collect();
-        View::Waits { groups, undelivered: Vec::new(), is_full: false, next: None }
+        View::Waits {
+            groups,
+            undelivered: Vec::new(),
+            offered: Vec::new(),
+            is_full: false,
+            next: None,
+        }
+    }
+
+    fn accepted(self, at: PlaceId, offers: &[(PlaceId, Sequence)]) -> Result<View, Rejection> {
+        let inbound = &self.state.homes.get(&at).ok_or(Rejection::Busy)?.inbound;
+        let is_accepted = |&(from, sequence): &_| {
+            matches!(
+                inbound.known(from, sequence),
+                Known::Decided(Verdict::Accepted) | Known::Settled
+            )
+        };
+        Ok(View::Accepted(offers.iter().take(Offered::COUNT_MAX).map(is_accepted).collect()))
     }
 
     fn agents(self, key: &LaunchKey, only: Option<u32>, from: &Bookmark) -> Sitting {
@@ -162,9 +187,7 @@ impl<'a> Looker<'a> {
 type Groups = BTreeMap<(Cause, Option<PlaceId>), WaitGroup>;
 
 fn count_in(groups: &mut Groups, example: Example) {
-    let group = groups.entry((example.wait.cause, example.wait.towards)).or_default();
-    group.count += 1;
-    group.consider(example);
+    groups.entry((example.wait.cause, example.wait.towards)).or_default().add(example);
 }
 
 /// Gives where the next part begins.

@@ -22,7 +22,7 @@ pub use self::portrait::Portrait;
 pub(crate) use self::portrait::Sitting;
 pub use self::walk::Bookmark;
 use crate::command::Outcome;
-use crate::ids::{AgentId, LaunchKey, Name, PlaceId, ResidentId, Timestamp};
+use crate::ids::{AgentId, LaunchKey, Name, PlaceId, ResidentId, Sequence, Timestamp};
 use crate::resident::Boundary;
 use crate::trail::Trail;
 
@@ -46,6 +46,8 @@ pub enum Look {
 
     /// `Waits`, of the agents at this place that still wait for these answers.
     Addressees { prefix: Name, answers: Vec<Undelivered> },
+    /// `Accepted`, for offers to this place, each by its source and its number.
+    Accepted(Vec<(PlaceId, Sequence)>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -54,6 +56,8 @@ pub enum View {
         groups: Vec<WaitGroup>,
         /// With the place that each is for, which is to be asked for its `Addressees`.
         undelivered: Vec<(PlaceId, Undelivered)>,
+        /// They are in no group, since each may have started.
+        offered: Vec<Offered>,
         is_full: bool,
         next: Option<Bookmark>,
     },
@@ -80,6 +84,8 @@ pub enum View {
         count: u64,
         first: Vec<Arc<Failed>>,
     },
+    /// In the order asked. One that its source has settled meanwhile counts as accepted.
+    Accepted(Vec<bool>),
 }
 
 /// An agent, as one place knows it.
@@ -156,6 +162,20 @@ impl Undelivered {
     pub const COUNT_MAX: usize = 8192;
 }
 
+/// A launch that its home has offered, and has committed no verdict on. A home is in no hurry to, and
+/// cannot once it has lost its quorum, so only the first place knows whether the launch has started.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Offered {
+    pub to: PlaceId,
+    pub sequence: Sequence,
+    pub example: Example,
+}
+
+impl Offered {
+    /// In one look.
+    pub const COUNT_MAX: usize = 8192;
+}
+
 /// One batch at one home.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Tally {
@@ -211,6 +231,11 @@ impl WaitGroup {
     pub fn absorb(&mut self, other: WaitGroup) {
         self.count += other.count;
         other.longest.into_iter().for_each(|example| self.consider(example));
+    }
+
+    pub fn add(&mut self, example: Example) {
+        self.count += 1;
+        self.consider(example);
     }
 
     /// A launch is named once, however many of its agents wait.

@@ -6,11 +6,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use axum::extract::Query;
-use futures_util::future::join_all;
+use futures_util::future::{join, join_all};
 use serde::Deserialize;
 use utoipa::IntoParams;
 use waypoint_client::api::{self, Code, Problem, Stuck, Waiting};
-use waypoint_place::{Cause, Example, Look, PlaceId, Undelivered, View, WaitGroup, Waited};
+use waypoint_place::{
+    Cause, Example, Look, Offered, PlaceId, Undelivered, View, WaitGroup, Waited,
+};
 
 use super::{Sweep, waits};
 use crate::http::body::json;
@@ -46,16 +48,23 @@ pub async fn list(call: Call, Query(threshold): Query<Threshold>) -> Answered {
         .map_err(|_| Problem::new(Code::Invalid, "`older_than` must be seconds"))?;
     let look = |from| Look::Waits { prefix: call.prefix(), older_than, from };
     let mut sweep = call.sweep(call.directory().living(), look).await?;
-    add_addressees(&call, &mut sweep).await?;
+    let (unstarted, addressees) =
+        join(find_unstarted(&call, &sweep), find_addressees(&call, &sweep)).await;
+    sweep.absorb(addressees?);
+    sweep.silent.sort_unstable();
+    sweep.silent.dedup();
     let unreachable = call.place_names(&sweep.silent);
-    let (groups, troubles) = merge(sweep);
+    let (mut groups, troubles) = merge(sweep);
+    for example in unstarted {
+        groups.entry((example.wait.cause, example.wait.towards)).or_default().add(example);
+    }
     let groups = rank(groups, &troubles).into_iter();
     let groups = groups.filter_map(|ranked| publish(&call, ranked, &troubles)).collect();
     Ok(json(&Stuck { older_than: seconds, groups, unreachable }))
 }
 
 /// A home knows which of its answers have not got through, and only their places know whose they are.
-async fn add_addressees(call: &Call, sweep: &mut Sweep) -> Result<(), Problem> {
+async fn find_addressees(call: &Call, sweep: &Sweep) -> Result<Sweep, Problem> {
     let mut by_place: BTreeMap<PlaceId, Vec<Undelivered>> = BTreeMap::new();
     for (_, view) in &sweep.views {
         let View::Waits { undelivered, .. } = view else { continue };
@@ -73,12 +82,44 @@ async fn add_addressees(call: &Call, sweep: &mut Sweep) -> Result<(), Problem> {
             walks.push(call.sweep([*place].into_iter(), move |_| look.clone()));
         }
     }
+    let mut found = Sweep::default();
     for part in join_all(walks).await {
-        sweep.absorb(part?);
+        found.absorb(part?);
     }
-    sweep.silent.sort_unstable();
-    sweep.silent.dedup();
-    Ok(())
+    Ok(found)
+}
+
+/// The launches on offer, less those that their first places say they have accepted.
+async fn find_unstarted(call: &Call, sweep: &Sweep) -> Vec<Example> {
+    let mut by_place: BTreeMap<PlaceId, Vec<(PlaceId, &Offered)>> = BTreeMap::new();
+    for (home, view) in &sweep.views {
+        let View::Waits { offered, .. } = view else { continue };
+        offered.iter().for_each(|offer| by_place.entry(offer.to).or_default().push((*home, offer)));
+    }
+    let mut asks = Vec::new();
+    for (place, offers) in &by_place {
+        let is_silent = sweep.silent.contains(place);
+        for offers in offers.chunks(Offered::COUNT_MAX) {
+            asks.push(unaccepted(call, *place, is_silent, offers));
+        }
+    }
+    join_all(asks).await.concat()
+}
+
+/// All of them, if the place cannot tell.
+async fn unaccepted(
+    call: &Call,
+    place: PlaceId,
+    is_silent: bool,
+    offers: &[(PlaceId, &Offered)],
+) -> Vec<Example> {
+    let look = Look::Accepted(offers.iter().map(|(home, it)| (*home, it.sequence)).collect());
+    let view = if is_silent { Ok(None) } else { call.look(place, look).await };
+    let accepted =
+        if let Ok(Some(View::Accepted(accepted))) = view { accepted } else { Vec::new() };
+    let waiting =
+        offers.iter().enumerate().filter(|(index, _)| accepted.get(*index) != Some(&true));
+    waiting.map(|(_, (_, offer))| offer.example.clone()).collect()
 }
 
 type Key = (Cause, Option<PlaceId>);
