@@ -85,6 +85,10 @@ The protocol held, but two things could be seen by a program. Every check had as
 
 `tellers.py` takes about 290 steps at home in a seed, among several machines that wake each other, and runs with full disks too.
 
+Two of the prices above were later taken back, since together they broke the promise that a `PlaceLost` report has the newest state that survives.
+A loan now carries its agent's hops and trail, a home remembers the last loan that it gave back, and its leader makes reports from those before it judges.
+For that a home keeps the code of a batch while any of it runs there. The cost to `--talk` was not measured.
+
 ## The hub
 
 Profiled at last, on the shared machine, at about 30,000 visits a second. The hub's node thread is busy all the time, and the rest of the cluster is not.

@@ -10,6 +10,7 @@ use crate::ids::{AgentId, LaunchKey, PlaceId, ResidentId};
 use crate::resident::Wakeup;
 use crate::state::{Estate, Sightings};
 use crate::trace::Note;
+use crate::trail::Trail;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Letter {
@@ -22,7 +23,8 @@ pub enum Letter {
     /// All that the sender wants stopped. It replaces any earlier version from that sender, and
     /// all from the retired places that it answers for.
     Dooms { version: u64, predecessors: Vec<PlaceId>, dooms: Vec<(Target, Doom)> },
-    /// To a home: the last state of an agent that was in doubt towards a place that is lost.
+    /// To a home: the last state of an agent that was in doubt towards a place that is lost. A home
+    /// also files one for itself, from a loan.
     Stranded { launch: LaunchKey, agent: AgentId, report: Box<Report> },
     /// To a home: whom a census has seen alive at the sender.
     Sightings(Vec<(LaunchKey, Sightings)>),
@@ -94,6 +96,9 @@ pub struct Loan {
     pub image: Bytes,
     /// Whether the home has taken any, so that the image at the machine's own place is out of date.
     pub is_ahead: bool,
+    /// For the report, if this is all that survives of the agent.
+    pub hops: u64,
+    pub trail: Trail,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

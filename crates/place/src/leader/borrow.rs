@@ -1,9 +1,14 @@
 //! Taking the steps of machines that have been lent to this home. The state's `loan` tells the story.
 
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
+use waypoint_machine::{Budget, Machine};
+
 use super::Leader;
-use crate::letter::Post;
+use crate::command::Report;
+use crate::ids::PlaceId;
+use crate::letter::{Doom, Letter, Loan, Post};
 use crate::place::Context;
 use crate::record::Change;
 use crate::resident::{Boundary, Form, Resident, Terms, Wait};
@@ -14,6 +19,8 @@ use crate::trace::Tracing;
 /// Two lent machines could talk for ever. With [`HOME_FUEL`], this keeps what one letter can cost the
 /// place's thread to about what an arrival can.
 const STEPS_PER_LETTER_MAX: usize = 16;
+/// For one request of the census. It asks again for the rest.
+const REPORTS_MAX: usize = 512;
 
 impl Leader {
     /// Deals with every machine that the letter just read has woken, and with those that they wake.
@@ -32,6 +39,24 @@ impl Leader {
         }
     }
 
+    /// Files a report from the home's copy of each agent that the census is about to fail. Only a
+    /// leader runs code, so `Judge` cannot make them itself. Says whether that was the last of them.
+    pub(super) fn report_from_loans(&mut self, context: Context<'_>) -> bool {
+        let homes = self.draft.state().homes.iter();
+        let launches = homes.flat_map(|(at, home)| home.running_from(None).map(|it| (*at, it)));
+        let changes = launches.flat_map(|(at, (key, launch))| {
+            launch.unreported_loans().filter_map(move |(agent, from, loan)| {
+                let report = Box::new(report_from(loan, from, context)?);
+                let letter = Box::new(Letter::Stranded { launch: key.clone(), agent, report });
+                Some(Change::Read { at, from, letter })
+            })
+        });
+        let changes: Vec<Change> = changes.take(REPORTS_MAX).collect();
+        let is_last = changes.len() < REPORTS_MAX;
+        changes.into_iter().for_each(|change| self.draft.change(change));
+        is_last
+    }
+
     /// What the oldest woken machine posts in its next step, if that step can be taken here.
     fn attempt_at_home(&self, context: Context<'_>) -> Option<Vec<Post>> {
         let state = self.draft.state();
@@ -44,10 +69,12 @@ impl Leader {
         context.directory.listing(woken.address.place)?;
         let (program, limits) = (woken.loan.program, launch.limits());
         let tracing = launch.trace().map_or(Tracing::Off, |trace| trace.tracing);
+        let (hops, trail) = (woken.loan.hops, woken.loan.trail.clone());
+        let boundary = Boundary { hops, trail, ..Boundary::new(woken.agent, woken.is_server) };
         // A step that would notice what is made up here is dropped.
         let resident = Resident {
             terms: Arc::new(Terms { launch: key.clone(), program, limits, tables: None, tracing }),
-            boundaries: [Boundary::new(woken.agent, woken.is_server)].into(),
+            boundaries: [boundary].into(),
             letters_sent: 0,
             form: Form::Image(woken.loan.image.clone()),
             wait: Wait::Over(woken.wakeup.clone()),
@@ -69,4 +96,18 @@ impl Leader {
         let (effects, _) = step.attempt(HOME_FUEL)?;
         matches!(effects.resident.wait, Wait::Home { is_lent: true, .. }).then_some(effects.posts)
     }
+}
+
+fn report_from(loan: &Loan, place: PlaceId, context: Context<'_>) -> Option<Report> {
+    let (program, (kind, message)) =
+        (context.programs.get(&loan.program)?, Doom::PlaceLost.describe());
+    // The image was within the agent's own budget when it was saved.
+    let budget = Budget { fuel: u64::MAX, memory_bytes: u64::MAX };
+    let describe = || {
+        let machine = Machine::restore(program.clone(), loan.image.clone(), budget).ok()?;
+        Some(machine.failure(kind, message))
+    };
+    // A bug in the machine must not kill each new leader in turn.
+    let failure = catch_unwind(AssertUnwindSafe(describe)).ok()??;
+    Some(Report { failure, place, hops: loan.hops, trail: loan.trail.clone() })
 }

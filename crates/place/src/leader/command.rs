@@ -10,7 +10,7 @@ use crate::command::{Command, NewLaunch, Once, Rejection, Reply, Ticket};
 use crate::ids::{LaunchKey, Moment, Name, PlaceId, SessionId};
 use crate::place::{Context, Output};
 use crate::record::Change;
-use crate::state::{CensusOrder, Recalled, State};
+use crate::state::{CensusOrder, Phase, Recalled, State};
 use crate::tables::{Transaction, answer_bytes, is_write, too_many_answers};
 
 /// A home with more launches than this waiting for room takes no more.
@@ -96,7 +96,7 @@ impl Leader {
             Command::Seal { attempt, successor, drops_tables } => {
                 return self.seal(at, attempt, successor, drops_tables);
             }
-            Command::Census(order) => return self.take_census(order),
+            Command::Census(order) => return self.take_census(context, order),
             // It is asked again, and by then the successor answers.
             _ if state.lifecycle.is_sealed() => return Err(Rejection::Busy),
             Command::Ping => return Ok(Reply::Done),
@@ -149,7 +149,7 @@ impl Leader {
         Ok(Reply::Done)
     }
 
-    fn take_census(&mut self, order: CensusOrder) -> Obeyed {
+    fn take_census(&mut self, context: Context<'_>, order: CensusOrder) -> Obeyed {
         let (census, phase) = (&self.draft.state().census, order.phase);
         // A later fence empties channels without verdicts, which an earlier census must not
         // take for their having been settled.
@@ -157,6 +157,9 @@ impl Leader {
             return Err(Rejection::Busy);
         }
         if !census.has_begun(&order) {
+            if phase == Phase::Judge && !self.report_from_loans(context) {
+                return Err(Rejection::Busy);
+            }
             self.draft.change(Change::Census(order));
         }
         let state = self.draft.state();

@@ -1,9 +1,10 @@
 //! One batch at one home, with the little that is kept so that its progress can be shown at once.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use waypoint_machine::ProgramHash;
 
 use super::launch::Launch;
 use super::outcomes::Outcomes;
@@ -17,6 +18,8 @@ const GIST_BYTES_MAX: usize = 200;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Batch {
     pub running: BTreeMap<Name, Launch>,
+    /// Those of its launches, until none runs. A lent agent's report needs its code.
+    pub programs: BTreeSet<ProgramHash>,
     pub outcomes: Outcomes,
     pub began: Option<Timestamp>,
     last_ended: Option<Timestamp>,
@@ -27,6 +30,9 @@ pub struct Batch {
 impl Batch {
     /// Says whether it has sealed a block of outcomes.
     pub fn file(&mut self, outcome: Outcome, clock: Timestamp) -> bool {
+        if self.running.is_empty() {
+            self.programs.clear();
+        }
         self.last_ended = Some(clock);
         self.failed += u64::from(outcome.result.is_err());
         if let Err(report) = &outcome.result

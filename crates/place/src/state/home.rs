@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use waypoint_machine::RefusalReason;
+use waypoint_machine::{ProgramHash, RefusalReason};
 
 use super::batch::Batch;
 use super::launch::{Effects, Launch};
@@ -71,6 +71,10 @@ impl Home {
 
     pub fn batch_names(&self) -> impl Iterator<Item = Name> {
         self.batches.keys().cloned()
+    }
+
+    pub fn programs(&self) -> impl Iterator<Item = ProgramHash> {
+        self.batches.values().flat_map(|batch| batch.programs.iter().copied())
     }
 
     pub fn for_each_running(&mut self, mut visit: impl FnMut(&LaunchKey, &mut Launch)) {
@@ -209,6 +213,7 @@ impl State {
             .running
             .insert(key.id.clone(), Launch::new(launch.terms.limits, launch.terms.tracing));
         assert!(earlier.is_none() && !batch.outcomes.contains(&key.id), "a launch is made twice");
+        batch.programs.insert(launch.terms.program);
         batch.began.get_or_insert(self.clock);
         self.queue.admitted += 1;
         let (order, since) = (self.queue.admitted, self.clock);

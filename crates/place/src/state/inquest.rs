@@ -8,14 +8,14 @@ use super::census::Sightings;
 use super::launch::{Effects, Launch};
 use crate::command::Report;
 use crate::ids::{AgentId, PlaceId};
-use crate::letter::{Doom, End};
+use crate::letter::{Doom, End, Loan};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Inquest {
     unseen: BTreeSet<AgentId>,
     /// How many letters each machine that was seen had sent.
     letters_sent: BTreeMap<AgentId, u64>,
-    /// The newest state that survives of each agent that was in doubt towards a lost place.
+    /// The newest state that survives of each agent that was in doubt towards a lost place, or lent.
     stranded: BTreeMap<AgentId, Report>,
 }
 
@@ -51,13 +51,32 @@ impl Launch {
         }
     }
 
+    /// A letter that was lost may have held a message or a birth, so nothing after it can be
+    /// trusted to mean what its source says. The launch is then written off as a whole.
+    fn has_gap(&self, inquest: &Inquest) -> bool {
+        inquest.letters_sent.iter().any(|(machine, sent)| self.lacks_letters(*machine, *sent))
+            || inquest.unseen.iter().any(|agent| self.has_unread_letters(*agent))
+    }
+
+    /// The copies of those whom `judge` would fail, where they are newer than any report so far.
+    pub fn unreported_loans(&self) -> impl Iterator<Item = (AgentId, PlaceId, &Loan)> {
+        self.inquest.iter().flat_map(move |inquest| {
+            let has_gap = self.has_gap(inquest);
+            let members = self.members.iter();
+            let failing =
+                members.filter(move |(agent, _)| has_gap || inquest.unseen.contains(agent));
+            failing.filter_map(|(agent, member)| {
+                let (place, loan) = member.newest_loan()?;
+                // Of two states at one place, that of the departure is the later.
+                let is_newer = inquest.stranded.get(agent).is_none_or(|it| it.hops < loan.hops);
+                is_newer.then_some((*agent, place, loan))
+            })
+        })
+    }
+
     pub fn judge(&mut self, lost_place: PlaceId, effects: &mut Effects) {
         let Some(mut inquest) = self.inquest.take() else { return };
-        // A letter that was lost may have held a message or a birth, so nothing after it can be
-        // trusted to mean what its source says. The launch is then written off as a whole.
-        let has_gap =
-            inquest.letters_sent.iter().any(|(machine, sent)| self.lacks_letters(*machine, *sent))
-                || inquest.unseen.iter().any(|agent| self.has_unread_letters(*agent));
+        let has_gap = self.has_gap(&inquest);
         let doom = if has_gap { Doom::LettersLost } else { Doom::PlaceLost };
         if has_gap {
             self.doom(doom, effects);

@@ -9,8 +9,10 @@
 //!
 //! The agent never leaves its place, and is counted, refused room for, and lost there. Its place runs
 //! nothing of it until the one letter that it waits for comes, and the home runs nothing of it once
-//! that letter is posted, so no step can be taken twice. A home is never obliged to run anything, so it
-//! need not keep the code.
+//! that letter is posted, so no step can be taken twice. A home is never obliged to run anything.
+//!
+//! If the agent is lost, its report is made from the home's last copy, unless a hop has left a newer
+//! one. So the home keeps that copy after giving it back, and keeps the code of running launches.
 
 use std::collections::VecDeque;
 
@@ -47,9 +49,11 @@ impl State {
 
     /// Leaves the oldest woken machine's next step to its own place.
     pub(super) fn give_back(&mut self, events: &mut Vec<Event>) {
-        let Some((_, _, Woken { address, loan, wakeup, .. })) = self.woken.pop_front() else {
-            return;
-        };
+        let Some((home, key, woken)) = self.woken.pop_front() else { return };
+        let Woken { agent, address, loan, wakeup, .. } = woken;
+        self.with_launch(home, &key, events, |launch, _| {
+            launch.remember_loan(agent, address.place, loan.clone())
+        });
         if !loan.is_ahead {
             return self.outbox.answer(address, wakeup, events);
         }

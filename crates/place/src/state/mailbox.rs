@@ -12,7 +12,7 @@ use waypoint_machine::{Answer, Problem};
 
 use super::launch::{Effects, Launch};
 use super::loan::Woken;
-use crate::ids::{AgentId, Timestamp};
+use crate::ids::{AgentId, PlaceId, Timestamp};
 use crate::letter::{Address, Awaited, Doom, End, Loan};
 use crate::look::{Cause, Seen, Waited};
 use crate::resident::Wakeup;
@@ -33,6 +33,8 @@ pub struct Member {
     /// The caller of the call that is running.
     serving: Option<AgentId>,
     waiter: Option<Waiter>,
+    /// The last loan that was given back, and to where. It may be all that survives of the agent.
+    given_back: Option<(PlaceId, Box<Loan>)>,
     joiners: Vec<AgentId>,
     /// What `join` gives, once it has ended.
     end: Option<Answer>,
@@ -72,6 +74,13 @@ impl Member {
 
     pub fn has_mailbox(&self) -> bool {
         self.end.is_none()
+    }
+
+    /// The newest copy of it that the home has, and the place where it then was.
+    pub fn newest_loan(&self) -> Option<(PlaceId, &Loan)> {
+        let lent =
+            self.waiter.as_ref().and_then(|it| Some((it.address.place, it.loan.as_deref()?)));
+        lent.or(self.given_back.as_ref().map(|(place, loan)| (*place, &**loan)))
     }
 
     fn wants(&self) -> Option<Wants> {
@@ -123,6 +132,12 @@ impl Launch {
         let loan = waiter.loan.as_deref().filter(|loan| loan.is_ahead);
         let seen = Seen::new(agent, waiter.address.place, wait);
         Some((Seen { is_server: *is_server, is_stale: loan.is_some(), ..seen }, loan))
+    }
+
+    pub(super) fn remember_loan(&mut self, agent: AgentId, place: PlaceId, loan: Box<Loan>) {
+        if let Some(member) = self.members.get_mut(&agent).filter(|member| member.has_mailbox()) {
+            member.given_back = Some((place, loan));
+        }
     }
 
     /// Ends an agent's wait, if it is waiting.

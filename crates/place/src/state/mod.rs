@@ -164,7 +164,9 @@ impl State {
     /// The code that a replica must have if it holds this state.
     pub fn programs(&self) -> BTreeSet<ProgramHash> {
         let of_residents = self.residents.iter().map(|(_, resident)| resident.terms.program);
-        of_residents.chain(self.queue.programs()).chain(self.outbox.programs()).collect()
+        let of_homes = self.homes.values().flat_map(Home::programs);
+        let on_their_way = self.queue.programs().chain(self.outbox.programs());
+        of_residents.chain(of_homes).chain(on_their_way).collect()
     }
 
     /// The memory held by agents and by launches that wait, which is what a flood would fill.

@@ -51,7 +51,7 @@ impl Lifecycle {
 
 impl Estate {
     pub fn programs(&self) -> impl Iterator<Item = ProgramHash> {
-        self.queue.programs()
+        self.queue.programs().chain(self.homes.values().flat_map(Home::programs))
     }
 
     /// A guess, and large enough that it is announced before it is sent.

@@ -4,7 +4,7 @@ use waypoint_machine::{Answer, Request};
 
 use super::{AgentStep, Effects};
 use crate::letter::{Loan, Post};
-use crate::resident::{Wait, Wakeup};
+use crate::resident::{Boundary, Wait, Wakeup};
 
 /// A step at the home may use this much. A longer one is better spread over the places.
 pub const HOME_FUEL: u64 = 5_000;
@@ -47,11 +47,12 @@ impl AgentStep {
         };
         let image = resident.form.bytes();
         // Nothing but the image is lent, so nothing else may have to come back.
-        let is_all_in_image = self.resident.boundaries.len() == 1
-            && resident.boundaries.iter().all(|boundary| boundary.inbox.is_empty());
+        let [Boundary { hops, trail, .. }] = &self.resident.boundaries[..] else { return };
+        let is_all_in_image = resident.boundaries.iter().all(|boundary| boundary.inbox.is_empty());
         if is_all_in_image && image.len() <= LENT_BYTES_MAX && self.begins_with_an_answer() {
             let (program, is_ahead) = (resident.terms.program, self.is_at_home);
-            *loan = Some(Box::new(Loan { program, image: image.clone(), is_ahead }));
+            let (image, hops, trail) = (image.clone(), *hops, trail.clone());
+            *loan = Some(Box::new(Loan { program, image, is_ahead, hops, trail }));
             *is_lent = true;
         }
     }

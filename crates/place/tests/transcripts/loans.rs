@@ -1,7 +1,7 @@
 //! Machines that are lent to their home, and take their steps there.
 
 use serde_json::json;
-use waypoint_place::{Command, Era, Limits, Standing};
+use waypoint_place::{CensusOrder, Command, Era, Limits, Phase, PlaceId, Reply, Standing};
 
 use crate::world::{A, B, HOME, World, failures, result, the_launch};
 
@@ -220,4 +220,81 @@ def main():
     assert_eq!((report.failure.kind.as_str(), report.place), ("BudgetExceeded", A));
     let mut variables = report.failure.frames.iter().flat_map(|it| &it.variables);
     assert!(variables.any(|(name, value)| name == "turn" && value == "6"));
+}
+
+/// Does the steward's part, for a place that is out of reach.
+fn lose(world: &mut World, lost: PlaceId, successor: PlaceId) {
+    use Phase::{Fence, Judge, List, Part, Report, Watch};
+    world.set_standing(lost, Standing::Lost { successor, era: Era(1) });
+    for phase in [Fence, Watch, List, Part, Report, Judge] {
+        let lost = vec![(lost, successor)];
+        let order = CensusOrder { era: Era(1), phase, lost, homes: 1, batches: Vec::new() };
+        for place in [HOME, successor] {
+            world.work(place);
+            world.ask(place, Command::Census(order.clone()));
+            world.pass(1.0);
+            assert!(matches!(world.ask(place, Command::Census(order.clone())), Reply::Batches(_)));
+        }
+        world.fail_over(HOME);
+    }
+}
+
+/// Loses `b` after the agent's third turn there. Gives the report's place, hops and `total`.
+fn report_after_loss(each_turn: &str) -> (PlaceId, u64, String) {
+    let source = format!(
+        "
+def partner():
+    travel('b')
+    total = 0
+    while True:
+        total += receive()
+        {each_turn}
+def main():
+    other = spawn(partner)
+    for number in range(1, 8):
+        sleep(1)
+        send(other, number)
+    other.join()
+"
+    );
+    let mut world = World::new();
+    world.launch(Limits::default(), &source);
+    world.pass(3.5);
+    world.unreachable = Some(B);
+    world.pass(10.0);
+    lose(&mut world, B, A);
+    world.pass(10.0);
+    let results = Command::Results { batch: "batch".into(), from: 0, wait: false };
+    let Reply::Results(results) = world.ask(HOME, results) else { panic!() };
+    let report = &results.outcomes[0].failures[0];
+    assert_eq!(report.failure.kind, "PlaceLost");
+    assert!(report.failure.message.contains("may be stale"));
+    let mut variables = report.failure.frames.iter().flat_map(|it| &it.variables);
+    let (_, total) = variables.find(|(name, _)| name == "total").expect("it has a state");
+    (report.place, report.hops, total.clone())
+}
+
+#[test]
+fn the_report_of_a_lost_agent_shows_the_steps_that_it_took_at_home() {
+    assert_eq!(report_after_loss("pass"), (B, 1, "28".to_owned()));
+}
+
+#[test]
+fn a_loan_that_was_given_back_to_a_lost_place_still_serves_for_the_report() {
+    assert_eq!(report_after_loss("if total == 21: now()"), (B, 1, "15".to_owned()));
+}
+
+#[test]
+fn a_hop_that_came_after_the_last_loan_makes_the_report() {
+    let each_turn = "if total == 3: travel('a')\n        if total == 21: travel('b')";
+    assert_eq!(report_after_loss(each_turn), (A, 2, "21".to_owned()));
+}
+
+#[test]
+fn a_home_keeps_the_code_of_a_launch_until_it_has_ended() {
+    let mut world = conversation("pass");
+    world.pass(2.5);
+    assert_eq!(world.state(HOME).programs().len(), 1);
+    world.finish();
+    assert!(world.state(HOME).programs().is_empty());
 }
