@@ -52,3 +52,8 @@ one bounded queue, which took over that thread. `tracing-appender` was not used,
 `prometheus-client` writes only OpenMetrics, and `promtool check metrics` reads the classic format, which `prometheus` writes. Only its model and its encoder are used,
 since the node counts for itself. `promtool` finds nothing to say of the page or of `deploy/alerts.yml`, and Prometheus 2.42 scraped three nodes over TLS with
 the configuration in docs/operations.md.
+
+## A false alarm
+
+A picture of the console caught a healthy place as unavailable. A round asks each node once, and a lead that is changing hands can be in nobody's answer.
+The replicas of a place that has a quorum and no leader are now asked again, every 50 ms, until the round's time is up and for at least 0.5 s.

@@ -3,9 +3,16 @@
 //! One round asks every node for its vitals, and for the steps of its history that are new to this one.
 //! Its answer is then shared for a while, so that the cluster pays the same for one console as for
 //! many, and nothing at all for none.
+//!
+//! The nodes do not answer at one instant, and a busy cluster moves leads all the time. So a healthy
+//! place can be in nobody's answer: its heir was asked too early, and its old leader too late. The
+//! replicas of such a place are asked again before it is called unavailable.
 
 mod past;
+#[cfg(test)]
+mod tests;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use axum::http::header::CONTENT_TYPE;
@@ -13,7 +20,7 @@ use axum::response::IntoResponse;
 use bytes::Bytes;
 use futures_util::future::join_all;
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout_at};
 use waypoint_client::api::{
     Code, NodeHealth, NodeOverview, Overview, PlaceHealth, PlaceOverview, Problem,
 };
@@ -32,6 +39,9 @@ use crate::clock::wall_clock;
 const SHARED_FOR: Duration = Duration::from_millis(1500);
 /// For a whole round. History that has not come by then is fetched in the next.
 const ROUND_TIMEOUT: Duration = Duration::from_millis(1500);
+/// For a lead that is changing hands, even if a silent node has used up the round.
+const HANDOVER_TIME_MIN: Duration = Duration::from_millis(500);
+const HANDOVER_PAUSE: Duration = Duration::from_millis(50);
 
 #[derive(Default)]
 pub struct Overviews {
@@ -59,6 +69,9 @@ async fn gather(gateway: &Gateway) -> Overview {
     gateway.overviews.past.lock().advance(began, members().count());
     let deadline = Instant::now() + ROUND_TIMEOUT;
     let by_node = join_all(map.node_ids().map(|node| visit(gateway, node, deadline))).await;
+    let deadline = deadline.max(Instant::now() + HANDOVER_TIME_MIN);
+    let ask = |node| visit(gateway, node, deadline);
+    let leaders = find_leaders(&map, &by_node, deadline, ask).await;
 
     let describe = |(id, node): (NodeId, &NodeEntry)| {
         let vitals = by_node[id.0 as usize].as_ref();
@@ -71,7 +84,9 @@ async fn gather(gateway: &Gateway) -> Overview {
         time: Duration::from_micros(began.0).as_secs_f64(),
         unreachable: silent.map(|node| node.name.clone()).collect(),
         nodes,
-        places: places(&map, &by_node),
+        places: watched(&map, &leaders)
+            .map(|(place, leader)| describe_place(&map, place, leader, &by_node))
+            .collect(),
         step_seconds: STEP.as_secs(),
         history: gateway.overviews.past.lock().samples(),
     }
@@ -103,29 +118,61 @@ fn node_health(vitals: Option<&Vitals>) -> NodeHealth {
     }
 }
 
-type Leader<'a> = Option<(&'a str, &'a PlaceVitals)>;
+type Leader = Option<(NodeId, PlaceVitals)>;
 
-fn places(map: &ClusterMap, by_node: &[Option<Vitals>]) -> Vec<PlaceOverview> {
-    let mut leaders: Vec<Leader<'_>> = vec![None; map.places.len()];
-    for (node, vitals) in map.nodes.iter().zip(by_node) {
+/// By place.
+async fn find_leaders<Asking: Future<Output = Option<Vitals>>>(
+    map: &ClusterMap,
+    by_node: &[Option<Vitals>],
+    deadline: Instant,
+    ask: impl Fn(NodeId) -> Asking,
+) -> Vec<Leader> {
+    let mut leaders = vec![None; map.places.len()];
+    note_leaders(&mut leaders, map.node_ids().zip(by_node));
+    loop {
+        let missing = watched(map, &leaders)
+            .filter(|(place, leader)| leader.is_none() && !lacks_quorum(place, by_node));
+        let mut nodes: BTreeSet<NodeId> =
+            missing.flat_map(|(place, _)| place.replicas.iter().copied()).collect();
+        nodes.retain(|node| health_of(*node, by_node) != NodeHealth::Unreachable);
+        if nodes.is_empty() || Instant::now() + HANDOVER_PAUSE >= deadline {
+            return leaders;
+        }
+        sleep(HANDOVER_PAUSE).await;
+        let answers = join_all(nodes.iter().copied().map(&ask)).await;
+        note_leaders(&mut leaders, nodes.into_iter().zip(&answers));
+    }
+}
+
+fn note_leaders<'a>(
+    leaders: &mut [Leader],
+    answers: impl Iterator<Item = (NodeId, &'a Option<Vitals>)>,
+) {
+    for (node, vitals) in answers {
         for led in vitals.iter().flat_map(|vitals| &vitals.led) {
             // A deposed leader may not know it yet.
             if let Some(leader) = leaders.get_mut(led.place.0 as usize)
                 && leader.is_none_or(|(_, other)| other.term < led.term)
             {
-                *leader = Some((&node.name, led));
+                *leader = Some((node, *led));
             }
         }
     }
-    (map.places.iter().zip(leaders))
+}
+
+/// The places that should have a leader.
+fn watched<'a>(
+    map: &'a ClusterMap,
+    leaders: &[Leader],
+) -> impl Iterator<Item = (&'a PlaceEntry, Leader)> {
+    (map.places.iter().zip(leaders.iter().copied()))
         .filter(|(place, _)| matches!(place.listing.standing, Standing::Open | Standing::Retiring))
-        .map(|(place, leader)| describe_place(place, leader, by_node))
-        .collect()
 }
 
 fn describe_place(
+    map: &ClusterMap,
     place: &PlaceEntry,
-    leader: Leader<'_>,
+    leader: Leader,
     by_node: &[Option<Vitals>],
 ) -> PlaceOverview {
     let glance = leader.map(|(_, led)| led.glance);
@@ -133,7 +180,7 @@ fn describe_place(
     PlaceOverview {
         name: place.listing.name.clone(),
         health: place_health(place, leader, by_node),
-        leader: leader.map(|(name, _)| name.to_owned()),
+        leader: leader.map(|(node, _)| map.nodes[node.0 as usize].name.clone()),
         agents: glance.map(|glance| glance.agents),
         capacity: glance.map(|glance| glance.capacity),
         in_doubt: glance.map(|glance| glance.in_doubt),
@@ -144,17 +191,24 @@ fn describe_place(
     }
 }
 
-fn place_health(place: &PlaceEntry, leader: Leader<'_>, by_node: &[Option<Vitals>]) -> PlaceHealth {
-    let of_node =
-        |node: &NodeId| node_health(by_node.get(node.0 as usize).and_then(Option::as_ref));
-    let mut replicas = place.replicas.iter().map(of_node);
-    let is_absent = |it: &NodeHealth| matches!(it, NodeHealth::Unreachable | NodeHealth::DiskFull);
-    // A leader that has lost its followers still takes itself for one.
-    let lacks_quorum = 2 * replicas.clone().filter(is_absent).count() >= place.replicas.len();
+fn place_health(place: &PlaceEntry, leader: Leader, by_node: &[Option<Vitals>]) -> PlaceHealth {
+    let is_up = |node: &NodeId| health_of(*node, by_node) == NodeHealth::Up;
     match leader {
         Some((_, led)) if led.glance.is_halted => PlaceHealth::Halted,
-        _ if leader.is_none() || lacks_quorum => PlaceHealth::Unavailable,
-        _ if replicas.all(|health| health == NodeHealth::Up) => PlaceHealth::Healthy,
+        // A leader that has lost its followers still takes itself for one.
+        _ if leader.is_none() || lacks_quorum(place, by_node) => PlaceHealth::Unavailable,
+        _ if place.replicas.iter().all(is_up) => PlaceHealth::Healthy,
         _ => PlaceHealth::Degraded,
     }
+}
+
+fn lacks_quorum(place: &PlaceEntry, by_node: &[Option<Vitals>]) -> bool {
+    let is_absent = |node: &&NodeId| {
+        matches!(health_of(**node, by_node), NodeHealth::Unreachable | NodeHealth::DiskFull)
+    };
+    2 * place.replicas.iter().filter(is_absent).count() >= place.replicas.len()
+}
+
+fn health_of(node: NodeId, by_node: &[Option<Vitals>]) -> NodeHealth {
+    node_health(by_node.get(node.0 as usize).and_then(Option::as_ref))
 }

@@ -1,0 +1,87 @@
+//! Finding leaders among answers that were given at different moments.
+
+use std::cell::Cell;
+use std::future::ready;
+
+use waypoint_node::HistoryPage;
+use waypoint_place::{Glance, PlaceId};
+
+use super::*;
+
+const PATIENCE: Duration = Duration::from_secs(120);
+
+fn two_places_on_three_nodes() -> ClusterMap {
+    let node = |number| NodeEntry {
+        name: format!("n{number}"),
+        host: String::new(),
+        peer_address: String::new(),
+        http_address: String::new(),
+        membership: Membership::Member,
+        region: None,
+    };
+    ClusterMap::new((0..3).map(node).collect(), 2, 10)
+}
+
+fn leading(places: &[u32]) -> Option<Vitals> {
+    let glance = Glance {
+        capacity: 10,
+        agents: 0,
+        in_doubt: 0,
+        oldest_doubt: None,
+        launches_running: 0,
+        is_halted: false,
+    };
+    let lead =
+        |place: &u32| PlaceVitals { place: PlaceId(*place), term: 1, glance, hops_per_second: 0.0 };
+    let (started, now, from, until, tallies) = Default::default();
+    Some(Vitals {
+        replicas: 2,
+        recovering: 0,
+        leaderless: Vec::new(),
+        led: places.iter().map(lead).collect(),
+        neighbours: 2,
+        unreachable: Vec::new(),
+        is_congested: false,
+        is_short_of_disk: false,
+        is_disk_full: false,
+        is_stopping: false,
+        counters: Default::default(),
+        hop_times: Default::default(),
+        history: HistoryPage { started, now, from, until, tallies },
+    })
+}
+
+async fn healths(
+    by_node: [Option<Vitals>; 3],
+    patience: Duration,
+    ask: impl Fn(NodeId) -> Option<Vitals>,
+) -> Vec<PlaceHealth> {
+    let (map, deadline) = (two_places_on_three_nodes(), Instant::now() + patience);
+    let leaders = find_leaders(&map, &by_node, deadline, |node| ready(ask(node))).await;
+    watched(&map, &leaders).map(|(place, leader)| place_health(place, leader, &by_node)).collect()
+}
+
+/// By the time that the one has arrived, the other is between two leaders.
+#[tokio::test]
+async fn a_place_whose_lead_is_changing_hands_is_healthy() {
+    let asked = Cell::new(0);
+    let ask = |node| {
+        asked.set(asked.get() + 1);
+        leading(if node == NodeId(2) && asked.get() > 3 { &[1] } else { &[] })
+    };
+    let found = healths([leading(&[0]), leading(&[]), leading(&[])], PATIENCE, ask).await;
+    assert_eq!(found, [PlaceHealth::Healthy; 2]);
+}
+
+#[tokio::test]
+async fn a_place_that_finds_no_leader_is_unavailable() {
+    let by_node = [leading(&[0]), leading(&[]), None];
+    let found = healths(by_node, HANDOVER_TIME_MIN, |_| leading(&[])).await;
+    assert_eq!(found, [PlaceHealth::Degraded, PlaceHealth::Unavailable]);
+}
+
+#[tokio::test]
+async fn a_place_without_a_quorum_is_not_waited_for() {
+    let found = healths([leading(&[0]), None, None], PATIENCE, |_| panic!("it asked again")).await;
+    assert_eq!(found, [PlaceHealth::Unavailable; 2]);
+}
