@@ -1,4 +1,5 @@
-//! Why a call gave up. A node or a place that is down is never a reason: the client waits for it.
+//! Why a call gave up. A node or a place that is down is no reason, unless the call only looks: the
+//! client waits for it.
 
 use crate::api::{Code, Problem};
 
@@ -12,6 +13,11 @@ pub enum Error {
     /// The request cannot succeed, as a node or the client's own checks found.
     #[error("{}: {}", .0.message, .0.remedy)]
     Refused(#[from] Problem),
+    /// A call that only looks found nobody to ask.
+    #[error(
+        "no node of the cluster answers: start its nodes (`waypoint status` names them), or check the network"
+    )]
+    NoNodeAnswers,
     /// An item of an input stream is bad. All that came before it stand.
     #[error("line {number}: {problem}")]
     BadLine {
@@ -25,6 +31,7 @@ impl Error {
     pub fn code(&self) -> Option<Code> {
         match self {
             Error::Directory(_) => None,
+            Error::NoNodeAnswers => Some(Code::Unavailable),
             Error::Refused(problem) | Error::BadLine { problem, .. } => Some(problem.code),
         }
     }
@@ -33,6 +40,7 @@ impl Error {
     pub fn is_bad_input(&self) -> bool {
         use Code::{
             HoldsResults, HoldsRows, Internal, PlaceLost, SessionExpired, StillRunning, Superseded,
+            Unavailable,
         };
         !matches!(
             self.code(),
@@ -44,6 +52,7 @@ impl Error {
                     | HoldsRows
                     | HoldsResults
                     | Internal
+                    | Unavailable
             )
         )
     }

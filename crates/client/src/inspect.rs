@@ -1,4 +1,5 @@
 //! Looking at work under way. These calls wait for no place: each answer names those that were silent.
+//! If no node at all answers, they fail within 5 s.
 
 use hyper::Method;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
@@ -7,7 +8,7 @@ use serde::de::DeserializeOwned;
 use crate::api::{Batches, Failures, Inspection, Stuck, check_name};
 use crate::request::Request;
 use crate::route::Route;
-use crate::{Client, Result};
+use crate::{Client, Error, Result};
 
 impl Client {
     /// All of them, by name.
@@ -52,12 +53,20 @@ impl Client {
         request: &Request,
         unreachable: fn(&T) -> &Vec<String>,
     ) -> Result<T> {
-        let first: T = self.call(&mut Route::anywhere(), request).await?;
+        let first: T = self.call_unless_down(request).await?;
         if 2 * unreachable(&first).len() <= self.directory().living().count() {
             return Ok(first);
         }
-        let second: T = self.call(&mut Route::anywhere(), request).await?;
+        let second: T = self.call_unless_down(request).await?;
         Ok(if unreachable(&second).len() <= unreachable(&first).len() { second } else { first })
+    }
+
+    async fn call_unless_down<T: DeserializeOwned>(&self, request: &Request) -> Result<T> {
+        let mut route = Route::anywhere();
+        tokio::select! {
+            answer = self.call(&mut route, request) => answer,
+            () = self.until_all_are_silent() => Err(Error::NoNodeAnswers),
+        }
     }
 }
 

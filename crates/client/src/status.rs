@@ -1,4 +1,4 @@
-//! The cluster's status and settings. Status is the one call that does not wait for what is down.
+//! The cluster's status and settings. Status does not wait for what is down.
 
 use std::time::Duration;
 
@@ -22,6 +22,8 @@ const NODE_TIMEOUT: Duration = Duration::from_millis(2200);
 const HEDGE_INTERVAL: Duration = Duration::from_millis(100);
 /// For the nodes that their peers could not reach.
 const CONDITION_TIMEOUT: Duration = Duration::from_millis(250);
+/// A call that is answered sooner than this sends no probe.
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const REQUESTS_MAX: usize = 128;
 
 impl Client {
@@ -93,15 +95,37 @@ impl Client {
 
     /// Many nodes may be probed at once, but only one at a time asks all the others.
     async fn status_at(&self, node: NodeId, rank: u32, turn: &Mutex<()>) -> Result<Option<Status>> {
-        if rank > 1 {
-            sleep(HEDGE_INTERVAL * rank.ilog2()).await;
-        }
+        hedge(rank).await;
         drop(turn.lock().await);
         if self.ask::<IgnoredAny>(node, "health").await?.is_none() {
             return Ok(None);
         }
         let _turn = turn.lock().await;
         self.ask(node, "status").await
+    }
+
+    /// Returns only when no node has answered for as long as `status` waits.
+    pub(crate) async fn until_all_are_silent(&self) {
+        loop {
+            let searching = async {
+                sleep(PROBE_INTERVAL).await;
+                while !self.is_any_node_up().await {
+                    sleep(HEDGE_INTERVAL).await;
+                }
+            };
+            if timeout(STATUS_TIMEOUT, searching).await.is_err() {
+                return;
+            }
+        }
+    }
+
+    async fn is_any_node_up(&self) -> bool {
+        let probe = |(node, rank)| async move {
+            hedge(rank).await;
+            !matches!(self.ask::<IgnoredAny>(node, "health").await, Ok(None))
+        };
+        let probes: FuturesUnordered<_> = self.nodes.shuffled().zip(1u32..).map(probe).collect();
+        probes.any(std::future::ready).await
     }
 
     /// Asks one node, once.
@@ -120,6 +144,13 @@ impl Client {
             }
             _ => Ok(None),
         }
+    }
+}
+
+/// Waits for the turn of the node with this rank, from 1.
+async fn hedge(rank: u32) {
+    if rank > 1 {
+        sleep(HEDGE_INTERVAL * rank.ilog2()).await;
     }
 }
 

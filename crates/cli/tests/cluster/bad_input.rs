@@ -5,7 +5,7 @@ use std::net::TcpListener;
 use serde_json::{Value, json};
 use waypoint_node::NodeId;
 
-use crate::harness::{Cluster, launches, run, text, waypoint};
+use crate::harness::{Cluster, Running, launches, run, text, waypoint};
 
 #[test]
 fn a_bad_launch_line_is_named_and_earlier_lines_stand() {
@@ -111,4 +111,24 @@ fn a_newcomers_slips_are_explained() {
     run(&["1"]).fails(1, "missing 2 required positional arguments: 'depots' and 'count'");
     run(&["1", "2"]).fails(1, "missing 1 required positional argument: 'count'");
     run(&["1", "2", "3"]).fails(1, "missing 1 required keyword-only argument: 'dry'");
+}
+
+#[test]
+fn cancelling_a_mistyped_batch_says_so() {
+    let cluster = Cluster::start(1, 2);
+    let input = launches(1, "depot-0");
+    cluster.launch("def main(number): pass", "monday", &input);
+    let said = |batch| cluster.run(&["cancel", batch], "").succeeds().stderr;
+    assert!(said("mondya").contains("no batch named `mondya` is known"));
+    assert!(!said("monday").contains("no batch"));
+}
+
+#[test]
+fn a_look_at_a_cluster_that_is_down_gives_up() {
+    let cluster = Cluster::stopped(3, 3);
+    let looks: [&[&str]; 4] =
+        [&["stuck"], &["batches"], &["batches", "--failures", "b"], &["inspect", "b", "a0"]];
+    for look in looks.map(|look| Running::start(&mut cluster.command(look))) {
+        assert_eq!(look.finish().fails(1, "no node of the cluster answers").stdout, "");
+    }
 }
