@@ -5,7 +5,6 @@ It needs `chromium` and `chromedriver` on the PATH, and nothing outside Python's
 
 import base64
 import json
-import os
 import re
 import shutil
 import subprocess
@@ -24,6 +23,8 @@ FLAGS = [
     "--disable-sync",
     "--disable-dev-shm-usage",
     "--hide-scrollbars",
+    # The sandbox does not start as root, nor in most containers. Only our own page is opened.
+    "--no-sandbox",
 ]
 ENTER, ESCAPE, RIGHT = "\ue007", "\ue00c", "\ue014"
 DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
@@ -44,10 +45,8 @@ class Browser:
         self.driver = subprocess.Popen(["chromedriver", "--port=0"], stdout=subprocess.PIPE, text=True)
         said = (re.search(r"successfully on port (\d+)", line) for line in self.driver.stdout)
         self.url = f"http://127.0.0.1:{next(filter(None, said))[1]}/session"
-        # Chromium will not start as root with its sandbox.
-        flags = FLAGS + ["--no-sandbox"] * (os.geteuid() == 0)
         wanted = {
-            "goog:chromeOptions": {"binary": shutil.which("chromium"), "args": flags},
+            "goog:chromeOptions": {"binary": shutil.which("chromium"), "args": FLAGS},
             "goog:loggingPrefs": {"browser": "SEVERE"},
         }
         try:
