@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use waypoint_node::{NodeId, Request, Response};
 use waypoint_place::{Command, PlaceId};
 
@@ -15,7 +16,11 @@ const FAR_PLACE: PlaceId = PlaceId(8);
 const SECOND: Duration = Duration::from_secs(1);
 
 fn run(script: impl AsyncFnOnce(&Sim) -> Checked) {
-    let sim = &Sim::unobserved(Scenario::calm(16));
+    run_on(16, script)
+}
+
+fn run_on(nodes: u32, script: impl AsyncFnOnce(&Sim) -> Checked) {
+    let sim = &Sim::unobserved(Scenario::calm(nodes));
     let told = sim.drive(async {
         sim.nodes().into_iter().try_for_each(|node| sim.world().start(node))?;
         sim.sleep(5 * SECOND).await;
@@ -73,6 +78,28 @@ fn a_place_that_is_gone_costs_a_few_items_a_second_and_none_once_nobody_asks() {
         sim.sleep(10 * SECOND).await;
         let items = count_items(sim);
         sim.sleep(10 * SECOND).await;
+        require!(count_items(sim) == items, "the search goes on");
+        Ok(())
+    });
+}
+
+/// The bound for each place is that of the test above, so the cost grows no faster than the loss.
+#[test]
+fn a_third_of_six_hundred_nodes_gone_costs_no_more_for_each_place_than_one_place_does() {
+    run_on(600, async |sim| {
+        let gone = 200..400;
+        gone.clone().try_for_each(|node| sim.world().stop(NodeId(node), Stop::PowerLost))?;
+        sim.sleep(5 * SECOND).await;
+        let items = count_items(sim);
+        let request = |place| Request::Command { place, command: Command::OpenSession };
+        let ask = |place| sim.ask(ASKER, request(PlaceId(place)), 20 * SECOND);
+        join_all(gone.clone().map(ask)).await;
+        let per_second = (count_items(sim) - items) / 20 / gone.len() as u64;
+        println!("{per_second} items a second for each place");
+        require!(per_second <= 30, "{per_second} items a second go in search of each place");
+        sim.sleep(10 * SECOND).await;
+        let items = count_items(sim);
+        sim.sleep(5 * SECOND).await;
         require!(count_items(sim) == items, "the search goes on");
         Ok(())
     });

@@ -10,6 +10,8 @@
 //! back along the detour that its question came by. As ever, nothing promises delivery.
 
 mod inquiry;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -97,6 +99,12 @@ impl Detours {
         }
     }
 
+    /// A removed node must be given nothing more, not even to pass on.
+    pub fn handle_removal(&mut self, node: NodeId) {
+        self.paths.retain(|_, path| !path.contains(&node));
+        self.ways_back.retain(|_, path| !path.contains(&node));
+    }
+
     fn load(&mut self, next: NodeId, detoured: Detoured) {
         let bytes = detoured.item.size_bytes();
         self.loads.entry(next).or_default().push((detoured, bytes));
@@ -115,7 +123,7 @@ impl Detours {
 impl Shared {
     /// It came in a packet from `by`. Gives it back, with its sender, if it is for the rest of this node.
     pub fn handle_detoured(&mut self, by: NodeId, detoured: Detoured) -> Option<(NodeId, Item)> {
-        let position = self.position_on(&detoured.path, by)?;
+        let position = position_on(&detoured.path, by, self.me, |node| self.is_member(node))?;
         if let Some(&next) = detoured.path.get(position + 1) {
             self.counters.relayed += 1;
             self.peers.detours.load(next, detoured);
@@ -141,15 +149,6 @@ impl Shared {
         None
     }
 
-    /// `None` unless the path is sound. No node is on it twice, so nothing can go round in circles.
-    fn position_on(&self, path: &[NodeId], previous: NodeId) -> Option<usize> {
-        let is_sound = (3..=PATH_NODES_MAX).contains(&path.len())
-            && !has_repeats(path)
-            && path.iter().all(|node| self.is_member(*node));
-        let link = path.windows(2).position(|link| link == [previous, self.me])?;
-        is_sound.then_some(link + 1)
-    }
-
     fn is_member(&self, node: NodeId) -> bool {
         self.map.node(node).is_some() && !self.removed.contains(&node)
     }
@@ -167,6 +166,20 @@ impl Shared {
         }
         self.tend_inquiries();
     }
+}
+
+/// `None` unless the path is sound. No node is on it twice, so nothing can go round in circles.
+fn position_on(
+    path: &[NodeId],
+    previous: NodeId,
+    me: NodeId,
+    is_member: impl Fn(NodeId) -> bool,
+) -> Option<usize> {
+    let is_sound = (3..=PATH_NODES_MAX).contains(&path.len())
+        && !has_repeats(path)
+        && path.iter().copied().all(is_member);
+    let link = path.windows(2).position(|link| link == [previous, me])?;
+    is_sound.then_some(link + 1)
 }
 
 fn has_repeats(path: &[NodeId]) -> bool {

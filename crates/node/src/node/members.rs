@@ -65,6 +65,7 @@ impl Node {
             if node == self.shared.me {
                 self.shared.outputs.push_back(Output::Removed);
             }
+            self.shared.peers.detours.handle_removal(node);
             self.requests.handle_unreachable(&mut self.shared, node);
             self.handle_death(node);
         }
