@@ -35,6 +35,13 @@ impl Client {
         self.nodes.chart().map.clone()
     }
 
+    /// The one that this very node has, if it answers.
+    pub async fn map_of(&self, node: &str) -> Option<ClusterMap> {
+        let chart = self.nodes.chart();
+        let (id, _) = chart.map.node_ids().zip(&chart.map.nodes).find(|(_, it)| it.name == node)?;
+        self.nodes.ask_for_map(id).await
+    }
+
     /// Gives a map that lists the node, which is not running yet.
     pub async fn add_node(&self, node: &NodeEntry) -> Result<ClusterMap> {
         let request = Request::new(Method::PUT, &["nodes", &node.name]).with(node);

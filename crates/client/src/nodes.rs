@@ -80,15 +80,18 @@ impl Nodes {
         self.chart.read().unwrap_or_else(PoisonError::into_inner).clone()
     }
 
-    /// Says whether the node gave its map.
-    pub async fn fetch_map(&self, node: NodeId) -> bool {
+    pub async fn ask_for_map(&self, node: NodeId) -> Option<ClusterMap> {
         let request = Request::new(Method::GET, &["map"]);
         let fetching = async {
             let response = self.transmit(node, &request, PROBE_TIMEOUT).await.ok()?;
-            let map: ClusterMap = Response::new(response.into_body()).whole().await.ok()?;
-            Chart::new(map).ok()
+            Response::new(response.into_body()).whole().await.ok()
         };
-        let Ok(Some(fetched)) = timeout(PROBE_TIMEOUT, fetching).await else { return false };
+        timeout(PROBE_TIMEOUT, fetching).await.ok()?
+    }
+
+    /// Says whether the node gave its map.
+    pub async fn fetch_map(&self, node: NodeId) -> bool {
+        let Some(Ok(fetched)) = self.ask_for_map(node).await.map(Chart::new) else { return false };
         let mut chart = self.chart.write().unwrap_or_else(PoisonError::into_inner);
         if fetched.map.version > chart.map.version && fetched.map.nodes.len() >= chart.origins.len()
         {

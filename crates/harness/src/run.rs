@@ -73,22 +73,33 @@ pub async fn run(options: &Options, path: &Path) -> Result<()> {
     };
     let stage = set_stage(options, &directory, path).await?;
 
-    if let Err(trouble) = perform(&stage, options, nemesis.as_mut(), rng).await {
-        stage.recorder.note(Event::Trouble(format!("{trouble:#}")));
-    }
-    if let Some(nemesis) = &nemesis {
-        nemesis.rig.save_logs(&path.with_extension("log"))?;
-    }
-    stage.recorder.flush()
+    let performed = perform(&stage, options, nemesis.as_mut(), rng).await;
+    conclude(&stage, performed, nemesis.as_ref().map(|nemesis| &nemesis.rig), path).await
 }
 
 async fn run_half_cut_off(options: &Options, rig: &Rig, path: &Path) -> Result<()> {
     let stage = set_stage(options, rig.directory(), path).await?;
     cut_off_by_half(rig, &stage).await?;
-    if let Err(trouble) = perform(&stage, options, None, Rng::with_seed(options.seed)).await {
+    let performed = perform(&stage, options, None, Rng::with_seed(options.seed)).await;
+    conclude(&stage, performed, Some(rig), path).await
+}
+
+async fn conclude(
+    stage: &Stage,
+    performed: Result<()>,
+    rig: Option<&Rig>,
+    path: &Path,
+) -> Result<()> {
+    let checked = match (performed, rig) {
+        (Ok(()), Some(rig)) => rig.check_wiring(&stage.client).await,
+        (performed, _) => performed,
+    };
+    if let Err(trouble) = checked {
         stage.recorder.note(Event::Trouble(format!("{trouble:#}")));
     }
-    rig.save_logs(&path.with_extension("log"))?;
+    if let Some(rig) = rig {
+        rig.save_logs(&path.with_extension("log"))?;
+    }
     stage.recorder.flush()
 }
 

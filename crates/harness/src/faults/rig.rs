@@ -2,19 +2,22 @@
 //!
 //! Each node runs from its own copy of the cluster's directory, in which every other node's address
 //! is that of a [`Link`]. A new version of the cluster map would overwrite those addresses, so the
-//! harness makes none. Clients reach every node directly, even one that is cut off from its peers.
+//! harness makes none, and checks at the end of a run that none was made.
+//! Clients reach every node directly, even one that is cut off from its peers.
 
 use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use fastrand::Rng;
 use serde_json::Value;
+use tokio::time::timeout;
+use waypoint_client::Client;
 use waypoint_local::{Shape, Throwaway};
 
 use super::link::{Condition, Link};
-use crate::run::pause_ms;
+use crate::run::{PATIENCE, pause_ms};
 
 pub struct Rig {
     pub cluster: Throwaway,
@@ -47,6 +50,22 @@ impl Rig {
         for link in self.links.iter().filter(|link| is_cut(link.from, link.to)) {
             link.set(condition);
         }
+    }
+
+    /// A cut parts exactly the nodes that it names only if each node dials each peer by that pair's own
+    /// link. A map is never taken back, so if this holds at the end it has held throughout.
+    pub async fn check_wiring(&self, client: &Client) -> Result<()> {
+        for from in 0..self.cluster.node_count() {
+            let addresses = timeout(PATIENCE, peer_addresses_at(client, from)).await;
+            let addresses = addresses.with_context(|| format!("n{from} does not give its map"))?;
+            for Link { to, address, .. } in self.links.iter().filter(|link| link.from == from) {
+                ensure!(
+                    addresses.get(*to) == Some(&address.to_string()),
+                    "n{from} does not dial n{to} by their link, so the cuts were not those named"
+                );
+            }
+        }
+        Ok(())
     }
 
     /// Silences one link for a moment, and leaves it as it was.
@@ -137,6 +156,15 @@ impl Rig {
 
     fn backup(&self, node: usize) -> PathBuf {
         self.view(node).join("backup")
+    }
+}
+
+async fn peer_addresses_at(client: &Client, node: usize) -> Vec<String> {
+    loop {
+        match client.map_of(&format!("n{node}")).await {
+            Some(map) => return map.nodes.iter().map(|it| it.peer_address.to_string()).collect(),
+            None => pause_ms(100).await,
+        }
     }
 }
 
