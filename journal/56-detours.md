@@ -50,3 +50,5 @@ between them waits for over 1.2 s. `crowd` counts 9.76 packets a hop on 16 nodes
 - The fault harness cuts links by giving each node a map with its own proxies' addresses, and a new version of the map overwrites those. Creating a
   table had come to make one (9916c0f), and the harness creates a table before its first fault. From then on all nodes shared one node's proxies, so its
   partitions were not those that it named: with that defect put back, cutting n0 from five strangers cut it from its two replicas instead. The table is now in the first map.
+  Every run now ends by asking each node for its map, and fails unless each peer's address there is that pair's own proxy.
+- A detour through a node that had since been removed was used until the next inquiry, so that node was still sent agents. It is now dropped with the removal.
