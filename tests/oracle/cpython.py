@@ -17,8 +17,17 @@ module = type(sys)(os.path.basename(path).removesuffix(".py"))
 sys.modules.setdefault(module.__name__, module)
 sys.path[0] = os.path.dirname(os.path.abspath(path))
 with open(path, encoding="utf-8") as file:
-    code = compile(file.read(), path, "exec")
-exec(code, module.__dict__)
+    source = file.read()
+if sys.version_info < (3, 11, 7):
+    # In a function, CPython 3.11.2 leaves x in `a` after `a, a = x, y`, and 3.11.7 rightly leaves y.
+    # Both get `a, a = [x, y]` right.
+    import ast
+    source = ast.parse(source, path)
+    for node in ast.walk(source):
+        match node:
+            case ast.Assign(targets=[ast.Tuple()], value=ast.Tuple(elts=items)):
+                node.value = ast.copy_location(ast.List(items, ast.Load()), node.value)
+exec(compile(source, path, "exec"), module.__dict__)
 """
 
 
