@@ -57,3 +57,6 @@ the configuration in docs/operations.md.
 
 A picture of the console caught a healthy place as unavailable. A round asks each node once, and a lead that is changing hands can be in nobody's answer.
 The replicas of a place that has a quorum and no leader are now asked again, every 50 ms, until the round's time is up and for at least 0.5 s.
+
+During 35 s of a night of 600 places on 16 nodes, with every node polled and all of them answering, 129 of 336 overviews had a place unavailable before, and none of 312 after.
+The slowest took 0.27 s before and 0.52 s after. Those are single runs of the debug binary, on a machine at a load of about 90.
