@@ -1,7 +1,7 @@
 #!/bin/sh
 # Shows that the simulator's checks can fail. Plants each bug in turn, in a copy of the last commit,
 # and prints after how many seeds it is caught. They start from 0, unless the patch has a line `from SEED`.
-# Arguments go to `waypoint-sim survey`.
+# Arguments go to `waypoint-sim survey`. With `--compile` it only makes sure that each bug still compiles.
 set -eu
 planted=$(cd "$(dirname "$0")" && pwd)
 root=$(git -C "$planted" rev-parse --show-toplevel)
@@ -9,6 +9,14 @@ copy="$root/target/planted"
 mkdir -p "$copy"
 git -C "$root" archive HEAD | tar -x -m -C "$copy"
 cd "$copy"
+if [ "${1:-}" = --compile ]; then
+    for bug in "$planted"/*.patch; do
+        patch -s -p1 --no-backup-if-mismatch < "$bug"
+        cargo check -q -p waypoint-node --target-dir target 2> build.log || { cat build.log; echo "$bug"; exit 1; }
+        patch -s -p1 --no-backup-if-mismatch -R < "$bug"
+    done
+    exit
+fi
 # A seed that fails anyway would seem to catch every bug.
 cargo build -q -p waypoint-sim --target-dir target
 target/debug/waypoint-sim survey 200 "$@" > clean.log || { grep '^seed ' clean.log; exit 1; }
