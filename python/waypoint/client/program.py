@@ -4,11 +4,13 @@ The client has no compiler, so it sends source. A node keeps an upload only for 
 lose it in a restart, so it is sent again whenever a node says `unknown_program`.
 """
 
-import ast
+import io
 import os
 import threading
-import warnings
+import tokenize
 from collections.abc import Iterator, Mapping
+from contextlib import suppress
+from itertools import pairwise
 from pathlib import Path
 from types import ModuleType
 
@@ -73,17 +75,28 @@ def _read(file: Path) -> str:
 
 
 def _imports(source: str) -> Iterator[str]:
-    try:
-        with warnings.catch_warnings(action="ignore"):
-            tree = ast.parse(source.encode())
-    except (SyntaxError, ValueError, RecursionError, MemoryError):
-        # The node's compiler will say what is wrong.
-        return
-    for each in ast.walk(tree):
-        if isinstance(each, ast.Import):
-            yield from (alias.name for alias in each.names)
-        elif isinstance(each, ast.ImportFrom) and each.module:
-            yield each.module
+    for words in _clauses(source):
+        if words[:1] == ["from"]:
+            yield from words[1:2]
+        elif words[:1] == ["import"]:
+            yield from (name for before, name in pairwise(words) if before in ("import", ","))
+
+
+def _clauses(source: str) -> Iterator[list[str]]:
+    """The tokens between the points at which a statement may begin.
+
+    `ast.parse` would be simpler, but in CPython 3.11 it can fail if two threads call it at once.
+    """
+    lines = io.StringIO(source.removeprefix("\ufeff"), newline=None)
+    words: list[str] = []
+    # The node's compiler will say what is wrong.
+    with suppress(tokenize.TokenError, SyntaxError, ValueError):
+        for token in tokenize.generate_tokens(lines.readline):
+            if token.type == tokenize.NEWLINE or token.string in (";", ":"):
+                yield words
+                words = []
+            elif token.type in (tokenize.NAME, tokenize.OP):
+                words.append(token.string)
 
 
 class Upload:
