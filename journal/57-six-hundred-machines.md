@@ -13,7 +13,7 @@ reports showed. Its two partners were among the first kind, so it kept its lead.
 In the second run three more machines did the same.
 
 Every partition that we had tested was either whole or soon healed. Raft asks only whether a leader can reach its followers, but a place is of use only if its
-leader can reach the *other places*. [Journal 56](.) has the remedy. That the operator could see nothing is why `waypoint stuck` groups waits by destination.
+leader can reach the *other places*. [Journal 56](56-detours.md) has the remedy. That the operator could see nothing is why `waypoint stuck` groups waits by destination.
 
 ## How long a round should be
 
@@ -31,11 +31,15 @@ leader can reach the *other places*. [Journal 56](.) has the remedy. That the op
 With 500 agents a machine, longer rounds gave 8 to 15% more, and a shorter tail too. With 250 they gave nothing, and past 25 ms there is little left to gain.
 
 But a commit waits for about two rounds, so rounds of a third settle at the length of the bare commit, and triple it. That is no loss to an agent that would
-queue anyway, and a large one to an agent in a wide area, or on a slow disk, that would not. So the longer rounds apply only while 192 agents queue at the node.
-The runs above were made before that condition was added.
+queue anyway, and a large one to an agent in a wide area, or on a slow disk, that would not. So we built them to apply only while 192 agents queue at the node (`59a8d4b`).
+
+**That lost, and was removed.** On one machine of 32 cores, seven nights of 4 KiB ran at 88,815 to 96,764 hops/s with it, and the mix at 59,109 to 67,750, using only about eleven of the cores.
+WITHOUT
+We had taken a queue to mean that CPU was short. But a client that keeps a fixed number of agents under way makes a queue however idle the machine is, and then every pause is lost time.
+The right signal is the machine's spare CPU, which a node does not know. We left it there: a gain of a tenth on starved machines is not worth a loss of a quarter on others.
 
 **A wrong guess:** that longer rounds would close the gap between 8 machines and 128. They raised both. And the 65% that we had reported was flattered, since its 8 machines had
-half as many agents in flight, each, as its 128. Like for like it is 56 to 59%. What remains is the price of a packet on these machines, which a cluster of 8 all but escapes.
+half as many agents in flight, each, as its 128. Like for like it is 59%, and 56% with longer rounds. What remains is the price of a packet on these machines, which a cluster of 8 all but escapes.
 
 ## Left
 
