@@ -5,6 +5,7 @@ It needs `chromium` and `chromedriver` on the PATH, and nothing outside Python's
 
 import base64
 import json
+import os
 import re
 import shutil
 import subprocess
@@ -23,9 +24,10 @@ FLAGS = [
     "--disable-sync",
     "--disable-dev-shm-usage",
     "--hide-scrollbars",
-    # The sandbox does not start as root, nor in most containers. Only our own page is opened.
-    "--no-sandbox",
 ]
+# The sandbox does not start as root. Nor does it in some containers, whose owners must say so.
+if os.geteuid() == 0 or os.environ.get("WAYPOINT_BROWSER_NO_SANDBOX"):
+    FLAGS.append("--no-sandbox")
 ENTER, ESCAPE, RIGHT = "\ue007", "\ue00c", "\ue014"
 DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
