@@ -34,7 +34,7 @@ But a commit waits for about two rounds, so rounds of a third settle at the leng
 queue anyway, and a large one to an agent in a wide area, or on a slow disk, that would not. So we built them to apply only while 192 agents queue at the node (`59a8d4b`).
 
 **That lost, and was removed.** On one machine of 32 cores, seven nights of 4 KiB ran at 88,815 to 96,764 hops/s with it, and the mix at 59,109 to 67,750, using only about eleven of the cores.
-WITHOUT
+Without it, such nights had run at 121,000 to 134,000 and 83,000 to 87,000.
 We had taken a queue to mean that CPU was short. But a client that keeps a fixed number of agents under way makes a queue however idle the machine is, and then every pause is lost time.
 The right signal is the machine's spare CPU, which a node does not know. We left it there: a gain of a tenth on starved machines is not worth a loss of a quarter on others.
 
