@@ -1,13 +1,13 @@
 #!/bin/sh
-# Shows that the simulator's checks can fail. Plants each bug in turn, in a copy of the last commit,
+# Shows that the simulator's checks can fail. Plants each bug in turn, in a copy of the tree,
 # and prints after how many seeds it is caught. They start from 0, unless the patch has a line `from SEED`.
 # Arguments go to `waypoint-sim survey`. With `--compile` it only makes sure that each bug still compiles.
 set -eu
 planted=$(cd "$(dirname "$0")" && pwd)
-root=$(git -C "$planted" rev-parse --show-toplevel)
+root=$(cd "$planted/../../.." && pwd)
 copy="$root/target/planted"
 mkdir -p "$copy"
-git -C "$root" archive HEAD | tar -x -m -C "$copy"
+tar -c -C "$root" --exclude ./target --exclude ./.git . | tar -x -m -C "$copy"
 cd "$copy"
 if [ "${1:-}" = --compile ]; then
     for bug in "$planted"/*.patch; do
