@@ -6,12 +6,14 @@ It needs `chromium` and `chromedriver` on the PATH, and nothing outside Python's
 import base64
 import json
 import os
-import re
 import shutil
 import subprocess
 import time
 import urllib.error
 import urllib.request
+from contextlib import ExitStack
+
+from ports import claim_ports
 
 PATIENCE_SECONDS = 120  # only turns a hang into a failure
 FLAGS = [
@@ -42,30 +44,38 @@ def wait_until(holds, what):
     return value
 
 
+def start_driver(owner):
+    """Gives its address. It runs until `owner` is closed."""
+    # With `--port=0` it takes a port that is free for IPv6, and exits if that one is in use for IPv4.
+    port = claim_ports(1, owner)
+    driver = subprocess.Popen(["chromedriver", f"--port={port}"], stdout=subprocess.PIPE, text=True)
+    owner.enter_context(driver)
+    owner.callback(driver.terminate)
+    said = ""
+    for line in driver.stdout:
+        if "started successfully" in line:
+            return f"http://127.0.0.1:{port}"
+        said += line
+    raise RuntimeError(f"chromedriver did not start: {said}")
+
+
 class Browser:
     def __init__(self):
-        self.driver = subprocess.Popen(["chromedriver", "--port=0"], stdout=subprocess.PIPE, text=True)
-        said = (re.search(r"successfully on port (\d+)", line) for line in self.driver.stdout)
-        self.url = f"http://127.0.0.1:{next(filter(None, said))[1]}/session"
         wanted = {
             "goog:chromeOptions": {"binary": shutil.which("chromium"), "args": FLAGS},
             "goog:loggingPrefs": {"browser": "SEVERE"},
         }
-        try:
+        with ExitStack() as resources:
+            self.url = start_driver(resources) + "/session"
             self.url += "/" + self.command("", capabilities={"alwaysMatch": wanted})["sessionId"]
-        except BaseException:
-            self.driver.kill()
-            raise
+            self.resources = resources.pop_all()
 
     def __enter__(self):
         return self
 
     def __exit__(self, *_):
-        with self.driver:
-            try:
-                self.command("", method="DELETE")
-            finally:
-                self.driver.terminate()
+        with self.resources:
+            self.command("", method="DELETE")
 
     def command(self, path, method="POST", **body):
         data = json.dumps(body).encode() if method == "POST" else None

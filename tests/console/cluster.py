@@ -2,30 +2,32 @@
 
 import json
 import os
-import random
 import signal
 import subprocess
 import tempfile
+from contextlib import ExitStack
 from pathlib import Path
 from urllib.parse import urlencode
 
-ROOT = Path(__file__).resolve().parents[2]
+from ports import ROOT, claim_ports
+
 BINARY = Path(os.environ.get("WAYPOINT_BINARY", ROOT / "target/debug/waypoint")).resolve()
-PORTS = range(10_000, 19_000, 100)  # below those that the kernel hands out
 
 
 class Cluster:
     def __init__(self, nodes, places):
-        self.scratch = tempfile.TemporaryDirectory(prefix="waypoint-console-")
-        self.directory = Path(self.scratch.name, "cluster")
-        port = random.choice(PORTS)
-        self.run("cluster", "up", self.directory, "--nodes", nodes, "--places", places, "--base-port", port)
+        with ExitStack() as resources:
+            shape = ("--nodes", nodes, "--places", places, "--base-port", claim_ports(nodes, resources))
+            self.scratch = resources.enter_context(tempfile.TemporaryDirectory(prefix="waypoint-console-"))
+            self.directory = Path(self.scratch, "cluster")
+            self.run("cluster", "up", self.directory, *shape)
+            self.resources = resources.pop_all()
 
     def __enter__(self):
         return self
 
     def __exit__(self, *_):
-        with self.scratch:
+        with self.resources:
             self.run("cluster", "down", self.directory)
 
     def command(self, *arguments):
@@ -37,7 +39,7 @@ class Cluster:
         return ran.stdout.strip()
 
     def launch(self, source, batch, arguments_by_id, *options, file="job.py", place="depot-0"):
-        path = Path(self.scratch.name, file)
+        path = Path(self.scratch, file)
         path.write_text(source)
         launches = [{"id": id, "place": place, "args": args} for id, args in arguments_by_id.items()]
         self.run("launch", path, "--batch", batch, *options, input="\n".join(map(json.dumps, launches)))
