@@ -25,7 +25,7 @@ if sys.version_info < (3, 11, 7):
     source = ast.parse(source, path)
     for node in ast.walk(source):
         match node:
-            case ast.Assign(targets=[ast.Tuple()], value=ast.Tuple(elts=items)):
+            case ast.Assign(targets=[ast.Tuple() | ast.List()], value=ast.Tuple(elts=items)):
                 node.value = ast.copy_location(ast.List(items, ast.Load()), node.value)
 exec(compile(source, path, "exec"), module.__dict__)
 """
