@@ -26,7 +26,14 @@ Each table is of runs in turn on a quiet machine of 32 cores, a different one ea
 So **the three changes gained nothing that these runs can show**. They stay since each does plainly less work. We did not count instructions again.
 
 One codegen unit, still with thin LTO, won four pairs of five, and 5% at the median, though it always ran second. But a clean build took 214 s, beside another, against about 80,
-and a release build is a newcomer's first command. The profile stays as it is. `CARGO_PROFILE_RELEASE_CODEGEN_UNITS=1` is there for whoever deploys.
+and a release build is a newcomer's first command. So we measured it again, at `77945c1`, with new seeds:
+
+| codegen units | clean build, 32 cores | 4 KiB, hops/s in order | mix |
+|---|--:|---|---|
+| 16 | 98 s | 120,807 · 130,658 · 124,965 · 125,248 · 126,934 · 135,615 | 86,962 · 88,996 · 81,589 · 84,232 · 83,967 · 93,532 |
+| 1 | 172 s | 127,559 · 137,788 · 128,526 · 128,460 · 139,129 · 140,230 | 87,823 · 89,008 · 89,823 · 85,070 · 92,879 · 94,815 |
+
+It won all twelve pairs, by 5.6% and 4.5% at the medians, and we took it: a binary is built once, and runs every night.
 
 ## Against the limit
 
