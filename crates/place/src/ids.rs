@@ -84,6 +84,10 @@ impl AgentId {
 }
 
 impl Timestamp {
+    pub fn seconds_since_1970(self) -> f64 {
+        self.0 as f64 / 1e6
+    }
+
     pub fn since(self, earlier: Timestamp) -> Duration {
         Duration::from_micros(self.0.saturating_sub(earlier.0))
     }

@@ -230,7 +230,7 @@ impl Run<'_> {
         let answer = match request {
             Request::Here => Answer::Text(self.step.directory.name(self.step.place).to_owned()),
             Request::Places => Answer::Json(self.step.directory.open_names_json().to_owned()),
-            Request::Now => Answer::Number(self.now().0 as f64 / 1e6),
+            Request::Now => Answer::Number(self.now().seconds_since_1970()),
             Request::Random { bytes } => Answer::Bytes(self.random(bytes)),
             Request::Table { name, operation } => self.table(name, operation)?,
             Request::NewHandle => {

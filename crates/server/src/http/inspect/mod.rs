@@ -8,7 +8,7 @@ pub mod progress;
 pub mod stuck;
 mod waits;
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use futures_util::future::join_all;
 use tokio::time::Instant;
@@ -100,8 +100,4 @@ impl Call {
         let directory = self.directory();
         places.iter().map(|place| directory.name(*place).to_owned()).collect()
     }
-}
-
-fn seconds_since_1970() -> f64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64()
 }

@@ -8,7 +8,7 @@ use utoipa::IntoParams;
 use waypoint_client::api::{BatchProgress, Batches, FailedLaunch, Failures};
 use waypoint_place::{Look, Name, Tally, Timestamp, View};
 
-use super::seconds_since_1970;
+use crate::clock::wall_clock;
 use crate::http::body::json;
 use crate::http::gateway::Call;
 use crate::http::guard::Answered;
@@ -61,8 +61,8 @@ fn add(sum: &mut Tally, tally: Tally) {
 }
 
 fn publish(name: String, sum: &Tally) -> BatchProgress {
-    let now = seconds_since_1970();
-    let or_now = |time: Option<Timestamp>| time.map_or(now, |time| time.0 as f64 / 1e6);
+    let now = wall_clock();
+    let or_now = |time: Option<Timestamp>| time.unwrap_or(now).seconds_since_1970();
     let (began, end) = (or_now(sum.began), or_now(sum.last_ended.filter(|_| sum.running == 0)));
     BatchProgress {
         name,

@@ -3,7 +3,7 @@
 use waypoint_client::api::{self, describe_seconds};
 use waypoint_place::{Cause, Directory, Waited};
 
-use super::seconds_since_1970;
+use crate::clock::wall_clock;
 
 pub fn publish(directory: &Directory, wait: Waited) -> api::Wait {
     let towards = wait.towards.map(|place| directory.name(place));
@@ -24,7 +24,7 @@ pub fn publish(directory: &Directory, wait: Waited) -> api::Wait {
         cause: cause(wait.cause),
         towards: towards.map(str::to_owned),
         seconds,
-        since: seconds.map(|seconds| seconds_since_1970() - seconds),
+        since: seconds.map(|seconds| wall_clock().seconds_since_1970() - seconds),
         at_least: wait.is_at_least,
         seconds_left,
         refusals: wait.refusals,
