@@ -155,7 +155,7 @@ def sleep(seconds: float) -> None:
 
 
 def now() -> float:
-    """This place's clock, in seconds since 1970, to a microsecond."""
+    """The time of day at this place, in seconds since 1970, to a microsecond."""
     raise _only_in_an_agent("now")
 
 

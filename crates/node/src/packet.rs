@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::{Manifest, ModuleHash, ProgramHash};
-use waypoint_place::{Body, Command, Message, Moment, PlaceId, Reply};
+use waypoint_place::{Body, Command, Message, Moment, PlaceId, Reply, Timestamp};
 
 use crate::balance::Burden;
 use crate::detour::Detoured;
@@ -80,6 +80,8 @@ pub enum Item {
         group: GroupId,
         term: u64,
         message: RaftMessage,
+        /// The place's steady clock, if the sender knows it.
+        clock: Option<Timestamp>,
     },
     /// From replicas that are rejoining, each with its epoch.
     Question {

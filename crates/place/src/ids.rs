@@ -31,7 +31,7 @@ numbers! {
     AgentId(u128);
     /// An outside client, as one place knows it.
     SessionId(u64);
-    /// Microseconds since 1970 by a place's clock. Agents see it, but safety never rests on it.
+    /// Microseconds since 1970, or a reading of a place's steady clock. Safety never rests on either.
     Timestamp(u64);
     /// Microseconds on a host's steady clock, since any start. It times retries, and is never stored.
     Moment(u64);

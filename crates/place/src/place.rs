@@ -12,7 +12,7 @@ use crate::command::{Command, Reply, Ticket};
 use crate::directory::Directory;
 use crate::glance::Glance;
 use crate::ids::{Moment, PlaceId, Timestamp};
-use crate::leader::Leader;
+use crate::leader::{Leader, SteadyClock};
 use crate::long::{Step, Stepped};
 use crate::message::Message;
 use crate::state::{Malformed, State, Summary};
@@ -137,8 +137,15 @@ impl Place {
     }
 
     /// Call it once every record of earlier leaders has been applied. The seed must be new each time.
-    pub fn lead(&mut self, context: Context<'_>, seed: [u8; 32]) {
-        self.leader = Some(Box::new(Leader::new(&self.committed, context, seed)));
+    /// `heard` is the place's steady clock, if this replica has heard of it. Returns the clock that it leads by.
+    pub fn lead(
+        &mut self,
+        context: Context<'_>,
+        seed: [u8; 32],
+        heard: Option<SteadyClock>,
+    ) -> SteadyClock {
+        let leader = Leader::new(&self.committed, context, seed, heard);
+        self.leader.insert(Box::new(leader)).steady_clock()
     }
 
     /// Drops all that was not committed. Commands that have no reply yet will get none from here.

@@ -20,8 +20,12 @@ use crate::tables::Write;
 /// Most are small, and each is moved many times, so what is large is boxed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Change {
-    /// The place's clock has reached this, and the alarms up to it go off.
+    /// The place's steady clock has reached this, and the alarms up to it go off.
     Clock(Timestamp),
+    /// The time of day is now this far ahead of the steady clock.
+    WallOffset {
+        micros: i64,
+    },
 
     // The outcome of a step.
     Write(Write),

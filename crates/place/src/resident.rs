@@ -49,9 +49,11 @@ pub struct Resident {
     pub boundaries: SmallVec<[Boundary; 1]>,
     /// How many letters this machine has sent to its launch's home.
     pub letters_sent: u64,
+    /// What it last read from `now()`, plus all that it has slept since. See `step/clock.rs`.
+    pub last_reading: Option<Timestamp>,
     pub form: Form,
     pub wait: Wait,
-    /// When the wait began, by the place's clock. It is set as the resident is stored, so a hop's
+    /// When the wait began, by the steady clock. It is set as the resident is stored, so a hop's
     /// record need not carry it. This and `refusals` are for display only.
     pub since: Option<Timestamp>,
     pub refusals: Option<Box<Refusals>>,
@@ -149,6 +151,7 @@ pub struct Traveller {
     pub terms: Arc<Terms>,
     pub boundary: Boundary,
     pub letters_sent: u64,
+    pub last_reading: Option<Timestamp>,
     pub form: Form,
 }
 
@@ -256,6 +259,7 @@ impl Resident {
             terms: self.terms.clone(),
             boundary: self.boundaries.last()?.clone(),
             letters_sent: if image.is_some() { 0 } else { self.letters_sent },
+            last_reading: self.last_reading,
             form: image.map_or_else(|| self.form.clone(), |image| Form::Image(image.clone())),
         })
     }
@@ -278,11 +282,12 @@ impl Traveller {
             }
             Form::Arguments(_) | Form::Task(_) => Wakeup::Start,
         };
-        let Traveller { terms, boundary, letters_sent, form } = self;
+        let Traveller { terms, boundary, letters_sent, last_reading, form } = self;
         Resident {
             terms,
             boundaries: [boundary].into(),
             letters_sent,
+            last_reading,
             form,
             wait: Wait::Over(wakeup),
             since: None,

@@ -1,6 +1,6 @@
 """Hops in every way that the language allows, with a cargo that must arrive whole."""
 
-from waypoint import Refused, go, here, now, randbytes, random, sleep, travel
+from waypoint import Refused, _steady_clock, go, here, now, randbytes, random, sleep, travel
 
 from trail import Trail
 
@@ -42,9 +42,12 @@ def in_sort_key(trail, place):
 
 
 def after_sleep(trail, place):
-    before, seconds = now(), random() / 2
+    before, steady_before, seconds = now(), _steady_clock(), random() / 2
     sleep(seconds)
-    assert now() >= before + seconds - 2e-6, "woke early"
+    assert _steady_clock() >= steady_before + seconds - 2e-6, "woke early"
+    # The hosts' clocks jump, and an agent follows one that has gone back by more than 2 s.
+    shortfall = before + seconds - now()
+    assert shortfall <= 2e-6 or shortfall > 1.999, "now() has gone back a little"
     travel(place)
 
 

@@ -13,6 +13,8 @@
 
 mod check;
 mod clients;
+#[cfg(test)]
+mod clocks;
 mod crowd;
 #[cfg(test)]
 mod detours;

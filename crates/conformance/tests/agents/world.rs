@@ -185,7 +185,7 @@ impl World {
         match request {
             Request::Here => Answer::Text(place.to_owned()),
             Request::Places => Answer::Json(format!("{PLACES:?}")),
-            Request::Now => Answer::Number(0.0),
+            Request::Now | Request::SteadyClock => Answer::Number(0.0),
             Request::Random { bytes } => Answer::Bytes(vec![0; bytes].into()),
             Request::Table { name, operation } => self.table(place, &name, operation),
             Request::NewHandle => Answer::Bytes(self.new_handle()),

@@ -21,6 +21,9 @@ pub const NATIVES: &[Native] = &[
     Native::function("waypoint.now", |machine, args| {
         without_arguments(machine, args, Request::Now)
     }),
+    Native::function("agent.steady_clock", |machine, args| {
+        without_arguments(machine, args, Request::SteadyClock)
+    }),
     Native::function("waypoint.randbytes", randbytes),
     Native::function("waypoint.sleep", sleep),
     Native::function("waypoint.copy", copy),

@@ -19,6 +19,8 @@ pub enum Request {
     Places,
     /// `Number`: seconds since 1970.
     Now,
+    /// `Number`: seconds on a clock of this place that never jumps. Only differences mean anything.
+    SteadyClock,
     /// `Bytes`: so many random ones.
     Random { bytes: usize },
     /// A call on a table of this place, by a `rebind` handle.

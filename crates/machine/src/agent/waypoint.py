@@ -14,6 +14,7 @@ randbytes = _native("waypoint.randbytes")
 copy = _native("waypoint.copy")
 
 _go = _native("agent.go")
+_steady_clock = _native("agent.steady_clock")
 _table = _native("agent.table")
 
 _BACKOFF_FIRST_SECONDS = 0.02
@@ -59,7 +60,7 @@ def go(place):
 
 
 def travel(place, timeout=None):
-    deadline = None if timeout is None else now() + timeout
+    deadline = None if timeout is None else _steady_clock() + timeout
     verdict = _go(place)
     if verdict is not True:
         _keep_trying(place, deadline, verdict)
@@ -68,11 +69,11 @@ def travel(place, timeout=None):
 def _keep_trying(place, deadline, verdict):
     backoff = _BACKOFF_FIRST_SECONDS
     while verdict is not True:
-        if verdict != "full" or (deadline is not None and now() >= deadline):
+        if verdict != "full" or (deadline is not None and _steady_clock() >= deadline):
             raise Refused(Refusal(place, verdict))
         # The jitter keeps agents that were refused together from coming back together.
         pause = backoff * (0.5 + random() / 2)
-        sleep(pause if deadline is None else max(0, min(pause, deadline - now())))
+        sleep(pause if deadline is None else max(0, min(pause, deadline - _steady_clock())))
         backoff = min(2 * backoff, _BACKOFF_LONGEST_SECONDS)
         verdict = _go(place)
 

@@ -39,7 +39,7 @@ fn is_long_unanswered(message: &Message) -> bool {
 impl Group {
     pub(super) fn begin_tenure(&mut self, shared: &mut Shared) {
         let seed = shared.random.bytes();
-        self.place.lead(shared.context(), seed);
+        self.clock = Some(self.place.lead(shared.context(), seed, self.clock));
         let hops = Pulse::new(shared.now.moment);
         self.tenure = Some(Tenure { term: self.raw.raft.term, hops, ..Tenure::default() });
         shared.led.insert(self.id);

@@ -22,7 +22,7 @@ use std::collections::BTreeSet;
 use raft::eraftpb::{ConfState, HardState};
 use raft::{RawNode, StateRole};
 use waypoint_machine::ProgramHash;
-use waypoint_place::{Moment, Place, State};
+use waypoint_place::{Moment, Place, State, SteadyClock};
 
 use self::checkpoint::Checkpoints;
 use self::election::Election;
@@ -35,6 +35,7 @@ use self::transfer::Transfer;
 use crate::disk::{GroupId, StoredGroup, WriteNumber};
 use crate::job::Decoded;
 use crate::map::{NodeId, Seating};
+use crate::packet::{Item, RaftMessage};
 use crate::rejoin::{Position, Rejoin};
 use crate::shared::{Shared, Totals};
 
@@ -49,6 +50,8 @@ pub struct Group {
     witnesses: Vec<NodeId>,
     raw: RawNode<Log>,
     place: Place,
+    /// The place's steady clock, once this replica has led or has heard from one that knows it.
+    clock: Option<SteadyClock>,
     /// Of the last entry in the place's committed state.
     applied: Position,
     rejoin: Rejoin,
@@ -123,6 +126,7 @@ impl Group {
             written_vote: (raw.raft.term, raw.raft.vote),
             raw,
             place: Place::new(state),
+            clock: None,
             applied: base,
             rejoin: Rejoin::new(witnesses.iter().copied()),
             witnesses,
@@ -211,6 +215,11 @@ impl Group {
     /// The code that the node must keep for this replica's sake.
     pub fn programs(&self) -> impl Iterator<Item = ProgramHash> + '_ {
         self.checkpoints.programs().chain(self.place.programs_not_proposed())
+    }
+
+    fn raft_item(&self, shared: &Shared, term: u64, message: RaftMessage) -> Item {
+        let clock = self.clock.map(|clock| clock.at(shared.now.moment));
+        Item::Raft { group: self.id, term, message, clock }
     }
 
     fn is_raft_leader(&self) -> bool {

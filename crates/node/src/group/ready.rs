@@ -8,7 +8,6 @@ use raft::eraftpb::{self, Message};
 
 use super::{Group, wire};
 use crate::disk::{Entry, Write};
-use crate::packet::Item;
 use crate::rejoin::Position;
 use crate::shared::{Retained, Shared};
 use crate::writer::Held;
@@ -71,7 +70,7 @@ impl Group {
     fn send(&mut self, shared: &mut Shared, message: Message, must_wait: bool) {
         let (Some(to), term) = (wire::node_id(message.to), message.term) else { return };
         let Some(message) = wire::from_raft(message, self.held_by_all) else { return };
-        let item = Item::Raft { group: self.id, term, message };
+        let item = self.raft_item(shared, term, message);
         if item.is_append() {
             self.note_sent(to, shared.now.moment);
         }

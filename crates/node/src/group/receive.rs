@@ -2,7 +2,7 @@
 
 use raft::INVALID_ID;
 use waypoint_machine::ProgramHash;
-use waypoint_place::Place;
+use waypoint_place::{Place, SteadyClock, Timestamp};
 
 use super::{Group, wire};
 use crate::disk::Entry;
@@ -19,14 +19,20 @@ impl Group {
         from: NodeId,
         term: u64,
         message: RaftMessage,
+        clock: Option<Timestamp>,
     ) {
         let is_from_peer = self.listens_to(shared, from);
         if !is_from_peer || !self.rejoin.may_acknowledge() || !self.is_possible(term, &message) {
             return;
         }
+        self.hear_clock(shared, term, &message, clock);
         if let Some(hash) = self.missing_program(shared, &message) {
             self.awaited_program = Some(hash);
-            return shared.park(hash, from, Item::Raft { group: self.id, term, message });
+            return shared.park(
+                hash,
+                from,
+                Item::Raft { group: self.id, term, message, clock: None },
+            );
         }
         match message {
             RaftMessage::WantVote { is_trial, last } => {
@@ -40,6 +46,27 @@ impl Group {
                 self.step(from, term, message);
             }
             _ => self.step(from, term, message),
+        }
+    }
+
+    /// The leader's reading is the true one. A replica that has just started takes anybody's, so that the
+    /// votes that elect it also tell it the time.
+    fn hear_clock(
+        &mut self,
+        shared: &Shared,
+        term: u64,
+        message: &RaftMessage,
+        clock: Option<Timestamp>,
+    ) {
+        let is_from_leader = term >= self.raw.raft.term
+            && matches!(
+                message,
+                RaftMessage::Append { .. } | RaftMessage::Heartbeat { .. } | RaftMessage::StandNow
+            );
+        if let Some(reading) = clock
+            && (is_from_leader || self.clock.is_none())
+        {
+            self.clock = Some(SteadyClock { reading, read_at: shared.now.moment });
         }
     }
 

@@ -10,7 +10,7 @@ use super::snapshot::Sending;
 use super::{Group, wire};
 use crate::lag::{self, Stopwatch};
 use crate::map::{KEEPER, NodeId};
-use crate::packet::{Item, RaftMessage};
+use crate::packet::RaftMessage;
 use crate::schedule::backoff;
 use crate::shared::Shared;
 
@@ -154,7 +154,7 @@ impl Group {
     pub(super) fn send_heartbeat(&mut self, shared: &mut Shared, to: NodeId) {
         let commit = self.progress(to).matched.min(self.raw.raft.raft_log.committed);
         let message = RaftMessage::Heartbeat { commit, held_by_all: self.held_by_all };
-        shared.peers.send(to, Item::Raft { group: self.id, term: self.raw.raft.term, message });
+        shared.peers.send(to, self.raft_item(shared, self.raw.raft.term, message));
         self.note_sent(to, shared.now.moment);
     }
 }

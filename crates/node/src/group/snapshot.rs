@@ -91,9 +91,10 @@ impl Group {
                 shared.settings.sending_timeout(snapshot.data.len(), follower.snapshots_lost);
             *lost_at = Some(shared.now.moment + timeout);
             shared.counters.snapshots_sent += 1;
-            shared
-                .peers
-                .send(to, Item::Raft { group, term, message: RaftMessage::Snapshot(snapshot) });
+            shared.peers.send(
+                to,
+                Item::Raft { group, term, message: RaftMessage::Snapshot(snapshot), clock: None },
+            );
         }
     }
 

@@ -19,7 +19,7 @@ use waypoint_place::Moment;
 use super::{Group, wire};
 use crate::lag::Stopwatch;
 use crate::map::NodeId;
-use crate::packet::{Item, RaftMessage};
+use crate::packet::RaftMessage;
 use crate::shared::Shared;
 
 /// An entry waits no more ticks than this for its agents to leave. Nor may the trailing follower take
@@ -225,7 +225,7 @@ impl Group {
     /// Says whether all that was ripe could go. Even an empty append is sent, for it carries the
     /// commit index, and its refusal would show that an earlier one was lost.
     fn send_thinned(&mut self, shared: &mut Shared, to: NodeId) -> bool {
-        let (group, term, ripe) = (self.id, self.raw.raft.term, self.trail.thinned);
+        let (term, ripe) = (self.raw.raft.term, self.trail.thinned);
         let (commit, held_by_all) = (self.raw.raft.raft_log.committed, self.held_by_all);
         for _ in 0..self.appends_in_flight_max {
             let sent = self.progress(to).next_idx - 1;
@@ -234,7 +234,7 @@ impl Group {
             let sent = sent + entries.len() as u64;
             self.progress_mut(to).optimistic_update(sent);
             let message = RaftMessage::Append { after, entries, commit, held_by_all };
-            shared.peers.send(to, Item::Raft { group, term, message });
+            shared.peers.send(to, self.raft_item(shared, term, message));
             if sent >= ripe {
                 return true;
             }

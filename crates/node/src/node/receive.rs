@@ -127,9 +127,9 @@ impl Node {
     pub(super) fn handle_item(&mut self, from: NodeId, item: Item) {
         let shared = &mut self.shared;
         match item {
-            Item::Raft { group, term, message } => {
+            Item::Raft { group, term, message, clock } => {
                 self.with_group(group, |group, shared| {
-                    group.handle_raft(shared, from, term, message)
+                    group.handle_raft(shared, from, term, message, clock)
                 });
             }
             Item::Question { nonce, groups } => {

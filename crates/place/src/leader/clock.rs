@@ -1,81 +1,90 @@
-//! The place's clock: its leader's wall clock, except that it never goes back.
+//! A place's two clocks.
 //!
-//! While the wall clock is behind what the place has already seen, the place's runs on at half speed.
-//! So sleepers still wake, and the two meet again. A new leader knows only the time that was committed, so
-//! what has crept by is recorded too, or leads that moved often enough would keep a sleeper from ever waking.
-//! It rides on other records. An idle place makes one for it, soon after its leader began and then less
-//! often, so that a short tenure counts for something and a long one costs little.
+//! The *time of day* is the leader's wall clock. Agents read it with `now()`. It may jump either way,
+//! and nothing waits for it.
+//!
+//! The *steady clock* times sleeps and timeouts. It runs with the monotonic clock of the leader's host,
+//! so neither an agent nor a change to the time of day can move it. Replicas tell each other its reading
+//! with their Raft messages, and each keeps it running on its own host. A new leader therefore carries on
+//! where the old one was, however long the place has been idle and whatever its wall clock says.
+//!
+//! Only when all the replicas have restarted is there nobody to ask. The time of day is then the only
+//! evidence of how long they were down, so the state records how far apart the two clocks are.
 
 use std::time::Duration;
 
 use crate::ids::{Moment, Timestamp};
 use crate::place::Context;
+use crate::record::Change;
+use crate::state::State;
 
-/// The wall clock may jump, so no alarm is trusted for longer than this without a look at it.
+/// While an alarm is set, a jump of the wall clock is noticed and recorded within this time.
 const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(5);
-/// Less than this is not worth a change in a record.
-const UNRECORDED_CREEP_MIN_MICROS: u64 = 20_000;
-/// The gap between an idle place's records is the length of the tenure so far, within these bounds.
-const RECORD_GAP_MIN: Duration = Duration::from_millis(250);
-const RECORD_GAP_MAX: Duration = Duration::from_secs(5);
+/// A smaller change in the difference between the two clocks is not worth a record.
+const UNRECORDED_OFFSET_MAX_MICROS: u64 = 100_000;
+
+/// A place's steady clock, as one host keeps it.
+#[derive(Clone, Copy, Debug)]
+pub struct SteadyClock {
+    pub reading: Timestamp,
+    pub read_at: Moment,
+}
+
+impl SteadyClock {
+    pub fn at(self, now: Moment) -> Timestamp {
+        Timestamp(self.reading.0.saturating_add(now.0.saturating_sub(self.read_at.0)))
+    }
+}
 
 pub struct Clock {
-    reading: Timestamp,
-    read_at: Moment,
-    led_since: Moment,
-    /// When what has crept by is worth a record of its own. `None` unless it is ahead of the wall's.
-    record_at: Option<Moment>,
+    steady: SteadyClock,
+    wall: Timestamp,
+    /// The steady clock was estimated from the time of day, and the followers have yet to hear of it.
+    is_unannounced: bool,
 }
 
 impl Clock {
-    pub fn new(committed: Timestamp, context: Context<'_>) -> Clock {
-        let reading = committed.max(context.wall_clock);
-        let mut clock =
-            Clock { reading, read_at: context.now, led_since: context.now, record_at: None };
-        clock.observe(context);
-        clock
+    pub fn new(committed: &State, heard: Option<SteadyClock>, context: Context<'_>) -> Clock {
+        let by_wall = || {
+            let offset = committed.wall_offset_micros.saturating_neg();
+            Timestamp(context.wall_clock.0.saturating_add_signed(offset))
+        };
+        let reading = heard.map_or_else(by_wall, |heard| heard.at(context.now));
+        Clock {
+            steady: SteadyClock { reading: reading.max(committed.clock), read_at: context.now },
+            wall: context.wall_clock,
+            is_unannounced: heard.is_none() && committed.next_alarm().is_some(),
+        }
     }
 
+    pub fn steady(&self) -> SteadyClock {
+        self.steady
+    }
+
+    /// By the steady clock.
     pub fn now(&self) -> Timestamp {
-        self.reading
+        self.steady.reading
+    }
+
+    pub fn time_of_day(&self) -> Timestamp {
+        self.wall
     }
 
     pub fn observe(&mut self, context: Context<'_>) {
-        let crept = context.now.0.saturating_sub(self.read_at.0).div_ceil(2);
-        self.reading = context.wall_clock.max(Timestamp(self.reading.0.saturating_add(crept)));
-        self.read_at = context.now;
-        let is_ahead = self.has_crept_past(context.wall_clock, context);
-        self.record_at = is_ahead.then(|| self.record_at.unwrap_or_else(|| self.after_gap()));
+        self.steady = SteadyClock { reading: self.steady.at(context.now), read_at: context.now };
+        self.wall = context.wall_clock;
     }
 
-    fn after_gap(&self) -> Moment {
-        self.read_at + self.read_at.since(self.led_since).clamp(RECORD_GAP_MIN, RECORD_GAP_MAX)
-    }
-
-    /// Says whether a record of its own is due, and takes it that one is made.
-    pub fn begin_record(&mut self) -> bool {
-        let is_due = self.record_at.is_some_and(|due| due <= self.read_at);
-        if is_due {
-            self.record_at = Some(self.after_gap());
-        }
-        is_due
-    }
-
-    /// Whether a new leader with this wall clock would be set back, knowing only what is `recorded`.
-    pub fn has_crept_past(&self, recorded: Timestamp, context: Context<'_>) -> bool {
-        let known = recorded.max(context.wall_clock);
-        self.reading.0.saturating_sub(known.0) >= UNRECORDED_CREEP_MIN_MICROS
-    }
-
-    /// A step has seen this time.
-    pub fn reach(&mut self, seen: Timestamp) {
-        self.reading = self.reading.max(seen);
+    /// The change to record, if the two clocks are no longer as far apart as the state says.
+    pub fn poll_offset(&mut self, state: &State) -> Option<Change> {
+        let micros = self.wall.0.wrapping_sub(self.now().0) as i64;
+        let has_changed = micros.abs_diff(state.wall_offset_micros) > UNRECORDED_OFFSET_MAX_MICROS;
+        let is_unannounced = std::mem::take(&mut self.is_unannounced);
+        (has_changed || is_unannounced).then_some(Change::WallOffset { micros })
     }
 
     /// When to look again, while an alarm is set for `due`.
     pub fn next_deadline(&self, due: Timestamp) -> Moment {
-        let left = Duration::from_micros(due.0.saturating_sub(self.reading.0));
-        let look_at = self.read_at + left.min(LOOK_AGAIN_AFTER);
-        self.record_at.map_or(look_at, |record_at| record_at.min(look_at))
+        self.steady.read_at + due.since(self.now()).min(LOOK_AGAIN_AFTER)
     }
 }

@@ -117,11 +117,6 @@ impl Draft {
         self.open.bytes < OPEN_BYTES_MAX && self.open.changes.len() < OPEN_CHANGES_MAX
     }
 
-    /// Whether a record will be proposed in any case.
-    pub fn has_open_record(&self) -> bool {
-        self.due.is_some()
-    }
-
     pub fn drain_events(&mut self) -> impl Iterator<Item = Event> {
         self.events.drain(..)
     }

@@ -26,6 +26,7 @@ use waypoint_machine::ProgramHash;
 
 use self::arrive::Admission;
 use self::clock::Clock;
+pub use self::clock::SteadyClock;
 use self::command::Watcher;
 use self::dispatch::Dispatcher;
 use self::draft::{Draft, Held};
@@ -81,7 +82,12 @@ impl Input {
 }
 
 impl Leader {
-    pub fn new(committed: &State, context: Context<'_>, seed: [u8; 32]) -> Leader {
+    pub fn new(
+        committed: &State,
+        context: Context<'_>,
+        seed: [u8; 32],
+        heard: Option<SteadyClock>,
+    ) -> Leader {
         let mut draft = Draft::new(committed.clone(), !context.transit.is_zero());
         // The record in which that agent left was committed, so more disks were lost than allowed.
         if committed.is_too_thin_for(committed) {
@@ -89,7 +95,7 @@ impl Leader {
         }
         Leader {
             draft,
-            clock: Clock::new(committed.clock, context),
+            clock: Clock::new(committed, heard, context),
             inputs: VecDeque::new(),
             input_bytes: 0,
             queued_offers: BTreeSet::new(),
@@ -104,6 +110,10 @@ impl Leader {
             looks: Looks::default(),
             outputs: VecDeque::new(),
         }
+    }
+
+    pub fn steady_clock(&self) -> SteadyClock {
+        self.clock.steady()
     }
 
     pub fn speculative(&self) -> &State {
@@ -202,6 +212,9 @@ impl Leader {
             self.dispatcher.look_again();
         }
         self.clock.observe(context);
+        if let Some(change) = self.clock.poll_offset(self.draft.state()) {
+            self.draft.change(change);
+        }
         self.take_look(committed, context);
         if self.can_work()
             && self.draft.state().next_alarm().is_some_and(|due| due <= self.clock.now())
@@ -217,7 +230,6 @@ impl Leader {
                 break;
             }
         }
-        self.record_creep(context);
         if self.draft.state().is_ready_to_bequeath() {
             // The time left of its timeouts counts from now, however long it has been idle.
             self.draft.change(Change::Clock(self.clock.now()));
@@ -225,24 +237,6 @@ impl Leader {
         self.dispatcher.advance(&mut self.draft, context);
         self.transmitter.retry(committed, context.now, &mut self.outputs);
         self.answer_watchers(committed, context.now, false);
-    }
-
-    /// A place at which nobody waits for a time stays silent.
-    fn record_creep(&mut self, context: Context<'_>) {
-        let state = self.draft.state();
-        if !self.can_work() || state.next_alarm().is_none() {
-            return;
-        }
-        let is_due = self.clock.begin_record();
-        if !self.clock.has_crept_past(state.clock, context) {
-            return;
-        }
-        if is_due {
-            self.draft.change(Change::Clock(self.clock.now()));
-        } else if self.draft.has_open_record() {
-            self.draft.change_at_leisure(Change::Clock(self.clock.now()), context.now);
-        }
-        self.take_events();
     }
 
     fn can_work(&self) -> bool {

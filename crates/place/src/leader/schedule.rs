@@ -197,6 +197,7 @@ impl Leader {
             directory: context.directory.clone(),
             tables: self.draft.tables().clone(),
             clock: self.clock.now(),
+            time_of_day: self.clock.time_of_day(),
             seed: self.scheduler.seed_for(id),
             doom: state.doom_of(&resident),
             resident,
@@ -261,6 +262,7 @@ impl Leader {
     }
 
     fn finish_long(&mut self, context: Context<'_>, stepped: AgentStepped) {
+        self.clock.observe(context);
         self.scheduler.running -= 1;
         self.scheduler.exclusive.take_if(|id| *id == stepped.id);
         let would_disturb = self.scheduler.is_exclusive() && !stepped.effects.writes.is_empty();
@@ -276,9 +278,12 @@ impl Leader {
             effects;
         let address = Address { place: self.draft.state().id, resident: id };
         self.scheduler.seeds.remove(&id);
-        self.clock.reach(clock);
+        // A sleep counts from the end of its step, which may have run for a long time.
+        if let Wait::Sleep { until } = &mut resident.wait {
+            until.0 = until.0.saturating_add(self.clock.now().0.saturating_sub(clock.0));
+        }
         self.draft.counters().steps += 1;
-        self.draft.change(Change::Clock(clock));
+        self.draft.change(Change::Clock(self.clock.now()));
         writes.into_iter().for_each(|write| self.draft.change(Change::Write(write)));
         if !posts.is_empty() {
             let launch = resident.terms.launch.clone();

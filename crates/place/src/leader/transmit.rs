@@ -208,6 +208,7 @@ fn cargo(committed: &State, (to, sequence): Key) -> Option<Cargo> {
             terms: queued.launch.terms.clone(),
             boundary: Boundary::new(AgentId::FIRST, false),
             letters_sent: 0,
+            last_reading: None,
             form: Form::Arguments(queued.launch.arguments.clone()),
         })),
         Item::Hop(id) => {

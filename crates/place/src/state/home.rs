@@ -206,6 +206,7 @@ impl State {
     }
 
     pub(super) fn launch(&mut self, home: PlaceId, launch: NewLaunch, events: &mut Vec<Event>) {
+        let time_of_day = self.time_of_day();
         let key = &launch.terms.launch;
         let batch =
             self.homes.entry(home).or_default().batches.entry(key.batch.clone()).or_default();
@@ -214,7 +215,7 @@ impl State {
             .insert(key.id.clone(), Launch::new(launch.terms.limits, launch.terms.tracing));
         assert!(earlier.is_none() && !batch.outcomes.contains(&key.id), "a launch is made twice");
         batch.programs.insert(launch.terms.program);
-        batch.began.get_or_insert(self.clock);
+        batch.began.get_or_insert(time_of_day);
         self.queue.admitted += 1;
         let (order, since) = (self.queue.admitted, self.clock);
         self.enqueue(Queued { home, order, since, launch }, events);
@@ -342,6 +343,7 @@ impl State {
         events: &mut Vec<Event>,
         act: impl FnOnce(&mut Launch, &mut Effects),
     ) {
+        let time_of_day = self.time_of_day();
         let Some(batch) =
             self.homes.get_mut(&home).and_then(|home| home.batches.get_mut(&key.batch))
         else {
@@ -354,7 +356,7 @@ impl State {
         if has_ended && let Some(launch) = batch.running.remove(&key.id) {
             let outcome = launch.into_outcome(key.id.clone(), self.id);
             events.push(Event::Ended { has_failed: outcome.result.is_err() });
-            if batch.file(outcome, self.clock) {
+            if batch.file(outcome, time_of_day) {
                 events.push(Event::Sealed { home, batch: key.batch.clone() });
             }
         }

@@ -56,7 +56,10 @@ pub struct State {
     pub(crate) capacity: u64,
     /// The session in which it was last changed.
     pub(crate) capacity_session: SessionId,
+    /// The steady clock, which times every wait. See `leader/clock.rs`.
     pub(crate) clock: Timestamp,
+    /// How far the time of day is ahead of that clock.
+    pub(crate) wall_offset_micros: i64,
     pub(crate) tables: Backlogged,
     pub(crate) residents: Residents,
     pub(crate) alarms: BTreeSet<(Timestamp, Alarm)>,
@@ -135,6 +138,7 @@ impl State {
             capacity,
             capacity_session: SessionId(0),
             clock: Timestamp::default(),
+            wall_offset_micros: 0,
             tables: Backlogged::default(),
             residents: Residents::default(),
             alarms: BTreeSet::new(),
@@ -206,6 +210,7 @@ impl State {
             matches!(change, Change::Read { .. } | Change::StepAtHome(_) | Change::GiveBack);
         match change {
             Change::Clock(clock) => self.advance_clock(clock, events),
+            Change::WallOffset { micros } => self.wall_offset_micros = micros,
             Change::Write(write) => self.tables.write(write),
             Change::Put { id, resident } => self.put(id, resident, events),
             Change::Revise { id, revision } => {
@@ -305,6 +310,11 @@ impl State {
                 None => {}
             }
         }
+    }
+
+    /// As of the last record of the time. It is for display.
+    pub(crate) fn time_of_day(&self) -> Timestamp {
+        Timestamp(self.clock.0.saturating_add_signed(self.wall_offset_micros))
     }
 
     pub(crate) fn next_alarm(&self) -> Option<Timestamp> {

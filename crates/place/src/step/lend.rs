@@ -26,6 +26,7 @@ pub fn is_placeless(request: &Request) -> bool {
         Request::Random { .. } => false,
         Request::Places
         | Request::Now
+        | Request::SteadyClock
         | Request::Table { .. }
         | Request::RemoteTable { .. }
         | Request::NewHandle

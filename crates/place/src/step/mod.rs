@@ -3,6 +3,7 @@
 //! A step is a pure function of what it is given, and changes nothing: it returns what should
 //! change. So it can be dropped, run again, or run on another thread while its place carries on.
 
+mod clock;
 mod failure;
 mod lend;
 mod notes;
@@ -29,7 +30,9 @@ pub struct AgentStep {
     pub(crate) program: Arc<Program>,
     pub(crate) directory: Arc<Directory>,
     pub(crate) tables: Tables,
+    /// The place's steady clock.
     pub(crate) clock: Timestamp,
+    pub(crate) time_of_day: Timestamp,
     pub(crate) seed: [u8; 32],
     pub(crate) doom: Option<Doom>,
     /// The machine is lent, and this is its home's attempt. `place` is still the machine's own.
@@ -56,7 +59,7 @@ pub struct Effects {
     pub table_call: Option<TableCall>,
     /// For its home. It is no post, since the agent may be posting from somewhere else by now.
     pub stranded: Option<Letter>,
-    /// The latest time that it saw.
+    /// When it began, by the place's steady clock.
     pub clock: Timestamp,
 }
 

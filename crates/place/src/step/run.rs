@@ -6,6 +6,7 @@ use waypoint_machine::{
     RefusalReason, Request, Stop, TableOperation,
 };
 
+use super::clock::AgentClock;
 use super::failure::dropped;
 use super::lend::{HOME_FUEL, is_placeless};
 use super::{AgentStep, Dropped, Effects, Reads, TableCall};
@@ -26,13 +27,12 @@ const READS_KEPT_BYTES_MAX: usize = 8 << 20;
 /// What a request costs, in instructions, besides its bytes.
 const REQUEST_FUEL: u64 = 100;
 const BYTES_PER_FUEL: usize = 8;
-/// Within a step the clock moves with the fuel, and slower than any real machine would make it.
-const FUEL_PER_MICROSECOND: u64 = 1000;
 
 pub(super) struct Run<'a> {
     pub step: &'a AgentStep,
     pub machine: Machine,
     fuel: u64,
+    clock: AgentClock,
     /// Whether it is on the place's own thread.
     pub is_trial: bool,
     /// Whether all its requests so far could have been made anywhere.
@@ -69,6 +69,7 @@ pub(super) fn run(step: &AgentStep, allowance: u64) -> Result<(Effects, Reads), 
         step,
         machine,
         fuel,
+        clock: AgentClock::new(step.time_of_day, step.resident.last_reading),
         is_trial,
         is_placeless: true,
         first_depth: effects.resident.boundaries.len(),
@@ -231,6 +232,7 @@ impl Run<'_> {
             Request::Here => Answer::Text(self.step.directory.name(self.step.place).to_owned()),
             Request::Places => Answer::Json(self.step.directory.open_names_json().to_owned()),
             Request::Now => Answer::Number(self.now().seconds_since_1970()),
+            Request::SteadyClock => Answer::Number(self.step.clock.0 as f64 / 1e6),
             Request::Random { bytes } => Answer::Bytes(self.random(bytes)),
             Request::Table { name, operation } => self.table(name, operation)?,
             Request::NewHandle => {
@@ -253,7 +255,11 @@ impl Run<'_> {
             Request::Go { place } => return self.go(&place),
             Request::Sleep { seconds } => {
                 self.effects.resident.note_sleep(|| self.machine.fingerprint_of_calls());
-                return Ok(Next::Wait(Wait::Sleep { until: self.now().after_seconds(seconds) }));
+                let reading = &mut self.effects.resident.last_reading;
+                *reading = reading.map(|reading| reading.after_seconds(seconds));
+                return Ok(Next::Wait(Wait::Sleep {
+                    until: self.step.clock.after_seconds(seconds),
+                }));
             }
             Request::Receive { timeout_seconds } => return self.receive(timeout_seconds),
             Request::Join { agent } => return self.join(AgentId::from_handle(&agent)),
@@ -275,10 +281,8 @@ impl Run<'_> {
     }
 
     fn now(&mut self) -> Timestamp {
-        let spent = self.fuel - self.machine.fuel_left();
-        self.effects.clock =
-            Timestamp(self.step.clock.0.saturating_add(spent / FUEL_PER_MICROSECOND));
-        self.effects.clock
+        let reading = self.clock.read(self.fuel - self.machine.fuel_left());
+        *self.effects.resident.last_reading.insert(reading)
     }
 
     fn random(&mut self, count: usize) -> Bytes {
@@ -349,6 +353,7 @@ impl Run<'_> {
             terms: self.step.resident.terms.clone(),
             boundaries: [Boundary::new(agent, is_server)].into(),
             letters_sent: 0,
+            last_reading: self.effects.resident.last_reading,
             form: Form::Task(task),
             wait: Wait::Over(Wakeup::Start),
             since: None,

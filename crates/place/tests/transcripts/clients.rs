@@ -89,7 +89,7 @@ fn a_late_change_of_capacity_does_not_undo_a_newer_one() {
     assert_eq!(world.summary(A).capacity, 3);
 }
 
-/// The place's clock is then far ahead of the wall's, and no one leader lasts for the whole sleep.
+/// No one leader lasts for the whole sleep.
 #[test]
 fn a_sleeper_at_a_busy_place_wakes_though_the_clock_went_back_and_the_lead_keeps_moving() {
     let mut world = World::new();
@@ -106,7 +106,7 @@ fn a_sleeper_at_a_busy_place_wakes_though_the_clock_went_back_and_the_lead_keeps
     assert_eq!(world.summary(A).agents, 0);
 }
 
-/// It is asleep at a place whose clock is five hours ahead of the wall's.
+/// It fell asleep while its host's clock was five hours ahead.
 fn world_with_a_sleeper_ahead(seconds: u32) -> World {
     let mut world = World::new();
     world.set_clock_ahead(A, 5 * 3600);
@@ -116,25 +116,25 @@ fn world_with_a_sleeper_ahead(seconds: u32) -> World {
     world
 }
 
-/// Each tenure counts for half its length, less the most that may go unrecorded.
+/// Every tenure counts in full, so it wakes in the first one that ends after its time.
 #[test]
 fn a_sleeper_at_an_idle_place_wakes_though_the_clock_went_back_and_the_lead_keeps_moving() {
-    for (tenure_seconds, counted_seconds) in [(0.5, 0.125), (3.0, 0.75), (45.0, 20.0)] {
+    for tenure_seconds in [0.5, 3.0, 45.0] {
         let mut world = world_with_a_sleeper_ahead(100);
         let mut passed_seconds = 0.0;
-        for _ in 0..(100.0 / counted_seconds) as u32 + 1 {
+        for _ in 0..(100.0 / tenure_seconds) as u32 + 1 {
             world.fail_over(A);
             world.think(A);
             world.pass(tenure_seconds);
             passed_seconds += tenure_seconds;
-            assert!(passed_seconds >= 199.0 || world.summary(A).agents == 1, "it woke early");
+            assert!(passed_seconds >= 99.0 || world.summary(A).agents == 1, "it woke early");
         }
         assert_eq!(world.summary(A).agents, 0, "with tenures of {tenure_seconds} s");
     }
 }
 
 #[test]
-fn an_idle_place_records_its_clock_only_while_that_is_ahead_and_somebody_waits() {
+fn an_idle_place_does_not_keep_recording_its_clock() {
     let mut on_time = World::new();
     on_time.launch(Limits::default(), "def main():\n    sleep(1000)\n");
     for mut world in [on_time, world_with_a_sleeper_ahead(1)] {

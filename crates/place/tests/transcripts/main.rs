@@ -5,6 +5,7 @@
 mod boundaries;
 mod bounds;
 mod clients;
+mod clocks;
 mod handoff;
 mod loans;
 mod looks;

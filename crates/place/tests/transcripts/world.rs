@@ -155,7 +155,7 @@ impl World {
         let place = &mut self.places[at.0 as usize];
         assert!(place.state() == self.followers[at.0 as usize].state(), "the replicas differ");
         *place = Place::new(State::decode(&place.state().encode()).unwrap());
-        place.lead(self.around.context(at), [self.counter as u8; 32]);
+        place.lead(self.around.context(at), [self.counter as u8; 32], None);
     }
 
     /// The place does all that it can without a commit.

@@ -1,0 +1,39 @@
+//! What an agent reads from `now()`. None of it is seen by another agent, or moves its place's clocks.
+//!
+//! A step is a pure function, so it is given the time of day once, and within the step the time moves
+//! with the fuel. An agent may therefore end a step a little ahead of its place, and it may hop to a place
+//! whose clock is a little behind. It carries its last reading, so that it sees neither as a step back.
+
+use crate::ids::Timestamp;
+
+/// Slower than any real machine runs ordinary instructions.
+const FUEL_PER_MICROSECOND: u64 = 1000;
+/// While an agent is ahead of its place, only its calls of `now()` move its clock. Some builtins take far
+/// less time than their fuel suggests, so by fuel its lead could grow from step to step.
+const READINGS_PER_MICROSECOND: u64 = 20;
+/// If the place is further behind than this, one of the clocks was wrong. The agent then takes the
+/// place's time, or else one brief jump ahead would leave it wrong for days.
+const LEAD_MAX_MICROS: u64 = 2_000_000;
+
+pub struct AgentClock {
+    time_of_day: Timestamp,
+    /// The agent's last reading before this step, unless that is too far ahead.
+    floor: Timestamp,
+    readings: u64,
+}
+
+impl AgentClock {
+    pub fn new(time_of_day: Timestamp, last_reading: Option<Timestamp>) -> AgentClock {
+        let is_near = |last: &Timestamp| last.0.saturating_sub(time_of_day.0) <= LEAD_MAX_MICROS;
+        let floor = last_reading.filter(is_near).unwrap_or_default();
+        AgentClock { time_of_day, floor, readings: 0 }
+    }
+
+    pub fn read(&mut self, fuel_spent: u64) -> Timestamp {
+        let by_fuel = self.time_of_day.0.saturating_add(fuel_spent / FUEL_PER_MICROSECOND);
+        let by_calls =
+            self.floor.0.saturating_add(self.readings.div_ceil(READINGS_PER_MICROSECOND));
+        self.readings += 1;
+        Timestamp(by_fuel.max(by_calls))
+    }
+}

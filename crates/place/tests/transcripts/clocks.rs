@@ -1,0 +1,110 @@
+//! Neither an agent nor a wrong time of day may move a place's clock, or change how long a wait lasts.
+
+use waypoint_place::Limits;
+
+use crate::world::{A, B, HOME, World, result};
+
+const THREE_DAYS: u64 = 3 * 24 * 3600;
+
+fn numbers(world: &mut World) -> Vec<f64> {
+    serde_json::from_value(result(&world.finish())).unwrap()
+}
+
+#[test]
+fn an_agent_that_burns_fuel_moves_nobody_elses_clock_and_ends_nobodys_sleep() {
+    let source = "
+def burn():
+    readings = []
+    for _ in range(40):
+        'x' * 50_000_000
+        readings.append(now())
+        sleep(0)
+    assert readings == sorted(readings)
+    return readings[-1]
+
+def main():
+    start = now()
+    burner = spawn(burn)
+    sleep(0.05)
+    stock.put('woke', now() - start)
+    return [burner.join() - start]
+";
+    let mut world = World::new();
+    world.launch(Limits::default(), source);
+    world.pass(0.04);
+    assert_eq!(world.row(A, "woke"), None);
+    world.pass(0.02);
+    assert!(world.row(A, "woke").unwrap().as_f64().unwrap() < 0.06);
+    let burners_lead = numbers(&mut world)[0];
+    assert!(burners_lead < 0.01, "its lead has added up to {burners_lead} s");
+}
+
+#[test]
+fn waits_keep_their_length_through_a_jump_ahead_and_back() {
+    let sleep = "sleep(20)";
+    let receive = "try: receive(timeout=20)\n    except TimeoutError: pass";
+    let travel = "try: travel('b', timeout=20)\n    except Exception: pass";
+    for wait in [sleep, receive, travel] {
+        for begins_in_the_jump in [false, true] {
+            let mut world = World::new();
+            let set_all = |world: &mut World, seconds| {
+                [HOME, A].into_iter().for_each(|place| world.set_clock_ahead(place, seconds))
+            };
+            world.set_capacity(B, 0);
+            set_all(&mut world, if begins_in_the_jump { THREE_DAYS } else { 0 });
+            world
+                .launch(Limits::default(), &format!("def main():\n    {wait}\n    return [now()]"));
+            world.pass(1.0);
+            set_all(&mut world, THREE_DAYS);
+            world.pass(10.0);
+            set_all(&mut world, 0);
+            let ended_at = numbers(&mut world)[0];
+            assert!((20.0..20.1).contains(&ended_at), "`{wait}` ended at {ended_at} s");
+        }
+    }
+}
+
+#[test]
+fn an_agent_sees_a_large_correction_of_the_clock_but_not_a_small_one() {
+    let source = "def main():\n    start = now()\n    sleep(0.5)\n    return [now() - start]";
+    for (ahead, expected) in [(1, 0.5), (3600, 0.5 - 3600.0)] {
+        let mut world = World::new();
+        world.set_clock_ahead(A, ahead);
+        world.launch(Limits::default(), source);
+        world.pass(0.1);
+        world.set_clock_ahead(A, 0);
+        let seen = numbers(&mut world)[0];
+        assert!((expected..expected + 0.001).contains(&seen), "{seen} s seemed to pass");
+    }
+}
+
+#[test]
+fn a_loop_that_polls_the_clock_ends_even_after_a_hop_to_a_place_that_is_a_little_behind() {
+    let source = "
+def poll():
+    start = now()
+    while now() < start + 0.001:
+        pass
+    return start
+
+def main():
+    first = poll()
+    travel('b')
+    return [poll() - first]
+";
+    let mut world = World::new();
+    world.set_clock_ahead(A, 1);
+    world.launch(Limits::default(), source);
+    assert!(numbers(&mut world)[0] >= 0.00099);
+}
+
+#[test]
+fn a_sleep_after_a_long_step_counts_from_the_end_of_that_step() {
+    let source = "def main():\n    for _ in range(200_000): pass\n    sleep(5)\n    return [now()]";
+    let mut world = World::new();
+    world.parks_steps = true;
+    world.launch(Limits::default(), source);
+    world.pass(3.0);
+    world.unpark(A);
+    assert!(numbers(&mut world)[0] >= 8.0);
+}

@@ -1,0 +1,128 @@
+//! Sleeps and timeouts keep their length while hosts' clocks are days wrong and leaders change, and
+//! `now()` is right again once the hosts are.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::{try_join, try_join_all};
+use serde_json::json;
+use waypoint_node::NodeId;
+use waypoint_place::{Command, LaunchKey, Limits, NewLaunch, PlaceId, Reply, Terms};
+
+use crate::check::{Checked, require};
+use crate::clients::Client;
+use crate::programs::{self, source};
+use crate::scenario::Scenario;
+use crate::sim::Sim;
+use crate::world::Stop;
+
+const NODES: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
+const THREE_DAYS_US: i64 = 3 * 24 * 3600 * 1_000_000;
+const WAIT: Duration = Duration::from_secs(120);
+/// For launching, for elections, and for fetching the outcome.
+const SLACK: Duration = Duration::from_secs(5);
+const PHASE: Duration = Duration::from_secs(20);
+
+/// Agents begin to wait before the trouble and during it, at every place. The trouble ends within 100 s.
+fn require_waits_to_keep_their_length(trouble: impl AsyncFnOnce(&Sim) -> Checked) {
+    let sim = &Sim::unobserved(Scenario::calm(3));
+    let told = sim.drive(async {
+        sim.world().hosts.iter_mut().for_each(|host| host.clock.make_true());
+        NODES.into_iter().try_for_each(|node| sim.world().start(node))?;
+        sim.sleep(SLACK).await;
+        let waits = (0..12).map(|number| async move {
+            sim.sleep(if number < 6 { Duration::ZERO } else { PHASE + PHASE / 2 }).await;
+            wait(sim, number).await
+        });
+        let trouble = async {
+            sim.sleep(PHASE).await;
+            trouble(sim).await
+        };
+        try_join(try_join_all(waits), trouble).await.map(drop)
+    });
+    assert_eq!(told, Ok(()));
+}
+
+async fn wait(sim: &Sim, number: u32) -> Checked {
+    let (code, mut client) = (programs::release(source!("sleeper"), 0), Client::new(sim));
+    let launch = LaunchKey { batch: "sleepers".into(), id: number.to_string().into() };
+    let how = ["sleep", "receive"][number as usize % 2];
+    let (start, home) = (PlaceId(number % 3), sim.map().directory().home_of(&launch));
+    let terms = Arc::new(Terms {
+        launch: launch.clone(),
+        program: code.manifest.hash(),
+        limits: Limits::default(),
+        tables: None,
+        tracing: Default::default(),
+    });
+    let arguments = json!([how, WAIT.as_secs()]).to_string().into();
+    let command = Command::Launch(NewLaunch { terms, start, arguments });
+    let asked_at = sim.now();
+    client.command_with_code(home, command, Some(&code)).await;
+    let deadline = sim.now() + WAIT + SLACK;
+    let outcome = loop {
+        require!(sim.now() < deadline, "{how} {number} has not ended in time");
+        let follow = Command::Follow { launch: launch.clone(), from: 0, notes_from: 0 };
+        if let Reply::Progress { outcome: Some(outcome), .. } = client.command(home, follow).await {
+            break outcome;
+        }
+    };
+    let waited = sim.now() - asked_at;
+    require!(waited >= WAIT && sim.now() < deadline, "{how} {number} took {waited:?}");
+    let seen = outcome.result.as_ref().ok().and_then(|json| json.parse::<f64>().ok());
+    let error = seen.map(|seen| (sim.world().wall_clock().as_secs_f64() - seen).abs());
+    require!(error.is_some_and(|it| it < SLACK.as_secs_f64()), "now() is {error:?} s wrong");
+    Ok(())
+}
+
+fn jump(sim: &Sim, nodes: &[NodeId], by_us: i64) {
+    nodes.iter().for_each(|node| sim.world().host(*node).clock.jump_wall_clock(by_us));
+}
+
+async fn restart(sim: &Sim, nodes: &[NodeId], downtime: Duration) -> Checked {
+    nodes.iter().try_for_each(|node| sim.world().stop(*node, Stop::Killed))?;
+    sim.sleep(downtime).await;
+    nodes.iter().try_for_each(|node| sim.world().start(*node))
+}
+
+#[test]
+fn waits_keep_their_length_while_every_clock_jumps_and_returns() {
+    for by_us in [THREE_DAYS_US, -THREE_DAYS_US] {
+        require_waits_to_keep_their_length(async |sim| {
+            jump(sim, &NODES, by_us);
+            sim.sleep(PHASE).await;
+            jump(sim, &NODES, -by_us);
+            Ok(())
+        });
+    }
+}
+
+#[test]
+fn waits_keep_their_length_while_nodes_restart_in_turn_and_one_has_a_wrong_clock() {
+    for by_us in [THREE_DAYS_US, -THREE_DAYS_US] {
+        for downtime in [Duration::from_millis(10), PHASE / 2] {
+            require_waits_to_keep_their_length(async |sim| {
+                jump(sim, &NODES[..1], by_us);
+                for node in NODES {
+                    restart(sim, &[node], downtime).await?;
+                    sim.sleep(PHASE - downtime).await;
+                }
+                jump(sim, &NODES[..1], -by_us);
+                Ok(())
+            });
+        }
+    }
+}
+
+#[test]
+fn the_time_for_which_every_node_was_down_counts_and_a_later_jump_does_not() {
+    require_waits_to_keep_their_length(async |sim| {
+        sim.sleep(PHASE).await;
+        restart(sim, &NODES, PHASE).await?;
+        sim.sleep(PHASE).await;
+        jump(sim, &NODES, THREE_DAYS_US);
+        restart(sim, &NODES[..1], PHASE / 2).await?;
+        jump(sim, &NODES, -THREE_DAYS_US);
+        Ok(())
+    });
+}
