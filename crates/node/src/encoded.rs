@@ -111,7 +111,15 @@ mod tests {
         let module = |length: &usize| Item::Module(vec![*length as u8; *length].into());
         let items = lengths.iter().map(module).collect();
         let (removed, relayed, detoured) = Default::default();
-        Packet { envelope: None, map_version: 1, removed, items, relayed, detoured }
+        Packet {
+            envelope: None,
+            map_version: 1,
+            directory_version: 0,
+            removed,
+            items,
+            relayed,
+            detoured,
+        }
     }
 
     #[test]

@@ -42,6 +42,8 @@ pub struct Packet {
     pub(crate) envelope: Option<Envelope>,
     /// The version of the sender's cluster map.
     pub(crate) map_version: u64,
+    /// The oldest version that the receiver may have when it acts on the items.
+    pub(crate) directory_version: u64,
     /// Nodes that have been removed, though that map does not say so yet.
     pub(crate) removed: Vec<NodeId>,
     pub(crate) items: Vec<Item>,

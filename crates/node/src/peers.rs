@@ -17,7 +17,7 @@ use crate::balance::Burden;
 use crate::detour::Detours;
 use crate::disk::Room;
 use crate::interface::{Now, Output};
-use crate::map::NodeId;
+use crate::map::{ClusterMap, NodeId};
 use crate::mesh::{Mesh, role};
 use crate::packer::Packer;
 use crate::packet::{Envelope, Incarnation, Item, Lane, Packet};
@@ -33,6 +33,7 @@ pub struct Peers {
     incarnation: Incarnation,
     settings: Settings,
     map_version: u64,
+    directory_version: u64,
     /// Removals that the map does not show yet.
     removed: Vec<NodeId>,
     room: Room,
@@ -102,6 +103,7 @@ impl Peers {
             detours: Detours::default(),
             settings,
             map_version: 0,
+            directory_version: 0,
             removed: Vec::new(),
             room: Room::Plenty,
             is_stopping: false,
@@ -113,8 +115,9 @@ impl Peers {
         }
     }
 
-    pub fn adopt(&mut self, map_version: u64, removed: Vec<NodeId>, neighbours: &BTreeSet<NodeId>) {
-        (self.map_version, self.removed) = (map_version, removed);
+    pub fn adopt(&mut self, map: &ClusterMap, removed: Vec<NodeId>, neighbours: &BTreeSet<NodeId>) {
+        (self.map_version, self.directory_version) = (map.version, map.directory_version);
+        self.removed = removed;
         self.neighbours.retain(|id, _| neighbours.contains(id));
         for id in neighbours {
             self.neighbours.entry(*id).or_default();
@@ -404,6 +407,7 @@ impl Peers {
         });
         let (map_version, removed) = (self.map_version, self.removed.clone());
         let (items, relayed, detoured) = Default::default();
-        Packet { envelope, map_version, removed, items, relayed, detoured }
+        let directory_version = self.directory_version;
+        Packet { envelope, map_version, directory_version, removed, items, relayed, detoured }
     }
 }

@@ -105,7 +105,7 @@ impl Shared {
         let news: Vec<NodeId> = self.removed.difference(&shown).copied().collect();
         self.is_keeper_lost = map.is_stopped(KEEPER, &self.removed);
         self.needs_arranging = !news.is_empty() || map.needs_arranging();
-        self.peers.adopt(map.version, news, &(&map.neighbours_of(self.me) - &self.removed));
+        self.peers.adopt(&map, news, &(&map.neighbours_of(self.me) - &self.removed));
         self.peers.mesh.adopt(Grid::new(&map, &self.removed));
         self.map = map;
     }

@@ -104,6 +104,9 @@ impl ClusterMap {
             Edit::FinishCensus { era } => drop(next.census.take_if(|census| census.era == era)),
             Edit::Nothing | Edit::AbandonHandover { .. } | Edit::FinishHandover { .. } => {}
         }
+        if !next.listings().eq(self.listings()) || next.access != self.access {
+            next.directory_version = self.version + 1;
+        }
         Ok((next != *self).then(|| ClusterMap { version: self.version + 1, ..next }))
     }
 

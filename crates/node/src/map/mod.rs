@@ -35,6 +35,10 @@ pub struct NodeId(pub u32);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterMap {
     pub version: u64,
+    /// The last version that changed what agents and clients can observe: which places exist, their
+    /// standing, or the tokens. It is 0 if none has. No node acts on a packet before it has that version.
+    #[serde(default)]
+    pub directory_version: u64,
     /// By [`NodeId`].
     pub nodes: Vec<NodeEntry>,
     /// By [`PlaceId`].
@@ -139,6 +143,7 @@ impl ClusterMap {
         let (keepers, handover, census) = (deal_keepers(&nodes), None, None);
         ClusterMap {
             version: 1,
+            directory_version: 0,
             nodes,
             places,
             homes,
@@ -195,8 +200,12 @@ impl ClusterMap {
         counts
     }
 
+    fn listings(&self) -> impl Iterator<Item = &Listing> {
+        self.places.iter().map(|place| &place.listing)
+    }
+
     pub fn directory(&self) -> Directory {
-        Directory::new(self.places.iter().map(|place| place.listing.clone()).collect(), self.homes)
+        Directory::new(self.listings().cloned().collect(), self.homes)
     }
 
     pub fn node(&self, id: NodeId) -> Option<&NodeEntry> {

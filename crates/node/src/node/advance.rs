@@ -21,6 +21,7 @@ impl Node {
         self.deliver_locally();
         self.tend_dirty_groups();
         self.tend_map();
+        self.release_early_packets();
         self.deliver_locally();
         self.give_turns();
         self.tend_dirty_groups();

@@ -1,6 +1,7 @@
 //! The node as its host sees it: starting, and the inputs other than packets.
 
 mod advance;
+mod early;
 mod members;
 mod moves;
 mod receive;
@@ -15,6 +16,7 @@ use std::time::Duration;
 
 use waypoint_place::{Moment, PlaceId, State};
 
+use self::early::EarlyPackets;
 use self::members::Members;
 use self::moves::Moves;
 use self::receive::Question;
@@ -44,6 +46,7 @@ pub struct Node {
     requests: Requests,
     chores: Chores,
     rumour: Rumour,
+    early: EarlyPackets,
     members: Members,
     moves: Moves,
     /// Groups that have had an input since they were last tended.
@@ -105,6 +108,7 @@ impl Node {
             requests: Requests::default(),
             chores: Chores::default(),
             rumour: Rumour::default(),
+            early: EarlyPackets::default(),
             members: Members::default(),
             moves: Moves::default(),
             dirty: Line::default(),

@@ -29,10 +29,11 @@ impl Node {
         if self.shared.room == Room::Full {
             return;
         }
-        self.shared.counters.packets_received += 1;
         if self.shared.removed.contains(&from) {
             return self.turn_away(from, &packet);
         }
+        let Some(packet) = self.hold_if_early(from, packet) else { return };
+        self.shared.counters.packets_received += 1;
         self.compare_maps(from, packet.map_version);
         // With an older map, this node could not tell whom the removed have left their seats to.
         if packet.map_version <= self.shared.map.version {
