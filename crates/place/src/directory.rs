@@ -84,6 +84,11 @@ impl Directory {
         losses(&self.listings)
     }
 
+    /// How many places there have been, including those that are gone.
+    pub fn places_ever(&self) -> usize {
+        self.listings.len()
+    }
+
     /// The places that have replicas.
     pub fn living(&self) -> impl Iterator<Item = PlaceId> + '_ {
         (0..self.listings.len() as u32).map(PlaceId).filter(|place| self.resolve(*place) == *place)

@@ -28,6 +28,8 @@ pub struct Dispatcher {
     first_gate: PlaceId,
     /// The version of the dooms that every place has been sent.
     announced_version: u64,
+    /// How many places there were then. One that has been added since must be sent them too.
+    announced_places: usize,
     next_announcement: Moment,
     is_announcing: bool,
 }
@@ -63,6 +65,7 @@ impl Dispatcher {
             throttle: Throttle::new(),
             first_gate: PlaceId(0),
             announced_version: 0,
+            announced_places: 0,
             next_announcement: now,
             is_announcing: false,
         }
@@ -104,6 +107,9 @@ impl Dispatcher {
         }
         if self.gates_due.is_some_and(|due| due <= context.now) {
             self.dispatch(draft, context);
+        }
+        if self.announced_places != context.directory.places_ever() {
+            (self.announced_places, self.announced_version) = (context.directory.places_ever(), 0);
         }
         if draft.state().dooms.version() != self.announced_version
             && self.next_announcement <= context.now
