@@ -2,24 +2,27 @@
 //!
 //! It starts as the map that `cluster init` wrote. Every response says which version its node has,
 //! and the client fetches any that is newer. An old map costs only detours, since every node is a
-//! gateway to every place. So the client asks for the map itself only when it meets a name that it
-//! does not know, or must list the places.
+//! gateway to every place. But before the client says that there is no such place, or that it has
+//! been to all of them, it has a node confirm that the map is current.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use hyper::Method;
 use tokio::time::{sleep, timeout};
 use waypoint_config::is_loopback;
 use waypoint_node::{ClusterMap, NodeEntry};
 use waypoint_place::{Directory, PlaceId};
 
-use crate::api::Problem;
+use crate::api::{Code, Problem};
+use crate::request::Request;
+use crate::route::Route;
 use crate::{Client, Error, Result};
 
-/// After this the map in hand has to do, so that bad input is refused even with no node up.
-const REFRESH_TIMEOUT: Duration = Duration::from_secs(3);
+/// After this the map in hand has to do, for a call that gives no final answer from it.
+pub const REFRESH_TIMEOUT: Duration = Duration::from_secs(3);
 /// Each time this passes, as many nodes again are asked.
 const HEDGE_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -61,6 +64,15 @@ impl Client {
             timeout(REFRESH_TIMEOUT, async { while tries.next().await == Some(false) {} }).await;
     }
 
+    /// A directory that shows every change to the places that was complete before this call. It waits
+    /// for as long as no node can confirm that.
+    pub(crate) async fn current_directory(&self) -> Result<Arc<Directory>> {
+        let mut request = Request::new(Method::GET, &["map"]);
+        request.path += "?current=true";
+        self.nodes.adopt(Chart::new(self.call(&mut Route::anywhere(), &request).await?)?);
+        Ok(self.directory())
+    }
+
     pub(crate) fn directory(&self) -> Arc<Directory> {
         self.nodes.chart().directory.clone()
     }
@@ -69,7 +81,10 @@ impl Client {
         if let Some(place) = self.directory().find(name) {
             return Ok(place);
         }
-        self.refresh_map().await;
-        self.directory().find(name).ok_or_else(|| Problem::no_such_place(name))
+        let directory = self.current_directory().await.map_err(|error| match error {
+            Error::Refused(problem) => problem,
+            error => Problem::new(Code::Internal, error.to_string()),
+        })?;
+        directory.find(name).ok_or_else(|| Problem::no_such_place(name))
     }
 }

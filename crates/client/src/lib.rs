@@ -76,9 +76,10 @@ impl Client {
         Client { reporter: Some(Arc::new(Reporter::new(Box::new(hook)))), ..self }
     }
 
-    /// The names of the places that take arrivals.
+    /// The names of the places that take arrivals, for choosing where to launch. A launch must not wait
+    /// for the metadata group, so if the list cannot be confirmed in a few seconds it may be old.
     pub async fn open_places(&self) -> Vec<String> {
-        self.refresh_map().await;
+        let _ = tokio::time::timeout(chart::REFRESH_TIMEOUT, self.current_directory()).await;
         let directory = self.directory();
         let open = directory.living().filter(|place| directory.standing(*place) == Standing::Open);
         open.map(|place| directory.name(place).to_owned()).collect()

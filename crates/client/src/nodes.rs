@@ -92,12 +92,17 @@ impl Nodes {
     /// Says whether the node gave its map.
     pub async fn fetch_map(&self, node: NodeId) -> bool {
         let Some(Ok(fetched)) = self.ask_for_map(node).await.map(Chart::new) else { return false };
+        self.adopt(fetched);
+        true
+    }
+
+    /// Keeps it if it is newer than the one in hand.
+    pub fn adopt(&self, fetched: Chart) {
         let mut chart = self.chart.write().unwrap_or_else(PoisonError::into_inner);
         if fetched.map.version > chart.map.version && fetched.map.nodes.len() >= chart.origins.len()
         {
             *chart = Arc::new(fetched);
         }
-        true
     }
 
     async fn catch_up(&self, node: NodeId, headers: &HeaderMap) {

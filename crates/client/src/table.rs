@@ -139,21 +139,20 @@ impl Client {
         let (client, table) = (self.clone(), table.to_owned());
         let scans = match place {
             Some(place) => stream::once(client.scan(place.to_owned(), table)).boxed(),
-            None => stream::once(client.scan_everywhere(table)).flatten().boxed(),
+            None => stream::once(client.scan_everywhere(table)).try_flatten().boxed(),
         };
         scans.map_ok(stream::iter).try_flatten().boxed()
     }
 
     /// A place that retires meanwhile has no rows.
-    async fn scan_everywhere(self, table: String) -> impl Stream<Item = Result<Scanned>> {
-        self.refresh_map().await;
-        let directory = self.directory();
+    async fn scan_everywhere(self, table: String) -> Result<impl Stream<Item = Result<Scanned>>> {
+        let directory = self.current_directory().await?;
         let names = directory.living().map(|place| directory.name(place).to_owned());
         let places = stream::iter(names.collect::<Vec<_>>());
         let scans = places.map(move |place| self.clone().scan(place, table.clone()));
-        scans.buffered(DUMP_SCANS_MAX).filter(|scanned| {
+        Ok(scans.buffered(DUMP_SCANS_MAX).filter(|scanned| {
             ready(scanned.as_ref().err().and_then(Error::code) != Some(Code::PlaceRetired))
-        })
+        }))
     }
 
     async fn scan(self, place: String, table: String) -> Result<Scanned> {

@@ -126,7 +126,8 @@ def deadline_after(timeout: float | None) -> float | None:
 
 
 def refresh_map(nodes: Nodes) -> None:
-    nodes.adopt(Route(nodes).call(Request("GET", "/v1/map")))
+    """Afterwards the chart shows every change to the places that was complete before the call."""
+    nodes.adopt(Route(nodes).call(Request("GET", "/v1/map?current=true")))
 
 
 def check_place(nodes: Nodes, place: str) -> str:

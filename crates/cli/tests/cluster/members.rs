@@ -134,7 +134,7 @@ fn a_new_node_takes_its_share_a_new_place_has_the_tables_and_a_live_node_hands_o
 }
 
 /// Gives the node addresses at which it meets no peer. Clients still reach it.
-fn restart_cut_off(cluster: &mut Cluster, node: usize, copy: &Path) {
+pub fn restart_cut_off(cluster: &mut Cluster, node: usize, copy: &Path) {
     cluster.kill_nodes([node]);
     let directory = cluster.directory();
     let description = std::fs::read(directory.join("cluster.json")).unwrap();

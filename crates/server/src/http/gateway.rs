@@ -89,7 +89,7 @@ impl FromRequestParts<Arc<Gateway>> for Call {
 }
 
 impl Call {
-    /// As of the node's newest map.
+    /// As of the node's newest map, which may be old. See `current.rs` for when that matters.
     pub fn directory(&self) -> Arc<Directory> {
         let map = self.gateway.node.map();
         let mut cached = self.gateway.directory.lock();
@@ -110,10 +110,6 @@ impl Call {
                 Err(Problem::new(Code::Unavailable, message))
             }
         }
-    }
-
-    pub fn place(&self, name: &str) -> Result<PlaceId, Problem> {
-        self.directory().find(name).ok_or_else(|| Problem::no_such_place(name))
     }
 
     /// The same call, for a command that the place may hold back while it waits for news.
@@ -153,11 +149,6 @@ impl Call {
         let silent = places.iter().zip(&replies).filter(|(_, reply)| is_silent(reply));
         let silent: Vec<PlaceId> = silent.map(|(place, _)| *place).collect();
         if silent.is_empty() { Ok(replies) } else { Err(self.unavailable(&silent)) }
-    }
-
-    /// Succeeds once every place that has replicas has obeyed.
-    pub async fn tell_everywhere(&self, command: Command) -> Result<(), Problem> {
-        self.tell_each(self.directory().living().collect(), command).await
     }
 
     /// For one that retires meanwhile, its successor obeys, and does so after it has inherited.

@@ -43,7 +43,10 @@ pub struct Position {
     tag = "launches", request_body = Launches,
     responses((status = OK, body = Verdict, content_type = JSON_LINES)))]
 pub async fn launch(call: Call, Path(batch): Path<String>, mut payload: Payload) -> Answered {
-    let distinct = prepare(&call, call.batch_name(&batch)?, payload.parse().await?)?;
+    let (batch, request): (_, Launches) = (call.batch_name(&batch)?, payload.parse().await?);
+    // From here on, a place that this node's directory lacks does not exist.
+    call.directory_with(request.launches.iter().map(|it| &*it.place).collect()).await?;
+    let distinct = prepare(&call, batch, request)?;
     let verdicts: FuturesUnordered<_> =
         distinct.into_iter().map(|each| send(call.clone(), each)).collect();
     Ok(lines(verdicts.inspect(move |_| {
@@ -89,8 +92,10 @@ fn prepare(call: &Call, batch: Name, request: Launches) -> Result<Vec<Distinct>,
     let tables = call.caller.owner().and_then(|owner| owner.tables.as_ref());
     let mut distinct: Vec<Distinct> = Vec::with_capacity(request.launches.len());
     let mut by_id: HashMap<Name, usize> = HashMap::with_capacity(request.launches.len());
+    let directory = call.directory();
+    let find = |name: &str| directory.find(name).ok_or_else(|| Problem::no_such_place(name));
     for (position, launch) in request.launches.into_iter().enumerate() {
-        let start = launch.check().and_then(|()| call.place(&launch.place)).map_err(|problem| {
+        let start = launch.check().and_then(|()| find(&launch.place)).map_err(|problem| {
             Problem { message: format!("launch {position}: {problem}"), ..problem }
         })?;
         let key = LaunchKey { batch: batch.clone(), id: launch.id.into() };

@@ -20,7 +20,7 @@ const PING_TIMEOUT: Duration = Duration::from_secs(2);
 #[utoipa::path(post, path = "/v1/places/{place}/lost", operation_id = "declare_lost",
     tag = "members", responses((status = OK, body = Loss)))]
 pub async fn declare(call: Call, Path(name): Path<String>) -> Answered {
-    let map = call.edit_map(Edit::DeclareLost(call.place(&name)?)).await?;
+    let map = call.edit_map(Edit::DeclareLost(call.place(&name).await?)).await?;
     if map.census.is_none() {
         return Ok(json(&Loss::Counted));
     }

@@ -35,12 +35,10 @@ pub async fn add_place(call: Call, Path(name): Path<String>, mut body: Payload) 
     let NewPlace { region } =
         if body.bytes.is_empty() { NewPlace::default() } else { body.parse().await? };
     region.as_deref().map_or(Ok(()), |region| check_name("a region's name", region))?;
-    let map = call.edit_map(Edit::AddPlace { name: name.clone(), region }).await?;
-    call.ask(call.place(&name)?, Command::Ping).await?;
-    // An agent may name it at once, wherever it is.
-    if views(&call.gateway, &map).await.iter().flatten().any(|it| it.map_version < map.version) {
-        return Err(Problem::new(Code::Busy, format!("not every node has heard of {name}")).into());
-    }
+    call.edit_map(Edit::AddPlace { name: name.clone(), region }).await?;
+    let place = call.place(&name).await?;
+    call.ask(place, Command::Ping).await?;
+    call.announce_place(place).await?;
     Ok(done())
 }
 

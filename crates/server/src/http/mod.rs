@@ -12,6 +12,7 @@ mod batches;
 mod body;
 mod caller;
 mod console;
+mod current;
 mod gateway;
 mod guard;
 mod inspect;

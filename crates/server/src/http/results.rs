@@ -65,9 +65,11 @@ enum Next {
 pub async fn pages(call: Call, Path(batch): Path<String>, mut payload: Payload) -> Answered {
     let Read { cursors, until } = payload.parse().await?;
     check_count("cursors", cursors.len())?;
-    let find = |Cursor { home, from }| match call.place(&home)? {
-        place if call.directory().homes().any(|home| home == place) => Ok((place, from)),
-        _ => Err(Problem::new(api::Code::Invalid, format!("{home} is not a home"))),
+    let directory = call.directory_with(cursors.iter().map(|it| &*it.home).collect()).await?;
+    let find = |Cursor { home, from }| match directory.find(&home) {
+        Some(place) if directory.homes().any(|home| home == place) => Ok((place, from)),
+        Some(_) => Err(Problem::new(api::Code::Invalid, format!("{home} is not a home"))),
+        None => Err(Problem::no_such_place(&home)),
     };
     let cursors = cursors.into_iter().map(find).collect::<Result<_, _>>()?;
     let batch = call.batch_name(&batch)?;

@@ -18,7 +18,7 @@ use super::status::views;
     tag = "members", request_body = Retire, responses((status = OK, body = Retirement)))]
 pub async fn retire(call: Call, Path(name): Path<String>, mut body: Payload) -> Answered {
     let Retire { drop_tables } = body.parse().await?;
-    let place = call.place(&name)?;
+    let place = call.place(&name).await?;
     let map = call.edit_map(Edit::Nothing).await?;
     if map.standing(place) == Some(Standing::Open) {
         let occupancy = occupancy(&call, place, Command::Inspect).await?;

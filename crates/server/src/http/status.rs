@@ -1,11 +1,14 @@
 //! The cluster as this node can see it, and the operator's settings.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use axum::extract::Path;
+use axum::extract::{Path, Query};
 use axum::response::Response as HttpResponse;
 use futures_util::future::join_all;
+use serde::Deserialize;
 use tokio::time::timeout;
+use utoipa::IntoParams;
 use waypoint_client::api::{Capacity, Code, Condition, Problem, Status, Usage};
 use waypoint_node::{ClusterMap, NodeId, Request, Response};
 use waypoint_place::{Command, SessionId, Standing};
@@ -34,22 +37,38 @@ pub async fn condition(Call { gateway, .. }: Call) -> Answered {
     Ok(json(&Condition { disk_full: view.is_disk_full }))
 }
 
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct MapOptions {
+    /// Wait until the node has confirmed that its list of places is current.
+    #[serde(default)]
+    current: bool,
+}
+
 /// Read this node's copy of the cluster map.
 ///
-/// It needs no quorum. Who the owners are is for `/v1/tokens` to tell.
+/// Without `current` it needs no quorum, and may be old. Who the owners are is for `/v1/tokens` to tell.
 #[utoipa::path(get, path = "/v1/map", operation_id = "get_map",
-    tag = "cluster", responses((status = OK, body = Map)))]
-pub async fn map(call: Call) -> HttpResponse {
-    json(&ClusterMap { access: Default::default(), ..ClusterMap::clone(&call.gateway.node.map()) })
+    tag = "cluster", params(MapOptions), responses((status = OK, body = Map)))]
+pub async fn map(call: Call, options: Query<MapOptions>) -> Answered {
+    if options.current {
+        call.current_directory().await?;
+    }
+    let map = call.gateway.node.map();
+    Ok(json(&ClusterMap { access: Default::default(), ..ClusterMap::clone(&map) }))
 }
 
 /// Wait until every open place has shown that it can commit.
 #[utoipa::path(get, path = "/v1/ready", operation_id = "await_ready",
     tag = "cluster", responses((status = OK, body = Done)))]
 pub async fn ready(call: Call) -> Answered {
-    let directory = call.directory();
-    let open = directory.living().filter(|place| directory.standing(*place) == Standing::Open);
-    call.tell_each(open.collect(), Command::Ping).await?;
+    let mut asked = BTreeSet::new();
+    while let Some(mut places) = call.places_not_asked(&mut asked) {
+        let directory = call.directory();
+        places.retain(|place| directory.standing(*place) == Standing::Open);
+        call.tell_each(places, Command::Ping).await?;
+    }
     Ok(done())
 }
 
@@ -59,8 +78,10 @@ pub async fn ready(call: Call) -> Answered {
 #[utoipa::path(get, path = "/v1/status", operation_id = "get_status",
     tag = "cluster", responses((status = OK, body = Status)))]
 pub async fn status(Call { gateway, .. }: Call) -> Answered {
+    let mut views = views(&gateway, &gateway.node.map()).await;
+    // The answers have brought any newer map. A node that only that one lists has not been asked.
     let map = gateway.node.map();
-    let views = views(&gateway, &map).await;
+    views.extend(join_all(map.node_ids().skip(views.len()).map(|it| view_of(&gateway, it))).await);
     if views.iter().all(Option::is_none) {
         return Err(Problem::new(Code::Unavailable, "no node gave its status in time").into());
     }
@@ -93,7 +114,7 @@ pub async fn usage(Call { gateway, .. }: Call) -> Answered {
     tag = "cluster", request_body = Capacity, responses((status = OK, body = Done)))]
 pub async fn set_capacity(call: Call, Path(place): Path<String>, mut body: Payload) -> Answered {
     let Capacity { capacity, session } = body.parse().await?;
-    let place = call.place(&place)?;
+    let place = call.place(&place).await?;
     let session = match session {
         Some(session) => SessionId(session),
         None => new_session(&call, place).await?,

@@ -50,7 +50,7 @@ pub async fn create(call: Call, Path(table): Path<String>) -> Answered {
 #[utoipa::path(post, path = "/v1/places/{place}/sessions", operation_id = "open_session",
     tag = "tables", responses((status = OK, body = Session)))]
 pub async fn open_session(call: Call, Path(place): Path<String>) -> Answered {
-    let place = call.place(&place)?;
+    let place = call.place(&place).await?;
     let session = new_session(&call, place).await?;
     Ok(json(&Session { session: session.0, seal: call.session_seal(place, session) }))
 }
@@ -116,7 +116,7 @@ async fn perform(
     table: &str,
     Transaction { operations, once }: Transaction,
 ) -> Result<Vec<api::Answer>, Problem> {
-    let place = call.place(place)?;
+    let place = call.place(place).await?;
     call.caller.check_table(table)?;
     check_count("operations", operations.len())?;
     check_scans(&operations)?;

@@ -95,10 +95,8 @@ impl Search {
     }
 
     async fn ask_places(&mut self) -> Result<(), Problem> {
-        let directory = self.call.directory();
-        let places = directory.living().filter(|place| !self.silent.contains(place));
         let look = |from| Look::Agents { launch: self.launch.clone(), only: self.only, from };
-        let sweep = self.call.sweep(places, look).await?;
+        let sweep = self.call.sweep_everywhere(&self.silent, look).await?;
         self.silent.extend(sweep.silent);
         for (place, view) in sweep.views {
             let View::Agents { agents, program, .. } = view else { continue };

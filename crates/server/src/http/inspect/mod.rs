@@ -60,6 +60,19 @@ impl Call {
         Ok(sweep)
     }
 
+    /// Looks at every place but those in `skipped`, including any that the first answers tell of.
+    async fn sweep_everywhere(
+        &self,
+        skipped: &[PlaceId],
+        look: impl Fn(Bookmark) -> Look,
+    ) -> Result<Sweep, Problem> {
+        let (mut sweep, mut asked) = (Sweep::default(), skipped.iter().copied().collect());
+        while let Some(places) = self.places_not_asked(&mut asked) {
+            sweep.absorb(self.sweep(places.into_iter(), &look).await?);
+        }
+        Ok(sweep)
+    }
+
     async fn walk(
         &self,
         place: PlaceId,

@@ -47,7 +47,7 @@ pub async fn list(call: Call, Query(threshold): Query<Threshold>) -> Answered {
     let older_than = Duration::try_from_secs_f64(seconds)
         .map_err(|_| Problem::new(Code::Invalid, "`older_than` must be seconds"))?;
     let look = |from| Look::Waits { prefix: call.prefix(), older_than, from };
-    let mut sweep = call.sweep(call.directory().living(), look).await?;
+    let mut sweep = call.sweep_everywhere(&[], look).await?;
     let (unstarted, addressees) =
         join(find_unstarted(&call, &sweep), find_addressees(&call, &sweep)).await;
     sweep.absorb(addressees?);

@@ -1,0 +1,100 @@
+//! Answers that must not rest on an old cluster map: "there is no such place", and "that is all of them".
+//!
+//! This node's map may lack a place that has been added. There are two ways to rule that out, and both
+//! work because a node handles no reply before it has the map that the sender had (the node's `early.rs`).
+//!
+//! - A reply from the metadata group brings the current map.
+//! - So do replies from *all* places, because `place add` returns only after some older place has
+//!   committed a record with the new map in hand. This way needs no metadata group.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use tokio::time::sleep;
+use waypoint_client::api::{Code, Problem};
+use waypoint_node::KEEPER;
+use waypoint_place::{Command, Directory, PlaceId, Reply};
+
+use super::gateway::Call;
+
+/// How long the metadata group has to answer before all places are asked as well.
+const METADATA_PATIENCE: Duration = Duration::from_millis(500);
+/// How long `place add` waits for a place that does not answer.
+const ANNOUNCE_TIMEOUT: Duration = Duration::from_secs(2);
+
+impl Call {
+    /// A directory that shows every change to the places that was complete before this call.
+    ///
+    /// It costs one commit in the metadata group, or one at every place if that group is silent. So it
+    /// is not for the path of an ordinary launch.
+    pub async fn current_directory(&self) -> Result<Arc<Directory>, Problem> {
+        let ask_all_places = async {
+            sleep(METADATA_PATIENCE).await;
+            self.tell_everywhere(Command::Ping).await
+        };
+        tokio::select! {
+            Ok(Reply::Done) = self.ask(KEEPER, Command::Ping) => {}
+            answered = ask_all_places => answered?,
+        }
+        Ok(self.directory())
+    }
+
+    /// A directory that lacks one of these names only if there really is no such place. If this node
+    /// knows them all, it costs nothing.
+    pub async fn directory_with(&self, names: Vec<&str>) -> Result<Arc<Directory>, Problem> {
+        let directory = self.directory();
+        match names.iter().all(|name| directory.find(name).is_some()) {
+            true => Ok(directory),
+            false => self.current_directory().await,
+        }
+    }
+
+    pub async fn place(&self, name: &str) -> Result<PlaceId, Problem> {
+        let directory = self.directory_with(vec![name]).await?;
+        directory.find(name).ok_or_else(|| Problem::no_such_place(name))
+    }
+
+    /// Asks every place that has replicas, including those that this node only learns of from the replies.
+    ///
+    /// When it returns, every place that any of the replying places knew of has replied too. So no agent
+    /// can escape a command by hopping to a place that was added meanwhile.
+    pub async fn ask_everywhere(
+        &self,
+        command: Command,
+    ) -> Result<Vec<Result<Reply, Problem>>, Problem> {
+        let (mut asked, mut replies) = (BTreeSet::new(), Vec::new());
+        while let Some(places) = self.places_not_asked(&mut asked) {
+            replies.extend(self.ask_each(places, command.clone()).await?);
+        }
+        Ok(replies)
+    }
+
+    /// Succeeds once every place has obeyed, in the sense of [`Call::ask_everywhere`].
+    pub async fn tell_everywhere(&self, command: Command) -> Result<(), Problem> {
+        self.ask_everywhere(command).await?.into_iter().try_for_each(|reply| reply.map(drop))
+    }
+
+    /// The places with replicas that are not in `asked` yet, if there are any. It adds them to `asked`.
+    pub fn places_not_asked(&self, asked: &mut BTreeSet<PlaceId>) -> Option<Vec<PlaceId>> {
+        let places: Vec<_> = self.directory().living().filter(|it| asked.insert(*it)).collect();
+        (!places.is_empty()).then_some(places)
+    }
+
+    /// Brings the map that lists a new place to a quorum of each other place that answers in time.
+    /// At least one older place must answer, or a node that asks them all might not learn of the new one.
+    pub async fn announce_place(&self, added: PlaceId) -> Result<(), Problem> {
+        let directory = self.directory();
+        let others: Vec<PlaceId> = directory.living().filter(|place| *place != added).collect();
+        let brief = Call { timeout: ANNOUNCE_TIMEOUT, ..self.clone() };
+        let replies = join_all(others.iter().map(|place| brief.ask(*place, Command::Ping))).await;
+        let older = others.iter().zip(replies).filter(|(place, _)| **place < added);
+        let answered: Vec<bool> = older.map(|(_, reply)| reply.is_ok()).collect();
+        if answered.is_empty() || answered.contains(&true) {
+            return Ok(());
+        }
+        let message = format!("no other place has heard of {} yet", directory.name(added));
+        Err(Problem::new(Code::Unavailable, message))
+    }
+}
