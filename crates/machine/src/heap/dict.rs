@@ -1,16 +1,20 @@
 //! The insertion-ordered table behind dicts, sets and attributes.
 //!
-//! The entries are the truth. The hash index is only a cache: a small table has none, and an image
-//! holds none, so no hash is ever stored or shipped and a program cannot observe one. Comparing keys
-//! needs the heap, so the operations that do are the heap's.
+//! The hash index is only a cache: a small table has none, and an image holds none. Building it again
+//! must give the same answers, so a key is always indexed by the hash that it had when it was inserted.
+//! For most keys that cannot change. A key that contains a dataclass is stored with a *snapshot* of what
+//! was hashed, which travels with the table. A number would not do, because an object that is hashed by
+//! its identity has another address after a hop.
+//!
+//! Comparing keys needs the heap, so the operations that do are the heap's.
 
 use std::sync::OnceLock;
 
 use hashbrown::HashTable;
 
 use super::key::{hash_str, is_simple};
-use super::{ENTRY_BYTES, Heap, OBJECT_BYTES, Object, View};
-use crate::error::Result;
+use super::{ENTRY_BYTES, Heap, OBJECT_BYTES, Object, VALUE_BYTES, View};
+use crate::error::{Result, unsupported};
 use crate::value::Value;
 
 /// Up to this many entries, scanning beats hashing.
@@ -25,7 +29,15 @@ pub struct Dict {
     holes: u32,
     /// Whether some key may equal a value with other bits, as `1.0` equals `1`.
     has_complex_keys: bool,
-    index: OnceLock<Box<HashTable<Indexed>>>,
+    extra: OnceLock<Box<Extra>>,
+}
+
+/// What most tables do without. It is boxed to keep every object small.
+#[derive(Clone, Debug, Default)]
+struct Extra {
+    index: OnceLock<HashTable<Indexed>>,
+    /// Empty, or one for each entry: a tuple, or `None` for a key that needs no snapshot.
+    snapshots: Vec<Value>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -52,7 +64,55 @@ impl Dict {
             holes += u32::from(key.is_unbound());
             has_complex_keys |= !key.is_unbound() && !is_simple(*key);
         }
-        Dict { entries, holes, has_complex_keys, index: OnceLock::new() }
+        Dict { entries, holes, has_complex_keys, extra: OnceLock::new() }
+    }
+
+    /// Returns `None` unless there is one for each entry.
+    pub fn with_snapshots(mut self, snapshots: Vec<Value>) -> Option<Dict> {
+        (snapshots.len() == self.entries.len()).then_some(())?;
+        self.extra_mut().snapshots = snapshots;
+        Some(self)
+    }
+
+    /// A table of the entries at these positions, which must be distinct.
+    pub fn select(&self, positions: impl Iterator<Item = usize> + Clone) -> Dict {
+        let mut selected =
+            Dict::from_entries(positions.clone().map(|at| self.entries[at]).collect());
+        if let snapshots @ [_, ..] = self.snapshots() {
+            selected.extra_mut().snapshots = positions.map(|at| snapshots[at]).collect();
+        }
+        selected
+    }
+
+    /// Of the entries that are not holes.
+    pub fn positions(&self) -> impl DoubleEndedIterator<Item = usize> + Clone + '_ {
+        (0..self.entries.len()).filter(|at| !self.entries[*at].0.is_unbound())
+    }
+
+    /// By position, or empty if no key has needed one.
+    #[inline]
+    pub fn snapshots(&self) -> &[Value] {
+        self.extra.get().map_or(&[], |extra| &extra.snapshots)
+    }
+
+    #[inline]
+    pub(super) fn snapshot_at(&self, position: usize) -> Option<Value> {
+        self.snapshots().get(position).copied().filter(|snapshot| !snapshot.is_none())
+    }
+
+    #[inline]
+    fn index(&self) -> Option<&HashTable<Indexed>> {
+        self.extra.get()?.index.get()
+    }
+
+    #[inline]
+    fn index_mut(&mut self) -> Option<&mut HashTable<Indexed>> {
+        self.extra.get_mut()?.index.get_mut()
+    }
+
+    fn extra_mut(&mut self) -> &mut Extra {
+        self.extra.get_or_init(Box::default);
+        self.extra.get_mut().expect("it has just been made")
     }
 
     #[inline]
@@ -79,7 +139,7 @@ impl Dict {
     }
 
     pub fn size_bytes(&self) -> usize {
-        self.entries.len() * ENTRY_BYTES
+        self.entries.len() * ENTRY_BYTES + self.snapshots().len() * VALUE_BYTES
     }
 
     #[inline]
@@ -88,19 +148,27 @@ impl Dict {
     }
 
     pub(super) fn release_spare_room(&mut self) {
-        if super::collect::release_spare_room(&mut self.entries) {
-            self.index.take();
+        if super::collect::release_spare_room(&mut self.entries)
+            && let Some(extra) = self.extra.get_mut()
+        {
+            extra.index.take();
+            extra.snapshots.shrink_to_fit();
         }
     }
 
-    fn push(&mut self, key: Value, value: Value, hash: Option<u32>) {
+    fn push(&mut self, key: Value, value: Value, hash: Option<u32>, snapshot: Option<Value>) {
         if self.holes as usize > self.len().max(SCAN_ENTRIES_MAX / 2) {
-            self.entries.retain(|(key, _)| !key.is_unbound());
-            self.holes = 0;
-            self.index.take();
+            *self = self.select(self.positions());
         }
-        if let (Some(index), Some(hash)) = (self.index.get_mut(), hash) {
-            let indexed = Indexed { hash, position: self.entries.len() as u32 };
+        if snapshot.is_some() || !self.snapshots().is_empty() {
+            let count = self.entries.len();
+            let snapshots = &mut self.extra_mut().snapshots;
+            snapshots.resize(count, Value::NONE);
+            snapshots.push(snapshot.unwrap_or(Value::NONE));
+        }
+        let position = self.entries.len() as u32;
+        if let (Some(index), Some(hash)) = (self.index_mut(), hash) {
+            let indexed = Indexed { hash, position };
             index.insert_unique(widen(hash), indexed, |each| widen(each.hash));
         }
         self.has_complex_keys |= !is_simple(key);
@@ -108,13 +176,16 @@ impl Dict {
     }
 
     fn remove_at(&mut self, position: usize, hash: Option<u32>) -> Value {
-        if let (Some(index), Some(hash)) = (self.index.get_mut(), hash) {
+        if let (Some(index), Some(hash)) = (self.index_mut(), hash) {
             let found = index.find_entry(widen(hash), |each| each.position as usize == position);
             found.map(|entry| entry.remove()).ok();
         }
         let (_, value) =
             std::mem::replace(&mut self.entries[position], (Value::UNBOUND, Value::NONE));
         self.holes += 1;
+        if self.snapshot_at(position).is_some() {
+            self.extra_mut().snapshots[position] = Value::NONE;
+        }
         value
     }
 
@@ -123,6 +194,9 @@ impl Dict {
     pub fn drop_trailing_holes(&mut self) {
         while self.entries.pop_if(|(key, _)| key.is_unbound()).is_some() {
             self.holes -= 1;
+        }
+        if let Some(extra) = self.extra.get_mut() {
+            extra.snapshots.truncate(self.entries.len());
         }
     }
 }
@@ -149,7 +223,7 @@ impl Heap {
     #[inline(never)]
     fn find_bits_by_index(&self, dict: &Dict, key: Value) -> Option<usize> {
         let hash = self.hash_key(key).ok()?;
-        let index = dict.index.get().map(Box::as_ref).or_else(|| self.build_index(dict).ok())?;
+        let index = dict.index().or_else(|| self.build_index(dict).ok())?;
         let is_key =
             |each: &Indexed| dict.entries.get(each.position as usize).is_some_and(|it| it.0 == key);
         index.find(widen(hash), is_key).map(|found| found.position as usize)
@@ -214,10 +288,11 @@ impl Heap {
             self.dict_mut(table)?.set_value_at(position, value);
             return Ok(false);
         }
-        let hash = self.hash_if_indexed(dict, key)?;
-        self.grow(ENTRY_BYTES)?;
+        let hash = dict.index().map(|_| self.hash_key(key)).transpose()?;
+        let snapshot = self.snapshot_of(key)?;
+        self.grow(ENTRY_BYTES + usize::from(snapshot.is_some()) * VALUE_BYTES)?;
         self.charge(NEW_KEY_FUEL)?;
-        self.dict_mut(table)?.push(key, value, hash);
+        self.dict_mut(table)?.push(key, value, hash, snapshot);
         Ok(true)
     }
 
@@ -243,64 +318,87 @@ impl Heap {
     pub fn remove(&mut self, table: Value, key: Value) -> Result<Option<Value>> {
         let dict = self.dict(table)?;
         let Some(position) = self.find(dict, key)? else { return Ok(None) };
-        let hash = self.hash_if_indexed(dict, key)?;
+        self.remove_at(table, position).map(Some)
+    }
+
+    /// Removes an entry without looking its key up, which may have changed since it was inserted.
+    pub fn remove_at(&mut self, table: Value, position: usize) -> Result<Value> {
+        let dict = self.dict(table)?;
+        let hash = dict.index().map(|_| self.hash_at(dict, position)).transpose()?;
         let is_dict = matches!(self.view(&table)?, View::Dict(_));
         let dict = self.dict_mut(table)?;
         let value = dict.remove_at(position, hash);
         if !is_dict {
             dict.drop_trailing_holes();
         }
-        Ok(Some(value))
+        Ok(value)
     }
 
-    fn hash_if_indexed(&self, dict: &Dict, key: Value) -> Result<Option<u32>> {
-        dict.index.get().map(|_| self.hash_key(key)).transpose()
+    /// For an operation that looks one table's keys up in another. CPython would use their old hashes.
+    #[inline]
+    pub fn check_keys_unchanged(&self, dict: &Dict) -> Result<()> {
+        self.charge(dict.snapshots().len())?;
+        for position in (0..dict.snapshots().len()).filter(|at| dict.snapshot_at(*at).is_some()) {
+            let key = dict.entries[position].0;
+            self.check_hashable(key)?;
+            if self.hash_key(key)? != self.hash_at(dict, position)? {
+                return Err(unsupported(
+                    "combining or comparing a dict or set whose key has changed",
+                ));
+            }
+        }
+        Ok(())
     }
 
     #[inline(always)]
     fn probe(
         &self,
         dict: &Dict,
-        hash: impl FnOnce() -> Result<u32>,
+        hash: impl Fn() -> Result<u32>,
         matches: impl Fn(Value) -> Result<bool>,
     ) -> Result<Option<usize>> {
         if dict.entries.len() <= SCAN_ENTRIES_MAX {
             for (position, (stored, _)) in dict.entries.iter().enumerate() {
-                if !stored.is_unbound() && matches(*stored)? {
+                if !stored.is_unbound()
+                    && matches(*stored)?
+                    && (dict.snapshot_at(position).is_none()
+                        || self.hash_at(dict, position)? == hash()?)
+                {
                     return Ok(Some(position));
                 }
             }
             return Ok(None);
         }
         let hash = hash()?;
-        let index = match dict.index.get() {
+        let index = match dict.index() {
             Some(index) => index,
             None => self.build_index(dict)?,
         };
+        // Keys that have changed may be equal. The first wins, whatever the order in the index.
+        let mut first = None;
         for candidate in index.iter_hash(widen(hash)) {
             let position = candidate.position as usize;
-            // A dataclass whose fields changed while it was a key leaves a stale position behind.
             if candidate.hash == hash
+                && first.is_none_or(|first| position < first)
                 && let Some((stored, _)) = dict.entries.get(position)
                 && !stored.is_unbound()
                 && matches(*stored)?
             {
-                return Ok(Some(position));
+                first = Some(position);
             }
         }
-        Ok(None)
+        Ok(first)
     }
 
     /// Free of charge: an agent must not be able to tell from its fuel that it was restored.
     #[cold]
     fn build_index<'a>(&self, dict: &'a Dict) -> Result<&'a HashTable<Indexed>> {
         let mut index = HashTable::with_capacity(dict.len());
-        for (position, (key, _)) in dict.entries.iter().enumerate() {
-            if !key.is_unbound() {
-                let indexed = Indexed { hash: self.hash_key(*key)?, position: position as u32 };
-                index.insert_unique(widen(indexed.hash), indexed, |each| widen(each.hash));
-            }
+        for position in dict.positions() {
+            let indexed =
+                Indexed { hash: self.hash_at(dict, position)?, position: position as u32 };
+            index.insert_unique(widen(indexed.hash), indexed, |each| widen(each.hash));
         }
-        Ok(dict.index.get_or_init(|| Box::new(index)))
+        Ok(dict.extra.get_or_init(Box::default).index.get_or_init(|| index))
     }
 }

@@ -107,32 +107,92 @@ impl Heap {
         // The shortcuts must agree with the long way, for `(1.0, 2)` is the same key as `(1, 2)`.
         match self.peek(key) {
             Some(Object::Str { text, .. }) => Ok(hash(text.as_str())),
-            Some(Object::Tuple(parts)) if is_flat(parts) => {
-                Ok(parts.iter().rfold(hash(parts.len()), |so_far, part| hash((so_far, hash(part)))))
-            }
-            _ => self.hash_complex(key, true),
+            Some(Object::Tuple(parts)) if is_flat(parts) => Ok(parts
+                .iter()
+                .rfold(hash(Value::count(parts.len())), |so_far, part| hash((so_far, hash(part))))),
+            _ => self.hash_leaves(&self.leaves(key, Heap::as_key)?.0, true),
         }
     }
 
-    /// Only the outermost frozenset is hashed by its members, so this recurses once at most.
+    /// The hash that a table's key had when it was inserted.
+    #[inline]
+    pub(super) fn hash_at(&self, dict: &Dict, position: usize) -> Result<u32> {
+        let key = dict.entries()[position].0;
+        if self.is_usual_key(key) && dict.snapshot_at(position).is_none() {
+            return self.hash_key(key);
+        }
+        self.hash_as_inserted(dict, position, true)
+    }
+
+    fn hash_as_inserted(&self, dict: &Dict, position: usize, with_members: bool) -> Result<u32> {
+        match dict.snapshot_at(position) {
+            Some(snapshot) => self.hash_leaves(self.items(snapshot)?, with_members),
+            None => {
+                let (leaves, _) = self.leaves(dict.entries()[position].0, Heap::as_plain_key)?;
+                self.hash_leaves(&leaves, with_members)
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn is_usual_key(&self, key: Value) -> bool {
+        is_simple(key)
+            || match self.peek(key) {
+                Some(Object::Str { .. }) => true,
+                Some(Object::Tuple(parts)) => is_flat(parts),
+                _ => false,
+            }
+    }
+
+    /// A tuple of all that a key's hash depends on, if that can change.
+    #[inline]
+    pub(super) fn snapshot_of(&mut self, key: Value) -> Result<Option<Value>> {
+        if self.is_usual_key(key) {
+            return Ok(None);
+        }
+        let (leaves, has_fields) = self.leaves(key, Heap::as_key)?;
+        has_fields.then(|| self.new_tuple(&leaves[..])).transpose()
+    }
+
+    /// Flattens a key into values whose hashes cannot change, with its length in place of each compound.
+    /// Also says whether any of them came from the fields of an instance.
     #[inline(never)]
-    fn hash_complex(&self, key: Value, with_members: bool) -> Result<u32> {
-        let mut pending: Parts = smallvec![key];
+    fn leaves(
+        &self,
+        key: Value,
+        as_key: impl for<'a> Fn(&'a Heap, &'a Value) -> Result<Key<'a>>,
+    ) -> Result<(Parts, bool)> {
+        let (mut pending, mut leaves, mut has_fields): (Parts, Parts, _) =
+            (smallvec![key], smallvec![], false);
+        while leaves.len() < HASHED_PARTS_MAX
+            && let Some(part) = pending.pop()
+        {
+            leaves.push(match as_key(self, &part)? {
+                Key::Compound(class, parts) if class.as_type() != Some(Type::Method) => {
+                    has_fields |= class.as_object().is_some();
+                    let room = HASHED_PARTS_MAX.saturating_sub(pending.len());
+                    pending.extend(parts.iter().copied().take(room));
+                    Value::count(parts.len())
+                }
+                _ => part,
+            });
+        }
+        Ok((leaves, has_fields))
+    }
+
+    /// Only the outermost frozenset is hashed by its members, so this recurses once at most.
+    fn hash_leaves(&self, leaves: &[Value], with_members: bool) -> Result<u32> {
         let mut combined = None;
-        for _ in 0..HASHED_PARTS_MAX {
-            let Some(part) = pending.pop() else { break };
-            let own = match self.as_key(&part)? {
+        for leaf in leaves.iter().take(HASHED_PARTS_MAX) {
+            let own = match self.as_plain_key(leaf)? {
                 Key::Bits(bits) => hash(bits),
                 Key::BigInt(number) => hash(&*number),
                 Key::Str(text) => hash(text),
                 Key::Bytes(bytes) => hash(bytes),
                 Key::Set(members) if with_members => self.hash_members(members)?,
                 Key::Set(members) => hash(members.len()),
-                Key::Compound(_, parts) => {
-                    let room = HASHED_PARTS_MAX.saturating_sub(pending.len());
-                    pending.extend(parts.iter().copied().take(room));
-                    hash(parts.len())
-                }
+                // A bound method, whose last part is the identity of its receiver.
+                Key::Compound(_, parts) => hash(parts.last()),
             };
             combined = Some(combined.map_or(own, |so_far| hash((so_far, own))));
         }
@@ -141,8 +201,8 @@ impl Heap {
 
     fn hash_members(&self, members: &Dict) -> Result<u32> {
         let mut sum = 0u32;
-        for member in members.keys() {
-            sum = sum.wrapping_add(self.hash_complex(member, false)?);
+        for position in members.positions() {
+            sum = sum.wrapping_add(self.hash_as_inserted(members, position, false)?);
         }
         Ok(sum)
     }
@@ -181,7 +241,12 @@ impl Heap {
             if is_simple(left) && is_simple(right) {
                 return Ok(false);
             }
-            let equal = match (self.as_key(&left)?, self.as_key(&right)?) {
+            // The stored key, on the left, may have changed into something that cannot be hashed.
+            let stored = match self.as_key(&left) {
+                Err(error) if !error.is_fatal() => return Ok(false),
+                stored => stored?,
+            };
+            let equal = match (stored, self.as_key(&right)?) {
                 (Key::Bits(left), Key::Bits(right)) => left == right,
                 (Key::BigInt(left), Key::BigInt(right)) => left == right,
                 (Key::Str(left), Key::Str(right)) => left == right,
@@ -210,6 +275,7 @@ impl Heap {
             return Ok(false);
         }
         self.charge(left.len())?;
+        self.check_keys_unchanged(left)?;
         for member in left.keys() {
             if self.find_nested(right, member, nesting + 1)?.is_none() {
                 return Ok(false);
@@ -219,6 +285,14 @@ impl Heap {
     }
 
     fn as_key<'a>(&'a self, value: &'a Value) -> Result<Key<'a>> {
+        match self.peek(*value) {
+            Some(Object::Instance(instance)) => self.instance_as_key(*value, instance),
+            _ => self.as_plain_key(value),
+        }
+    }
+
+    /// Ignores what an instance's class defines, which may have changed since it became a key.
+    fn as_plain_key<'a>(&'a self, value: &'a Value) -> Result<Key<'a>> {
         if is_simple(*value) {
             return Ok(Key::Bits(*value));
         }
@@ -229,7 +303,9 @@ impl Heap {
             return Ok(Key::Bits(*value));
         }
         match self.view(value)? {
-            View::Instance(instance) => self.instance_as_key(*value, instance),
+            View::Instance(instance) => {
+                self.plain_as_key(self.plain(*value)?, self.plain_view_of(instance)?)
+            }
             view => self.plain_as_key(*value, view),
         }
     }

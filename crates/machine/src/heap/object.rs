@@ -212,6 +212,7 @@ impl Object {
             Object::Tuple(items) => all(items),
             Object::Dict(dict) | Object::Set(dict) | Object::FrozenSet(dict) => {
                 dict.iter().for_each(|(key, value)| all(&[key, value]));
+                all(dict.snapshots());
             }
             Object::Slice { start, stop, step } => all(&[*start, *stop, *step]),
             Object::DictView { dict, .. } => all(&[*dict]),
@@ -228,6 +229,7 @@ impl Object {
             Object::Class(class) => {
                 all(&[class.name, class.qualified_name, class.base]);
                 class.attributes.iter().for_each(|(name, value)| all(&[name, value]));
+                all(class.attributes.snapshots());
             }
             Object::Instance(it) => all(&[it.class, it.attributes, it.payload]),
             Object::Exception(it) => all(&[it.arguments, it.cause, it.context]),

@@ -63,11 +63,32 @@ impl<'a> Decoder<'a> {
             kind::STATIC_METHOD => Object::StaticMethod(self.value()?),
             kind::CLASS_METHOD => Object::ClassMethod(self.value()?),
             kind::SUPER => Object::Super { class: self.value()?, receiver: self.value()? },
+            kind::WITH_SNAPSHOTS => self.table_with_snapshots()?,
             flat @ kind::FLAT_TUPLE.. => {
                 Object::Tuple(self.flat(flat - kind::FLAT_TUPLE, 0)?.into())
             }
             flat @ kind::FLAT_LIST.. => Object::List(self.flat(flat - kind::FLAT_LIST, 1)?),
             _ => return Err(fault("an object is of an unknown kind")),
+        })
+    }
+
+    #[cold]
+    fn table_with_snapshots(&mut self) -> Result<Object> {
+        let snapshots = self.sequence()?;
+        let attach = |table: Dict| {
+            table
+                .with_snapshots(snapshots)
+                .ok_or_else(|| fault("a table has the wrong number of snapshots"))
+        };
+        Ok(match self.input.byte()? {
+            kind::DICT => Object::Dict(attach(self.dict()?)?),
+            kind::SET => Object::Set(attach(self.set()?)?),
+            kind::FROZEN_SET => Object::FrozenSet(attach(self.set()?)?),
+            kind::CLASS => {
+                let class = self.class()?;
+                Object::Class(Box::new(Class { attributes: attach(class.attributes)?, ..class }))
+            }
+            _ => return Err(fault("an object that has no keys has snapshots")),
         })
     }
 

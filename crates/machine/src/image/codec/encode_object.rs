@@ -11,6 +11,16 @@ use crate::value::Value;
 
 impl Encoder<'_> {
     pub(super) fn object(&mut self, id: Id, object: &Object) -> Result<()> {
+        let snapshots = match object {
+            Object::Dict(table) | Object::Set(table) | Object::FrozenSet(table) => {
+                table.snapshots()
+            }
+            Object::Class(class) => class.attributes.snapshots(),
+            _ => &[],
+        };
+        if !snapshots.is_empty() {
+            self.kind(kind::WITH_SNAPSHOTS).sequence(snapshots);
+        }
         match object {
             Object::Free => return Err(fault("a reference leads to no object")),
             Object::Moved => self.leaf(kind::MOVED, &[]),

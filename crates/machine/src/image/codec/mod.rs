@@ -78,6 +78,8 @@ mod kind {
     pub const SUPER: u8 = 24;
     pub const WIDE_RANGE: u8 = 25;
     pub const NAN: u8 = 26;
+    /// The snapshots of its keys, and then a dict, set, frozenset or class.
+    pub const WITH_SNAPSHOTS: u8 = 27;
 
     // A *flat* list or tuple is short, and holds only immediate data, so it is a leaf too. Its
     // count is added to its kind.

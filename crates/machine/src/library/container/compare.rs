@@ -174,6 +174,7 @@ fn likeness<'a>(heap: &'a Heap, left: View<'a>, right: View<'a>) -> Result<Liken
         }
         (View::Dict(left), View::Dict(right)) if left.len() != right.len() => false,
         (View::Dict(left), View::Dict(right)) => {
+            heap.check_keys_unchanged(left)?;
             return Ok(Likeness::Depends(Parts::Entries(left.entries(), right)));
         }
         (View::Range(left), View::Range(right)) => ranges_equal(left, right),

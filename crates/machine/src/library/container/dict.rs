@@ -38,7 +38,7 @@ pub fn copy_of_table(heap: &Heap, table: Value) -> Result<Dict> {
         return Ok(table.clone());
     }
     heap.charge_bytes(table.size_bytes())?;
-    Ok(Dict::from_entries(table.iter().collect()))
+    Ok(table.select(table.positions()))
 }
 
 pub fn union(heap: &mut Heap, left: Value, right: Value) -> Result<Value> {
@@ -54,6 +54,7 @@ fn merge(heap: &mut Heap, target: Value, source: Value) -> Result<()> {
         *heap.dict_mut(target)? = copy;
         return Ok(());
     }
+    heap.check_keys_unchanged(heap.dict(source)?)?;
     let mut position = 0;
     while let Some(&(key, value)) = heap.dict(source)?.entries().get(position) {
         heap.charge(FUEL_PER_MERGED_ENTRY)?;
@@ -207,11 +208,13 @@ fn pop(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 
 fn pop_item(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [dict] = args.exactly()?;
-    let last = Some(machine.heap.dict(dict)?).filter(|table| !table.is_empty());
-    let Some((key, value)) = last.and_then(|table| table.iter().next_back()) else {
+    let table = machine.heap.dict(dict)?;
+    let last = if table.is_empty() { None } else { table.positions().next_back() };
+    let Some(position) = last else {
         return Err(raise(Type::KeyError, "popitem(): dictionary is empty"));
     };
-    machine.heap.remove(dict, key)?;
+    let (key, value) = table.entries()[position];
+    machine.heap.remove_at(dict, position)?;
     machine.heap.dict_mut(dict)?.drop_trailing_holes();
     machine.heap.new_tuple([key, value])
 }

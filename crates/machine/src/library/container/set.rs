@@ -102,6 +102,7 @@ pub fn is_subset(heap: &Heap, set: &Dict, other: &Dict) -> Result<bool> {
 
 /// Whether every member of `set` is in `other`; or, without `inside`, whether none is.
 fn each_is(heap: &Heap, set: &Dict, other: &Dict, inside: bool) -> Result<bool> {
+    heap.check_keys_unchanged(set)?;
     for (member, _) in set.entries() {
         heap.charge(FUEL_PER_MEMBER)?;
         if !member.is_unbound() && heap.find(other, *member)?.is_some() != inside {
@@ -176,6 +177,7 @@ fn apply(heap: &mut Heap, operation: Operation, target: Value, other: Value) -> 
     // A copy, because the two may be the same set.
     let members = heap.dict(other)?;
     heap.charge(members.entries().len() * FUEL_PER_MEMBER)?;
+    heap.check_keys_unchanged(members)?;
     for member in members.keys().collect::<Vec<_>>() {
         let was_removed = operation != Operation::Union && heap.remove(target, member)?.is_some();
         if operation != Operation::Difference && !was_removed {
@@ -191,28 +193,30 @@ fn common_members(heap: &Heap, left: Value, right: Value) -> Result<Dict> {
     let walks_left = left.len() < right.len();
     let (smaller, larger) = if walks_left { (left, right) } else { (right, left) };
     heap.charge(smaller.entries().len() * FUEL_PER_MEMBER)?;
+    heap.check_keys_unchanged(smaller)?;
     let mut common = Vec::new();
-    for member in smaller.keys() {
-        if let Some(position) = heap.find(larger, member)? {
-            common.push((position, member));
+    for own in smaller.positions() {
+        if let Some(position) = heap.find(larger, smaller.entries()[own].0)? {
+            common.push((position, own));
         }
     }
     if !walks_left {
-        common.sort_unstable_by_key(|(position, _)| *position);
+        common.sort_unstable();
     }
-    Ok(Dict::from_entries(common.into_iter().map(|(_, member)| (member, Value::NONE)).collect()))
+    Ok(smaller.select(common.iter().map(|(_, own)| *own)))
 }
 
 fn members_outside(heap: &Heap, left: Value, right: Value) -> Result<Dict> {
     let (left, right) = (heap.dict(left)?, heap.dict(right)?);
     heap.charge(left.entries().len() * FUEL_PER_MEMBER)?;
+    heap.check_keys_unchanged(left)?;
     let mut outside = Vec::new();
-    for member in left.keys() {
-        if heap.find(right, member)?.is_none() {
-            outside.push((member, Value::NONE));
+    for position in left.positions() {
+        if heap.find(right, left.entries()[position].0)?.is_none() {
+            outside.push(position);
         }
     }
-    Ok(Dict::from_entries(outside))
+    Ok(left.select(outside.iter().copied()))
 }
 
 /// Applies an operation with each iterable in turn, and gives `result`. May delegate.
@@ -367,7 +371,7 @@ fn pop(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
         return Err(raise(Type::KeyError, "pop from an empty set"));
     };
     let member = entries[position].0;
-    machine.heap.remove(set, member)?;
+    machine.heap.remove_at(set, position)?;
     let members = machine.heap.dict_mut(set)?;
     if members.entries().first().is_some_and(|(key, _)| key.is_unbound()) {
         members.set_value_at(0, Value::count(position));
