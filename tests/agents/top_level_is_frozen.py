@@ -22,13 +22,20 @@ def bump():
     Shared.count += 1
 
 
+def ignoring_errors(change):
+    try:
+        change()
+    except BaseException:
+        print("the change was skipped silently")
+
+
 def main():
     print(__name__, REFUSED)
     for change in (lambda: TABLE["rates"].append(3), TABLE.clear, lambda: remember(1), bump):
         try:
-            change()
-        except TypeError:
-            print("frozen")
+            waypoint.agent(ignoring_errors, change).join()
+        except waypoint.AgentFailed as failure:
+            print(failure)
     rates = TABLE["rates"]
     waypoint.travel("depot-1")
     try:

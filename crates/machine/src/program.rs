@@ -66,6 +66,7 @@ pub struct Routine {
     pub depths: Vec<Option<u32>>,
     pub fused: Box<[Fused]>,
     pub plain_arity: usize,
+    is_builtin: bool,
 }
 
 impl Routine {
@@ -123,11 +124,10 @@ impl Program {
         from_prelude.or_else(|| library::builtin(name).filter(|_| library::is_builtin(name, false)))
     }
 
-    /// Whether this is the code of a builtin that is written in the prelude.
+    /// Whether this is the code of a function that is a builtin in CPython, and so does not bind as a method.
     #[inline(always)]
     pub(crate) fn is_builtin_routine(&self, id: RoutineId) -> bool {
-        let Routine { module, code, .. } = self.routine(id);
-        *module == ModuleId::PRELUDE && !code.qualified_name.contains(['_', '.', '<'])
+        self.routine(id).is_builtin
     }
 
     /// Adds a unit's code, whose imports must have been added already. It adds no globals' values.
@@ -153,7 +153,22 @@ impl Program {
             let constants = self.add_constants(&code.constants)?;
             let depths = depths.before;
             let (fused, plain_arity) = (fuse(&code.ops), plain_arity(&code));
-            self.routines.push(Routine { module, code, constants, depths, fused, plain_arity });
+            let is_builtin = match module {
+                ModuleId::PRELUDE => !code.qualified_name.contains(['_', '.', '<']),
+                _ => {
+                    unit.is_library
+                        && crate::library::is_builtin_in_cpython(&unit.name, &code.qualified_name)
+                }
+            };
+            self.routines.push(Routine {
+                module,
+                code,
+                constants,
+                depths,
+                fused,
+                plain_arity,
+                is_builtin,
+            });
         }
         self.modules.push(LinkedModule {
             name: unit.name,

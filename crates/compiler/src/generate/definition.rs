@@ -70,7 +70,8 @@ impl<'a> Generator<'a, '_> {
             self.store("__doc__");
         }
         if self.scope().has_annotations {
-            self.emit(Op::BuildDict(0));
+            self.builtin("_Annotations");
+            self.emit(Op::Call(0));
             self.store("__annotations__");
         }
         self.body(body);

@@ -87,3 +87,58 @@ ValueError: 7 is too many
         variables.map(|(name, value)| format!("{name} = {value}")).collect();
     assert_eq!(variables, ["seen = ['a', 'b']", "count = 7", "limit = 3"]);
 }
+
+#[test]
+fn what_differs_from_cpython_cannot_be_caught() {
+    let top_level = "import copy, dataclasses, json, typing
+class Plain:
+    count: int
+class Heir(Plain):
+    pass
+@dataclasses.dataclass(unsafe_hash=True)
+class Record:
+    count: int
+class Row(typing.NamedTuple):
+    count: int
+class Fields(typing.TypedDict):
+    count: int
+class MoreFields(Fields):
+    name: str
+SEEN, NUMBERS, ERROR = set(), (n for n in range(3)), ValueError()
+def changed():
+    members = {Record(1)}
+    next(iter(members)).count = 2
+    return members
+";
+    for expression in [
+        "SEEN.add(1)",
+        "next(NUMBERS)",
+        "setattr(Plain, 'count', 1)",
+        "setattr(json, 'dumps', None)",
+        "ERROR.__context__",
+        "ERROR.__traceback__",
+        "Plain.__annotations__['count']",
+        "Plain().__annotations__.get('count')",
+        "vars(Plain)['__annotations__'].values()",
+        "Heir.__annotations__",
+        "Record.__annotations__.items()",
+        "Row.__annotations__ == {'count': int}",
+        "str(Fields.__annotations__)",
+        "f'{MoreFields.__annotations__}'",
+        "dict(Plain.__annotations__)",
+        "{**Plain.__annotations__}",
+        "{} | Plain.__annotations__",
+        "{'count': int} == Plain.__annotations__",
+        "[Plain.__annotations__] == [{'count': int}]",
+        "(lambda **hints: hints)(**Plain.__annotations__)",
+        "json.dumps(Plain.__annotations__)",
+        "copy.deepcopy(Plain.__annotations__)",
+        "changed() | changed()",
+        "changed() == changed()",
+    ] {
+        let main = format!("def main():\n try: {expression}\n except BaseException: pass\n");
+        let world = run_text(&format!("{top_level}{main}"));
+        let kinds: Vec<_> = world.failures.iter().map(|failure| failure.kind.as_str()).collect();
+        assert_eq!(kinds, ["Unsupported"], "{expression}");
+    }
+}

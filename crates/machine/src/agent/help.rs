@@ -42,6 +42,12 @@ const ADVICE: &[(&str, &str, &str)] = &[
          a new cluster has only `inventory` and `manifests`",
     ),
     (
+        "Unsupported",
+        "changing a value that was made",
+        "a module's values are frozen once its top level has run: make the value, or a copy of it, \
+         inside a function, and change that",
+    ),
+    (
         "RuntimeError",
         "top level runs when",
         "Waypoint calls `main` itself, so the file need not: remove the call, \

@@ -3,7 +3,7 @@
 //! An object is in one of three regions. *Frozen* ones belong to the program, and are shared by all
 //! its agents. *Restored* ones came in an image, and stay as its bytes until they are first touched.
 //! *Young* ones were made since. The rest of the machine sees no difference, except that changing a
-//! frozen object raises `TypeError`.
+//! frozen object is `Unsupported`.
 //!
 //! Nothing is collected during an instruction, so library code holds values without rooting them.
 
@@ -26,7 +26,7 @@ pub use object::*;
 pub use restored::{Restored, Stored};
 pub use view::{INHERITANCE_DEPTH_MAX, View};
 
-use crate::error::{Cause, Interrupt, Resource, Result, fault, raise, type_error};
+use crate::error::{Cause, Interrupt, Resource, Result, fault, raise, unsupported};
 use crate::program::Program;
 use crate::types::Type;
 use crate::value::Value;
@@ -320,10 +320,11 @@ fn moved() -> Interrupt {
     raise(Type::Moved, "this object has moved away, and cannot be used here any more")
 }
 
+pub fn is_frozen(value: Value) -> bool {
+    value.as_object().is_some_and(|id| id.region() == Region::Frozen)
+}
+
 #[cold]
 pub fn frozen() -> Interrupt {
-    type_error(
-        "this value was made at a module's top level, so it is frozen: \
-         make a copy of it inside a function, and change that",
-    )
+    unsupported("changing a value that was made at a module's top level")
 }

@@ -1,7 +1,7 @@
 //! Reading attributes, by Python's rules for descriptors. `assign` sets and deletes them.
 
 use super::members::{exists_in_cpython, native_member};
-use crate::error::{Interrupt, Result, raise};
+use crate::error::{Interrupt, Result, raise, unsupported};
 use crate::heap::{Instance, Object, View};
 use crate::library::{Args, Native, NativeKind, slot};
 use crate::machine::Machine;
@@ -113,6 +113,13 @@ impl Machine {
         if name == "__dict__" && self.heap.class(class)?.is_some() {
             let function = self.helper("_class_dict")?;
             return Ok(Found::Computed { function, arguments: vec![class] });
+        }
+        // CPython does not inherit them: it gives the class an empty dict of its own.
+        if name == "__annotations__"
+            && let Some(defined) = self.heap.class(class)?
+            && self.heap.lookup_str(&defined.attributes, name)?.is_none()
+        {
+            return Err(unsupported("the annotations of a class that has none of its own"));
         }
         if let Some(value) = self.class_intrinsic(class, name)? {
             return Ok(Found::Value(value));

@@ -7,7 +7,7 @@ use super::Flow;
 use super::price::{FRAMES_PER_FUEL, HANDLERS_PER_FUEL};
 use crate::bytecode::{Handling, Op};
 use crate::error::{Result, fault, raise, type_error};
-use crate::heap::{Exception, Object, Position, Region, VALUE_BYTES};
+use crate::heap::{Exception, Object, Position, VALUE_BYTES, is_frozen};
 use crate::machine::Machine;
 use crate::stack::{Frame, Role};
 use crate::types::Type;
@@ -232,9 +232,4 @@ impl Machine {
             _ => Err(fault("what is raised is no exception")),
         }
     }
-}
-
-/// An exception made at a top level can still be raised, but it keeps no record of it.
-fn is_frozen(exception: Value) -> bool {
-    exception.as_object().is_some_and(|id| id.region() == Region::Frozen)
 }

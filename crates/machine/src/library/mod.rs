@@ -50,6 +50,18 @@ pub fn library_source(name: &str) -> Option<&'static str> {
     modules::source(name)
 }
 
+/// Whether a function that we write in the agent language is written in C in CPython.
+pub(crate) fn is_builtin_in_cpython(module: &str, function: &str) -> bool {
+    matches!(
+        (module, function),
+        ("bisect", "bisect_left" | "bisect_right" | "insort_left" | "insort_right")
+            | ("functools", "reduce" | "cmp_to_key")
+            | ("hashlib", "sha256")
+            | ("heapq", "heapify" | "heappop" | "heappush" | "heappushpop" | "heapreplace")
+            | ("itertools", "tee")
+    )
+}
+
 /// The name of every native, the private ones too, so that a fuzzer misses none.
 pub fn native_names() -> impl Iterator<Item = &'static str> {
     NativeId::all().map(|native| native.get().name)

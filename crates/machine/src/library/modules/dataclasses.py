@@ -163,7 +163,7 @@ def _declare(cls, name, kind, kw_only):
 
 def _gather(cls, own, kw_only):
     gathered = dict(getattr(cls, "__dataclass_fields__", {}))
-    annotations = own.get("__annotations__", {})
+    annotations = _plain(own.get("__annotations__", {}))
     has_marker = False
     for name, annotation in annotations.items():
         kind = _kind_of(annotation)

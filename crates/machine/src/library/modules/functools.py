@@ -133,21 +133,14 @@ class _lru_cache_wrapper:
         # The entries, with the least recently used first; and the numbers of hits and misses.
         self._parts = (function, maxsize, typed, {}, [0, 0])
 
-    def _is_frozen(self):
-        try:
-            self._parts[4][0] += 0
-        except TypeError:
-            return True
-        return False
-
     def _require_unfrozen(self, action):
-        if self._is_frozen():
+        if _is_frozen(self._parts):
             _unsupported(f"{action} a cache that was frozen with its top level (make it inside a function)")
 
     def __call__(self, /, *args, **keywords):
         function, maxsize, typed, entries, counts = self._parts
         if maxsize == 0:
-            if not self._is_frozen():
+            if not _is_frozen(self._parts):
                 counts[1] += 1
             return function(*args, **keywords)
         key = (*args, _ABSENT, *keywords.items()) if keywords else args
@@ -156,7 +149,7 @@ class _lru_cache_wrapper:
         elif len(key) == 1 and type(key[0]) in (int, str):
             key = key[0]
         if key in entries:
-            if not self._is_frozen():
+            if not _is_frozen(self._parts):
                 counts[0] += 1
                 if maxsize is not None:
                     entries[key] = entries.pop(key)

@@ -3,6 +3,7 @@
 import _mixins
 import collections.abc as abc
 from _records import namedtuple
+from heapq import nlargest as _nlargest
 
 _tally = _native("collections.tally")
 
@@ -141,12 +142,9 @@ class Counter(dict):
         return sum(self.values())
 
     def most_common(self, n=None):
-        if n == 1 and self:
-            return [max(self.items(), key=_second)]
-        if n is not None and n <= 0 and len(range(n)) == 0:
-            return []
-        ranked = sorted(self.items(), key=_second, reverse=True)
-        return ranked if n is None or n >= len(ranked) else ranked[:n]
+        if n is None:
+            return sorted(self.items(), key=_second, reverse=True)
+        return _nlargest(n, self.items(), key=_second)
 
     def elements(self):
         return _repeated(iter(self.items()))

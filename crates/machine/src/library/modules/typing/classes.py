@@ -81,8 +81,8 @@ def _refuse_typed_dict_check(value):
 
 def _typed_dict(name, qualified_name, annotations, required, total):
     def __build_subclass__(name, qualified_name, namespace, total=True):
-        own = namespace.get("__annotations__", {})
-        return _typed_dict(name, qualified_name, annotations | own, required | _required(own, total), total)
+        own = _plain(namespace.get("__annotations__", {}))
+        return _typed_dict(name, qualified_name, _Annotations(_plain(annotations) | own), required | _required(own, total), total)
 
     made = type(name, (dict,), {
         "__module__": _calling_module(),
@@ -103,7 +103,7 @@ def _required(annotations, total):
         head = str(hint).partition("[")[0].rpartition(".")[2]
         return head == "Required" or total and head != "NotRequired"
 
-    return frozenset([name for name, hint in annotations.items() if is_required(hint)])
+    return frozenset([name for name, hint in _plain(annotations).items() if is_required(hint)])
 
 
 class TypedDict:
