@@ -38,10 +38,13 @@ impl Status {
                 true => client.wait_until_healthy().await?,
                 false => client.status().await?,
             };
-            if self.json {
-                return output::write(&output::json_line(&status)?);
-            }
-            output::write(&describe(status, if self.all { usize::MAX } else { ROWS_MAX }))
+            let is_any_up = status.nodes.iter().any(|node| node.up);
+            output::write(&match self.json {
+                true => output::json_line(&status)?,
+                false => describe(status, if self.all { usize::MAX } else { ROWS_MAX }),
+            })?;
+            let message = "no node of the cluster answers: start its nodes, or check the network";
+            if is_any_up { Ok(()) } else { Err(Error::Work(message.to_owned())) }
         })
     }
 }

@@ -233,8 +233,13 @@ impl Cluster {
         outcomes.iter().map(|outcome| outcome["result"].clone()).collect()
     }
 
+    /// The command must fail if no node is up, and only then.
     pub fn status(&self) -> Value {
-        serde_json::from_str(&self.run(&["status", "--json"], "").succeeds().stdout).unwrap()
+        let run = self.run(&["status", "--json"], "");
+        let status: Value = serde_json::from_str(&run.stdout).expect(&run.stderr);
+        let is_any_up = status["nodes"].as_array().unwrap().iter().any(|node| node["up"] == true);
+        assert_eq!(run.status, Some(i32::from(!is_any_up)), "{run:?}");
+        status
     }
 
     /// A row of `inventory`, or null.
