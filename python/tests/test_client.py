@@ -3,7 +3,9 @@
 import json
 import re
 import shutil
+import subprocess
 import threading
+import time
 
 import pytest
 from support import ROOT, command
@@ -181,3 +183,45 @@ def test_each_class_of_error_has_a_code_of_the_api():
         assert getattr(api, each.code.title().replace("_", "")) is each
     newer = errors.parse_problem({"code": "newer", "message": "m", "remedy": "r"})
     assert (type(newer), newer.code) == (api.Problem, "newer")
+
+
+def test_a_mistyped_batch_is_refused_and_its_name_stays_free(cluster):
+    client = cluster.client
+    for wait in (False, True):
+        with pytest.raises(api.NoSuchBatch):
+            list(client.results("typo", wait=wait))
+    for call in (client.cancel, client.forget):
+        with pytest.raises(api.NoSuchBatch):
+            call("typo")
+    client.launch(ECHO, "typo", [("a", "depot-0")])
+    assert [outcome.status for outcome in client.results("typo")] == ["done"]
+    client.launch(ECHO, "empty", [])
+    assert list(client.results("empty")) == []
+
+
+def test_results_wait_for_a_launcher_that_is_still_sending(cluster):
+    has_read_one = threading.Event()
+
+    def slowly():
+        yield "first", "depot-0"
+        has_read_one.wait()
+        time.sleep(1.5)
+        yield "last", "depot-1"
+
+    threading.Thread(target=cluster.client.launch, args=(ECHO, "b", slowly()), daemon=True).start()
+    ids = []
+    for outcome in cluster.client.results("b"):
+        ids.append(outcome.id)
+        has_read_one.set()
+    assert ids == ["first", "last"]
+
+
+def test_results_give_up_on_a_launcher_that_has_died(cluster, tmp_path):
+    (tmp_path / "job.py").write_text("def main():\n    pass\n")
+    line = [cluster.binary, "--cluster", cluster.directory, "launch", "job.py", "--batch", "b"]
+    pipe = subprocess.PIPE
+    with subprocess.Popen(line, cwd=tmp_path, stdin=pipe, stdout=pipe, bufsize=0) as launcher:
+        launcher.stdin.write(b'{"id": "only", "place": "depot-0", "args": []}\n')
+        launcher.stdout.readline()
+        launcher.kill()
+    assert [outcome.id for outcome in cluster.client.results("b")] == ["only"]

@@ -46,7 +46,7 @@ impl Client {
         self.tell(route, Request::new(Method::POST, path)).await
     }
 
-    /// While any of the batch runs it fails, and frees nothing.
+    /// It fails, and changes nothing, if there is no such batch or while any of the batch runs.
     pub async fn forget(&self, batch: &str) -> Result<()> {
         check_name("a batch's name", batch)?;
         self.tell(Route::anywhere(), Request::new(Method::DELETE, &["batches", batch])).await

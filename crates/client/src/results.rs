@@ -11,16 +11,22 @@ use futures_util::stream::BoxStream;
 use hyper::Method;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
+use tokio::time::sleep;
 use waypoint_node::NodeId;
 use waypoint_place::PlaceId;
 
 use crate::agenda::{Agenda, Outlet, Party, produce};
-use crate::api::{Code, Cursor, ITEMS_MAX, Losses, Outcome, Page, Read, Until, check_name};
+use crate::api::{
+    Code, Cursor, ITEMS_MAX, LeaseWatch, Losses, Outcome, Page, Problem, Read, Until, check_name,
+};
+use crate::lease::BatchLeases;
 use crate::request::{Request, Setback};
 use crate::{Client, Result};
 
 /// Long, because requests last, and homes that failed together should share the next one.
 const GATHER_PAUSE: Duration = Duration::from_millis(100);
+/// Usually no launcher is sending, and to find that out first saves a request to every node.
+const FOLLOW_AFTER: Duration = Duration::from_millis(50);
 /// Pages that have been read, and wait for the caller.
 const PAGES_WAITING_MAX: usize = 16;
 
@@ -34,6 +40,7 @@ struct Reader {
     batch: String,
     /// By home.
     cursors: Vec<u64>,
+    has_launches: bool,
     losses: Losses,
     outlet: Outlet<Outcome>,
 }
@@ -47,11 +54,12 @@ struct Visit {
 }
 
 impl Client {
-    /// With `wait`, it ends once every launch that was acknowledged before the call has.
+    /// With `wait`, it ends once no launcher holds a lease on the batch, and every launch that was
+    /// acknowledged by then has ended. It fails if there is no such batch.
     pub fn results(&self, batch: &str, wait: bool) -> BoxStream<'static, Result<Outcome>> {
         produce(|outlet| {
             let mut reader = Reader::new(self, batch, outlet);
-            async move { reader.read(if wait { Until::Ended } else { Until::Now }).await }
+            async move { reader.read_batch(wait).await }
         })
     }
 
@@ -68,7 +76,8 @@ impl Client {
                     stopped = reader.read(Until::Closed) => stopped?,
                     () = launching => {}
                 }
-                reader.read(Until::Ended).await
+                reader.read(Until::Ended).await?;
+                reader.report_losses()
             }
         })
     }
@@ -81,8 +90,52 @@ impl Reader {
             client: client.clone(),
             batch: batch.to_owned(),
             cursors,
+            has_launches: false,
             losses: Losses::default(),
             outlet,
+        }
+    }
+
+    async fn read_batch(&mut self, wait: bool) -> Result<()> {
+        check_name("a batch's name", &self.batch)?;
+        let leases = BatchLeases { client: self.client.clone(), batch: self.batch.clone() };
+        let mut watch = LeaseWatch::new(leases);
+        if wait {
+            self.read_until_launchers_end(&mut watch).await?;
+            if !self.has_launches && !watch.shows_that_batch_exists() {
+                watch.until_batch_may_exist().await?;
+                self.read_until_launchers_end(&mut watch).await?;
+            }
+        } else {
+            self.read(Until::Now).await?;
+            if !self.has_launches {
+                watch.poll().await?;
+            }
+        }
+        self.report_losses()?;
+        match self.has_launches || watch.shows_that_batch_exists() {
+            true => Ok(()),
+            false => Err(Problem::no_such_batch(&self.batch).into()),
+        }
+    }
+
+    async fn read_until_launchers_end(
+        &mut self,
+        watch: &mut LeaseWatch<BatchLeases>,
+    ) -> Result<()> {
+        loop {
+            let following = async {
+                sleep(FOLLOW_AFTER).await;
+                self.read(Until::Closed).await
+            };
+            tokio::select! {
+                stopped = following => stopped?,
+                ended = watch.until_none_sends() => ended?,
+            }
+            self.read(Until::Ended).await?;
+            if !watch.may_have_more().await? {
+                return Ok(());
+            }
         }
     }
 
@@ -105,6 +158,7 @@ impl Reader {
                 Some(news) = inbox.recv() => match news {
                     News::Setback(home, node, setback) => agenda.add_again(home, node, setback)?,
                     News::Page(home, mut page) => {
+                        self.has_launches |= page.shows_launches();
                         self.losses.note(&mut page);
                         agenda.succeed(home);
                         unfinished -= usize::from(page.finished);
@@ -113,6 +167,10 @@ impl Reader {
                 },
             }
         }
+        Ok(())
+    }
+
+    fn report_losses(&self) -> Result<()> {
         self.losses.problem(&self.batch).map_or(Ok(()), |problem| Err(problem.into()))
     }
 

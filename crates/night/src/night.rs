@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::task::JoinSet;
-use waypoint_client::Client;
+use waypoint_client::{Client, api};
 
 use crate::batches::{Batches, join_all};
 use crate::checker::Checker;
@@ -168,6 +168,8 @@ impl Night {
         self.progress.stage("forgetting the batch");
         for batch in batches.open() {
             match self.client.forget(&batch).await {
+                // The night ended before it had launched anything into its last batch.
+                Err(error) if error.code() == Some(api::Code::NoSuchBatch) => {}
                 // What went wrong before matters more, and may be why the batch cannot be forgotten.
                 Err(error) if !summary.is_right() => self.progress.say(&error.to_string()),
                 forgotten => forgotten?,

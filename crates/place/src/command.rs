@@ -9,7 +9,7 @@ use waypoint_machine::{Answer, Failure, Holder, MemoryReport, ProgramHash, Table
 use crate::ids::{LaunchKey, Name, PlaceId, SessionId};
 use crate::look::{Look, View};
 use crate::resident::{Boundary, Terms};
-use crate::state::CensusOrder;
+use crate::state::{CensusOrder, Lease};
 use crate::trace::Trace;
 use crate::trail::Trail;
 
@@ -40,6 +40,12 @@ pub enum Command {
     Publish(Document),
     /// `Batches` once this place has finished the phase, and `Busy` until then.
     Census(CensusOrder),
+    /// `Done`. It does nothing if a newer copy of the lease is stored, or the batch is forgotten.
+    WriteLease { batch: Name, lease: Lease },
+    /// `Leases`: those of this batch.
+    ListLeases(Name),
+    /// `KnowsBatch`: whether anything at this place shows that the batch exists, or once did.
+    KnowsBatch(Name),
     /// `Session`. One that is never used is forgotten in time.
     OpenSession,
     /// `Answers`. The operations are one atomic step. Any that writes needs `once`.
@@ -89,6 +95,8 @@ pub enum Reply {
     /// After `Phase::Report`, those of which the place knows.
     Batches(Vec<Name>),
     Published(Document),
+    Leases(Vec<Lease>),
+    KnowsBatch(bool),
     Session(SessionId),
     /// One for each operation: `Done`, `Missing` or `Json`.
     Answers(Vec<Answer>),

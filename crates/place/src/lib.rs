@@ -51,7 +51,7 @@ pub use look::{
 pub use message::{Advice, Body, Cargo, Claim, Message, Verdict};
 pub use place::{Context, Counters, Output, Place, Proposal};
 pub use resident::{Limits, Terms};
-pub use state::{CensusOrder, Malformed, Phase, State, Summary};
+pub use state::{CensusOrder, Lease, LeaseState, Malformed, Phase, State, Summary};
 pub use stored::Thinned;
 pub use trace::{Entry, Happening, Note, Trace, Tracing};
 pub use trail::Trail;

@@ -14,7 +14,7 @@ use crate::ids::{Era, LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId,
 use crate::letter::{Letter, Post};
 use crate::message::Verdict;
 use crate::resident::{Form, Resident, Wait};
-use crate::state::{CensusOrder, Lifecycle};
+use crate::state::{CensusOrder, Lease, Lifecycle};
 use crate::tables::Write;
 
 /// Most are small, and each is moved many times, so what is large is boxed.
@@ -107,6 +107,10 @@ pub enum Change {
     },
     CreateTable(Name),
     Publish(Document),
+    WriteLease {
+        batch: Name,
+        lease: Lease,
+    },
     OpenSession,
     /// The answers to a client's write, for when it is sent again.
     Remember {

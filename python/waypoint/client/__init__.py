@@ -17,6 +17,7 @@ from .errors import (
     Internal,
     Invalid,
     NoCluster,
+    NoSuchBatch,
     NoSuchLaunch,
     NoSuchPlace,
     NoSuchTable,
@@ -37,8 +38,8 @@ from .tables import Operation, Row, Table
 
 __all__ = [
     "Client", "Error", "Failure", "Forbidden", "Forgotten", "Internal", "Invalid", "Launch",
-    "LaunchFailed", "Limits", "NoCluster", "NoSuchLaunch", "NoSuchPlace", "NoSuchTable",
-    "Operation", "Outcome", "PlaceLost", "PlaceRetired", "Problem", "Program", "Row",
+    "LaunchFailed", "Limits", "NoCluster", "NoSuchBatch", "NoSuchLaunch", "NoSuchPlace",
+    "NoSuchTable", "Operation", "Outcome", "PlaceLost", "PlaceRetired", "Problem", "Program", "Row",
     "SessionExpired", "StillRunning", "Table", "TooLarge", "Unauthorized", "Unavailable",
     "WrongCluster",
 ]  # fmt: skip

@@ -7,6 +7,7 @@ from typing import Any, Self
 from . import status, tables
 from .directory import Directory
 from .launches import Launcher, LaunchLike, Limits
+from .leases import hold_lease
 from .nodes import Nodes, Request
 from .outcome import Outcome, parse_outcome
 from .program import ProgramLike, Upload, as_program
@@ -66,16 +67,18 @@ class Client:
         What it raises ends the call.
         """
         check_name("a batch's name", batch)
-        upload = Upload(self._nodes, as_program(program))
-        return Launcher(self._nodes, upload, batch, limits, on_acknowledged).run(launches)
+        with hold_lease(self._nodes, batch):
+            upload = Upload(self._nodes, as_program(program))
+            return Launcher(self._nodes, upload, batch, limits, on_acknowledged).run(launches)
 
     def results(
         self, batch: str, *, wait: bool = True, timeout: float | None = None
     ) -> Iterator[Outcome]:
         """Gives each launch's outcome exactly once, as it ends, whatever fails meanwhile.
 
-        It goes on until every launch that was acknowledged before the call has ended, or without
-        `wait` gives only those that have. Raises `TimeoutError` if `timeout` seconds pass first.
+        It goes on until nobody is still launching into the batch and every launch has ended, or
+        without `wait` gives only those that have. A launcher that has died holds it up for at most
+        10 s. Raises `NoSuchBatch`, or `TimeoutError` if `timeout` seconds pass first.
         """
         return Reader(self._nodes, batch, wait, deadline_after(timeout)).read()
 

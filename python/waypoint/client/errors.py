@@ -70,6 +70,12 @@ class NoSuchTable(Problem):
     code = "no_such_table"
 
 
+class NoSuchBatch(Problem):
+    """Nothing has been launched under that batch's name."""
+
+    code = "no_such_batch"
+
+
 class NoSuchLaunch(Problem):
     """The batch has no launch with that id."""
 

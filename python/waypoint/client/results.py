@@ -8,11 +8,13 @@ the others get a little longer, and then those that are unfinished are asked for
 """
 
 import time
-from collections.abc import Generator, Iterator
-from itertools import islice
+from collections import Counter
+from collections.abc import Callable, Generator, Iterator
+from contextlib import closing
 from typing import Any
 
-from .errors import PlaceLost, Problem, Silent, is_transient, parse_problem
+from .errors import NoSuchBatch, PlaceLost, Problem, Silent, is_transient, parse_problem
+from .leases import LeaseWatch
 from .nodes import Nodes, Request
 from .outcome import Outcome, parse_outcome
 from .route import Route
@@ -21,6 +23,8 @@ from .values import batch_path, dump
 CURSORS_MAX = 16_384
 # How long the other homes are read on after one has failed.
 LINGER_SECONDS = 2.0
+# Usually no launcher is sending, and it is cheaper to find that out first.
+FOLLOW_AFTER_SECONDS = 0.2
 
 
 class Reader:
@@ -28,29 +32,62 @@ class Reader:
         self._route = Route(nodes, deadline=deadline)
         self._batch = batch
         self._path = batch_path(batch, "pages")
-        self._until = "ended" if wait else "now"
-        # Of the homes that are unfinished.
-        self._cursors = dict.fromkeys(nodes.chart.homes, 0)
+        self._wait = wait
+        self._watch = LeaseWatch(nodes, batch, deadline)
+        self._cursors: Counter[str] = Counter()
+        self._unfinished: set[str] = set()
         self._lost_homes: set[str] = set()
         self._stand_ins: set[str] = set()
         self._is_known = False
 
     def read(self) -> Iterator[Outcome]:
+        with closing(self._watch) as watch:
+            if self._wait:
+                yield from self._read_until_launchers_end()
+                if not self._exists():
+                    watch.wait_until_batch_may_exist()
+                    yield from self._read_until_launchers_end()
+            else:
+                yield from self._read("now")
+                if not self._exists():
+                    watch.poll()
+        self._report_losses()
+        if not self._exists():
+            message = f"there is no batch `{self._batch}`"
+            raise NoSuchBatch(message, "`waypoint batches` lists the batches")
+
+    def _exists(self) -> bool:
+        return self._is_known or bool(self._lost_homes) or self._watch.shows_that_batch_exists()
+
+    def _read_until_launchers_end(self) -> Iterator[Outcome]:
+        while True:
+            waiting = self._watch.wait_in_background()
+            waiting.join(FOLLOW_AFTER_SECONDS)
+            yield from self._read("closed", goes_on=waiting.is_alive)
+            waiting.join()
+            self._watch.raise_failure()
+            yield from self._read("ended")
+            if not self._watch.may_have_more():
+                return
+
+    def _read(self, until: str, goes_on: Callable[[], bool] = lambda: True) -> Iterator[Outcome]:
         self._route.succeed()
-        while self._cursors:
+        self._unfinished = set(self._route.nodes.chart.homes)
+        while self._unfinished and goes_on():
             try:
-                problem = yield from self._visit()
+                problem = yield from self._visit(until, goes_on)
             except Problem as error:
                 problem = error
             if problem is not None:
                 self._route.suffer(problem)
-        self._report_losses()
 
-    def _visit(self) -> Generator[Outcome, None, Problem | None]:
+    def _visit(
+        self, until: str, goes_on: Callable[[], bool]
+    ) -> Generator[Outcome, None, Problem | None]:
         """Makes one request, and returns why any of its homes did not finish."""
-        asked = dict(islice(self._cursors.items(), CURSORS_MAX))
-        cursors = [{"home": home, "from": start} for home, start in asked.items()]
-        request = Request("POST", self._path, dump({"cursors": cursors, "until": self._until}))
+        asked = sorted(self._unfinished)[:CURSORS_MAX]
+        cursors = [{"home": home, "from": self._cursors[home]} for home in asked]
+        request = Request("POST", self._path, dump({"cursors": cursors, "until": until}))
         route, problem, leave_at = self._route, None, float("inf")
         patience = route.patience(request)
         # A home that is down has been reported by then, so a later silence is the agents' own.
@@ -65,9 +102,11 @@ class Reader:
                     route.succeed()
                 if time.monotonic() > leave_at:
                     break
-                if self._cursors:
+                if not goes_on():
+                    return None
+                if self._unfinished:
                     route.check_deadline(f"the batch `{self._batch}`")
-        if any(home in self._cursors for home in asked):
+        if self._unfinished.intersection(asked):
             return problem or Silent("a node's response was cut short")
         return None
 
@@ -75,7 +114,7 @@ class Reader:
         self._cursors[page["home"]] += len(page["outcomes"])
         yield from map(parse_outcome, page["outcomes"])
         if page["finished"]:
-            del self._cursors[page["home"]]
+            self._unfinished.remove(page["home"])
         # The empty pages of the homes that are up must not hide for ever that one is down.
         if page["outcomes"] or page["finished"]:
             self._route.succeed()

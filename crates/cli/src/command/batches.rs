@@ -30,27 +30,11 @@ impl Batches {
                 (None, true) => output::json_line(&client.batches().await?)?,
                 (None, false) => describe(client.batches().await?, rows_max),
                 (Some(batch), true) => output::json_line(&client.failures(batch).await?)?,
-                (Some(batch), false) => {
-                    let failures = client.failures(batch).await?;
-                    if failures.failed == 0 {
-                        check_exists(batch, &client.batches().await?)?;
-                    }
-                    describe_failures(&failures, rows_max)
-                }
+                (Some(batch), false) => describe_failures(&client.failures(batch).await?, rows_max),
             };
             if self.json { output::write(&text) } else { output::write_defused(&text) }
         })
     }
-}
-
-/// A mistyped name must not pass for a batch in which nothing has failed.
-fn check_exists(name: &str, all: &api::Batches) -> Result<(), Error> {
-    if all.unreachable.is_empty() && all.batches.iter().all(|batch| batch.name != name) {
-        return Err(Error::Input(format!(
-            "there is no batch `{name}`: `waypoint batches` lists them"
-        )));
-    }
-    Ok(())
 }
 
 /// Those that run come first, and then the newest.

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use futures_util::TryStreamExt;
-use waypoint_client::api;
+use waypoint_client::{Client, api};
 
 use crate::budget::BudgetOptions;
 use crate::connection::ClusterOption;
@@ -31,6 +31,16 @@ struct Acknowledgement {
 
 impl Launch {
     pub fn run(self, named: &ClusterOption) -> Result<(), Error> {
+        named.with_client(async |client| {
+            // The lease comes first, because a program's top level can take long to run.
+            let lease = client.take_lease(&self.batch);
+            let sent = self.build_and_send(&client).await;
+            lease.end(sent.is_ok()).await;
+            sent
+        })
+    }
+
+    async fn build_and_send(&self, client: &Client) -> Result<(), Error> {
         let built = program::build(&self.file, self.budget.top_level_budget(), |printed| {
             printed.lines().for_each(output::note);
             Ok(())
@@ -38,13 +48,11 @@ impl Launch {
         if !built.has_main {
             return Err(program::lacks_main(&self.file));
         }
-        named.with_client(async |client| {
-            let program = client.put_program(&built.modules).await?;
-            let (input, launches) = Input::read(api::Launch::parse);
-            let durable = client.launch(&program, &self.batch, self.budget.limits(), launches);
-            let lines = durable.map_ok(|launch| Acknowledgement { id: launch.id });
-            output::json_lines(lines.map_err(|error| input.locate(error))).await?;
-            input.finish()
-        })
+        let program = client.put_program(&built.modules).await?;
+        let (input, launches) = Input::read(api::Launch::parse);
+        let durable = client.launch(&program, &self.batch, self.budget.limits(), launches);
+        let lines = durable.map_ok(|launch| Acknowledgement { id: launch.id });
+        output::json_lines(lines.map_err(|error| input.locate(error))).await?;
+        input.finish()
     }
 }

@@ -10,7 +10,7 @@ use crate::output;
 pub struct Results {
     /// The batch's name
     batch: String,
-    /// Keep printing until every acknowledged launch has ended
+    /// Keep printing until no `launch` is sending to the batch, and every launch has ended
     #[arg(long)]
     wait: bool,
 }
@@ -22,10 +22,9 @@ impl Results {
             let outcomes = client.results(&self.batch, self.wait);
             output::json_lines(outcomes.inspect(|_| is_empty = false)).await?;
             if is_empty {
-                // A mistyped name is a batch like any other, and would pass in silence.
-                let (batch, hint) = (&self.batch, "`waypoint batches` shows those that there are");
+                let batch = &self.batch;
                 output::note(&match self.wait {
-                    true => format!("the batch `{batch}` has no launches: {hint}"),
+                    true => format!("the batch `{batch}` has no launches"),
                     false => format!("no launch of `{batch}` has ended: --wait waits for them"),
                 });
             }

@@ -223,6 +223,8 @@ impl Job {
 
     async fn tidy(&self, client: &Client, is_running: bool) -> waypoint_client::Result<()> {
         if is_running {
+            // The launch may still be on its way, and only a batch that exists can be cancelled.
+            client.take_lease(&self.batch).end(true).await;
             client.cancel(&self.batch, None).await?;
             client.results(&self.batch, true).try_collect::<Vec<_>>().await?;
         }

@@ -46,8 +46,9 @@ async fn an_owner_cannot_use_anothers_session_program_or_batch() {
     for batch in ["b", "@ann%2Fb", "..%2F@ann%2Fb"] {
         let launch = format!("batches/{batch}/launches/a");
         assert_eq!(bob.refused("GET", &launch, ""), "404 no_such_launch");
-        assert_eq!(bob.ok("GET", &format!("batches/{batch}/results"), ""), "");
-        bob.ok("DELETE", &format!("batches/{batch}"), "");
+        let (whole, results) = (format!("batches/{batch}"), format!("batches/{batch}/results"));
+        assert_eq!(bob.refused("GET", &results, ""), "404 no_such_batch");
+        assert_eq!(bob.refused("DELETE", &whole, ""), "404 no_such_batch");
     }
     assert_eq!(parse(&ann.ok("GET", "batches/b/results?wait=true", ""))["result"], 1);
     assert!(!bob.ok("GET", "map", "").contains("ann"));

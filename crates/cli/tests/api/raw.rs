@@ -119,3 +119,33 @@ async fn every_error_has_a_code_and_a_remedy() {
     api.token.pop();
     assert_eq!(api.refused("GET", "status", ""), "401 unauthorized");
 }
+
+#[tokio::test]
+async fn a_mistyped_batch_is_not_found_and_a_lease_keeps_its_results_open() {
+    let (cluster, _) = start(1, 4).await;
+    let api = Caller::new(cluster.directory());
+    let paths = ["b/results", "b/results?wait=true", "b/failures"].map(|path| ("GET", path));
+    for (method, path) in paths.into_iter().chain([("POST", "b/cancel"), ("DELETE", "b")]) {
+        assert_eq!(api.refused(method, &format!("batches/{path}"), ""), "404 no_such_batch");
+    }
+
+    let program = parse(&api.ok("POST", "sources/a.py", "def main(): pass"))["program"].clone();
+    let write_lease = |renewal: u64, state: &str| {
+        let lease = json!({"id": "mine", "renewal": renewal, "state": state});
+        api.ok("POST", "batches/b/leases", &lease.to_string());
+    };
+    write_lease(0, "sending");
+    std::thread::scope(|scope| {
+        let reading = scope.spawn(|| api.ok("GET", "batches/b/results?wait=true", ""));
+        for number in 1..=3 {
+            std::thread::sleep(std::time::Duration::from_millis(400));
+            let launch = json!({"id": number.to_string(), "place": "depot-0", "args": []});
+            let request = json!({"program": program, "launches": [launch]});
+            api.ok("POST", "batches/b/launches", &request.to_string());
+            write_lease(number, "sending");
+        }
+        write_lease(4, "finished");
+        let outcomes = reading.join().unwrap();
+        assert_eq!(outcomes.lines().filter(|line| !line.is_empty()).count(), 3);
+    });
+}

@@ -102,8 +102,8 @@ fn a_data_directory_serves_one_process_of_one_node_of_one_cluster() {
 #[test]
 fn a_newcomers_slips_are_explained() {
     let cluster = Cluster::start(1, 1);
-    let mistyped = cluster.run(&["results", "mnoday", "--wait"], "").succeeds();
-    assert!(mistyped.stdout.is_empty() && mistyped.stderr.contains("`mnoday` has no launches"));
+    let mistyped = cluster.run(&["results", "mnoday", "--wait"], "");
+    assert_eq!(mistyped.fails(2, "there is no batch `mnoday`").stdout, "");
 
     cluster.write("job.py", "def main(sku, depots, count, *, dry): pass");
     let run = |given: &[&str]| cluster.run(&[&["run", "job.py"], given].concat(), "");
@@ -118,9 +118,8 @@ fn cancelling_a_mistyped_batch_says_so() {
     let cluster = Cluster::start(1, 2);
     let input = launches(1, "depot-0");
     cluster.launch("def main(number): pass", "monday", &input);
-    let said = |batch| cluster.run(&["cancel", batch], "").succeeds().stderr;
-    assert!(said("mondya").contains("no batch named `mondya` is known"));
-    assert!(!said("monday").contains("no batch"));
+    cluster.run(&["cancel", "mondya"], "").fails(2, "there is no batch `mondya`");
+    assert!(!cluster.run(&["cancel", "monday"], "").succeeds().stderr.contains("no batch"));
 }
 
 #[test]

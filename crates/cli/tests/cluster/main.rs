@@ -26,6 +26,7 @@ mod regions;
 mod release;
 mod restarts;
 mod retire;
+mod scripts;
 mod stale_maps;
 mod storm;
 mod tables;

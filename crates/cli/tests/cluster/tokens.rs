@@ -48,7 +48,7 @@ fn owners_keep_to_their_own_batches_and_tables() {
     let names_the_table = |it: &serde_json::Value| it["error"].to_string().contains("inventory");
     assert!(failed.len() == 6 && failed.iter().all(names_the_table), "{failed:?}");
     bob.run(&["cancel", "b"], "").succeeds();
-    bob.run(&["cancel", "@ann/b"], "").succeeds();
+    bob.run(&["cancel", "@ann/b"], "").fails(2, "there is no batch");
 
     let gate = r#"{"place": "depot-0", "key": "g", "value": true}"#;
     bob.run(&["table", "load", "inventory"], gate).fails(2, "bob may not use");

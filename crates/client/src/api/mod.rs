@@ -4,6 +4,7 @@
 mod inspect;
 mod json;
 mod launch;
+mod lease;
 mod lost;
 mod members;
 mod outcome;
@@ -23,6 +24,7 @@ pub use inspect::{
 };
 pub use json::Json;
 pub use launch::{Launch, Launches, Limits, SourceFiles, Upload, Uploaded, Verdict};
+pub use lease::{Lease, LeaseState, LeaseStore, LeaseWatch, Leases};
 pub use lost::{Loss, Losses};
 pub use members::{NewPlace, Removal, Remove};
 pub use outcome::{

@@ -160,6 +160,14 @@ pub struct Page {
     pub error: Option<Problem>,
 }
 
+impl Page {
+    /// Whether it shows that the batch has, or may have had, a launch at this home.
+    pub fn shows_launches(&self) -> bool {
+        let is_lost = self.error.as_ref().is_some_and(|it| it.code == super::Code::PlaceLost);
+        !self.outcomes.is_empty() || self.running > 0 || is_lost
+    }
+}
+
 impl Progress {
     pub fn has_news(&self) -> bool {
         let has_notes = self.trace.as_ref().is_some_and(|trace| !trace.notes.is_empty());

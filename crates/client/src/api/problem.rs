@@ -63,6 +63,8 @@ codes! {
         "create it with `waypoint table create`";
     NoSuchRow, 404, "The table has no row with that key.",
         "check the place and the key";
+    NoSuchBatch, 404, "Nothing has been launched under that batch's name. Nothing was done.",
+        "`waypoint batches` lists the batches";
     NoSuchLaunch, 404, "The batch has no launch with that id.",
         "check the batch and the id";
     UnknownProgram, 409, "This node does not have the program.",
@@ -100,6 +102,10 @@ codes! {
 impl Problem {
     pub fn new(code: Code, message: impl Into<String>) -> Problem {
         Problem { code, message: message.into(), remedy: code.remedy().to_owned() }
+    }
+
+    pub fn no_such_batch(name: &str) -> Problem {
+        Problem::new(Code::NoSuchBatch, format!("there is no batch `{name}`"))
     }
 
     pub fn no_such_place(name: &str) -> Problem {

@@ -114,6 +114,14 @@ impl Leader {
                 return Ok(Reply::Published(self.draft.state().document.clone()));
             }
             Command::CreateTable(name) => Change::CreateTable(name),
+            Command::WriteLease { batch, .. } if state.forgotten.contains(&batch) => {
+                return Ok(Reply::Done);
+            }
+            Command::WriteLease { batch, lease } => Change::WriteLease { batch, lease },
+            Command::ListLeases(batch) => {
+                return Ok(Reply::Leases(state.leases.of(&batch).cloned().collect()));
+            }
+            Command::KnowsBatch(batch) => return Ok(Reply::KnowsBatch(state.knows_batch(&batch))),
             Command::OpenSession => {
                 own(state, at)?;
                 self.draft.change(Change::OpenSession);

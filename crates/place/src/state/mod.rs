@@ -13,6 +13,7 @@ mod home;
 mod inbound;
 mod inquest;
 mod launch;
+mod leases;
 mod loan;
 mod mailbox;
 mod outbox;
@@ -33,6 +34,8 @@ pub use census::{CensusOrder, Phase, Sightings};
 use doom::Dooms;
 pub use home::Home;
 pub use inbound::{Inbound, Known};
+use leases::Leases;
+pub use leases::{Lease, LeaseState};
 use loan::WokenLoans;
 pub use outbox::{Item, Outbox};
 pub use queue::{Queue, Queued};
@@ -74,6 +77,7 @@ pub struct State {
     pub(crate) is_halted: bool,
     pub(crate) forgotten: imbl::OrdSet<Name>,
     pub(crate) sessions: Sessions,
+    pub(crate) leases: Leases,
     pub(crate) document: Document,
 }
 
@@ -151,6 +155,7 @@ impl State {
             is_halted: false,
             forgotten: imbl::OrdSet::new(),
             sessions: Sessions::default(),
+            leases: Leases::default(),
             document: Document::default(),
         };
         tables.iter().for_each(|name| state.tables.catch_up().create(name.clone()));
@@ -237,7 +242,10 @@ impl State {
             Change::Dispatch { to } => self.dispatch(to, events),
             Change::Cancel { home, launch } => self.cancel(home, &launch, events),
             Change::CancelBatch(batch) => self.cancel_batch(batch, events),
-            Change::Forget(batch) => self.forget(batch, events),
+            Change::Forget(batch) => {
+                self.leases.forget(&batch);
+                self.forget(batch, events)
+            }
             Change::Announce(places) => self.announce(&places, events),
             Change::Retire(lifecycle) => self.lifecycle = lifecycle,
             Change::Bequeath => self.bequeath(events),
@@ -249,6 +257,7 @@ impl State {
             }
             Change::CreateTable(name) => self.tables.catch_up().create(name),
             Change::Publish(document) => self.document = document,
+            Change::WriteLease { batch, lease } => self.leases.write(batch, lease),
             Change::OpenSession => self.sessions.open(),
             Change::Remember { once, answers } => self.sessions.remember(once, answers),
         }

@@ -2,7 +2,7 @@
 
 use serde_json::json;
 use waypoint_machine::{Answer, TableOperation};
-use waypoint_place::{Command, Limits, Once, Rejection, Reply, SessionId};
+use waypoint_place::{Command, Lease, LeaseState, Limits, Once, Rejection, Reply, SessionId};
 
 use crate::world::{A, World, result};
 
@@ -143,4 +143,25 @@ fn an_idle_place_does_not_keep_recording_its_clock() {
         world.pass(600.0);
         assert_eq!(world.stored_bytes(), stored_bytes);
     }
+}
+
+#[test]
+fn a_lease_outlasts_its_leader_and_a_late_renewal_cannot_undo_its_end() {
+    let mut world = World::new();
+    let lease = |renewal, state| Lease { id: "mine".into(), renewal, state };
+    let write = |lease| Command::WriteLease { batch: "new".into(), lease };
+    let list = || Command::ListLeases("new".into());
+    assert_eq!(world.ask(A, Command::KnowsBatch("new".into())), Reply::KnowsBatch(false));
+    world.ask(A, write(lease(1, LeaseState::Sending)));
+    world.fail_over(A);
+    assert_eq!(world.ask(A, list()), Reply::Leases(vec![lease(1, LeaseState::Sending)]));
+
+    world.ask(A, write(lease(3, LeaseState::Finished)));
+    world.ask(A, write(lease(2, LeaseState::Sending)));
+    assert_eq!(world.ask(A, list()), Reply::Leases(vec![lease(3, LeaseState::Finished)]));
+
+    world.ask(A, Command::Forget("new".into()));
+    world.ask(A, write(lease(4, LeaseState::Sending)));
+    assert_eq!(world.ask(A, list()), Reply::Leases(Vec::new()));
+    assert_eq!(world.ask(A, Command::KnowsBatch("new".into())), Reply::KnowsBatch(true));
 }

@@ -1,4 +1,6 @@
 //! Cancelling and forgetting a whole batch. Every place is told, and may be told again.
+//!
+//! Every place then keeps the name for good, so both first make sure that the batch exists.
 
 use axum::extract::Path;
 use waypoint_client::api::{Code, Problem};
@@ -7,13 +9,16 @@ use waypoint_place::{Command, Name, Reply};
 use super::body::{Done, done};
 use super::gateway::{Call, unexpected};
 use super::guard::Answered;
+use super::leases::BatchLeases;
 use super::results::count_command;
 
 /// Cancel a batch, at every place.
 #[utoipa::path(post, path = "/v1/batches/{batch}/cancel", operation_id = "cancel_batch",
     tag = "launches", responses((status = OK, body = Done)))]
 pub async fn cancel(call: Call, Path(batch): Path<String>) -> Answered {
-    call.tell_everywhere(Command::CancelBatch(call.batch_name(&batch)?)).await?;
+    let batch = call.batch_name(&batch)?;
+    call.check_batch_exists(&batch).await?;
+    call.tell_everywhere(Command::CancelBatch(batch)).await?;
     Ok(done())
 }
 
@@ -21,9 +26,14 @@ pub async fn cancel(call: Call, Path(batch): Path<String>) -> Answered {
 #[utoipa::path(delete, path = "/v1/batches/{batch}", operation_id = "forget_batch",
     tag = "launches", responses((status = OK, body = Done)))]
 pub async fn forget(call: Call, Path(batch): Path<String>) -> Answered {
+    let batch = call.batch_name(&batch)?;
+    call.check_batch_exists(&batch).await?;
+    if (BatchLeases { call: call.clone(), batch: batch.clone() }).is_any_renewed().await? {
+        let message = format!("a launcher is still sending to the batch `{batch}`");
+        return Err(Problem::new(Code::StillRunning, message).into());
+    }
     // Each place would refuse for itself, but the others would have freed their outcomes by then. So
     // all are asked first.
-    let batch = call.batch_name(&batch)?;
     let running = count_running(&call, &batch).await?;
     if running > 0 {
         let message = format!("the batch `{batch}` is still running ({running} of its launches)");

@@ -33,6 +33,7 @@ const OWNERS_ROUTES: &[&str] = &[
     "/v1/batches/{batch}/launches",
     "/v1/batches/{batch}/launches/{id}",
     "/v1/batches/{batch}/launches/{id}/cancel",
+    "/v1/batches/{batch}/leases",
     "/v1/batches/{batch}/results",
     "/v1/batches/{batch}/pages",
     "/v1/places/{place}/sessions",

@@ -17,6 +17,7 @@ mod gateway;
 mod guard;
 mod inspect;
 mod launches;
+mod leases;
 mod listen;
 mod lost;
 mod members;
@@ -88,6 +89,8 @@ fn routes() -> Vec<Route> {
         routes!(launches::launch),
         routes!(launches::follow),
         routes!(launches::cancel),
+        routes!(leases::write),
+        routes!(leases::list),
         routes!(inspect::progress::batches),
         routes!(inspect::progress::failures),
         routes!(inspect::agents::inspect),

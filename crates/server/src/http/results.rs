@@ -5,19 +5,21 @@
 //! must be current. A home that is followed therefore costs one quorum read at the start, one at
 //! the end, and one now and then while it is silent.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use axum::extract::{Path, Query};
 use futures_util::{Stream, StreamExt, stream};
 use serde::Deserialize;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, mpsc};
 use utoipa::IntoParams;
-use waypoint_client::api::{self, Cursor, Losses, Page, Problem, Read, Refusal, Until};
+use waypoint_client::api::{self, Cursor, LeaseWatch, Losses, Page, Problem, Read, Refusal, Until};
 use waypoint_place::{Command, Name, PlaceId, Reply, Results, Standing};
 
 use super::body::{JSON_LINES, Payload, check_count, line, lines};
 use super::gateway::{Call, unexpected};
 use super::guard::Answered;
+use super::leases::BatchLeases;
 use super::openapi::ResultLine;
 use super::outcomes;
 
@@ -30,7 +32,7 @@ const SILENT_POLLS_MAX: u32 = 8;
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct Options {
-    /// Go on until every launch that was acknowledged before this request has ended.
+    /// Go on until no launcher holds a lease on the batch, and every launch has ended.
     #[serde(default)]
     wait: bool,
 }
@@ -48,6 +50,16 @@ struct Reader {
     running: u64,
     next: Next,
     silent_polls: u32,
+}
+
+/// Reads every home into one stream, for a client that keeps no cursors.
+struct AllHomes {
+    call: Call,
+    batch: Name,
+    /// By the name of the home.
+    cursors: HashMap<String, u64>,
+    losses: Losses,
+    sender: mpsc::Sender<Vec<u8>>,
 }
 
 /// What a reader does once it has no backlog.
@@ -81,21 +93,80 @@ pub async fn pages(call: Call, Path(batch): Path<String>, mut payload: Payload) 
     tag = "results", params(Options),
     responses((status = OK, body = ResultLine, content_type = JSON_LINES)))]
 pub async fn all(call: Call, Path(batch): Path<String>, options: Query<Options>) -> Answered {
-    let until = if options.wait { Until::Ended } else { Until::Now };
-    let cursors = call.directory().homes().map(|home| (home, 0)).collect();
     let name = call.batch_name(&batch)?;
-    let pages = read(call, name, cursors, until);
-    Ok(lines(stream::unfold(Some((pages, Losses::default(), batch)), |reading| async {
-        let (mut pages, mut losses, batch) = reading?;
-        let Some(mut page) = pages.next().await else {
-            return Some((line(&Refusal { error: losses.problem(&batch)? }), None));
+    let mut watch = LeaseWatch::new(BatchLeases { call: call.clone(), batch: name.clone() });
+    check_exists(&call, &name, options.wait.then_some(&mut watch)).await?;
+    let (sender, mut receiver) = mpsc::channel(1);
+    let (cursors, losses) = Default::default();
+    let mut all = AllHomes { call, batch: name, cursors, losses, sender };
+    let reading = async move {
+        let read = match options.wait {
+            true => all.read_until_launchers_end(&mut watch).await,
+            false => all.read(Until::Now).await,
         };
-        losses.note(&mut page);
-        Some(match page.error {
-            Some(error) => (line(&Refusal { error }), None),
-            None => (page.outcomes.iter().flat_map(line).collect(), Some((pages, losses, batch))),
-        })
-    })))
+        if let Some(error) = read.err().or_else(|| all.losses.problem(&batch)) {
+            let _ = all.sender.send(line(&Refusal { error })).await;
+        }
+    };
+    // The reading yields no item itself. As part of the stream, it stops when the client hangs up.
+    let reading = stream::once(reading).filter_map(async |()| None);
+    Ok(lines(stream::select(stream::poll_fn(move |cx| receiver.poll_recv(cx)), reading)))
+}
+
+/// This comes before the stream begins, so that a mistyped name gets an error status. With `watch`,
+/// a launcher that is only just starting is given time to create the batch.
+async fn check_exists(
+    call: &Call,
+    batch: &Name,
+    mut watch: Option<&mut LeaseWatch<BatchLeases>>,
+) -> Result<(), Problem> {
+    while let Err(problem) = call.check_batch_exists(batch).await {
+        if problem.code != api::Code::NoSuchBatch {
+            return Err(problem);
+        }
+        if let Some(watch) = watch.take() {
+            watch.until_batch_may_exist().await?;
+            continue;
+        }
+        // After a loss, the stream says instead that the batch may have been lost without trace.
+        return if call.directory().losses().next().is_some() { Ok(()) } else { Err(problem) };
+    }
+    Ok(())
+}
+
+impl AllHomes {
+    async fn read_until_launchers_end(
+        &mut self,
+        watch: &mut LeaseWatch<BatchLeases>,
+    ) -> Result<(), Problem> {
+        loop {
+            tokio::select! {
+                stopped = self.read(Until::Closed) => stopped?,
+                ended = watch.until_none_sends() => ended?,
+            }
+            self.read(Until::Ended).await?;
+            if !watch.may_have_more().await? {
+                return Ok(());
+            }
+        }
+    }
+
+    /// Dropping the future leaves the cursors right.
+    async fn read(&mut self, until: Until) -> Result<(), Problem> {
+        let directory = self.call.directory();
+        let cursor = |home| (home, self.cursors.get(directory.name(home)).copied().unwrap_or(0));
+        let cursors = directory.homes().map(cursor).collect();
+        let mut pages = read(self.call.clone(), self.batch.clone(), cursors, until);
+        while let Some(mut page) = pages.next().await {
+            self.losses.note(&mut page);
+            page.error.map_or(Ok(()), Err)?;
+            if !page.outcomes.is_empty() {
+                let _ = self.sender.send(page.outcomes.iter().flat_map(line).collect()).await;
+                *self.cursors.entry(page.home).or_default() += page.outcomes.len() as u64;
+            }
+        }
+        Ok(())
+    }
 }
 
 /// Asks for a home's current counts, and none of its outcomes.

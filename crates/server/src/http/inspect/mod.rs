@@ -37,10 +37,13 @@ impl Sweep {
 }
 
 impl Call {
+    fn briefly(&self) -> Call {
+        Call { timeout: self.timeout.min(LOOK_TIMEOUT), ..self.clone() }
+    }
+
     /// Gives `None` if the place is silent.
     async fn look(&self, place: PlaceId, look: Look) -> Result<Option<View>, Problem> {
-        let brief = Call { timeout: self.timeout.min(LOOK_TIMEOUT), ..self.clone() };
-        match brief.ask(place, Command::Look(Box::new(look))).await {
+        match self.briefly().ask(place, Command::Look(Box::new(look))).await {
             Ok(Reply::View(view)) => Ok(Some(*view)),
             Ok(_) => Err(unexpected()),
             Err(problem) if problem.code == Code::Unavailable => Ok(None),
@@ -105,7 +108,7 @@ impl Call {
     }
 
     /// The name by which the caller knows one of those.
-    fn own_name(&self, batch: &str) -> String {
+    pub fn own_name(&self, batch: &str) -> String {
         batch.strip_prefix(&*self.prefix()).unwrap_or(batch).to_owned()
     }
 

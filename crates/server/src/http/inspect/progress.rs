@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use axum::extract::{Path, Query};
 use serde::Deserialize;
 use utoipa::IntoParams;
-use waypoint_client::api::{BatchProgress, Batches, FailedLaunch, Failures};
+use waypoint_client::api::{BatchProgress, Batches, Code, FailedLaunch, Failures};
 use waypoint_place::{Look, Name, Tally, Timestamp, View};
 
 use crate::clock::wall_clock;
@@ -87,6 +87,11 @@ pub async fn failures(call: Call, Path(batch): Path<String>) -> Answered {
         let View::Failures { count, first } = view else { continue };
         failed += count;
         listed.extend(first);
+    }
+    if failed == 0 && sweep.silent.is_empty() {
+        // A mistyped name must not pass for a batch in which nothing has failed.
+        let checked = call.briefly().check_batch_exists(&batch).await;
+        checked.or_else(|it| if it.code == Code::Unavailable { Ok(()) } else { Err(it) })?;
     }
     listed.sort_by_key(|each| each.at);
     let failures = listed.iter().take(FAILURES_MAX).map(|each| FailedLaunch {

@@ -1,0 +1,110 @@
+//! Exit statuses that scripts rely on, and `results --wait` beside a `launch` that is still sending.
+
+use std::io::Write;
+use std::process::{ChildStdin, Stdio};
+use std::time::Duration;
+
+use crate::harness::{Cluster, Running, launches, wait_until};
+
+const ECHO: &str = "def main(number): return number";
+
+/// A `launch` whose input the test writes a line at a time.
+struct Launcher {
+    running: Running,
+    stdin: ChildStdin,
+}
+
+impl Launcher {
+    fn start(cluster: &Cluster, batch: &str) -> Launcher {
+        let mut command = cluster.command(&["launch", "job.py", "--batch", batch]);
+        let mut running = Running::start(command.stdin(Stdio::piped()));
+        let stdin = running.child.stdin.take().unwrap();
+        Launcher { running, stdin }
+    }
+
+    fn send(&mut self, id: &str) {
+        writeln!(self.stdin, r#"{{"id": "{id}", "place": "depot-0", "args": [0]}}"#).unwrap();
+        wait_until("it is acknowledged", || self.running.stdout().contains(id));
+    }
+
+    fn finish(self) {
+        drop(self.stdin);
+        self.running.finish().succeeds();
+    }
+}
+
+fn wait_for_results(cluster: &Cluster, batch: &str) -> Running {
+    Running::start(&mut cluster.command(&["results", batch, "--wait"]))
+}
+
+#[test]
+fn a_mistyped_batch_is_refused_and_its_name_stays_free() {
+    let cluster = Cluster::start(1, 5);
+    let commands: [&[&str]; 6] = [
+        &["results", "typo"],
+        &["results", "typo", "--wait"],
+        &["cancel", "typo"],
+        &["forget", "typo"],
+        &["batches", "--failures", "typo"],
+        &["batches", "--failures", "typo", "--json"],
+    ];
+    for command in commands {
+        assert_eq!(cluster.run(command, "").fails(2, "there is no batch `typo`").stdout, "");
+    }
+    cluster.launch(ECHO, "typo", &launches(3, "depot-0"));
+    assert_eq!(cluster.results("typo"), [0, 1, 2]);
+    for command in ["cancel", "cancel", "forget", "forget", "cancel"] {
+        cluster.run(&[command, "typo"], "").succeeds();
+    }
+}
+
+#[test]
+fn a_launch_with_no_input_makes_an_empty_batch_and_one_that_fails_makes_none() {
+    let cluster = Cluster::start(1, 2);
+    cluster.launch(ECHO, "empty", "");
+    assert!(cluster.outcomes("empty").is_empty());
+    cluster.run(&["forget", "empty"], "").succeeds();
+
+    cluster.run(&["launch", "job.py", "--batch", "bad"], "nonsense").fails(2, "line 1");
+    cluster.run(&["results", "bad"], "").fails(2, "there is no batch");
+    cluster.run(&["forget", "bad"], "").fails(2, "there is no batch");
+}
+
+#[test]
+fn status_fails_if_no_node_answers_and_still_prints_its_json() {
+    let cluster = Cluster::stopped(3, 3);
+    let status = cluster.run(&["status", "--json"], "").fails(1, "no node").lines().remove(0);
+    assert_eq!(status["nodes"][2]["up"], false);
+    cluster.run(&["status"], "").fails(1, "no node");
+}
+
+#[test]
+fn results_waits_for_idle_launchers_through_a_power_cut() {
+    let mut cluster = Cluster::start(3, 4);
+    cluster.write("job.py", ECHO);
+    let (mut first, mut second) = (Launcher::start(&cluster, "b"), Launcher::start(&cluster, "b"));
+    second.send("early");
+    let results = wait_for_results(&cluster, "b");
+    first.send("first");
+    first.finish();
+    wait_until("outcomes are printed meanwhile", || results.stdout().lines().count() == 2);
+    cluster.cut_power();
+    // Longer than a lease lasts without being renewed.
+    std::thread::sleep(Duration::from_secs(11));
+    second.send("late");
+    second.finish();
+    assert_eq!(results.finish().succeeds().lines().len(), 3);
+}
+
+#[test]
+fn results_waits_for_a_launcher_that_has_sent_nothing_and_not_for_one_that_has_died() {
+    let cluster = Cluster::start(1, 2);
+    cluster.write("job.py", ECHO);
+    let mut launcher = Launcher::start(&cluster, "b");
+    wait_until("the batch exists", || cluster.run(&["results", "b"], "").status == Some(0));
+    let results = wait_for_results(&cluster, "b");
+    cluster.run(&["forget", "b"], "").fails(1, "still sending");
+    launcher.send("only");
+    launcher.running.signal("KILL");
+    assert_eq!(results.finish().succeeds().lines().len(), 1);
+}

@@ -1,0 +1,245 @@
+//! Leases, by which `results --wait` knows that a launcher is still sending, and how to wait for them.
+//!
+//! A launcher writes its lease before it reads any input, again every second, and once more when it
+//! ends. A reader polls the batch's leases, and gives one up when its number has stopped rising. The
+//! reader keeps that time itself, and leaves out outages, during which no launcher could renew.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+use utoipa::ToSchema;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// A launcher that has died is waited for this long. The promise is 10 s.
+const LEASE_TIME: Duration = Duration::from_secs(8);
+/// However long a poll is held up, it counts as no more than this.
+const POLL_TIME_MAX: Duration = Duration::from_secs(1);
+/// A launcher that was started together with the reader gets this long to write its lease.
+const GRACE: Duration = Duration::from_millis(250);
+/// The same if the first poll was held up, because then the launcher is retrying too.
+const GRACE_AFTER_OUTAGE: Duration = Duration::from_secs(2);
+/// The same if the batch does not exist yet, when the only other answer would be an error.
+const GRACE_FOR_NEW_BATCH: Duration = Duration::from_secs(5);
+
+/// One launcher's word that it is sending launches to a batch, or has stopped.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Lease {
+    /// The launcher draws it at random.
+    #[schema(min_length = 1, max_length = 256)]
+    pub id: String,
+    /// Higher in each of the launcher's writes. A write with a lower number does nothing.
+    pub renewal: u64,
+    pub state: LeaseState,
+}
+
+/// Of two writes with the same number, the one whose state comes later in this list stands.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum LeaseState {
+    /// More launches may come.
+    Sending,
+    /// The launcher failed, or a reader saw that it had stopped renewing.
+    Abandoned,
+    /// The launcher sent all of its input. The batch exists, even if that input was empty.
+    Finished,
+}
+
+#[derive(Debug, Serialize, Deserialize, ToSchema)]
+pub struct Leases {
+    pub leases: Vec<Lease>,
+}
+
+/// One batch's leases, as a client or a node reaches them.
+pub trait LeaseStore {
+    type Error;
+
+    fn read(&self) -> impl Future<Output = Result<Vec<Lease>, Self::Error>> + Send;
+
+    /// Starts the write, and does not wait for it.
+    fn write_in_background(&self, lease: Lease);
+}
+
+/// Follows the launchers of one batch for a reader of its results.
+///
+/// The reader calls [`until_none_sends`](Self::until_none_sends), reads until every launch has
+/// ended, and repeats both for as long as [`may_have_more`](Self::may_have_more) says so.
+pub struct LeaseWatch<S> {
+    store: S,
+    /// By id: the newest copy of each lease, and the value of `watched` when it was first seen.
+    leases: BTreeMap<String, (Lease, Duration)>,
+    /// The time since the first poll was answered, without outages.
+    watched: Duration,
+    polled_at: Option<Instant>,
+    grace: Duration,
+    /// Whether a lease has appeared or been renewed since `until_none_sends` returned.
+    has_news: bool,
+}
+
+impl<S: LeaseStore> LeaseWatch<S> {
+    pub fn new(store: S) -> LeaseWatch<S> {
+        LeaseWatch {
+            store,
+            leases: BTreeMap::new(),
+            watched: Duration::ZERO,
+            polled_at: None,
+            grace: GRACE,
+            has_news: false,
+        }
+    }
+
+    /// Returns once every launcher that has been seen has ended, or has stopped renewing its lease.
+    pub async fn until_none_sends(&mut self) -> Result<(), S::Error> {
+        self.poll().await?;
+        while self.leases.values().any(|(lease, _)| lease.state == LeaseState::Sending) {
+            sleep(POLL_INTERVAL).await;
+            self.poll().await?;
+        }
+        self.has_news = false;
+        Ok(())
+    }
+
+    /// Says whether the batch must be read again, because a launcher has been at work meanwhile.
+    pub async fn may_have_more(&mut self) -> Result<bool, S::Error> {
+        self.poll().await?;
+        while !self.has_news && self.watched < self.grace {
+            sleep(POLL_INTERVAL.min(self.grace - self.watched)).await;
+            self.poll().await?;
+        }
+        Ok(self.has_news)
+    }
+
+    /// For a batch that does not exist yet: returns when a launcher appears, or the grace is over.
+    pub async fn until_batch_may_exist(&mut self) -> Result<(), S::Error> {
+        self.poll().await?;
+        while !self.shows_that_batch_exists() && self.watched < GRACE_FOR_NEW_BATCH {
+            sleep(POLL_INTERVAL).await;
+            self.poll().await?;
+        }
+        Ok(())
+    }
+
+    /// A batch can exist without a launch: its launcher's input may be slow, or empty.
+    pub fn shows_that_batch_exists(&self) -> bool {
+        self.leases.values().any(|(lease, _)| lease.state != LeaseState::Abandoned)
+    }
+
+    pub async fn poll(&mut self) -> Result<(), S::Error> {
+        let asked_at = Instant::now();
+        let polled = self.store.read().await?;
+        match self.polled_at.replace(Instant::now()) {
+            Some(earlier) => self.watched += earlier.elapsed().min(POLL_TIME_MAX),
+            None if asked_at.elapsed() > POLL_TIME_MAX => self.grace = GRACE_AFTER_OUTAGE,
+            None => {}
+        }
+        for lease in polled {
+            if self.leases.get(&lease.id).is_none_or(|(known, _)| *known < lease) {
+                self.has_news = true;
+                self.leases.insert(lease.id.clone(), (lease, self.watched));
+            }
+        }
+        for (lease, seen_at) in self.leases.values_mut() {
+            if lease.state == LeaseState::Sending && self.watched - *seen_at >= LEASE_TIME {
+                // Later readers need not wait. If the launcher lives, its next renewal undoes this.
+                lease.state = LeaseState::Abandoned;
+                self.store.write_in_background(lease.clone());
+            }
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::convert::Infallible;
+    use std::ops::Range;
+
+    use super::LeaseState::{Abandoned, Finished, Sending};
+    use super::*;
+
+    /// Gives the leases for each whole second since the start. A read waits out the outage.
+    struct Script {
+        start: Instant,
+        leases_at: fn(u64) -> Vec<Lease>,
+        outage: Range<u64>,
+    }
+
+    impl Script {
+        fn second(&self) -> u64 {
+            self.start.elapsed().as_secs()
+        }
+    }
+
+    impl LeaseStore for Script {
+        type Error = Infallible;
+
+        async fn read(&self) -> Result<Vec<Lease>, Infallible> {
+            while self.outage.contains(&self.second()) {
+                sleep(POLL_INTERVAL).await;
+            }
+            Ok((self.leases_at)(self.second()))
+        }
+
+        fn write_in_background(&self, lease: Lease) {
+            assert_eq!(lease.state, Abandoned);
+        }
+    }
+
+    fn lease(id: &str, renewal: u64, state: LeaseState) -> Lease {
+        Lease { id: id.to_owned(), renewal, state }
+    }
+
+    /// The lease at this second of a launcher that runs during `span`.
+    fn launcher(id: &str, span: Range<u64>, second: u64) -> Vec<Lease> {
+        let state = if span.contains(&second) { Sending } else { Finished };
+        Vec::from_iter((second >= span.start).then(|| lease(id, second.min(span.end), state)))
+    }
+
+    /// The second in which a reader returns, and whether the batch exists.
+    async fn wait(
+        has_launches: bool,
+        outage: Range<u64>,
+        leases_at: fn(u64) -> Vec<Lease>,
+    ) -> (u64, bool) {
+        let mut watch = LeaseWatch::new(Script { start: Instant::now(), leases_at, outage });
+        if !has_launches {
+            let Ok(()) = watch.until_batch_may_exist().await;
+        }
+        loop {
+            let Ok(()) = watch.until_none_sends().await;
+            if watch.may_have_more().await == Ok(false) {
+                return (watch.store.second(), has_launches || watch.shows_that_batch_exists());
+            }
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_reader_returns_as_soon_as_the_last_launcher_has_finished() {
+        assert_eq!(wait(true, 0..0, |_| Vec::new()).await, (0, true));
+        let two = |second| [launcher("a", 0..30, second), launcher("b", 20..90, second)].concat();
+        assert_eq!(wait(true, 0..0, two).await, (90, true));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_launcher_that_has_died_is_waited_for_less_than_ten_seconds() {
+        let dies_at_20 = |second: u64| vec![lease("a", second.min(20), Sending)];
+        assert_eq!(wait(true, 0..0, dies_at_20).await, (28, true));
+        assert_eq!(wait(false, 0..0, dies_at_20).await, (28, false));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_outage_does_not_end_a_lease() {
+        let renews_late =
+            |second| launcher("a", 0..90, if (5..64).contains(&second) { 4 } else { second });
+        assert_eq!(wait(true, 5..60, renews_late).await, (90, true));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_launcher_that_starts_just_after_the_reader_is_waited_for() {
+        assert_eq!(wait(false, 0..0, |second| launcher("a", 4..50, second)).await, (50, true));
+        assert_eq!(wait(true, 0..20, |second| launcher("a", 21..50, second)).await, (50, true));
+        assert_eq!(wait(false, 0..0, |_| Vec::new()).await, (5, false));
+    }
+}

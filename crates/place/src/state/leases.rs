@@ -1,0 +1,80 @@
+//! Leases, by which a client says that it is still sending launches to a batch.
+//!
+//! A place only stores them, and keeps no time for them. The launcher writes its lease again every
+//! second with a higher number, and whoever waits for the batch sees whether that number still
+//! rises. So a lease survives a change of leader, and no node's clock can end it.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::State;
+use crate::command::Rejection;
+use crate::ids::Name;
+
+/// Beyond this many, the lease that was written longest ago is dropped.
+const LEASES_MAX: usize = 1024;
+
+/// Of two copies of one lease, the greater is the newer.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Lease {
+    /// The launcher draws it at random.
+    pub id: Name,
+    pub renewal: u64,
+    pub state: LeaseState,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum LeaseState {
+    Sending,
+    /// The launcher failed, or a reader saw that it had stopped renewing.
+    Abandoned,
+    /// The launcher sent all of its input.
+    Finished,
+}
+
+/// A lease that has ended is kept too, so that a late copy of a renewal cannot bring it back.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Leases {
+    /// By batch and id, each with the number of the write that stored it.
+    all: BTreeMap<(Name, Name), (Lease, u64)>,
+    writes: u64,
+}
+
+impl Leases {
+    pub fn write(&mut self, batch: Name, lease: Lease) {
+        let key = (batch, lease.id.clone());
+        if self.all.get(&key).is_some_and(|(stored, _)| *stored >= lease) {
+            return;
+        }
+        self.writes += 1;
+        self.all.insert(key, (lease, self.writes));
+        if self.all.len() > LEASES_MAX {
+            let oldest = self.all.values().map(|(_, write)| *write).min();
+            self.all.retain(|_, (_, write)| Some(*write) != oldest);
+        }
+    }
+
+    pub fn of<'a>(&'a self, batch: &'a Name) -> impl Iterator<Item = &'a Lease> {
+        let from_first = self.all.range((batch.clone(), Name::default())..);
+        from_first.take_while(move |((name, _), _)| name == batch).map(|(_, (lease, _))| lease)
+    }
+
+    pub fn forget(&mut self, batch: &Name) {
+        self.all.retain(|(name, _), _| name != batch);
+    }
+}
+
+impl State {
+    /// Whether anything here shows that the batch exists, or did until it was forgotten.
+    pub(crate) fn knows_batch(&self, batch: &Name) -> bool {
+        self.forgotten.contains(batch)
+            || self.dooms.cancelled_batches.contains(batch)
+            || self.leases.of(batch).any(|lease| lease.state != LeaseState::Abandoned)
+            || self.census.batches().contains(batch)
+            || self.homes.values().any(|home| {
+                home.batch_names().any(|name| name == *batch)
+                    || home.vouch_for(batch) == Err(Rejection::Lost)
+            })
+    }
+}

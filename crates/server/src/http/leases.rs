@@ -1,0 +1,154 @@
+//! Storing and listing launchers' leases, and finding out whether a batch exists.
+//!
+//! A batch's leases are kept at three places, which depend only on its name. A write needs any one of
+//! them, so a place that is down does not hold up a launcher. A read needs all three, as a reader of
+//! results needs every place anyway.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use axum::extract::Path;
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use tokio::time::{Instant, sleep};
+use waypoint_client::api::{self, Code, LeaseStore, Leases, Problem, check_name};
+use waypoint_place::{Command, LaunchKey, Lease, LeaseState, Name, PlaceId, Reply};
+
+use super::body::{Done, Payload, done, json};
+use super::gateway::{Call, unexpected};
+use super::guard::Answered;
+
+const COPIES: usize = 3;
+/// A launcher renews every second. This must be less than a client waits for an answer.
+const RENEWAL_WAIT_MAX: Duration = Duration::from_secs(3);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Clone)]
+pub struct BatchLeases {
+    pub call: Call,
+    pub batch: Name,
+}
+
+/// Take, renew or end a launcher's lease on a batch.
+#[utoipa::path(post, path = "/v1/batches/{batch}/leases", operation_id = "write_lease",
+    tag = "launches", request_body = api::Lease, responses((status = OK, body = Done)))]
+pub async fn write(call: Call, Path(batch): Path<String>, mut payload: Payload) -> Answered {
+    let lease: api::Lease = payload.parse().await?;
+    check_name("a lease's id", &lease.id)?;
+    BatchLeases { batch: call.batch_name(&batch)?, call }.write(lease).await?;
+    Ok(done())
+}
+
+/// List the leases of a batch's launchers.
+#[utoipa::path(get, path = "/v1/batches/{batch}/leases", operation_id = "list_leases",
+    tag = "launches", responses((status = OK, body = Leases)))]
+pub async fn list(call: Call, Path(batch): Path<String>) -> Answered {
+    let leases = BatchLeases { batch: call.batch_name(&batch)?, call }.read().await?;
+    Ok(json(&Leases { leases }))
+}
+
+impl BatchLeases {
+    /// Whether a launcher is alive and sending. It waits for a renewal only if a lease is open.
+    pub async fn is_any_renewed(&self) -> Result<bool, Problem> {
+        let sending = async || {
+            let mut leases = self.read().await?;
+            leases.retain(|lease| lease.state == api::LeaseState::Sending);
+            Ok::<_, Problem>(leases)
+        };
+        let (first, deadline) = (sending().await?, Instant::now() + RENEWAL_WAIT_MAX);
+        let mut latest = first.clone();
+        while !latest.is_empty() && Instant::now() < deadline {
+            sleep(POLL_INTERVAL).await;
+            latest = sending().await?;
+            if latest.iter().any(|lease| !first.contains(lease)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    async fn write(&self, api::Lease { id, renewal, state }: api::Lease) -> Result<(), Problem> {
+        let state = match state {
+            api::LeaseState::Sending => LeaseState::Sending,
+            api::LeaseState::Abandoned => LeaseState::Abandoned,
+            api::LeaseState::Finished => LeaseState::Finished,
+        };
+        let lease = Lease { id: id.into(), renewal, state };
+        let command = Command::WriteLease { batch: self.batch.clone(), lease };
+        // Each write is a task, so that the others go on after the first has succeeded.
+        let start = |place| {
+            let (call, command) = (self.call.clone(), command.clone());
+            tokio::spawn(async move { call.ask(place, command).await })
+        };
+        let mut writes: FuturesUnordered<_> =
+            lease_places(&self.call, &self.batch).into_iter().map(start).collect();
+        let mut failure = Problem::new(Code::Unavailable, "the node is stopping");
+        while let Some(Ok(written)) = writes.next().await {
+            match written {
+                Ok(_) => return Ok(()),
+                Err(problem) => failure = problem,
+            }
+        }
+        Err(failure)
+    }
+}
+
+impl LeaseStore for BatchLeases {
+    type Error = Problem;
+
+    async fn read(&self) -> Result<Vec<api::Lease>, Problem> {
+        let places = lease_places(&self.call, &self.batch);
+        let mut copies = Vec::new();
+        for reply in self.call.ask_each(places, Command::ListLeases(self.batch.clone())).await? {
+            let Reply::Leases(leases) = reply? else { return Err(unexpected()) };
+            copies.extend(leases);
+        }
+        // The newest copy of each lease comes last, and replaces the others.
+        copies.sort_unstable();
+        let newest: BTreeMap<_, _> = copies.into_iter().map(|it| (it.id.clone(), it)).collect();
+        Ok(newest.into_values().map(publish).collect())
+    }
+
+    fn write_in_background(&self, lease: api::Lease) {
+        let leases = self.clone();
+        tokio::spawn(async move { leases.write(lease).await });
+    }
+}
+
+fn publish(Lease { id, renewal, state }: Lease) -> api::Lease {
+    let state = match state {
+        LeaseState::Sending => api::LeaseState::Sending,
+        LeaseState::Abandoned => api::LeaseState::Abandoned,
+        LeaseState::Finished => api::LeaseState::Finished,
+    };
+    api::Lease { id: id.to_string(), renewal, state }
+}
+
+fn lease_places(call: &Call, batch: &Name) -> Vec<PlaceId> {
+    let directory = call.directory();
+    let first = directory.home_of(&LaunchKey { batch: batch.clone(), id: Name::default() });
+    let homes: Vec<PlaceId> = directory.homes().collect();
+    homes.iter().cycle().skip(first.0 as usize).take(COPIES.min(homes.len())).copied().collect()
+}
+
+impl Call {
+    /// Succeeds as soon as one place knows of the batch, so a place that is down seldom matters. To
+    /// say that there is no such batch takes an answer from every place. It writes nothing.
+    pub async fn check_batch_exists(&self, batch: &Name) -> Result<(), Problem> {
+        let ask = |place| self.ask(place, Command::KnowsBatch(batch.clone()));
+        let mut failure = Problem::no_such_batch(&self.own_name(batch));
+        let mut asked = BTreeSet::new();
+        while let Some(places) = self.places_not_asked(&mut asked) {
+            let mut replies: FuturesUnordered<_> = places.into_iter().map(ask).collect();
+            while let Some(reply) = replies.next().await {
+                match reply {
+                    Ok(Reply::KnowsBatch(true)) => return Ok(()),
+                    Ok(Reply::KnowsBatch(false)) => {}
+                    Ok(_) => failure = unexpected(),
+                    Err(problem) => failure = problem,
+                }
+            }
+        }
+        Err(failure)
+    }
+}
