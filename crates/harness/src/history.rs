@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use waypoint_client::api::{Outcome, Status};
 
+use crate::command::{Command, Exit};
 use crate::plan::{Cell, Found, Places, Plan};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -43,7 +44,13 @@ pub enum Event {
         listing: Listing,
         outcome: Box<Outcome>,
     },
+    /// A listing ended by saying that some launches may have been lost with a place.
+    ListingIncomplete(String),
     Fault(String),
+    /// A disk is full from now until the next healing, so any place may refuse arrivals.
+    DiskFilled,
+    /// Some kinds of fault were left out, because this machine does not permit them.
+    Skipped(String),
     /// Every node is running again, and the network is whole.
     Healed,
     /// In a calm, this place's first replica gave up its lead.
@@ -58,11 +65,29 @@ pub enum Event {
 #[serde(rename_all = "snake_case")]
 pub enum Request {
     Launch(Plan),
-    Follow { id: String },
-    Cancel { id: String },
-    Read { cell: Cell },
-    Write { cell: Cell, tag: String },
-    SetCapacity { place: String, capacity: u64 },
+    Follow {
+        id: String,
+    },
+    Cancel {
+        id: String,
+    },
+    Read {
+        cell: Cell,
+    },
+    Write {
+        cell: Cell,
+        tag: String,
+    },
+    SetCapacity {
+        place: String,
+        capacity: u64,
+    },
+    /// Waits until a node that was added has its share of the replicas.
+    Join {
+        node: usize,
+    },
+    /// Runs the `waypoint` binary.
+    Command(Command),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -76,6 +101,9 @@ pub enum Reply {
         output: String,
         outcome: Box<Outcome>,
     },
+    Exited(Exit),
+    /// The request was refused because a place has been declared lost.
+    Lost(String),
     Error(String),
 }
 
@@ -124,12 +152,17 @@ impl Recorder {
     }
 
     /// `sending` must do nothing until it is awaited.
-    pub async fn call(&self, request: Request, sending: impl Future<Output = Result<Reply>>) {
+    pub async fn call(
+        &self,
+        request: Request,
+        sending: impl Future<Output = Result<Reply>>,
+    ) -> Reply {
         let call = self.ask(request);
         let reply = sending.await.unwrap_or_else(|error| Reply::Error(format!("{error:#}")));
         let mut inner = self.inner.lock();
         inner.open.remove(&call);
-        self.append(&mut inner, Event::Answered { call, reply });
+        self.append(&mut inner, Event::Answered { call, reply: reply.clone() });
+        reply
     }
 
     pub fn has_answered_all_before(&self, at_us: u64) -> bool {

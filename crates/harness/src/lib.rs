@@ -1,9 +1,10 @@
 //! The fault harness: does a cluster of real processes keep its promises to its clients?
 //!
-//! A [`run`] has two halves that know nothing of each other. Clients (`owner`, `clerk`) launch agents
-//! and use tables through the public API, and write all that they send and get back to a
-//! [`history`]. Meanwhile [`faults`] kills, pauses and cuts off nodes, and spoils their disks. On a
-//! cluster that the harness did not start, that half is left to someone else.
+//! A [`run`] has two halves. Clients launch agents and use tables, and write all that they send and
+//! get back to a [`history`]: `owner` and `clerk` use the Rust client, and `script` runs the
+//! `waypoint` binary. Meanwhile [`faults`] kills, pauses and cuts off nodes, spoils, fills and hangs
+//! their disks, and adds and removes nodes and places. On a cluster that the harness did not start,
+//! that half is left to someone else.
 //!
 //! Afterwards [`check`] reads the history, and nothing else. It never looks inside a node.
 //!
@@ -11,10 +12,12 @@
 
 pub mod check;
 mod clerk;
+pub mod command;
 pub mod faults;
 pub mod history;
 mod owner;
 pub mod plan;
 mod run;
+mod script;
 
 pub use run::{Options, Target, run};

@@ -30,7 +30,7 @@ struct Run {
     /// The file to write. The nodes' logs go beside it, with the extension `log`
     history: PathBuf,
     /// Use this cluster, which must have no other users, and leave the faults to someone else
-    #[arg(long, value_name = "DIR", conflicts_with_all = ["nodes", "places", "faults", "binary"])]
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["nodes", "places", "faults", "except", "binary"])]
     cluster: Option<PathBuf>,
     #[arg(long, default_value_t = 1)]
     seed: u64,
@@ -53,6 +53,9 @@ struct Run {
     /// The faults to draw from [default: all]
     #[arg(long, value_delimiter = ',')]
     faults: Option<Vec<Kind>>,
+    /// Faults to leave out
+    #[arg(long, value_delimiter = ',')]
+    except: Vec<Kind>,
     /// The `waypoint` to test [default: the one beside this program]
     #[arg(long)]
     binary: Option<PathBuf>,
@@ -88,13 +91,15 @@ async fn execute(command: Command) -> Result<bool> {
 
 impl Run {
     fn into_options(self) -> Result<Options> {
+        let mut faults = self.faults.unwrap_or_else(|| Kind::value_variants().to_vec());
+        faults.retain(|kind| !self.except.contains(kind));
         let target = match self.cluster {
             Some(directory) => Target::Named(directory),
             None => Target::Own {
                 binary: self.binary.unwrap_or(std::env::current_exe()?.with_file_name("waypoint")),
                 nodes: self.nodes.into(),
                 places: self.places,
-                faults: self.faults.unwrap_or_else(|| Kind::value_variants().to_vec()),
+                faults,
             },
         };
         let duration = Duration::from_secs(self.seconds.into());

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use anyhow::{Context, bail};
 use fastrand::Rng;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
-use waypoint_client::api::{Json, Launch, Limits, Outcome};
+use waypoint_client::api::{Code, Json, Launch, Limits, Outcome};
 
 use crate::history::{Event, Listing, Reply, Request};
 use crate::plan::{Finish, Job, Places, Plan, Tour};
@@ -30,7 +30,12 @@ pub async fn work(stage: Arc<Stage>, number: usize, draw: Draw, mut rng: Rng) {
         let [at_once, meanwhile, afterwards] = [(); 3].map(|()| rng.u32(..RIVAL_ONE_IN) == 0);
         let cancel_after_ms = draw_cancel(&plan, &mut rng);
 
-        tokio::join!(rival(0), only_if(at_once, rival(1)));
+        let (first, second) = tokio::join!(rival(0), async { at_once && rival(1).await });
+        if !first && !second {
+            // A launch that was refused may have started all the same, on an earlier try.
+            cancel(&stage, &plan.id, BETWEEN_LAUNCHES_MS.end).await;
+            continue;
+        }
         let cancelling = cancel(&stage, &plan.id, cancel_after_ms.unwrap_or(0));
         tokio::join!(
             follow(&stage, &plan.id),
@@ -50,6 +55,9 @@ pub async fn list(
     while let Some(outcome) = outcomes.next().await {
         stage.recorder.note(match outcome {
             Ok(outcome) => Event::Listed { listing, outcome: Box::new(outcome) },
+            Err(error) if error.code() == Some(Code::PlaceLost) => {
+                Event::ListingIncomplete(error.to_string())
+            }
             Err(error) => Event::Trouble(format!("cannot list the results: {error}")),
         });
     }
@@ -60,21 +68,26 @@ fn draw_cancel(plan: &Plan, rng: &mut Rng) -> Option<u64> {
     (lingers || rng.u32(..CANCEL_ONE_IN) == 0).then(|| rng.u64(CANCEL_AFTER_MS))
 }
 
-async fn only_if(condition: bool, work: impl Future<Output = ()>) {
+async fn only_if(condition: bool, work: impl Future) {
     if condition {
         work.await;
     }
 }
 
-async fn launch(stage: &Stage, plan: Plan) {
+/// Returns whether the launch was acknowledged.
+async fn launch(stage: &Stage, plan: Plan) -> bool {
     let sending = async {
         let args = Json::of(&(&stage.name, &plan))?;
         let lines = stream::iter([Launch { id: plan.id.clone(), place: plan.start.clone(), args }]);
         let mut acks = stage.client.launch(&stage.program, &stage.name, Limits::default(), lines);
-        acks.try_next().await?.context("the launch was never acknowledged")?;
-        Ok(Reply::Done)
+        match acks.next().await.context("the launch was never acknowledged")? {
+            Err(error) if error.code() == Some(Code::PlaceLost) => {
+                Ok(Reply::Lost(error.to_string()))
+            }
+            ack => Ok(ack.map(|_| Reply::Done)?),
+        }
     };
-    stage.recorder.call(Request::Launch(plan.clone()), sending).await;
+    matches!(stage.recorder.call(Request::Launch(plan.clone()), sending).await, Reply::Done)
 }
 
 async fn follow(stage: &Stage, id: &str) {
@@ -94,8 +107,12 @@ async fn follow(stage: &Stage, id: &str) {
 async fn cancel(stage: &Stage, id: &str, after_ms: u64) {
     pause_ms(after_ms).await;
     let sending = async {
-        stage.client.cancel(&stage.name, Some(id)).await?;
-        Ok(Reply::Done)
+        match stage.client.cancel(&stage.name, Some(id)).await {
+            Err(error) if matches!(error.code(), Some(Code::PlaceLost | Code::NoSuchLaunch)) => {
+                Ok(Reply::Lost(error.to_string()))
+            }
+            cancelled => Ok(cancelled.map(|()| Reply::Done)?),
+        }
     };
     stage.recorder.call(Request::Cancel { id: id.to_owned() }, sending).await;
 }

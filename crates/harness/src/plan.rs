@@ -22,6 +22,9 @@ pub struct Places {
     pub fickle: String,
     /// Its capacity is 0 throughout.
     pub closed: String,
+    /// These may be retired or declared lost. Only trips go there, so a loss excuses no other launch.
+    #[serde(default)]
+    pub expendable: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -85,6 +88,44 @@ pub struct Throng {
     pub route: Vec<String>,
     /// In bytes, one for each member.
     pub cargoes: Vec<usize>,
+}
+
+/// A launch of `trip.py`. It records its run at the witness, and then calls `go` for each stop.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Trip {
+    pub id: String,
+    /// Tells apart the launches that share an id.
+    pub variant: u32,
+    pub start: String,
+    /// A place that is never retired or lost.
+    pub witness: String,
+    pub stops: Vec<Stop>,
+    /// If so, the agent never ends by itself.
+    pub lingers: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(untagged)]
+pub enum Stop {
+    Named(String),
+    /// An index into the places that `places()` has listed to the agent so far. 0 is the newest.
+    Listed(usize),
+}
+
+/// A trip's result.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Travelled {
+    pub variant: u32,
+    pub steps: Vec<Step>,
+}
+
+/// One call of `go` on a trip.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Step {
+    pub to: String,
+    /// Where the agent was when `go` returned.
+    pub place: String,
+    pub refusal: Option<String>,
 }
 
 /// A throng's result.
@@ -181,7 +222,7 @@ impl Places {
         (0..rng.u32(4..10)).map(|_| self.draw_open(rng)).collect()
     }
 
-    fn draw_open(&self, rng: &mut Rng) -> String {
+    pub fn draw_open(&self, rng: &mut Rng) -> String {
         self.open[rng.usize(..self.open.len())].clone()
     }
 }

@@ -17,10 +17,11 @@ use waypoint_compiler::Sources;
 use waypoint_machine::Budget;
 
 use crate::check::is_empty;
-use crate::faults::{Kind, Nemesis, Rig, cut_off_by_half};
+use crate::faults::{Disks, Kind, Nemesis, Rig, cut_off_by_half};
 use crate::history::{Event, Listing, Recorder};
 use crate::plan::Places;
-use crate::{clerk, owner};
+use crate::script::Scripts;
+use crate::{clerk, owner, script};
 
 /// How long a cluster without faults may take to do anything, before it counts as stuck.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(90);
@@ -37,7 +38,8 @@ pub struct Options {
 }
 
 pub enum Target {
-    /// A throwaway cluster, and the faults to draw from.
+    /// A throwaway cluster, and the faults to draw from. If they include an operator's command, then
+    /// scripts that run the binary add to the load.
     Own { binary: PathBuf, nodes: usize, places: usize, faults: Vec<Kind> },
     /// A throwaway cluster with a place for each node, and one fault that is never healed: n0 loses
     /// all its peers but the other replicas of its own place.
@@ -54,47 +56,60 @@ pub(crate) struct Stage {
     pub places: Places,
     /// Of both the batch and the table, which are new on each run.
     pub name: String,
+    /// Present if an operator changes the cluster in this run.
+    pub scripts: Option<Arc<Scripts>>,
     is_closing: AtomicBool,
 }
 
 /// Writes a history to `path`. What the cluster does wrong goes in there, and is no error here.
 pub async fn run(options: &Options, path: &Path) -> Result<()> {
     let mut rng = Rng::with_seed(options.seed);
-    let (directory, mut nemesis) = match &options.target {
+    match &options.target {
+        Target::Named(directory) => {
+            let stage = set_stage(options, directory, path).await?;
+            let performed = perform(&stage, options, None, rng).await;
+            conclude(&stage, performed, None, path)
+        }
         Target::HalfCutOff { binary, nodes } => {
-            return run_half_cut_off(options, &Rig::start(binary, *nodes, *nodes).await?, path)
-                .await;
+            let rig = Rig::start(binary, *nodes, *nodes, None).await?;
+            let stage = set_stage(options, rig.directory(), path).await?;
+            cut_off_by_half(&rig, &stage).await?;
+            let performed = perform(&stage, options, None, rng).await;
+            conclude(&stage, performed, Some(&rig), path)
         }
-        Target::Named(directory) => (directory.clone(), None),
         Target::Own { binary, nodes, places, faults } => {
-            let rig = Rig::start(binary, *nodes, *places).await?;
-            (rig.directory().to_owned(), Some(Nemesis::new(rig, faults, rng.fork())))
+            let mut faults = faults.clone();
+            let (disks, skipped) = make_disks(&mut faults, *nodes);
+            let rig = Rig::start(binary, *nodes, *places, disks).await?;
+            let stage = set_stage(options, rig.directory(), path).await?;
+            if let Some(skipped) = skipped {
+                stage.recorder.note(Event::Skipped(skipped));
+            }
+            let mut nemesis = Nemesis::new(stage.clone(), rig, &faults, rng.fork());
+            let performed = perform(&stage, options, Some(&mut nemesis), rng).await;
+            conclude(&stage, performed, Some(&nemesis.rig), path)
         }
-    };
-    let stage = set_stage(options, &directory, path).await?;
-
-    let performed = perform(&stage, options, nemesis.as_mut(), rng).await;
-    conclude(&stage, performed, nemesis.as_ref().map(|nemesis| &nemesis.rig), path).await
+    }
 }
 
-async fn run_half_cut_off(options: &Options, rig: &Rig, path: &Path) -> Result<()> {
-    let stage = set_stage(options, rig.directory(), path).await?;
-    cut_off_by_half(rig, &stage).await?;
-    let performed = perform(&stage, options, None, Rng::with_seed(options.seed)).await;
-    conclude(&stage, performed, Some(rig), path).await
+/// Makes a file system for each node, if some fault needs that. If the machine does not permit it,
+/// this takes those faults out of the list, and returns a sentence that says so.
+fn make_disks(faults: &mut Vec<Kind>, nodes: usize) -> (Option<Disks>, Option<String>) {
+    if !faults.iter().any(|kind| kind.needs_a_file_system()) {
+        return (None, None);
+    }
+    match Disks::make(nodes) {
+        Ok(disks) => (Some(disks), None),
+        Err(error) => {
+            faults.retain(|kind| !kind.needs_a_file_system());
+            let why = "no disk is filled or hung, because that needs loop file systems";
+            (None, Some(format!("{why}: {error:#}")))
+        }
+    }
 }
 
-async fn conclude(
-    stage: &Stage,
-    performed: Result<()>,
-    rig: Option<&Rig>,
-    path: &Path,
-) -> Result<()> {
-    let checked = match (performed, rig) {
-        (Ok(()), Some(rig)) => rig.check_wiring(&stage.client).await,
-        (performed, _) => performed,
-    };
-    if let Err(trouble) = checked {
+fn conclude(stage: &Stage, performed: Result<()>, rig: Option<&Rig>, path: &Path) -> Result<()> {
+    if let Err(trouble) = performed.and_then(|()| rig.map_or(Ok(()), Rig::check_wiring)) {
         stage.recorder.note(Event::Trouble(format!("{trouble:#}")));
     }
     if let Some(rig) = rig {
@@ -104,11 +119,7 @@ async fn conclude(
 }
 
 async fn set_stage(options: &Options, directory: &Path, path: &Path) -> Result<Arc<Stage>> {
-    let name = match options.target {
-        Target::Named(_) => format!("harness-{}", SystemTime::UNIX_EPOCH.elapsed()?.as_millis()),
-        _ => Rig::TABLE.to_owned(),
-    };
-    let setting = timeout(PATIENCE, Stage::set(directory, name, options.seed, path));
+    let setting = timeout(PATIENCE, Stage::set(options, directory, path));
     Ok(Arc::new(setting.await.context("the cluster does not serve")??))
 }
 
@@ -129,7 +140,7 @@ async fn perform(
 
     let until = Instant::now() + options.duration;
     match &mut nemesis {
-        Some(nemesis) => nemesis.rage(stage, until, options.throngs > 0).await?,
+        Some(nemesis) => nemesis.rage(until, options.throngs > 0).await?,
         None => sleep_until(until).await,
     }
     stage.is_closing.store(true, Ordering::Relaxed);
@@ -139,7 +150,7 @@ async fn perform(
 
     // Whatever was confirmed must now come from the disks.
     if let Some(nemesis) = &mut nemesis {
-        nemesis.restart_all(stage).await?;
+        nemesis.restart_all().await?;
     }
     timeout(PATIENCE, read_back(stage, &before)).await.context("the last reads did not end")?
 }
@@ -156,6 +167,9 @@ fn start_clients(stage: &Arc<Stage>, options: &Options, rng: &mut Rng) -> JoinSe
     for number in options.owners..options.owners + options.throngs {
         clients.spawn(owner::work(stage.clone(), number, Places::draw_throng, rng.fork()));
     }
+    if let Some(scripts) = &stage.scripts {
+        clients.spawn(script::work(stage.clone(), scripts.clone(), rng.fork()));
+    }
     clients
 }
 
@@ -170,6 +184,9 @@ async fn read_back(stage: &Arc<Stage>, before: &Status) -> Result<()> {
     owner::list(stage.clone(), Listing::Afterwards, stage.client.results(&stage.name, true)).await;
     for cell in stage.places.cells() {
         clerk::read(stage, &cell).await;
+    }
+    if let Some(scripts) = &stage.scripts {
+        scripts.read_back(stage).await;
     }
     for place in [&stage.places.fickle, &stage.places.closed] {
         let old = before.places.iter().find(|old| old.name == *place).and_then(|old| old.capacity);
@@ -188,13 +205,29 @@ async fn read_back(stage: &Arc<Stage>, before: &Status) -> Result<()> {
 }
 
 impl Stage {
-    async fn set(directory: &Path, name: String, seed: u64, path: &Path) -> Result<Stage> {
+    async fn set(options: &Options, directory: &Path, path: &Path) -> Result<Stage> {
+        let name = match options.target {
+            Target::Named(_) => {
+                format!("harness-{}", SystemTime::UNIX_EPOCH.elapsed()?.as_millis())
+            }
+            _ => "harness".to_owned(),
+        };
+        let scripts_binary = match &options.target {
+            Target::Own { binary, faults, .. } if faults.iter().any(|it| it.is_a_command()) => {
+                Some(binary)
+            }
+            _ => None,
+        };
         let client = Client::connect(directory).await?;
         let mut open = client.open_places().await;
+        let expendable_count = if scripts_binary.is_some() { open.len() / 3 } else { 0 };
+        let expendable = open.split_off(open.len() - expendable_count);
         let (Some(closed), Some(fickle), 2..) = (open.pop(), open.pop(), open.len()) else {
-            bail!("the harness needs a cluster of at least 4 places");
+            bail!(
+                "the harness needs a cluster of at least 4 places, or 5 if it is to change the cluster"
+            );
         };
-        let places = Places { open, fickle, closed };
+        let places = Places { open, fickle, closed, expendable };
 
         let sources = Sources::single("agent.py", include_str!("../agent.py"));
         let built = waypoint_compiler::build(&sources, Budget::default());
@@ -202,10 +235,24 @@ impl Stage {
         client.wait_for_service().await?;
         client.create_table(&name).await?;
         let program = client.put_program(&modules).await?;
+        let scripts = match scripts_binary {
+            Some(binary) => {
+                Some(Arc::new(Scripts::prepare(&client, binary, directory, &places).await?))
+            }
+            None => None,
+        };
 
-        let recorder = Recorder::create(path)?;
+        let (recorder, seed) = (Recorder::create(path)?, options.seed);
         recorder.note(Event::Began { seed, batch: name.clone(), places: places.clone() });
-        Ok(Stage { client, recorder, program, places, name, is_closing: AtomicBool::new(false) })
+        Ok(Stage {
+            client,
+            recorder,
+            program,
+            places,
+            name,
+            scripts,
+            is_closing: AtomicBool::new(false),
+        })
     }
 
     /// Whether clients should begin more work.

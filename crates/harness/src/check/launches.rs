@@ -3,9 +3,10 @@
 use waypoint_client::api::{Ending, Outcome};
 
 use super::cells::Access;
+use super::changes::Changes;
 use super::{Promise, Report, Span, Violation, relay, throng, tour};
 use crate::history::Listing;
-use crate::plan::{Finish, Job, Places, Plan, Tour};
+use crate::plan::{Finish, Job, Plan, Tour};
 
 #[derive(Default)]
 pub struct Launch<'a> {
@@ -19,6 +20,8 @@ pub struct Launch<'a> {
 pub struct Attempt<'a> {
     pub span: Span,
     pub plan: &'a Plan,
+    /// If not, it was refused after a place was lost, and may or may not have started.
+    pub is_acknowledged: bool,
 }
 
 pub type Finding<T = ()> = Result<T, Violation>;
@@ -28,17 +31,29 @@ pub fn require(holds: bool, promise: Promise, detail: impl FnOnce() -> String) -
 }
 
 impl Launch<'_> {
+    pub fn is_acknowledged(&self) -> bool {
+        self.attempts.iter().any(|each| each.is_acknowledged)
+    }
+
     /// Adds the agent's table writes to `accesses`, and its hops to `hops`.
     pub fn check(
         &self,
         id: &str,
-        places: &Places,
+        changes: &Changes,
         accesses: &mut Vec<Access>,
         hops: &mut Vec<Span>,
         report: &mut Report,
     ) {
+        // Nobody follows a launch that was refused. If it ran all the same, it is judged as listed.
+        let (mut followed, listed_output);
+        followed = self.followed;
+        if !self.attempts.is_empty() && !self.is_acknowledged() {
+            let Some((_, outcome)) = self.listed.first() else { return };
+            listed_output = outcome.output.join("\n");
+            followed = Some((u64::MAX, &listed_output, outcome));
+        }
         let (Some(Attempt { plan, .. }), Some((to_us, output, outcome))) =
-            (self.attempts.first(), self.followed)
+            (self.attempts.first(), followed)
         else {
             return report
                 .breach(Promise::OneOutcome, format!("{id} lacks a launch or an outcome"));
@@ -52,7 +67,7 @@ impl Launch<'_> {
         let variant = match &plan.job {
             Job::Tour(job) => tour::read_visits(outcome).and_then(|visits| {
                 tour::collect(plan, job, &visits, life, accesses, hops, report);
-                tour::check(plan, job, places, &visits, outcome)
+                tour::check(plan, job, changes, life, &visits, outcome)
             }),
             Job::Relay(job) => relay::check(job, outcome, report),
             Job::Throng(job) => throng::check(job, outcome, report),
@@ -72,7 +87,8 @@ impl Launch<'_> {
 
     /// A launch that was sent after another had been acknowledged cannot be the one that ran.
     fn check_winner(&self, variant: u32) -> Finding {
-        let first_ack_us = self.attempts.iter().map(|each| each.span.to_us).min().unwrap_or(0);
+        let acknowledged = self.attempts.iter().filter(|each| each.is_acknowledged);
+        let first_ack_us = acknowledged.map(|each| each.span.to_us).min().unwrap_or(u64::MAX);
         let mut rivals = self.attempts.iter().filter(|each| each.span.from_us < first_ack_us);
         require(rivals.any(|each| each.plan.variant == variant), Promise::FirstLaunchWins, || {
             format!("variant {variant} ran, though another had been acknowledged before")

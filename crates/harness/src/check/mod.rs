@@ -3,13 +3,20 @@
 //! This module pairs calls with their answers. `launches` then judges each launch by its plan, and
 //! draws from its output the writes that it made. `cells` looks for one order of those and the
 //! clerks' operations, and `doubt` times the hops that a fault held up.
+//!
+//! The runs of the `waypoint` binary are judged by `changes` (the operator's commands), `batches` and
+//! `trip` (the scripts' launches), and `dumps`.
 
+mod batches;
 mod cells;
+mod changes;
 mod doubt;
+mod dumps;
 mod launches;
 mod relay;
 mod throng;
 mod tour;
+mod trip;
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -19,7 +26,9 @@ use serde::Serialize;
 use waypoint_client::api::PlaceStatus;
 
 use self::cells::Access;
+use self::changes::Changes;
 use self::launches::{Attempt, Launch};
+use crate::command::{Command, Exit};
 use crate::history::{Entry, Event, Reply, Request};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -42,6 +51,20 @@ pub enum Promise {
     Calls,
     NothingLeft,
     DoubtResolves,
+    /// An operator's change succeeds. In particular, removing nodes costs no place its quorum.
+    Changes,
+    /// Once a place has been added or listed, nothing says that there is no such place.
+    KnownPlaces,
+    /// A dump has every confirmed row of every place that remains, and no other.
+    Dumps,
+    /// Nothing runs under the name of a batch that has been cancelled or forgotten.
+    ClosedBatches,
+    /// A launch is harmed only by the loss of a place where it starts or that it visits.
+    LossIsContained,
+    /// The report on an agent that was lost has some state: at least the launch's arguments.
+    LossReports,
+    /// A command exits 0 if it has done its work, and not otherwise.
+    ExitStatus,
 }
 
 #[derive(Debug, Serialize)]
@@ -57,6 +80,8 @@ pub struct Report {
     /// For each healing that found hops under way, how long the last of them took from then.
     pub doubt_ms: Vec<u64>,
     pub longest_hop_ms: u64,
+    /// Why some of the faults that were asked for were left out.
+    pub skipped: Vec<String>,
     pub violations: Vec<Violation>,
 }
 
@@ -67,6 +92,16 @@ struct Evidence<'a> {
     accesses: Vec<Access>,
     /// When each `go` was called, and when it returned.
     hops: Vec<Span>,
+    /// In the order in which they ended.
+    runs: Vec<Run<'a>>,
+}
+
+/// One run of the `waypoint` binary.
+#[derive(Clone, Copy)]
+struct Run<'a> {
+    span: Span,
+    command: &'a Command,
+    exit: &'a Exit,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -80,34 +115,51 @@ pub fn check(history: &[Entry]) -> Result<Report> {
         bail!("this is not a history: it has no beginning");
     };
     let mut report = Report::default();
-    let Evidence { launches, mut accesses, mut hops } = gather(history, &mut report);
+    let changes = Changes::read(history, places);
+    let Evidence { launches, mut accesses, mut hops, runs } =
+        gather(history, &changes, &mut report);
     for (id, launch) in &launches {
-        launch.check(id, places, &mut accesses, &mut hops, &mut report);
+        launch.check(id, &changes, &mut accesses, &mut hops, &mut report);
     }
     cells::check(&accesses, &mut report);
     doubt::check(history, &hops, &mut report);
+    changes.check(&runs, &mut report);
+    batches::check(&runs, &changes, &mut report);
+    dumps::check(&runs, &changes, &mut report);
     check_ending(history, &mut report);
     Ok(report)
 }
 
-fn gather<'a>(history: &'a [Entry], report: &mut Report) -> Evidence<'a> {
+fn gather<'a>(history: &'a [Entry], changes: &Changes, report: &mut Report) -> Evidence<'a> {
     let (mut evidence, mut open) = (Evidence::default(), BTreeMap::new());
     for Entry { at_us, event } in history {
         match event {
             Event::Asked { call, request } => drop(open.insert(call, (*at_us, request))),
             Event::Answered { call, reply } => match open.remove(call) {
                 Some((from_us, request)) => {
-                    evidence.add_call(Span { from_us, to_us: *at_us }, request, reply, report);
+                    evidence.add_call(
+                        Span { from_us, to_us: *at_us },
+                        request,
+                        reply,
+                        changes,
+                        report,
+                    );
                 }
                 None => report.breach(Promise::Progress, format!("call {call} was never made")),
             },
             Event::Listed { listing, outcome } => {
                 evidence.launch(&outcome.id).listed.push((*listing, outcome));
             }
+            Event::ListingIncomplete(said) if !changes.has_any_loss(*at_us) => {
+                report.breach(Promise::LossIsContained, format!("no place was lost, yet {said}"));
+            }
+            Event::Skipped(why) => report.skipped.push(why.clone()),
+            Event::DiskFilled => report.count("disks_filled", 1),
             Event::Fault(_) => report.count("faults", 1),
             Event::Shed(_) => report.count("leads_shed", 1),
             Event::Trouble(trouble) => report.breach(Promise::Progress, trouble.clone()),
-            Event::Began { .. } | Event::Healed | Event::Ended(_) => {}
+            Event::Began { .. } | Event::Healed | Event::Ended(_) | Event::ListingIncomplete(_) => {
+            }
         }
     }
     for (call, (_, request)) in open {
@@ -122,11 +174,20 @@ impl<'a> Evidence<'a> {
         span: Span,
         request: &'a Request,
         reply: &'a Reply,
+        changes: &Changes,
         report: &mut Report,
     ) {
         match (request, reply) {
             (Request::Launch(plan), Reply::Done) => {
-                self.launch(&plan.id).attempts.push(Attempt { span, plan });
+                self.launch(&plan.id).attempts.push(Attempt { span, plan, is_acknowledged: true });
+            }
+            (Request::Launch(plan), Reply::Lost(_)) if changes.has_any_loss(span.to_us) => {
+                report.count("launches_refused_after_a_loss", 1);
+                self.launch(&plan.id).attempts.push(Attempt { span, plan, is_acknowledged: false });
+            }
+            (Request::Cancel { id }, Reply::Lost(_)) if !self.launch(id).is_acknowledged() => {}
+            (Request::Command(command), Reply::Exited(exit)) => {
+                self.runs.push(Run { span, command, exit });
             }
             (Request::Follow { id }, Reply::Followed { output, outcome }) => {
                 self.launch(id).followed = Some((span.to_us, output, outcome));
@@ -141,7 +202,7 @@ impl<'a> Evidence<'a> {
                 let tag = Some(tag.clone());
                 self.accesses.push(Access::new(cell.clone(), found.clone(), tag, span));
             }
-            (Request::SetCapacity { .. }, Reply::Done) => {}
+            (Request::SetCapacity { .. } | Request::Join { .. }, Reply::Done) => {}
             _ => report.breach(Promise::Progress, format!("{reply:?} in answer to {request:?}")),
         }
     }
@@ -169,6 +230,19 @@ pub(crate) fn is_empty(place: &PlaceStatus) -> bool {
     [agents, in_doubt, mailboxes, servers, launches_running] == [Some(0); 5]
 }
 
+impl Run<'_> {
+    fn has_succeeded(&self) -> bool {
+        self.exit.has_succeeded()
+    }
+}
+
+impl fmt::Display for Run<'_> {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (words, Exit { code, stderr, .. }) = (self.command.words().join(" "), self.exit);
+        write!(out, "`{words}`, begun at {}, exited {code} ({stderr:?})", self.span.from_us)
+    }
+}
+
 impl Report {
     fn breach(&mut self, promise: Promise, detail: String) {
         self.violations.push(Violation { promise, detail });
@@ -192,6 +266,9 @@ impl fmt::Display for Report {
             for detail in details.iter().take(SHOWN_PER_PROMISE_MAX) {
                 writeln!(out, "  {detail}")?;
             }
+        }
+        for why in &self.skipped {
+            writeln!(out, "skipped: {why}")?;
         }
         let counts: Vec<_> = self.counts.iter().map(|(what, n)| format!("{n} {what}")).collect();
         writeln!(out, "checked: {}", counts.join(", "))?;

@@ -6,9 +6,10 @@
 use waypoint_client::api::Outcome;
 
 use super::cells::Access;
+use super::changes::Changes;
 use super::launches::{Finding, error_of, require};
 use super::{Promise, Report, Span, Violation};
-use crate::plan::{Cell, NOWHERE, Places, Plan, Tour, Visit};
+use crate::plan::{Cell, NOWHERE, Plan, Tour, Visit};
 
 pub fn read_visits(outcome: &Outcome) -> Finding<Vec<Visit>> {
     let visits: Result<_, _> = outcome.output.iter().map(|it| serde_json::from_str(it)).collect();
@@ -38,7 +39,8 @@ pub fn collect(
 pub fn check(
     plan: &Plan,
     tour: &Tour,
-    places: &Places,
+    changes: &Changes,
+    life: Span,
     visits: &[Visit],
     outcome: &Outcome,
 ) -> Finding<Option<u32>> {
@@ -56,13 +58,14 @@ pub fn check(
 
     let mut here = &plan.start;
     for (stop, visit) in tour.stops.iter().zip(visits) {
-        require(is_allowed(places, here, &stop.place, visit), Promise::Verdicts, || {
+        require(is_allowed(changes, life, here, &stop.place, visit), Promise::Verdicts, || {
             format!("from {here}, go({}) came to {visit:?}", stop.place)
         })?;
         here = &visit.place;
     }
     // A cancel may take effect once a hop's doubt has ended, and before `go` returns.
-    let next = tour.stops.get(made).map(|stop| &stop.place).filter(|it| **it != places.closed);
+    let next =
+        tour.stops.get(made).map(|stop| &stop.place).filter(|it| **it != changes.places.closed);
     let could_be_at = |place| place == here || Some(place) == next;
     require(outcome.place.as_ref().is_none_or(could_be_at), Promise::Verdicts, || {
         format!("it failed at {:?}, but its last step was at {here}", outcome.place)
@@ -70,11 +73,11 @@ pub fn check(
     Ok(visits.first().map(|visit| visit.variant))
 }
 
-fn is_allowed(places: &Places, from: &str, to: &str, visit: &Visit) -> bool {
+fn is_allowed(changes: &Changes, life: Span, from: &str, to: &str, visit: &Visit) -> bool {
     let Some(reason) = visit.refusal.as_deref() else {
-        return visit.place == to && to != places.closed && to != NOWHERE;
+        return visit.place == to && to != changes.places.closed && to != NOWHERE;
     };
-    let can_be_full = to != from && (to == places.closed || to == places.fickle);
+    let can_be_full = to != from && changes.may_be_full(to, life);
     let is_justified = (reason == "full" && can_be_full) || (reason == "unknown" && to == NOWHERE);
     visit.place == from && is_justified
 }
