@@ -27,6 +27,7 @@ const TRIPS_PER_BATCH: Range<u32> = 4..16;
 const STOPS_PER_TRIP: Range<u32> = 1..10;
 const CANCEL_AFTER_MS: RangeTo<u64> = ..1500;
 const READERS_MAX: usize = 8;
+const LAST_REPEATS_MAX: usize = 50;
 
 pub struct Scripts {
     binary: PathBuf,
@@ -118,14 +119,22 @@ impl Scripts {
         self.run_new_batch(stage, batch, &mut rng).await;
     }
 
-    /// Reads every outcome and row that should have survived.
+    /// Reads every outcome and row that should have survived. The oldest batches have been through the
+    /// most changes, so they are launched once more first.
     pub async fn read_back(&self, stage: &Stage) {
         let mut batches = std::mem::take(&mut *self.old_batches.lock());
-        batches.retain(|batch| !batch.is_forgotten);
-        let results = batches.into_iter().map(|batch| Command::Results { batch: batch.name });
-        let dumps = [ROWS_TABLE, RUNS_TABLE].map(|table| Command::Dump { table: table.to_owned() });
-        let runs = stream::iter(results.chain(dumps)).map(|command| self.run(stage, command));
-        runs.buffer_unordered(READERS_MAX).count().await;
+        batches.sort_by_key(|batch| (batch.name.len(), batch.name.clone()));
+        let reading = stream::iter(batches).enumerate().map(|(rank, batch)| async move {
+            if rank < LAST_REPEATS_MAX {
+                self.repeat(stage, batch, &mut Rng::with_seed(rank as u64)).await;
+            } else if !batch.is_forgotten {
+                self.run(stage, Command::Results { batch: batch.name }).await;
+            }
+        });
+        reading.buffer_unordered(READERS_MAX).count().await;
+        for table in [ROWS_TABLE, RUNS_TABLE] {
+            self.run(stage, Command::Dump { table: table.to_owned() }).await;
+        }
     }
 
     async fn run_any(&self, stage: &Stage, mut rng: Rng) {
@@ -171,13 +180,18 @@ impl Scripts {
         cancel(None).await;
     }
 
-    /// Launches the same ids again, from other first places, and a few new ids with them.
     async fn repeat_old_batch(&self, stage: &Stage, rng: &mut Rng) {
         let batch = {
             let mut batches = self.old_batches.lock();
             rng.choice(0..batches.len()).map(|index| batches.swap_remove(index))
         };
-        let Some(mut batch) = batch else { return };
+        if let Some(batch) = batch {
+            self.repeat(stage, batch, rng).await;
+        }
+    }
+
+    /// Launches the same ids again, from other first places, and a few new ids with them.
+    async fn repeat(&self, stage: &Stage, mut batch: Batch, rng: &mut Rng) {
         batch.size += rng.u32(..3);
         self.run(stage, self.draw_launch(stage, &batch, false, rng)).await;
         self.finish(stage, batch, rng).await;

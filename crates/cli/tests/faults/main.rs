@@ -2,6 +2,7 @@
 
 mod doctored;
 
+use std::io::Write;
 use std::time::Duration;
 
 use waypoint_harness::check::check;
@@ -40,4 +41,29 @@ async fn everything_finishes_though_a_node_has_lost_most_of_its_peers_for_good()
     let logs = std::fs::read_to_string(path.with_extension("log")).unwrap();
     let names_it = |line: &str| line.contains("peers_detoured") && line.contains("n0");
     assert!(logs.lines().any(names_it), "{logs}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn every_promise_is_kept_while_an_operator_changes_the_cluster() {
+    let faults = vec![
+        Kind::Terminate,
+        Kind::PauseGroup,
+        Kind::FillDisk,
+        Kind::HangDisk,
+        Kind::AddNode,
+        Kind::AddPlace,
+    ];
+    let binary = env!("CARGO_BIN_EXE_waypoint").into();
+    let target = Target::Own { binary, nodes: 5, places: 8, faults };
+    let options =
+        Options { target, seed: 1, duration: Duration::ZERO, owners: 8, clerks: 4, throngs: 0 };
+    let path = std::path::Path::new(env!("CARGO_TARGET_TMPDIR")).join("changes.jsonl");
+    run(&options, &path).await.unwrap();
+
+    let report = check(&history::read(&path).unwrap()).unwrap();
+    assert!(report.violations.is_empty(), "{report}\nThe history is in {}", path.display());
+    // This goes past the test runner's capture, so that a machine without root shows what it left out.
+    for why in &report.skipped {
+        writeln!(std::io::stderr(), "skipped: {why}").unwrap();
+    }
 }

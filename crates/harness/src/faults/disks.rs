@@ -46,13 +46,20 @@ impl Disks {
     }
 
     pub fn mount(&self, node: usize) -> Result<()> {
-        let (disk, image) = (self.disk(node), self.disk(node).with_extension("img"));
+        let (disk, image) = (self.disk(node), self.image(node));
         File::create(&image)?.set_len(DISK_BYTES)?;
         fs::create_dir(&disk)?;
         let lazily = "lazy_itable_init=1,lazy_journal_init=1";
         self.run("mkfs.ext4", &["-q", "-m0", "-E", lazily], &[&image])?;
         self.run("mount", &["-o", "loop,noinit_itable"], &[&image, &disk])?;
         Ok(fs::create_dir(self.data(node))?)
+    }
+
+    /// Gives the space of a node that will never run again back to the real disk.
+    pub fn discard(&mut self, node: usize) -> Result<()> {
+        self.thaw(node)?;
+        self.run("umount", &["--lazy"], &[&self.disk(node)])?;
+        Ok(fs::remove_file(self.image(node))?)
     }
 
     /// The node's data directory.
@@ -111,6 +118,10 @@ impl Disks {
 
     fn disk(&self, node: usize) -> PathBuf {
         self.root.join(format!("n{node}"))
+    }
+
+    fn image(&self, node: usize) -> PathBuf {
+        self.disk(node).with_extension("img")
     }
 
     fn filler(&self, node: usize) -> PathBuf {

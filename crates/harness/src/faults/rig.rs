@@ -103,10 +103,14 @@ impl Rig {
         };
     }
 
-    /// Kills the node, and never starts it again.
+    /// Kills the node, deletes its data, and never starts it again.
     pub fn destroy(&mut self, node: usize) -> Result<()> {
-        self.gone.insert(node);
-        self.kill(&[node])
+        if self.gone.insert(node) {
+            self.kill(&[node])?;
+            self.wipe(node)?;
+            self.with_disks(|disks| disks.discard(node))?;
+        }
+        Ok(())
     }
 
     /// Does nothing if the node is running.
