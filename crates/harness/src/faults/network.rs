@@ -172,8 +172,9 @@ fn socket_inode(local: SocketAddr, remote: SocketAddr) -> Option<u32> {
         Socket::new(AF_NETLINK.into(), Type::DGRAM, Some(NETLINK_SOCK_DIAG.into())).ok()?;
     kernel.send(&request.concat()).ok()?;
     let mut reply = [0; 1024];
-    (&kernel).read(&mut reply).ok()?;
-    let is_found = reply[REPLY_TYPE] == SOCK_DIAG_BY_FAMILY.to_ne_bytes();
+    let length = (&kernel).read(&mut reply).ok()?;
+    let is_found =
+        length >= REPLY_INODE.end && reply[REPLY_TYPE] == SOCK_DIAG_BY_FAMILY.to_ne_bytes();
     is_found.then(|| reply[REPLY_INODE].try_into().ok().map(u32::from_ne_bytes))?
 }
 
