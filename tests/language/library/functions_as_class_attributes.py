@@ -28,3 +28,5 @@ class Queue:
 items = []
 Queue().push(items, 3)
 print(Queue().pop(items))
+print(heapq.heappush, type(bisect.bisect) is type(vars) is type(len), hasattr(functools.reduce, "__get__"))
+print(copy.deepcopy(heapq.heappop) is heapq.heappop, operator.add.__qualname__)

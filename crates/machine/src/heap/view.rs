@@ -245,6 +245,9 @@ impl Heap {
             View::Type(_) => Type::Type,
             View::Native(_) => Type::Native,
             View::Module(_) => Type::Module,
+            View::Other(Object::Function(it)) if self.program.is_builtin_routine(it.routine) => {
+                Type::Native
+            }
             View::Other(object) => type_of_other(object)?,
         })
     }

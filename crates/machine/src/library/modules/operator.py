@@ -2,8 +2,10 @@
 
 
 class _Builtin:
+    __stand_in__ = True
+
     def __init__(self, name, function):
-        self.__name__ = name
+        self.__name__ = self.__qualname__ = name
         self._function = function
 
     def __call__(self, /, *operands):

@@ -103,7 +103,9 @@ pub fn label(heap: &Heap, value: Value) -> Result<String> {
         View::Native(id) => native_label(id),
         View::Module(id) => format!("<module '{}'>", heap.program().module(id).name),
         View::Other(Object::Function(function)) => {
-            let is_builtin = heap.program().routine(function.routine).module == ModuleId::PRELUDE;
+            let (program, routine) = (heap.program(), function.routine);
+            let is_builtin = program.is_builtin_routine(routine)
+                || program.routine(routine).module == ModuleId::PRELUDE;
             let kind = if is_builtin { "built-in function" } else { "function" };
             format!("<{kind} {}>", function_name(heap, function)?)
         }
