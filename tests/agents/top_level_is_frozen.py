@@ -34,8 +34,8 @@ def main():
     for change in (lambda: TABLE["rates"].append(3), TABLE.clear, lambda: remember(1), bump):
         try:
             waypoint.agent(ignoring_errors, change).join()
-        except waypoint.AgentFailed as failure:
-            print(failure)
+        except waypoint.AgentFailed:
+            print("frozen")
     rates = TABLE["rates"]
     waypoint.travel("depot-1")
     try:
