@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use hyper::Method;
 use serde::de::IgnoredAny;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use waypoint_node::{ClusterMap, Membership, NodeEntry, NodeId};
 
-use crate::api::{Condition, NewPlace, Removal, Remove, check_name};
+use crate::api::{AtRisk, Code, Condition, NewPlace, Problem, Removal, Remove, check_name};
 use crate::request::{Request, Setback};
 use crate::route::Route;
 use crate::{Client, Result};
@@ -18,6 +18,9 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(200);
 const LOOKS_PER_ROLL_CALL: u32 = 10;
 /// How long a node that is leaving may wait for the keepers of the map.
 const LEAVER_PATIENCE: Duration = Duration::from_secs(4);
+/// How long the removal of a dead node waits, if it would lose data and every node that could prevent
+/// that is being removed as dead too.
+const LOSS_PATIENCE: Duration = Duration::from_secs(30);
 
 /// What a removal could not put right.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -77,28 +80,87 @@ impl Client {
         }
     }
 
-    /// Returns once its replicas have been rebuilt, as far as they can be. If it is dropped, the
-    /// removal still goes on.
-    pub async fn remove_node(&self, node: &str, force: bool) -> Result<Removed> {
+    /// Returns once its replicas have been rebuilt, as far as they can be. It never loses anything: if
+    /// it would, it waits for nodes to return. If it is dropped, the removal still goes on.
+    pub async fn remove_node(&self, node: &str) -> Result<Removed> {
         check_name("a node's name", node)?;
-        let request =
-            Request::new(Method::POST, &["nodes", node, "remove"]).with(&Remove { force });
-        let (mut route, mut earlier, mut may_be_up) = (Route::anywhere(), None, !force);
+        let (mut route, mut earlier, mut held_up_since) = (Route::anywhere(), None, None);
+        let mut remove = Remove { down: Some(false), ..Remove::default() };
+        let mut own_word = self.ask_to_leave(node, &removal_of(node, &remove)).await?;
+        let was_down = own_word.is_none();
+        remove.down = Some(was_down);
         loop {
-            let own_word = if may_be_up { self.ask_to_leave(node, &request).await? } else { None };
-            may_be_up = own_word.is_some();
-            let removal = match own_word {
+            let (request, may_be_up) = (removal_of(node, &remove), own_word.is_some());
+            let removal = match own_word.take() {
                 Some(removal) => removal,
                 None => self.call(&mut route, &request).await?,
             };
             match removal {
                 Removal::Removed { lost, unreplaced } => return Ok(Removed { lost, unreplaced }),
                 Removal::Moving { replicas, down } => {
-                    if earlier.replace(replicas) == Some(replicas) && !down.is_empty() {
-                        self.report_waiting(&format!(
-                            "{} to return or be removed ({replicas} of {node}'s replicas to rebuild)",
-                            down.join(", ")
-                        ));
+                    held_up_since = None;
+                    // From here on the map says whether the node has returned.
+                    remove.down.take_if(|down| *down);
+                    if earlier.replace(replicas) == Some(replicas) {
+                        self.report_slow_removal(node, replicas, &down, !was_down && !may_be_up);
+                    }
+                }
+                Removal::WouldLose { lose, down } => {
+                    let (message, remedy) = explain_loss(node, &lose, &down);
+                    let since = *held_up_since.get_or_insert_with(Instant::now);
+                    if was_down && since.elapsed() > LOSS_PATIENCE && self.are_presumed_dead(&down)
+                    {
+                        return Err(Problem { code: Code::Unavailable, message, remedy }.into());
+                    }
+                    self.report_waiting(&format!("a node to return, because {message}: {remedy}"));
+                }
+            }
+            sleep(LOOK_INTERVAL).await;
+            if may_be_up {
+                own_word = self.ask_to_leave(node, &request).await?;
+            }
+        }
+    }
+
+    fn report_slow_removal(&self, node: &str, replicas: u64, down: &[String], fell_silent: bool) {
+        let left = format!("{replicas} of {node}'s replicas to rebuild");
+        if !down.is_empty() {
+            self.report_waiting(&format!("{} to return or be removed ({left})", down.join(", ")));
+        } else if fell_silent {
+            self.report_waiting(&format!(
+                "{node}, which has stopped answering ({left}); if it is dead and this count stops \
+                 falling, give the command again"
+            ));
+        }
+    }
+
+    /// Nobody is going to bring such nodes back, so there is no point in waiting for them.
+    fn are_presumed_dead(&self, nodes: &[String]) -> bool {
+        let map = &self.nodes.chart().map;
+        let membership = |name: &String| map.find_node(name).map(|node| map.membership(node));
+        nodes.iter().all(|name| membership(name) == Some(Membership::PresumedDead))
+    }
+
+    /// Gives up the node's disk at once. If that may lose anything, `announce` is first told what, and
+    /// which other nodes that depends on because they are down.
+    pub async fn force_removal(
+        &self,
+        node: &str,
+        mut announce: impl FnMut(&AtRisk, &[String]),
+    ) -> Result<Removed> {
+        check_name("a node's name", node)?;
+        let (mut route, mut earlier) = (Route::anywhere(), None);
+        let mut remove = Remove { force: true, ..Remove::default() };
+        loop {
+            match self.call(&mut route, &removal_of(node, &remove)).await? {
+                Removal::Removed { lost, unreplaced } => return Ok(Removed { lost, unreplaced }),
+                Removal::WouldLose { lose, down } => {
+                    announce(&lose, &down);
+                    remove.lose = lose;
+                }
+                Removal::Moving { replicas, down } => {
+                    if earlier.replace(replicas) == Some(replicas) {
+                        self.report_slow_removal(node, replicas, &down, false);
                     }
                 }
             }
@@ -106,8 +168,8 @@ impl Client {
         }
     }
 
-    /// Asks the node itself, for as long as it is up. Any other gives up the disk of a node that it cannot
-    /// hear, though the fault may be its own: one whose disk is full hears nobody.
+    /// Asks the node itself, for as long as it is up. Any other takes a node that it cannot hear for
+    /// dead, though the fault may be its own: one whose disk is full hears nobody.
     async fn ask_to_leave(&self, name: &str, request: &Request) -> Result<Option<Removal>> {
         loop {
             let map = self.map().await;
@@ -124,7 +186,7 @@ impl Client {
                     return Err(problem.into());
                 }
                 Err(Setback::Refused(_)) => self.report_waiting(&format!(
-                    "{name}, which is up, to reach the others (stop it, to give up its disk)"
+                    "{name}, which is up, to reach the others (stop it, to remove it without its help)"
                 )),
                 Err(Setback::Silent(_)) => {}
             }
@@ -138,4 +200,20 @@ impl Client {
         let request = Request::new(Method::PUT, &["places", place]).with(&NewPlace { region });
         self.tell(Route::anywhere(), request).await
     }
+}
+
+fn removal_of(node: &str, remove: &Remove) -> Request {
+    Request::new(Method::POST, &["nodes", node, "remove"]).with(remove)
+}
+
+/// Gives the message and the remedy.
+fn explain_loss(node: &str, lose: &AtRisk, down: &[String]) -> (String, String) {
+    let cause = match down {
+        [] => format!("{node} is down and another node has lost its data"),
+        _ => format!("{node} and {} are down", down.join(", ")),
+    };
+    (
+        format!("{cause}, and giving up the disk of {node} could lose {}", lose.describe()),
+        format!("bring a node back, or accept the loss with `waypoint node remove {node} --force`"),
+    )
 }

@@ -11,7 +11,7 @@ use waypoint_place::{Command, Moment, PlaceId, Reply, Summary, Timestamp};
 use crate::disk::{GroupId, Write, WriteNumber};
 use crate::job::Job;
 use crate::map::{ClusterMap, Edit, EditError, NodeId};
-use crate::packet::{Lane, Packet};
+use crate::packet::{Incarnation, Lane, Packet};
 use crate::vitals::Vitals;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -91,9 +91,9 @@ pub enum Request {
     PutProgram { manifest: Manifest, modules: Vec<Bytes> },
     /// `Map`, once the edit is committed, or `EditRefused`.
     EditMap(Edit),
-    /// `Map` or `EditRefused`, at once: it needs no quorum. The node's disk counts as lost from now
-    /// on, and a later map will show it. It should be repeated until then.
-    RemoveNode { node: NodeId, is_forced: bool },
+    /// [`Edit::ForceRemoval`] for a node that is down, when the keeper may have no quorum either.
+    /// `Map` or `EditRefused`, at once. A later map will show it, and it should be repeated until then.
+    ForceRemoval { node: NodeId, may_lose: BTreeSet<PlaceId> },
     /// `Status`, at once.
     Status,
     /// `Status`, or `Unreachable`. While the peer is merely silent it is asked again.
@@ -125,10 +125,13 @@ pub enum Response {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
     pub node: NodeId,
+    pub incarnation: Incarnation,
     pub map_version: u64,
     pub replicas: u64,
     /// How many of its replicas have yet to catch up and sync. Until then its disk counts as bad.
     pub recovering: u64,
+    /// The groups of those among them that may have lost their data, for they started with none.
+    pub emptied: Vec<PlaceId>,
     /// The places that it leads, the keeper among them. Should two nodes claim one, the higher term is right.
     pub led: Vec<LedPlace>,
     pub counters: Counters,

@@ -64,7 +64,7 @@ pub use map::{
     PlaceEntry, Seating,
 };
 pub use node::Node;
-pub use packet::{Lane, MalformedPacket, PROTOCOL_VERSION, Packet};
+pub use packet::{Incarnation, Lane, MalformedPacket, PROTOCOL_VERSION, Packet};
 pub use settings::Settings;
 pub use vitals::{
     Histogram, HistoryPage, PlaceVitals, STEP, STEPS_KEPT, Tally, Unreachable, Vitals,

@@ -33,7 +33,7 @@ impl Lane {
 }
 
 /// One start of one node. It is random, so that it needs nothing from a disk that may have forgotten.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Incarnation(pub [u8; 8]);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -136,6 +136,9 @@ pub enum Item {
     Report(Report),
     /// The only answer that a removed node gets.
     Removed,
+    /// To the node's peers, since the keeper may be unable to record this in the map until its replicas
+    /// have stopped waiting for the node. See [`Membership::PresumedDead`](crate::Membership::PresumedDead).
+    PresumedDead(NodeId),
 
     WantStatus(Call),
     Status(Call, Box<Status>),

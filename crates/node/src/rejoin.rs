@@ -79,6 +79,23 @@ impl Rejoin {
         self.highest(|answer| answer.term)
     }
 
+    /// The highest position that the peers other than this one have reported. `None` unless it is
+    /// among the peers, there are others, and they have all answered.
+    pub fn highest_position_without(&self, peer: NodeId) -> Option<Position> {
+        let mut others = self.clone();
+        others.peers.remove(&peer).filter(|_| !others.is_done())?;
+        others.highest(|answer| answer.position)
+    }
+
+    /// Goes on without the peer, which is safe only if no other disk of the group is bad. Gives the
+    /// same as [`Rejoin::handle_answer`].
+    #[must_use]
+    pub fn excuse(&mut self, peer: NodeId) -> Option<u64> {
+        self.highest_position_without(peer)?;
+        self.peers.remove(&peer);
+        self.highest(|answer| answer.term)
+    }
+
     /// The peer may have lost the position that it reported, which then nobody could ever reach.
     /// Taking a lower one is safe: only one disk is bad at a time, so if the peer's is, ours is not.
     pub fn handle_peer_restarted(&mut self, peer: NodeId) {

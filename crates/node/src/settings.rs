@@ -30,6 +30,9 @@ pub struct Settings {
     pub busy_agents: usize,
     /// Until it is answered, a rejoin question, a request for code or for status is repeated so often.
     pub ask_again_after: Duration,
+    /// How long a node that the operator is removing as dead must stay silent, before a replica that
+    /// has restarted rejoins without its answer.
+    pub presumed_dead_after: Duration,
     /// A place's replicas are asked who leads it no more often than this.
     pub search_interval: Duration,
     /// A command without a reply is sent again after this, and from then on after twice as long.
@@ -120,6 +123,7 @@ impl Default for Settings {
             busy_load: 200_000,
             busy_agents: 100,
             ask_again_after: Duration::from_millis(300),
+            presumed_dead_after: Duration::from_secs(10),
             search_interval: Duration::from_millis(100),
             request_retry: Duration::from_millis(1200),
             requests_max: 1 << 17,

@@ -12,7 +12,7 @@ use futures_util::future::select;
 
 use crate::sim::Sim;
 use crate::world::Forger;
-use crate::{Detail, Run, describe_panic, story};
+use crate::{Detail, Features, Run, describe_panic, story};
 
 /// The checks that a replica makes of a committed record against its state. Only then can they be
 /// made, and a replica that skipped the record would differ from the others for ever, so it stops.
@@ -31,7 +31,7 @@ pub fn is_stop_at_a_false_record(panic: &str) -> bool {
 
 /// Gives some of the forgeries too, readable or not.
 pub fn run_with_forgeries(seed: u64, detail: Detail) -> (Run, Vec<Bytes>) {
-    let sim = Sim::new(seed, detail);
+    let sim = Sim::new(Features::default(), seed, detail);
     sim.world().forger = Some(Forger::new(seed));
     let script = async {
         // A simulated client panics at a reply of the wrong kind, which is no fault of a node's.

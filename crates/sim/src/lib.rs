@@ -22,6 +22,8 @@ mod faults;
 mod fuzz;
 #[cfg(test)]
 mod idle;
+#[cfg(test)]
+mod membership;
 mod programs;
 mod random;
 mod scenario;
@@ -38,7 +40,8 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 pub use crowd::{Cost, Costs, Crowd};
 pub use fuzz::{is_stop_at_a_false_record, run_with_forgeries};
-pub use survey::{Survey, survey};
+pub use scenario::Features;
+pub use survey::{Survey, survey, survey_with};
 
 /// How often each rare path was reached.
 pub type Paths = BTreeMap<&'static str, u64>;
@@ -63,7 +66,11 @@ pub struct Run {
 }
 
 pub fn run(seed: u64, detail: Detail) -> Run {
-    let sim = sim::Sim::new(seed, detail);
+    run_with(Features::default(), seed, detail)
+}
+
+pub fn run_with(features: Features, seed: u64, detail: Detail) -> Run {
+    let sim = sim::Sim::new(features, seed, detail);
     let told = catch_unwind(AssertUnwindSafe(|| sim.drive(story::tell(&sim))));
     let checked = told.unwrap_or_else(|panic| Err(describe_panic(panic)));
     sim.into_world().conclude(checked)

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::Parser;
-use waypoint_sim::{Crowd, Detail};
+use waypoint_sim::{Crowd, Detail, Features};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -25,6 +25,8 @@ enum Command {
         /// Stops once this many seeds have failed.
         #[arg(long, default_value_t = 10)]
         violations: usize,
+        #[command(flatten)]
+        features: Features,
     },
     /// Runs many seeds with garbled packets among the real ones, and prints each panic.
     Fuzz {
@@ -53,21 +55,23 @@ enum Command {
         seed: u64,
         #[arg(long, value_enum, default_value_t = Detail::Story)]
         detail: Detail,
+        #[command(flatten)]
+        features: Features,
     },
 }
 
 fn main() -> ExitCode {
     let is_clean = match Command::parse() {
-        Command::Survey { seeds, from, threads, violations } => {
+        Command::Survey { seeds, from, threads, violations, features } => {
             let cores = std::thread::available_parallelism().map_or(1, usize::from);
-            survey(from..from.saturating_add(seeds), threads.unwrap_or(cores), violations)
+            survey(features, from..from.saturating_add(seeds), threads.unwrap_or(cores), violations)
         }
         Command::Fuzz { seeds, from, detail } => fuzz(from..from.saturating_add(seeds), detail),
         Command::Crowd { nodes, agents_per_node, direct } => nodes
             .into_iter()
             .all(|nodes| crowd(Crowd { nodes, agents_per_node, is_direct: direct })),
-        Command::Trace { seed, detail } => {
-            let violation = waypoint_sim::run(seed, detail).violation;
+        Command::Trace { seed, detail, features } => {
+            let violation = waypoint_sim::run_with(features, seed, detail).violation;
             println!("seed {seed}: {}", violation.as_deref().unwrap_or("every promise was kept"));
             violation.is_none()
         }
@@ -75,9 +79,14 @@ fn main() -> ExitCode {
     if is_clean { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
 
-fn survey(seeds: std::ops::Range<u64>, threads: usize, violations_max: usize) -> bool {
+fn survey(
+    features: Features,
+    seeds: std::ops::Range<u64>,
+    threads: usize,
+    violations_max: usize,
+) -> bool {
     let began = Instant::now();
-    let survey = waypoint_sim::survey(seeds, threads, violations_max);
+    let survey = waypoint_sim::survey_with(features, seeds, threads, violations_max);
     println!("{:<48} {:>8} {:>12}", "path", "seeds", "times");
     for (path, (seeds, times)) in &survey.paths {
         println!("{path:<48} {seeds:>8} {times:>12}");

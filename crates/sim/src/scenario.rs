@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use waypoint_node::{ClusterMap, Membership, NodeEntry, Settings};
+use waypoint_node::{ClusterMap, Membership, NodeEntry, NodeId, Settings};
 use waypoint_place::PlaceId;
 
 use crate::faults::{self, Fault};
@@ -19,6 +19,14 @@ pub const ROOMY: u64 = 10_000;
 /// How much sooner things happen in a frenzy.
 const FRENZY_HASTE: u32 = 10;
 
+/// Kinds of trouble that a run has only if it is asked to, on top of what its seed draws.
+#[derive(Clone, Copy, Debug, Default, clap::Args)]
+pub struct Features {
+    /// Several operators add and remove nodes, and add, retire and lose places, all at once.
+    #[arg(long)]
+    pub overlapping_commands: bool,
+}
+
 pub struct Scenario {
     pub map: Arc<ClusterMap>,
     pub place_names: Vec<String>,
@@ -28,6 +36,8 @@ pub struct Scenario {
     pub retiring: Vec<PlaceId>,
     /// How many times a node is added or removed, or a place added.
     pub member_changes: u64,
+    /// How many operators each make that many changes. With 0, one does, and waits for some to end.
+    pub overlapping_operators: u64,
     /// Whether most of those are lost rather than retired.
     pub has_losses: bool,
     pub settings: Settings,
@@ -68,6 +78,7 @@ impl Scenario {
             closed,
             retiring: Vec::new(),
             member_changes: 0,
+            overlapping_operators: 0,
             has_losses: false,
             planned_stops_seed: None,
             is_watched: false,
@@ -105,6 +116,28 @@ impl Scenario {
             faults: Vec::new(),
             workloads: Vec::new(),
             ..Scenario::draw(&mut Random::new(0))
+        }
+    }
+
+    pub fn add_features(&mut self, features: Features, random: &mut Random) {
+        if features.overlapping_commands {
+            self.add_overlapping_commands(random);
+        }
+    }
+
+    /// With enough nodes that several can leave.
+    fn add_overlapping_commands(&mut self, random: &mut Random) {
+        self.overlapping_operators = random.number(2..=4);
+        self.member_changes = random.number(1..=3);
+        if self.map.region_of_node(NodeId(0)).is_none() {
+            let nodes = (0..random.number(4..=7) as u32).map(node_entry).collect();
+            let places = self.map.places.len() as u32;
+            self.replace_map(ClusterMap::new(nodes, places, self.map.initial_capacity));
+        }
+        match random.below(3) {
+            0 if self.retiring.is_empty() => self.add_retirements(random),
+            1 if self.retiring.is_empty() => self.add_losses(random),
+            _ => {}
         }
     }
 

@@ -7,13 +7,14 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::Duration;
 
+use futures_util::future::{Either, select};
 use waypoint_node::{ClusterMap, Membership, NodeId, Request, Response};
 use waypoint_place::PlaceId;
 
 use crate::Detail;
 use crate::check::Checked;
 use crate::random::Random;
-use crate::scenario::Scenario;
+use crate::scenario::{Features, Scenario};
 use crate::seeds;
 use crate::world::World;
 
@@ -32,9 +33,10 @@ impl Wake for Woken {
 }
 
 impl Sim {
-    pub fn new(seed: u64, detail: Detail) -> Sim {
+    pub fn new(features: Features, seed: u64, detail: Detail) -> Sim {
         let mut random = Random::new(seed);
-        let scenario = seeds::scenario_of(seed, &mut random);
+        let mut scenario = seeds::scenario_of(seed, &mut random);
+        scenario.add_features(features, &mut random);
         let sim = Sim::of(scenario, random, detail);
         sim.world().network.gags_verdicts = seeds::VERDICTLESS_SEEDS.contains(&seed);
         sim
@@ -134,6 +136,14 @@ impl Sim {
     pub async fn sleep(&self, duration: Duration) {
         let alarm = self.world().set_alarm(duration);
         alarm.await.expect("the world outlives its scripts");
+    }
+
+    /// Gives up on the script if it takes longer than the limit.
+    pub async fn at_most<T>(&self, limit: Duration, script: impl Future<Output = T>) -> Option<T> {
+        match select(pin!(script), pin!(self.sleep(limit))).await {
+            Either::Left((output, _)) => Some(output),
+            Either::Right(_) => None,
+        }
     }
 
     /// `None` if the node is down, or does not respond in time.

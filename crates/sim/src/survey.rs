@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::{Mutex, PoisonError};
 
-use crate::{Detail, Run};
+use crate::{Detail, Features, Run};
 
 #[derive(Default)]
 pub struct Survey {
@@ -19,6 +19,15 @@ pub fn survey(
     threads: usize,
     violations_max: usize,
 ) -> Survey {
+    survey_with(Features::default(), seeds, threads, violations_max)
+}
+
+pub fn survey_with(
+    features: Features,
+    seeds: impl Iterator<Item = u64> + Send,
+    threads: usize,
+    violations_max: usize,
+) -> Survey {
     let shared = Mutex::new((seeds, Survey::default()));
     let lock = || shared.lock().unwrap_or_else(PoisonError::into_inner);
     let next_seed = || {
@@ -29,7 +38,7 @@ pub fn survey(
         for _ in 0..threads {
             scope.spawn(|| {
                 while let Some(seed) = next_seed() {
-                    let run = crate::run(seed, Detail::Nothing);
+                    let run = crate::run_with(features, seed, Detail::Nothing);
                     lock().1.add(seed, run);
                 }
             });

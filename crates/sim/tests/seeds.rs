@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use waypoint_sim::{Detail, run, survey};
+use waypoint_sim::{Detail, Features, run, survey, survey_with};
 
 const ORDINARY_SEEDS: Range<u64> = 0..50;
 const FRENZIED_SEEDS: Range<u64> = 1000..1015;
@@ -51,6 +51,19 @@ fn the_first_seeds_go_on_from_hollow_states_and_split_packets() {
 #[test]
 fn nodes_that_come_and_go_break_no_promise() {
     require_no_violation(MEMBER_SEEDS.chain(REGIONAL_SEEDS));
+}
+
+#[test]
+fn overlapping_commands_break_no_promise() {
+    let survey = survey_with(Features { overlapping_commands: true }, 0..20, THREADS, 1);
+    assert_eq!(survey.violations.first_key_value(), None);
+    for path in [
+        "operators: two nodes of one group removed at once",
+        "operators: a node fell silent while it was removed",
+        "operators: dead node removed",
+    ] {
+        assert!(survey.paths[path].0 > 0, "no seed reaches {path}");
+    }
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 
+use waypoint_client::api::AtRisk;
 use waypoint_client::{Client, Removed};
 use waypoint_config::Cluster;
 use waypoint_local::Detached;
@@ -33,12 +34,13 @@ pub enum Node {
     },
     /// Remove a node for good, and wait until its replicas have been rebuilt elsewhere
     ///
-    /// A node that is up hands its replicas over first, and then exits. For one that is down, this is
-    /// your word that its disk is gone. It goes on if interrupted, and can be given again.
+    /// A node that is up hands its replicas over first, and then exits. The replicas of one that is down
+    /// are rebuilt from the other copies. If that would lose data, it says so and waits for nodes to
+    /// return. It goes on if interrupted, and can be given again.
     Remove {
         /// The node's name, such as n2
         node: String,
-        /// Give up its disk at once, even if that leaves places a replica short until a node is added
+        /// Give up its disk at once, even if places are left a replica short or are lost. It first says which would be lost
         #[arg(long)]
         force: bool,
     },
@@ -88,7 +90,17 @@ async fn remove(
     node: &str,
     force: bool,
 ) -> Result<(), Error> {
-    let Removed { lost, unreplaced } = client.remove_node(node, force).await?;
+    let announce = |lose: &AtRisk, down: &[String]| {
+        let unless = match down {
+            [] => String::new(),
+            _ => format!(", unless {} can be brought back", down.join(", ")),
+        };
+        note(&format!("warning: removing {node} by force loses {}{unless}", lose.describe()));
+    };
+    let Removed { lost, unreplaced } = match force {
+        true => client.force_removal(node, announce).await?,
+        false => client.remove_node(node).await?,
+    };
     // The removal stands without it, and a client's copy of the directory may be read-only.
     if let Err(error) = cluster.record_map(client.map().await) {
         note(&format!("the directory still lists {node}: {error}"));

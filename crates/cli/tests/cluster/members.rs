@@ -169,6 +169,36 @@ fn the_disk_of_a_node_that_is_up_is_not_given_up_because_another_cannot_hear_it(
 }
 
 #[test]
+fn two_nodes_that_are_paused_while_they_are_removed_lose_nothing() {
+    let mut cluster = start_touring(6, 12);
+    cluster.kill_nodes([0, 1]);
+    let serve = |node| Running::start(&mut waypoint(&["serve", text(&cluster.directory()), node]));
+    let leavers = ["n0", "n1"].map(serve);
+    wait_until("they are back", || is_settled(&cluster.status()));
+    let remove = |node| Running::start(&mut cluster.command(&["node", "remove", node]));
+    let signal_both = |name| leavers.iter().for_each(|leaver| leaver.signal(name));
+    signal_both("STOP");
+    let removals = ["n0", "n1"].map(remove);
+    wait_until("both say what they wait for", || {
+        removals.iter().all(|removal| removal.stderr().contains("could lose the tables"))
+    });
+    signal_both("CONT");
+    for removal in removals {
+        removal.finish().succeeds();
+    }
+    finish_touring(&cluster, &["n2", "n3", "n4", "n5"]);
+}
+
+#[test]
+fn a_place_that_is_added_while_a_node_is_down_serves_at_once() {
+    let mut cluster = Cluster::start(3, 2);
+    wait_until("all have recovered", || is_settled(&cluster.status()));
+    cluster.kill_nodes([0]);
+    cluster.run(&["place", "add", "annex"], "").succeeds();
+    cluster.run(&["table", "create", "ledger"], "").succeeds();
+}
+
+#[test]
 fn adding_a_node_names_the_one_that_it_waits_for() {
     let mut cluster = start_touring(3, 8);
     cluster.kill_nodes([2]);
@@ -251,8 +281,13 @@ fn the_map_outlives_two_of_its_keepers_and_a_place_that_did_not_is_named() {
     let mut cluster = Cluster::start(5, 3);
     wait_until("all have recovered", || is_settled(&cluster.status()));
     cluster.kill_nodes([0, 1]);
-    let mut first = Running::start(&mut cluster.command(&["node", "remove", "n0"]));
-    cluster.run(&["node", "remove", "n1"], "").fails(1, "cannot be rebuilt: depot-0;");
+    let unforced = Running::start(&mut cluster.command(&["node", "remove", "n0"]));
+    let loss = "the tables and agents of depot-0, and the latest changes to the cluster map";
+    wait_until("it says why it waits", || unforced.stderr().contains(loss));
+    drop(unforced);
+    let mut first = Running::start(&mut cluster.command(&["node", "remove", "n0", "--force"]));
+    wait_until("it announces the loss", || first.stderr().contains(&format!("force loses {loss}")));
+    cluster.run(&["node", "remove", "n1", "--force"], "").fails(1, "cannot be rebuilt: depot-0;");
     wait_until("the other has ended", || first.child.try_wait().unwrap().is_some());
     first.finish().fails(1, "declare-lost");
     cluster.run(&["place", "declare-lost", "depot-0"], "").succeeds();

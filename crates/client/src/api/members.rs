@@ -9,11 +9,41 @@ pub struct NewPlace {
     pub region: Option<String>,
 }
 
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Remove {
-    /// Even if places are left with a bare majority, and without waiting for it to hand over.
+    /// Give up the node's disk at once, even if places are left with a bare majority.
     pub force: bool,
+    /// What a forced removal may lose, as the stage `would_lose` gave it.
+    pub lose: AtRisk,
+    /// Whether the node was already down when the operator asked for its removal. By default it was, if
+    /// it does not answer the first request. Replicas that restart stop waiting only for such a node.
+    pub down: Option<bool>,
+}
+
+/// What is lost if a node's disk is given up, and the other nodes that are down never return.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct AtRisk {
+    /// Places that would have fewer than two of their three replicas.
+    pub places: Vec<String>,
+    /// Whether the cluster map would lose its quorum. It is then rebuilt from the newest copy that
+    /// remains, which may lack the last changes.
+    pub map: bool,
+}
+
+impl AtRisk {
+    pub fn covers(&self, other: &AtRisk) -> bool {
+        (self.map || !other.map) && other.places.iter().all(|place| self.places.contains(place))
+    }
+
+    /// Names all of them.
+    pub fn describe(&self) -> String {
+        let places = (!self.places.is_empty())
+            .then(|| format!("the tables and agents of {}", self.places.join(", ")));
+        let map = self.map.then(|| "the latest changes to the cluster map".to_owned());
+        places.into_iter().chain(map).collect::<Vec<_>>().join(", and ")
+    }
 }
 
 /// How far a removal has got.
@@ -24,6 +54,13 @@ pub enum Removal {
         /// How many have yet to be rebuilt elsewhere.
         replicas: u64,
         /// Other nodes that do not answer, which may be what it waits for.
+        down: Vec<String>,
+    },
+    /// Giving up the node's disk now would lose something, so it has not been given up. Without `force`,
+    /// the removal goes on when enough nodes are back. With it, repeat the request with this `lose`.
+    WouldLose {
+        lose: AtRisk,
+        /// Other nodes that do not answer, and whose disks were counted as gone.
         down: Vec<String>,
     },
     Removed {

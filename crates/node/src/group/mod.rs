@@ -57,6 +57,9 @@ pub struct Group {
     rejoin: Rejoin,
     /// The write with which it was done rejoining.
     rejoined_by: Option<WriteNumber>,
+    started_empty: bool,
+    /// See [`LogEnds::fenced`](crate::map::LogEnds::fenced). It is noted when first asked for in an epoch.
+    fenced: Option<Position>,
     election: Election,
     transfer: Transfer,
     /// The other replicas, as a leader sees them.
@@ -121,6 +124,9 @@ impl Group {
         let raw = start_raft(shared, &replicas, base, stored)?;
         let peers = || replicas.iter().copied().filter(|node| *node != shared.me);
         let witnesses = seats::witnesses(shared, id);
+        let seating = shared.map.seating(id.place());
+        let is_first_run = seating.first_runs.contains(&Some(shared.peers.incarnation()));
+        let to_ask = if is_first_run { &[] } else { &witnesses[..] };
         Ok(Group {
             id,
             written_vote: (raw.raft.term, raw.raft.vote),
@@ -128,9 +134,11 @@ impl Group {
             place: Place::new(state),
             clock: None,
             applied: base,
-            rejoin: Rejoin::new(witnesses.iter().copied()),
+            rejoin: Rejoin::new(to_ask.iter().copied()),
             witnesses,
-            seating: shared.map.seating(id.place()),
+            started_empty: stored.term == 0,
+            fenced: None,
+            seating,
             election: Election::default(),
             transfer: Transfer::default(),
             followers: peers().map(Follower::new).collect(),

@@ -138,7 +138,12 @@ impl Group {
         if answer.term >= wire::NUMBER_MAX {
             return;
         }
-        let Some(term) = self.rejoin.handle_answer(from, answer) else { return };
+        if let Some(term) = self.rejoin.handle_answer(from, answer) {
+            self.take_term_as_voted(term);
+        }
+    }
+
+    pub(super) fn take_term_as_voted(&mut self, term: u64) {
         let raft = &mut self.raw.raft;
         if term > raft.term {
             raft.become_follower(term, INVALID_ID);

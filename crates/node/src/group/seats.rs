@@ -6,8 +6,8 @@ use waypoint_place::State;
 use super::replicate::Follower;
 use super::{Group, wire};
 use crate::disk::{Checkpoint, GroupId, StoredGroup, WriteNumber};
-use crate::map::NodeId;
-use crate::rejoin::Rejoin;
+use crate::map::{LogEnds, NodeId};
+use crate::rejoin::{Position, Rejoin};
 use crate::shared::Shared;
 
 /// Those that a rejoining replica must hear from. A removed node is excused, since its disk is the
@@ -39,6 +39,7 @@ impl Group {
         if !has_changed {
             return false;
         }
+        self.fenced.take_if(|_| is_new_epoch);
         // The roles name followers, and Raft is about to forget those that lose their seats.
         self.end_trailing();
         let replicas = shared.map.replicas(self.id.place()).to_vec();
@@ -68,6 +69,44 @@ impl Group {
         }
         self.witnesses = witnesses;
         true
+    }
+
+    /// Whether it has yet to rejoin, and started with nothing although it may have held something.
+    /// A newcomer that did not take over a replica has had nothing to lose.
+    pub fn may_be_emptied(&self) -> bool {
+        let is_new = self.seating.arrival.is_some_and(|arrival| {
+            wire::raft_id(arrival.node) == self.raw.raft.id
+                && (arrival.may_start_empty || arrival.from.is_none())
+        });
+        self.started_empty && !self.rejoin.is_done() && !is_new
+    }
+
+    /// Rejoins without the answer of a dead node, or of the newcomer that waits for its replica. It does
+    /// not if there is any sign that the dead node holds the only copy of something.
+    pub fn stop_waiting_for(&mut self, shared: &Shared, dead: NodeId) {
+        let arrival = self.seating.arrival;
+        let waiting = arrival.filter(|it| {
+            it.from == Some(dead) && !it.may_start_empty && shared.peers.is_alive(it.node)
+        });
+        let peer = waiting.map_or(dead, |arrival| arrival.node);
+        let Some(highest) = self.rejoin.highest_position_without(peer) else { return };
+        let is_safe = match highest.index {
+            _ if !self.started_empty => true,
+            // Nobody has anything, as in a new cluster of which one node never started.
+            0 => arrival.is_none(),
+            _ => !self.may_be_emptied(),
+        };
+        if is_safe && let Some(term) = self.rejoin.excuse(peer) {
+            self.take_term_as_voted(term);
+        }
+    }
+
+    /// `None` until it has rejoined, for its disk may have forgotten.
+    pub fn log_ends(&mut self) -> Option<LogEnds> {
+        let last = Some(self.last_position()).filter(|_| self.rejoin.is_done())?;
+        let log = &self.raw.raft.raft_log;
+        let synced = Position { term: log.term(log.persisted).ok()?, index: log.persisted };
+        Some(LogEnds { fenced: *self.fenced.get_or_insert(last), synced })
     }
 
     fn change_voters(&mut self, change_type: ConfChangeType, node: NodeId) {

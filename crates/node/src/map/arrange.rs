@@ -3,7 +3,11 @@
 //!
 //! In order of urgency: a removed node's seats are refilled, a group with too few seats grows, a
 //! leaving node's seats are handed on, and a joining node takes seats until it has its share. Only
-//! the first is begun while one of the group's nodes is down, since a move takes one more away.
+//! the first is begun while another of the group's nodes is down, since a move takes one more away.
+//!
+//! So a node that is leaving and silent loses a seat only in a group whose other replicas are all
+//! sound, and it is removed only once no group needs its disk. However many nodes are leaving, and
+//! however wrong the steward is about who is up, no group loses its quorum.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -12,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use waypoint_place::PlaceId;
 
 use super::{Arrival, ClusterMap, KEEPER, Membership, NodeId, REPLICAS_MAX, Seating};
+use crate::rejoin::Position;
 
 /// How many seats change hands at once, not counting those that wait for a node that is down.
 const ARRIVALS_MAX: usize = 32;
@@ -26,6 +31,17 @@ pub struct Report {
     pub removed: BTreeSet<NodeId>,
     /// The groups in which it has a seat and has not yet rejoined.
     pub unsettled: BTreeSet<PlaceId>,
+    /// For each group in which it has rejoined, and in which a seat is changing hands.
+    pub logs: BTreeMap<PlaceId, LogEnds>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LogEnds {
+    /// Where the replica's log ended at some time after it began to ignore the seat's old occupant.
+    /// So this covers every entry that the two of them committed together.
+    pub fenced: Position,
+    /// Where it ends on the disk now.
+    pub synced: Position,
 }
 
 /// What the steward knows beyond the map.
@@ -50,7 +66,7 @@ impl ClusterMap {
             let replicas = self.replicas(place);
             replicas.len() < wanted || replicas.iter().any(|node| !self.membership(*node).stays())
         };
-        let is_passing = |it| matches!(it, Membership::Joining | Membership::Leaving);
+        let is_passing = |it: Membership| it == Membership::Joining || it.is_leaving();
         self.arrivals().next().is_some()
             || self.nodes.iter().any(|node| is_passing(node.membership))
             || self.groups().any(is_amiss)
@@ -58,11 +74,16 @@ impl ClusterMap {
 
     pub(super) fn arrange(&mut self, survey: &Survey) {
         self.mark_removed(&survey.removed);
+        self.note_returns(survey);
         let removed = self.removed();
         for (place, arrival) in self.arrivals().collect::<Vec<_>>() {
-            if !removed.contains(&arrival.node) && self.has_settled(survey, place, arrival.node) {
-                self.seatings.entry(place.0).or_default().arrival = None;
-            }
+            let is_over = self.is_sound(survey, place, arrival.node);
+            let mut ends = arrival.from.into_iter().chain([arrival.node]);
+            let may_start_empty = arrival.may_start_empty
+                || (ends.any(|node| self.is_leaving_in_silence(survey, node))
+                    && self.do_others_hold_everything(survey, place, arrival.node));
+            self.seatings.entry(place.0).or_default().arrival =
+                (!is_over).then_some(Arrival { may_start_empty, ..arrival });
         }
         let mut loads = self.loads();
         let is_going = |(place, _): &(PlaceId, Arrival)| {
@@ -85,15 +106,26 @@ impl ClusterMap {
         let version = self.version + FOUNDING_VERSION_GAP;
         let mut next = ClusterMap { version, keepers: vec![at], ..self.clone() };
         next.mark_removed(removed);
-        next.seatings.insert(KEEPER.0, Seating { epoch: version, founded: version, arrival: None });
+        next.seatings
+            .insert(KEEPER.0, Seating { epoch: version, founded: version, ..Seating::default() });
         next
     }
 
-    /// For a new place.
-    pub(super) fn choose_replicas(&self, region: Option<&str>) -> Vec<NodeId> {
+    /// For a new place. A node that is down is chosen only if the others are too few, or share a host.
+    pub(super) fn choose_replicas(
+        &self,
+        region: Option<&str>,
+        is_up: impl Fn(NodeId) -> bool,
+    ) -> Vec<NodeId> {
         let (loads, mut chosen) = (self.loads(), Vec::new());
         for seat in 0..self.seats_wanted() {
-            chosen.extend(self.best_node(self.staying(), region, &chosen, seat, &loads));
+            let best_of = |up| {
+                let candidates = self.staying().filter(|node| is_up(*node) == up);
+                self.best_node(candidates, region, &chosen, seat, &loads)
+            };
+            let best = [true, false].into_iter().filter_map(best_of);
+            let best = best.min_by_key(|node| self.sharers_of_host(*node, &chosen));
+            chosen.extend(best);
         }
         chosen
     }
@@ -102,6 +134,17 @@ impl ClusterMap {
         for node in removed {
             if let Some(entry) = self.nodes.get_mut(node.0 as usize) {
                 entry.membership = Membership::Removed;
+            }
+        }
+    }
+
+    /// Only a node that has this very map has surely been heard since it was presumed dead.
+    fn note_returns(&mut self, survey: &Survey) {
+        for (node, report) in &survey.reports {
+            if self.membership(*node) == Membership::PresumedDead
+                && report.map_version >= self.version
+            {
+                self.nodes[node.0 as usize].membership = Membership::Leaving;
             }
         }
     }
@@ -123,17 +166,52 @@ impl ClusterMap {
         loads
     }
 
-    fn has_settled(&self, survey: &Survey, place: PlaceId, node: NodeId) -> bool {
-        survey.reports.get(&node).is_some_and(|report| {
-            report.map_version >= self.seating(place).epoch && !report.unsettled.contains(&place)
+    /// The node's report, if it is up and knows who sits in the group now.
+    fn report_on<'a>(
+        &self,
+        survey: &'a Survey,
+        place: PlaceId,
+        node: NodeId,
+    ) -> Option<&'a Report> {
+        survey.reports.get(&node).filter(|report| {
+            self.membership(node) != Membership::Removed
+                && report.map_version >= self.seating(place).epoch
         })
     }
 
+    fn is_sound(&self, survey: &Survey, place: PlaceId, node: NodeId) -> bool {
+        self.report_on(survey, place, node).is_some_and(|it| !it.unsettled.contains(&place))
+    }
+
+    fn is_leaving_in_silence(&self, survey: &Survey, node: NodeId) -> bool {
+        self.membership(node).is_leaving() && !survey.reports.contains_key(&node)
+    }
+
+    /// Whether each replica but the newcomer's holds every entry that the seat's old occupant helped to
+    /// commit. Once that is true it stays true, so it does not matter how old the survey is.
+    fn do_others_hold_everything(&self, survey: &Survey, place: PlaceId, newcomer: NodeId) -> bool {
+        let others = self.replicas(place).iter().filter(|node| **node != newcomer);
+        let log_of = |node: &NodeId| self.report_on(survey, place, *node)?.logs.get(&place);
+        let Some(logs) = others.map(log_of).collect::<Option<Vec<_>>>() else { return false };
+        let needed = logs.iter().map(|log| log.fenced).max();
+        needed.is_some_and(|needed| logs.iter().all(|log| log.synced >= needed))
+    }
+
     fn can_spare_a_seat(&self, survey: &Survey, place: PlaceId) -> bool {
-        let is_sound = |node: &NodeId| {
-            self.membership(*node) != Membership::Removed && self.has_settled(survey, place, *node)
-        };
+        let is_sound = |node: &NodeId| self.is_sound(survey, place, *node);
         self.seating(place).arrival.is_none() && self.replicas(place).iter().all(is_sound)
+    }
+
+    /// The seat of a node that is leaving and silent, if the group can go on without it.
+    fn silent_seat(&self, survey: &Survey, place: PlaceId) -> Option<usize> {
+        let replicas = self.replicas(place);
+        let seat = replicas.iter().position(|node| self.is_leaving_in_silence(survey, *node))?;
+        // Until it may start empty, a newcomer's replica may still be at the node before it.
+        let is_free = (self.seating(place).arrival)
+            .is_none_or(|arrival| arrival.node == replicas[seat] && arrival.may_start_empty);
+        let is_sound =
+            |node: &NodeId| *node == replicas[seat] || self.is_sound(survey, place, *node);
+        (is_free && replicas.len() > 1 && replicas.iter().all(is_sound)).then_some(seat)
     }
 
     fn next_arrival(
@@ -145,9 +223,10 @@ impl ClusterMap {
         let fill = |place, seat: usize| {
             let mut others = self.replicas(place).to_vec();
             let from = (seat < others.len()).then(|| others.remove(seat));
-            let up = self.staying().filter(|it| survey.reports.contains_key(it));
+            // A node that has not heard that it lost an earlier seat here would keep its old replica.
+            let up = self.staying().filter(|it| self.report_on(survey, place, *it).is_some());
             let node = self.best_node(up, self.region_of_place(place), &others, seat, loads)?;
-            Some((place, Arrival { node, from }))
+            Some((place, Arrival::new(node, from)))
         };
         let refill = |place| {
             let seat = self.replicas(place).iter().position(|node| removed.contains(node))?;
@@ -166,8 +245,14 @@ impl ClusterMap {
             self.membership(*node) == Membership::Joining && survey.reports.contains_key(node)
         });
         (self.groups().find_map(refill))
+            .or_else(|| self.groups().find_map(|it| fill(it, self.silent_seat(survey, it)?)))
             .or_else(|| sound().find_map(grow_or_hand_on))
-            .or_else(|| joining.find_map(|node| self.seat_to_take(node, sound(), loads)))
+            .or_else(|| {
+                joining.find_map(|node| {
+                    let known = sound().filter(|it| self.report_on(survey, *it, node).is_some());
+                    self.seat_to_take(node, known, loads)
+                })
+            })
     }
 
     fn best_node(
@@ -212,12 +297,12 @@ impl ClusterMap {
             let rank = (if seat == 0 { theirs.leads } else { 0 }, theirs.seats, Reverse(place));
             (is_fair && is_as_safe).then_some((rank, place, from))
         });
-        ranked.max().map(|(_, place, from)| (place, Arrival { node, from: Some(from) }))
+        ranked.max().map(|(_, place, from)| (place, Arrival::new(node, Some(from))))
     }
 
     /// Whether it was to leave, and has handed on all that it had. It is never given a seat again.
     pub(crate) fn is_drained(&self, node: NodeId) -> bool {
-        self.membership(node) == Membership::Leaving
+        self.membership(node).is_leaving()
             && self.is_still(node)
             && self.groups_at(node).next().is_none()
     }
@@ -233,7 +318,7 @@ impl ClusterMap {
                 || !is_growing && self.seat_to_take(node, self.groups(), loads).is_none();
             let next = match self.membership(node) {
                 Membership::Joining if self.is_still(node) && has_its_share() => Membership::Member,
-                Membership::Leaving if self.is_drained(node) => Membership::Removed,
+                _ if self.is_drained(node) => Membership::Removed,
                 unchanged => unchanged,
             };
             self.nodes[node.0 as usize].membership = next;

@@ -1,11 +1,12 @@
 //! The changes that can be made to the map. Making one twice is the same as making it once.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use waypoint_place::{Era, Listing, Name, PlaceId, Standing};
 
 use super::{ClusterMap, Handover, Membership, NodeEntry, NodeId, PlaceEntry, Seating, Survey};
+use crate::packet::Incarnation;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Edit {
@@ -21,11 +22,22 @@ pub enum Edit {
     DeclareLost(PlaceId),
     /// Its name must be that of the next id. The steward then gives it its share of the seats.
     AddNode(NodeEntry),
-    /// The steward hands its seats on, and then removes it.
+    /// The steward hands its seats on, and then removes it. That never costs a group its quorum,
+    /// whether or not the node answers meanwhile.
     DrainNode(NodeId),
+    /// The same for a node that is down. See [`Membership::PresumedDead`].
+    PresumeDead(NodeId),
+    /// Gives up the node's disk at once. It is refused if that would lose a group that the operator
+    /// has not agreed to lose.
+    ForceRemoval {
+        node: NodeId,
+        may_lose: BTreeSet<PlaceId>,
+    },
     AddPlace {
         name: String,
         region: Option<String>,
+        /// The nodes that have answered since the command was given, each with its current run.
+        up: BTreeMap<NodeId, Incarnation>,
     },
     /// For places that are added later. Those that exist must be told.
     AddTable(Name),
@@ -58,6 +70,8 @@ pub enum EditError {
     UnknownNode,
     #[error("too few nodes would remain: {remaining}, and {needed} are needed; add one first")]
     TooFewNodes { remaining: usize, needed: usize },
+    #[error("the removal would lose more than was announced, because the cluster has changed")]
+    UnannouncedLoss,
     #[error("another node has that name or address")]
     NodeTaken,
     #[error("a place of that name has been retired or lost, and names are not used again")]
@@ -95,7 +109,14 @@ impl ClusterMap {
             Edit::DeclareLost(place) => next.declare_lost(place)?,
             Edit::AddNode(ref node) => next.add_node(node)?,
             Edit::DrainNode(node) => next.drain_node(node)?,
-            Edit::AddPlace { ref name, ref region } => next.add_place(name, region.as_deref())?,
+            Edit::PresumeDead(node) => next.presume_dead(node)?,
+            Edit::ForceRemoval { node, ref may_lose } => {
+                self.check_forced_removal(node, &self.removed(), may_lose)?;
+                next.nodes[node.0 as usize].membership = Membership::Removed;
+            }
+            Edit::AddPlace { ref name, ref region, ref up } => {
+                next.add_place(name, region.as_deref(), up)?
+            }
             Edit::AddTable(ref name) => next.add_table(name),
             Edit::Arrange(ref survey) => next.arrange(survey),
             Edit::BeginHandover(place) => next.begin_handover(place)?,
@@ -129,6 +150,21 @@ impl ClusterMap {
         (remaining >= needed).then_some(()).ok_or(EditError::TooFewNodes { remaining, needed })
     }
 
+    pub(crate) fn check_forced_removal(
+        &self,
+        node: NodeId,
+        removed: &BTreeSet<NodeId>,
+        may_lose: &BTreeSet<PlaceId>,
+    ) -> Result<(), EditError> {
+        self.check_removal(node, removed, true)?;
+        let gone = removed | &BTreeSet::from([node]);
+        let is_lost = |it| self.is_lost_without(it, &gone) && !self.is_lost_without(it, removed);
+        match self.groups().any(|place| is_lost(place) && !may_lose.contains(&place)) {
+            true => Err(EditError::UnannouncedLoss),
+            false => Ok(()),
+        }
+    }
+
     fn add_node(&mut self, node: &NodeEntry) -> Result<(), EditError> {
         let is_at_its_address = |other: &&NodeEntry| {
             other.membership != Membership::Removed && other.peer_address == node.peer_address
@@ -152,7 +188,20 @@ impl ClusterMap {
         Ok(())
     }
 
-    fn add_place(&mut self, name: &str, region: Option<&str>) -> Result<(), EditError> {
+    fn presume_dead(&mut self, node: NodeId) -> Result<(), EditError> {
+        self.drain_node(node)?;
+        if self.membership(node) == Membership::Leaving {
+            self.nodes[node.0 as usize].membership = Membership::PresumedDead;
+        }
+        Ok(())
+    }
+
+    fn add_place(
+        &mut self,
+        name: &str,
+        region: Option<&str>,
+        up: &BTreeMap<NodeId, Incarnation>,
+    ) -> Result<(), EditError> {
         if let Some(place) = self.places.iter().find(|place| place.listing.name == name) {
             if region.is_some() && place.region.as_deref() != region {
                 return Err(EditError::PlaceElsewhere);
@@ -164,11 +213,13 @@ impl ClusterMap {
             return Err(EditError::CensusUnderWay);
         }
         self.check_region_for_place(region)?;
-        let seating = Seating { epoch: self.version + 1, ..Seating::default() };
+        let replicas = self.choose_replicas(region, |node| up.contains_key(&node));
+        let first_runs = std::array::from_fn(|seat| up.get(replicas.get(seat)?).copied());
+        let seating = Seating { epoch: self.version + 1, first_runs, ..Seating::default() };
         self.seatings.insert(self.places.len() as u32, seating);
         self.places.push(PlaceEntry {
             listing: Listing { name: name.to_owned(), standing: Standing::Open },
-            replicas: self.choose_replicas(region),
+            replicas,
             region: region.map(str::to_owned),
             drops_tables: false,
             added_tables: self.added_tables.len(),

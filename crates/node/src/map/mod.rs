@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use waypoint_place::{Directory, Era, Listing, Name, PlaceId, Standing};
 
 pub use access::{Access, AccessEdit, AccessError, Grant, Owner, TokenHash};
-pub use arrange::{Report, Survey};
+pub use arrange::{LogEnds, Report, Survey};
 pub use edit::{Edit, EditError};
 pub use seats::{Arrival, Seating};
 
@@ -102,11 +102,18 @@ pub enum Membership {
     Leaving,
     /// For good. No node listens to it.
     Removed,
+    /// It is leaving, and was already down when the operator asked for that. Replicas that cannot
+    /// rejoin without its answer stop waiting for it. If it returns, it is merely `Leaving`.
+    PresumedDead,
 }
 
 impl Membership {
     pub fn stays(self) -> bool {
         matches!(self, Membership::Member | Membership::Joining)
+    }
+
+    pub fn is_leaving(self) -> bool {
+        matches!(self, Membership::Leaving | Membership::PresumedDead)
     }
 }
 

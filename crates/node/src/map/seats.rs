@@ -5,19 +5,24 @@
 //! already makes safe whatever its disk holds:
 //!
 //! - If the old occupant is alive, it stops and sends its replica over. The seat was down for a while.
-//! - If it has been removed, the new one starts empty. The seat lost its disk.
+//! - If it is being removed and does not answer, the new one waits until the group's other replicas
+//!   each hold all that the old one may have helped to commit, and then starts empty. Until then the
+//!   old disk is not given up, and a node that was only paused can still send its replica.
+//! - If it has been removed by force, the new one starts empty at once. The seat lost its disk.
 //!
 //! Each change raises the group's *epoch*, and a replica answers a rejoining peer only in its own
 //! epoch. So by the time that the new occupant takes part, all the others have stored a map by which
 //! they ignore the old one; and a node that starts from an old map gets no answers until it has the
 //! new. One seat of a group changes at a time.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use waypoint_place::PlaceId;
 
-use super::{ClusterMap, KEEPER, NodeId};
+use super::{ClusterMap, KEEPER, NodeId, REPLICAS_MAX};
+use crate::interface::Status;
+use crate::packet::Incarnation;
 
 /// What has become of a group's seats since the cluster was made.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,6 +33,10 @@ pub struct Seating {
     pub founded: u64,
     /// Until the newcomer has rejoined.
     pub arrival: Option<Arrival>,
+    /// For a place that was added, until a seat changes hands: the runs of its nodes that began before
+    /// the place existed. They cannot have forgotten anything of it, so they need not rejoin.
+    #[serde(default)]
+    pub first_runs: [Option<Incarnation>; REPLICAS_MAX],
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +44,16 @@ pub struct Arrival {
     pub node: NodeId,
     /// Who sat there before. Nobody did if the group is growing.
     pub from: Option<NodeId>,
+    /// The other replicas each hold all that `from` may have helped to commit, so the newcomer need
+    /// not wait for its replica.
+    #[serde(default)]
+    pub may_start_empty: bool,
+}
+
+impl Arrival {
+    pub(super) fn new(node: NodeId, from: Option<NodeId>) -> Arrival {
+        Arrival { node, from, may_start_empty: false }
+    }
 }
 
 impl ClusterMap {
@@ -75,6 +94,45 @@ impl ClusterMap {
         is_half_a_pair || self.is_beyond_repair(place, removed)
     }
 
+    /// Whether a group loses data or, if it is the keeper, its quorum, when these nodes are gone.
+    pub fn is_lost_without(&self, place: PlaceId, gone: &BTreeSet<NodeId>) -> bool {
+        match place {
+            KEEPER => self.is_stopped(place, gone),
+            _ => self.is_beyond_repair(place, gone),
+        }
+    }
+
+    /// The groups that may be lost if the node's disk is given up now. `statuses` are those of the nodes
+    /// that are up. The disks of all others count as gone too, and so do replicas that were emptied.
+    pub fn groups_at_risk<'a>(
+        &self,
+        node: NodeId,
+        statuses: impl IntoIterator<Item = &'a Status>,
+    ) -> BTreeSet<PlaceId> {
+        let up: BTreeMap<NodeId, &Status> = statuses.into_iter().map(|it| (it.node, it)).collect();
+        let removed = self.removed();
+        let is_at_risk = |place: &PlaceId| {
+            let is_gone = |it: &NodeId| {
+                *it == node
+                    || removed.contains(it)
+                    || up.get(it).is_none_or(|status| status.emptied.contains(place))
+            };
+            let source = self.seating(*place).arrival.and_then(|arrival| arrival.from);
+            let gone =
+                self.replicas(*place).iter().copied().chain(source).filter(is_gone).collect();
+            self.is_lost_without(*place, &gone) && !self.is_lost_without(*place, &removed)
+        };
+        let groups =
+            self.groups().filter(|it| !removed.contains(&node) && self.depends_on(*it, node));
+        groups.filter(is_at_risk).collect()
+    }
+
+    /// Whether the node has a seat in the group, or still holds the replica of one that it had.
+    pub fn depends_on(&self, place: PlaceId, node: NodeId) -> bool {
+        self.replicas(place).contains(&node)
+            || self.seating(place).arrival.is_some_and(|arrival| arrival.from == Some(node))
+    }
+
     /// Whether a group that was the node's alone has since taken in a newcomer. That needs the node's
     /// answer or its replica, which it gives only once it has the map that seats the newcomer.
     pub fn has_needed(&self, node: NodeId, place: PlaceId) -> bool {
@@ -95,5 +153,6 @@ impl ClusterMap {
         }
         let seating = self.seatings.entry(place.0).or_default();
         (seating.epoch, seating.arrival) = (self.version + 1, Some(arrival));
+        seating.first_runs = Default::default();
     }
 }

@@ -81,6 +81,7 @@ impl Node {
             let living: Vec<NodeId> = peers.neighbours().filter(|it| peers.is_alive(*it)).collect();
             living.into_iter().for_each(|peer| self.ask(peer));
             self.ask_for_replicas();
+            self.stop_waiting_for_the_dead();
             self.call_on_next_node();
         }
         self.introduce_self();

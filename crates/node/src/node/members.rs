@@ -1,7 +1,14 @@
 //! Removing nodes, and the steward's part in moving seats.
 //!
-//! That a node is removed spreads with every packet, and each node stores it. It needs no quorum,
-//! because it is what ends the wait of replicas that must hear from that node, the keeper's too.
+//! A removal is an edit of the map, after which the steward moves the node's seats as it becomes safe
+//! to (`map::arrange`). There are two additions, for a node that is dead:
+//!
+//! - A replica that has restarted must hear from both its peers, so it would wait for ever. If the
+//!   operator asked for the removal when the node was already down, it stops waiting after a while.
+//!   The dead node's disk then counts as the group's one bad disk. Nothing is stored for this, and
+//!   the node is listened to again if it returns.
+//! - A forced removal gives up the disk for good. It needs no quorum: it spreads with every packet,
+//!   and each node stores it.
 //!
 //! While the map calls for moves, the steward asks every node for a report, and edits the map by
 //! them. If the keeper itself has lost its quorum of disks, the first remaining node asks instead.
@@ -9,12 +16,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use waypoint_place::Moment;
+use waypoint_place::{Moment, PlaceId};
 
 use super::Node;
-use crate::disk::{BlobKey, Write};
-use crate::interface::{Output, Response};
-use crate::map::{Edit, KEEPER, NodeId, Report, Survey};
+use crate::disk::{BlobKey, GroupId, Write};
+use crate::interface::{Output, RequestId, Response};
+use crate::map::{Edit, KEEPER, Membership, NodeId, Report, Survey};
 use crate::packet::{Item, Packet};
 
 /// A larger cluster is surveyed less often, so that the steward's work does not grow with it.
@@ -34,11 +41,57 @@ pub struct Members {
     calls_paid: usize,
     calls_put_off: usize,
     introduce_at: Moment,
+    /// The nodes that the operator is removing as dead, and since when each has been silent.
+    presumed_dead: BTreeMap<NodeId, Moment>,
+}
+
+impl Members {
+    pub fn note_presumed_dead(&mut self, now: Moment, node: NodeId) {
+        self.presumed_dead.entry(node).or_insert(now);
+    }
+
+    pub fn note_alive(&mut self, node: NodeId) {
+        self.presumed_dead.remove(&node);
+    }
 }
 
 impl Node {
-    pub(super) fn handle_remove_node(&mut self, node: NodeId, is_forced: bool) -> Response {
-        if let Err(error) = self.shared.map.check_removal(node, &self.shared.removed, is_forced) {
+    /// The node's peers are told directly, because the keeper too may be waiting for it.
+    pub(super) fn presume_dead(&mut self, id: RequestId, node: NodeId) {
+        let shared = &mut self.shared;
+        if let Err(error) = shared.map.check_removal(node, &shared.removed, false) {
+            return shared.respond(id, Response::EditRefused(error));
+        }
+        let groups = shared.map.groups().filter(|place| shared.map.depends_on(*place, node));
+        let peers: BTreeSet<&NodeId> = groups.flat_map(|it| shared.map.replicas(it)).collect();
+        for peer in peers.into_iter().filter(|peer| **peer != node) {
+            shared.peers.send(*peer, Item::PresumedDead(node));
+        }
+        self.begin_edit(Edit::PresumeDead(node), Some(id));
+    }
+
+    pub(super) fn stop_waiting_for_the_dead(&mut self) {
+        let (map, now) = (self.shared.map.clone(), self.shared.now.moment);
+        for node in map.node_ids().filter(|it| map.membership(*it) == Membership::PresumedDead) {
+            self.members.note_presumed_dead(now, node);
+        }
+        for (node, since) in self.members.presumed_dead.clone() {
+            if now.since(since) >= self.shared.settings.presumed_dead_after {
+                for id in self.recovering.clone() {
+                    self.with_group(id, |group, shared| group.stop_waiting_for(shared, node));
+                }
+            }
+        }
+    }
+
+    pub(super) fn emptied_replicas(&self) -> impl Iterator<Item = PlaceId> {
+        self.recovering.iter().filter(|id| self.groups[id].may_be_emptied()).map(|id| id.place())
+    }
+
+    pub(super) fn force_removal(&mut self, node: NodeId, may_lose: &BTreeSet<PlaceId>) -> Response {
+        if let Err(error) =
+            self.shared.map.check_forced_removal(node, &self.shared.removed, may_lose)
+        {
             return Response::EditRefused(error);
         }
         self.learn_removals(&[node]);
@@ -109,11 +162,15 @@ impl Node {
     }
 
     pub(super) fn handle_want_report(&mut self, from: NodeId) {
+        let log_of =
+            |(place, _)| Some((place, self.groups.get_mut(&GroupId::from(place))?.log_ends()?));
+        let logs = self.shared.map.arrivals().filter_map(log_of).collect();
         let unsettled = self.recovering.iter().chain(self.moves.awaited.keys());
         let report = Report {
             map_version: self.shared.map.version,
             removed: self.shared.removed.clone(),
             unsettled: unsettled.map(|group| group.place()).collect(),
+            logs,
         };
         self.shared.send_once_synced(self.shared.writer.latest(), from, Item::Report(report));
     }

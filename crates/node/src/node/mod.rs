@@ -29,7 +29,7 @@ use crate::disk::{BlobKey, GroupId, Room, Stored, Write, WriteNumber};
 use crate::group::Group;
 use crate::interface::{Now, Output, Request, RequestId, Response, StartError, Status};
 use crate::job::{Done, JobDone, Purpose};
-use crate::map::{ClusterMap, NodeId};
+use crate::map::{ClusterMap, Edit, NodeId};
 use crate::packet::Incarnation;
 use crate::peers::Peers;
 use crate::requests::{Errand, Requests};
@@ -214,9 +214,10 @@ impl Node {
             Request::PutProgram { manifest, modules } => {
                 self.shared.handle_put_program(id, manifest, modules);
             }
+            Request::EditMap(Edit::PresumeDead(node)) => self.presume_dead(id, node),
             Request::EditMap(edit) => self.begin_edit(edit, Some(id)),
-            Request::RemoveNode { node, is_forced } => {
-                let response = self.handle_remove_node(node, is_forced);
+            Request::ForceRemoval { node, may_lose } => {
+                let response = self.force_removal(node, &may_lose);
                 self.shared.respond(id, response);
             }
             Request::Status => self.shared.respond(id, Response::Status(Box::new(self.status()))),
@@ -249,9 +250,11 @@ impl Node {
         let shared = &self.shared;
         Status {
             node: shared.me,
+            incarnation: shared.peers.incarnation(),
             map_version: shared.map.version,
             replicas: self.groups.len() as u64,
             recovering: self.count_recovering(),
+            emptied: self.emptied_replicas().collect(),
             led: shared.led.iter().filter_map(|id| self.groups[id].led_place()).collect(),
             counters: shared.counters,
             programs: shared.code.programs().len() as u64,

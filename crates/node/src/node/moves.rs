@@ -53,7 +53,7 @@ impl Node {
     /// The node that is to send this one its replica, if there is one that can.
     fn source_of(&self, id: GroupId) -> Option<NodeId> {
         let arrival = self.shared.map.seating(id.place()).arrival;
-        let from = arrival.filter(|arrival| arrival.node == self.shared.me)?.from;
+        let from = arrival.filter(|it| it.node == self.shared.me && !it.may_start_empty)?.from;
         from.filter(|from| !self.shared.removed.contains(from))
     }
 

@@ -26,6 +26,7 @@ impl Node {
         if self.shared.map.node(from).is_none() {
             return self.handle_introduction(packet);
         }
+        self.members.note_alive(from);
         if self.shared.room == Room::Full {
             return;
         }
@@ -182,6 +183,7 @@ impl Node {
             Item::WantReport => self.handle_want_report(from),
             Item::Report(report) => self.handle_report(from, report),
             Item::Removed => self.learn_removals(&[self.shared.me]),
+            Item::PresumedDead(node) => self.members.note_presumed_dead(shared.now.moment, node),
             Item::Check(_) | Item::Checked(_) => {}
             Item::CannotReach(node) => shared.router.handle_unreachable(shared.now.moment, node),
             Item::Scout { sent_at, lane } => shared.handle_scout(from, sent_at, lane),

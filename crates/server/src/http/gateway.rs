@@ -104,12 +104,13 @@ impl Call {
         match timeout(self.timeout, self.gateway.node.request(Request::EditMap(edit))).await {
             Ok(Response::Map(map)) => Ok(map),
             Ok(Response::EditRefused(error)) => Err(Problem::new(Code::Invalid, error.to_string())),
-            _ => {
-                let me = self.gateway.me;
-                let message = format!("{me} has no answer from the nodes that keep the map");
-                Err(Problem::new(Code::Unavailable, message))
-            }
+            _ => Err(self.no_answer_from_keeper()),
         }
+    }
+
+    pub fn no_answer_from_keeper(&self) -> Problem {
+        let message = format!("{} has no answer from the nodes that keep the map", self.gateway.me);
+        Problem::new(Code::Unavailable, message)
     }
 
     /// The same call, for a command that the place may hold back while it waits for news.

@@ -6,14 +6,15 @@
 use std::collections::BTreeSet;
 
 use axum::extract::Path;
-use waypoint_client::api::{Code, NewPlace, Problem, Removal, Remove, check_name};
+use tokio::time::timeout;
+use waypoint_client::api::{AtRisk, Code, NewPlace, Problem, Removal, Remove, check_name};
 use waypoint_node::{
-    ClusterMap, Edit, KEEPER, Membership, NodeEntry, NodeId, Request, Response, Status,
+    ClusterMap, Edit, EditError, KEEPER, Membership, NodeEntry, NodeId, Request, Response, Status,
 };
 use waypoint_place::{Command, PlaceId};
 
 use super::body::{Done, Payload, done, json};
-use super::gateway::{Call, unexpected};
+use super::gateway::Call;
 use super::guard::Answered;
 use super::openapi::{Map, Node};
 use super::status::views;
@@ -35,7 +36,12 @@ pub async fn add_place(call: Call, Path(name): Path<String>, mut body: Payload) 
     let NewPlace { region } =
         if body.bytes.is_empty() { NewPlace::default() } else { body.parse().await? };
     region.as_deref().map_or(Ok(()), |region| check_name("a region's name", region))?;
-    call.edit_map(Edit::AddPlace { name: name.clone(), region }).await?;
+    let map = call.gateway.node.map();
+    // A request that is repeated in order to wait need not find out again who is up.
+    let is_new = call.directory().find(&name).is_none();
+    let statuses = if is_new { views(&call.gateway, &map).await } else { Vec::new() };
+    let up = statuses.iter().flatten().map(|status| (status.node, status.incarnation)).collect();
+    call.edit_map(Edit::AddPlace { name: name.clone(), region, up }).await?;
     let place = call.place(&name).await?;
     call.ask(place, Command::Ping).await?;
     call.announce_place(place).await?;
@@ -43,10 +49,12 @@ pub async fn add_place(call: Call, Path(name): Path<String>, mut body: Payload) 
 }
 
 /// Begin to remove a node. Repeat it until the stage is `removed`.
+///
+/// Nothing is lost unless `force` is true and `lose` lists it.
 #[utoipa::path(post, path = "/v1/nodes/{node}/remove", operation_id = "remove_node",
     tag = "members", request_body = Remove, responses((status = OK, body = Removal)))]
 pub async fn remove_node(call: Call, Path(name): Path<String>, mut body: Payload) -> Answered {
-    let Remove { force } = body.parse().await?;
+    let Remove { force, down, lose } = body.parse().await?;
     let map = call.gateway.node.map();
     let node = match map.find_node(&name) {
         Some(node) => Some(node),
@@ -56,24 +64,74 @@ pub async fn remove_node(call: Call, Path(name): Path<String>, mut body: Payload
     let node = node.ok_or_else(unknown)?;
     let map = call.gateway.node.map();
     let views = views(&call.gateway, &map).await;
-    // One that is up hands its replicas over, so that no place is ever short of a copy.
-    if views[node.0 as usize].is_some() && (!force || node == call.gateway.me) {
-        call.edit_map(Edit::DrainNode(node)).await?;
-    } else {
-        match call.gateway.node.request(Request::RemoveNode { node, is_forced: force }).await {
-            Response::Map(_) => {}
-            Response::EditRefused(error) => Err(Problem::new(Code::Invalid, error.to_string()))?,
-            _ => Err(unexpected())?,
+    let is_up = views[node.0 as usize].is_some();
+    let at_risk = map.groups_at_risk(node, views.iter().flatten());
+    let named = name_groups(&map, at_risk.iter().copied());
+    let is_accepted = lose.covers(&named);
+    let would_lose = Removal::WouldLose { lose: named, down: others_down(&map, &views, node) };
+    if force {
+        if !is_accepted {
+            let checked = map.check_removal(node, &BTreeSet::new(), true);
+            checked.map_err(|error| Problem::new(Code::Invalid, error.to_string()))?;
+            return Ok(json(&would_lose));
+        }
+        force_removal(&call, node, is_up, at_risk).await?;
+        return Ok(json(&progress(&map, &views, node)));
+    }
+    // A node that falls silent after its removal has begun may only be paused.
+    let is_dead = !is_up && down.unwrap_or(map.membership(node).stays());
+    let edit = if is_dead { Edit::PresumeDead(node) } else { Edit::DrainNode(node) };
+    let is_held_up = !is_up && !at_risk.is_empty();
+    match call.edit_map(edit).await {
+        Err(problem) if problem.code != Code::Unavailable || !is_held_up => Err(problem.into()),
+        _ if is_held_up => Ok(json(&would_lose)),
+        _ => Ok(json(&progress(&map, &views, node))),
+    }
+}
+
+/// The removal of a node that is up goes through the keeper, so that two such removals cannot each
+/// count on the other's node. One that is down has been counted as gone by every other removal.
+async fn force_removal(
+    call: &Call,
+    node: NodeId,
+    is_up: bool,
+    may_lose: BTreeSet<PlaceId>,
+) -> Result<(), Problem> {
+    let request = match is_up {
+        true => Request::EditMap(Edit::ForceRemoval { node, may_lose }),
+        false => Request::ForceRemoval { node, may_lose },
+    };
+    match timeout(call.timeout, call.gateway.node.request(request)).await {
+        Ok(Response::Map(_)) => Ok(()),
+        // The next request will announce it.
+        Ok(Response::EditRefused(error @ EditError::UnannouncedLoss)) => {
+            Err(Problem::new(Code::Busy, error.to_string()))
+        }
+        Ok(Response::EditRefused(error)) => Err(Problem::new(Code::Invalid, error.to_string())),
+        _ => Err(call.no_answer_from_keeper()),
+    }
+}
+
+fn name_groups(map: &ClusterMap, groups: impl IntoIterator<Item = PlaceId>) -> AtRisk {
+    let mut named = AtRisk::default();
+    for place in groups {
+        match place {
+            KEEPER => named.map = true,
+            _ => named.places.push(map.places[place.0 as usize].listing.name.clone()),
         }
     }
-    Ok(json(&progress(&map, &views, node)))
+    named
+}
+
+fn others_down(map: &ClusterMap, views: &[Option<Status>], node: NodeId) -> Vec<String> {
+    let is_down = |it: &NodeId| {
+        *it != node && views[it.0 as usize].is_none() && map.membership(*it) != Membership::Removed
+    };
+    map.node_ids().filter(is_down).map(|it| it.to_string()).collect()
 }
 
 fn progress(map: &ClusterMap, views: &[Option<Status>], node: NodeId) -> Removal {
-    let is_unfinished = |place: &PlaceId| {
-        let arrival = map.seating(*place).arrival;
-        map.replicas(*place).contains(&node) || arrival.is_some_and(|it| it.from == Some(node))
-    };
+    let is_unfinished = |place: &PlaceId| map.depends_on(*place, node);
     let removed = map.removed();
     let is_led = |place| views.iter().flatten().flat_map(|it| &it.led).any(|it| it.place == place);
     let is_lost =
@@ -84,14 +142,13 @@ fn progress(map: &ClusterMap, views: &[Option<Status>], node: NodeId) -> Removal
         map.replicas(*place).contains(&node)
             && !staying.iter().any(|it| map.may_succeed(*place, node, *it))
     };
-    let is_down =
-        |it: &NodeId| *it != node && views[it.0 as usize].is_none() && !removed.contains(it);
-    let down: BTreeSet<NodeId> = map.node_ids().filter(is_down).collect();
     let is_removed = map.membership(node) == Membership::Removed;
     if !is_removed || !moving.iter().all(has_nowhere_to_go) {
-        let down = down.iter().map(NodeId::to_string).collect();
-        return Removal::Moving { replicas: moving.len() as u64, down };
+        return Removal::Moving {
+            replicas: moving.len() as u64,
+            down: others_down(map, views, node),
+        };
     }
-    let lost = lost.iter().map(|place| map.places[place.0 as usize].listing.name.clone()).collect();
+    let AtRisk { places: lost, .. } = name_groups(map, lost);
     Removal::Removed { lost, unreplaced: moving.len() as u64 }
 }

@@ -2,13 +2,17 @@
 //! nodes while the first copies are still under way.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use waypoint_node::{ClusterMap, Edit, NodeId, Request, Response};
+use futures_util::future::join_all;
+use waypoint_node::{ClusterMap, Edit, EditError, NodeId, Request, Response, Status};
 use waypoint_place::{Command, PlaceId, Rejection, Reply};
 
 use crate::programs::Release;
 use crate::random::Random;
 use crate::sim::Sim;
+
+const STATUS_PATIENCE: Duration = Duration::from_millis(1500);
 
 pub struct Client<'a> {
     sim: &'a Sim,
@@ -66,16 +70,33 @@ impl<'a> Client<'a> {
     }
 
     pub async fn edit_map(&mut self, edit: Edit) -> Result<Arc<ClusterMap>, String> {
+        self.try_edit(&edit).await.map_err(|error| format!("{edit:?} was refused: {error}"))
+    }
+
+    pub async fn try_edit(&mut self, edit: &Edit) -> Result<Arc<ClusterMap>, EditError> {
         loop {
             match self.ask(Request::EditMap(edit.clone())).await {
                 Some(Response::Map(map)) => return Ok(map),
+                Some(Response::EditRefused(error)) => return Err(error),
                 None | Some(Response::Reply(Reply::Rejected(Rejection::Busy))) => {
                     self.sim.sleep(self.random.millis(1..=100)).await;
                     self.node = self.random.pick(&self.sim.nodes());
                 }
-                Some(response) => return Err(format!("{edit:?} was answered with {response:?}")),
+                Some(response) => panic!("{edit:?} was answered with {response:?}"),
             }
         }
+    }
+
+    /// The statuses of the nodes that answer one node in time, which is how a server tells who is up.
+    pub async fn statuses(&mut self) -> Vec<Status> {
+        let (sim, gateway) = (self.sim, self.random.pick(&self.sim.nodes()));
+        let ask = |node| sim.ask(gateway, Request::PeerStatus(node), STATUS_PATIENCE);
+        let responses = join_all(sim.map().node_ids().map(ask)).await;
+        let status = |response| match response {
+            Some(Response::Status(status)) => Some(*status),
+            _ => None,
+        };
+        responses.into_iter().filter_map(status).collect()
     }
 
     async fn put_program(&mut self, code: &Release) {

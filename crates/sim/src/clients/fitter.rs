@@ -1,13 +1,15 @@
 //! The operator who adds and removes nodes, and adds places, in the middle of the storm. It seldom
 //! waits for one change to end before it begins the next.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use futures_util::future::try_join_all;
 use waypoint_machine::TableOperation;
 use waypoint_node::{ClusterMap, Edit, KEEPER, Membership, NodeEntry, NodeId, Request};
 use waypoint_place::{Command, PlaceId, Reply};
 
-use super::Client;
+use super::{Client, operators};
 use crate::check::{Checked, require};
 use crate::random::Random;
 use crate::scenario::{node_entry, regional_entry};
@@ -21,6 +23,17 @@ pub async fn change_members(sim: &Sim) -> Checked {
     if changes == 0 {
         return Ok(());
     }
+    match sim.scenario.overlapping_operators {
+        0 => change_one_after_another(sim, changes).await?,
+        count => drop(try_join_all((0..count).map(|_| operators::operate(sim))).await?),
+    }
+    while sim.map().needs_arranging() {
+        sim.sleep(LOOK_EVERY).await;
+    }
+    Ok(())
+}
+
+async fn change_one_after_another(sim: &Sim, changes: u64) -> Checked {
     let mut client = Client::new(sim);
     for _ in 0..changes {
         sim.sleep(client.random.millis(1..=sim.scenario.storm.as_millis() as u64 / changes)).await;
@@ -31,20 +44,17 @@ pub async fn change_members(sim: &Sim) -> Checked {
             _ => remove_nodes(sim, &mut client).await?,
         }
     }
-    while sim.map().needs_arranging() {
-        sim.sleep(LOOK_EVERY).await;
-    }
     Ok(())
 }
 
-async fn add_node(sim: &Sim, client: &mut Client<'_>) -> Checked {
+pub async fn add_node(sim: &Sim, client: &mut Client<'_>) -> Checked {
     let node = NodeId(sim.map().nodes.len() as u32);
     let entry = draw_entry(&sim.map(), node, &mut client.random);
     let map = client.edit_map(Edit::AddNode(entry)).await?;
     sim.tell(format_args!("{node} is added"));
     sim.reach("members: node added");
     sim.sleep(client.random.millis(1..=500)).await;
-    sim.world().host(node).first_map = Some(map);
+    sim.world().host(node).first_map.get_or_insert(map);
     sim.world().start(node)
 }
 
@@ -65,9 +75,13 @@ async fn add_place(sim: &Sim, client: &mut Client<'_>) -> Checked {
     let name = format!("annex-{}", place.0);
     client.edit_map(Edit::AddTable(name.as_str().into())).await?;
     let region = sim.map().places[place.0 as usize % sim.places().len()].region.clone();
-    client.edit_map(Edit::AddPlace { name: name.clone(), region }).await?;
+    client.edit_map(Edit::AddPlace { name: name.clone(), region, up: Default::default() }).await?;
     sim.tell(format_args!("place {} is added", place.0));
     sim.reach("members: place added");
+    check_table(client, place, name).await
+}
+
+pub async fn check_table(client: &mut Client<'_>, place: PlaceId, name: String) -> Checked {
     let operations = vec![TableOperation::Scan { prefix: String::new(), after: None, limit: None }];
     let scan = Command::Table { name: name.into(), operations, once: None };
     let reply = client.command(place, scan).await;
@@ -85,7 +99,7 @@ async fn drain_node(sim: &Sim, client: &mut Client<'_>) -> Checked {
     Ok(())
 }
 
-/// Gives up one disk, or those of two keepers that share no place.
+/// Gives up one disk by force, or those of two keepers that share no place.
 async fn remove_nodes(sim: &Sim, client: &mut Client<'_>) -> Checked {
     let map = sim.map();
     let keepers = map.keepers.iter().copied().take(2).collect::<Vec<_>>();
@@ -109,7 +123,8 @@ async fn remove_nodes(sim: &Sim, client: &mut Client<'_>) -> Checked {
     while !victims.iter().all(|node| is_replaced(&sim.map(), *node)) {
         for node in victims.iter().copied() {
             let gateway = client.random.pick(&sim.nodes());
-            sim.ask(gateway, Request::RemoveNode { node, is_forced: false }, LOOK_EVERY).await;
+            let may_lose = BTreeSet::from_iter((victims.len() > 1).then_some(KEEPER));
+            sim.ask(gateway, Request::ForceRemoval { node, may_lose }, LOOK_EVERY).await;
             // It comes back from the dead, at any stage.
             if client.random.percent(5) {
                 sim.world().start(node)?;
@@ -131,7 +146,7 @@ fn can_spare(map: &ClusterMap, nodes: &[NodeId]) -> bool {
     remaining.count() >= 3 && nodes.iter().all(is_allowed)
 }
 
-fn is_replaced(map: &ClusterMap, node: NodeId) -> bool {
+pub fn is_replaced(map: &ClusterMap, node: NodeId) -> bool {
     let is_keeper_whole = map.keepers.len() == 3 && map.seating(KEEPER).arrival.is_none();
     map.membership(node) == Membership::Removed
         && is_keeper_whole

@@ -8,6 +8,7 @@ mod client;
 mod fitter;
 mod looker;
 mod loser;
+mod operators;
 mod owner;
 mod retirer;
 

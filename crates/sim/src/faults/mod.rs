@@ -17,6 +17,7 @@ use waypoint_node::NodeId;
 
 pub use self::lasting::{cut_links_for_good, mend_links_between_replicas};
 pub use self::planned::stop_nodes_on_purpose;
+pub use self::process::restart;
 use crate::check::Checked;
 use crate::random::Random;
 use crate::sim::Sim;

@@ -152,6 +152,9 @@ impl World {
             self.log.note(Story, format_args!("{node} has map {}: {keepers:?}", map.version));
             self.hosts.resize_with(map.nodes.len(), || Host::new(&mut self.random, None));
             crate::check::regions::check_seats(&map)?;
+            // No simulated operator agrees to lose a place in this way.
+            let lost = map.place_ids().find(|it| map.is_beyond_repair(*it, &map.removed()));
+            require!(lost.is_none(), "removals have destroyed the quorum of {lost:?}");
             self.newest_map = map;
         }
         Ok(())
