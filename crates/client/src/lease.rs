@@ -8,21 +8,22 @@ use std::time::Duration;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use hyper::Method;
-use serde::de::IgnoredAny;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use waypoint_node::NodeId;
 
 use crate::api::{Lease, LeaseState, LeaseStore, Leases};
 use crate::request::{Request, Setback};
-use crate::route::Route;
 use crate::{Client, Error, Result};
 
 const RENEW_INTERVAL: Duration = Duration::from_secs(1);
-/// A write that has not succeeded by then is sent to another node as well. The interval doubles, up
-/// to `RENEW_INTERVAL`.
-const FIRST_HEDGE_INTERVAL: Duration = Duration::from_millis(50);
-const PATIENCE: Duration = Duration::from_secs(2);
+/// A request that has not succeeded by then is sent to another node as well. The interval doubles, up
+/// to `RENEW_INTERVAL`. Writes hurry more, because a reader that has just started may miss a late one.
+const WRITE_HEDGE_INTERVAL: Duration = Duration::from_millis(50);
+const READ_HEDGE_INTERVAL: Duration = Duration::from_millis(200);
+/// Long enough for a very slow cluster. It delays nothing, since other nodes are asked meanwhile.
+const PATIENCE: Duration = Duration::from_secs(16);
 /// A lease that cannot be ended in this time is left to expire.
 const END_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -74,30 +75,14 @@ impl HeldLease {
 }
 
 impl Writer {
-    /// Tries until a write succeeds or is refused for good. A refusal, such as that of a wrong
-    /// token, is left for the launches to report.
+    /// A refusal, such as that of a wrong token, is left for the launches to report.
     async fn write(&self, state: LeaseState) {
-        let nodes = &self.leases.client.nodes;
-        let mut candidates: Vec<NodeId> = nodes.shuffled().collect();
-        candidates.sort_by_key(|node| !nodes.seems_alive(*node));
-        let (mut tries, mut interval) = (FuturesUnordered::new(), FIRST_HEDGE_INTERVAL);
-        for node in candidates.into_iter().cycle() {
-            // Each try has a new number, so that readers see progress even if no answer gets back.
+        // Each try has a new number, so that readers see progress even if no answer gets back.
+        let request = || {
             let renewal = self.renewals.fetch_add(1, Ordering::Relaxed);
-            tries.push(self.leases.write_at(node, Lease { id: self.id.clone(), renewal, state }));
-            let settling = async {
-                while let Some(tried) = tries.next().await {
-                    if !tried.is_err_and(|setback| setback.is_transient()) {
-                        return;
-                    }
-                }
-                std::future::pending().await
-            };
-            if timeout(interval, settling).await.is_ok() {
-                return;
-            }
-            interval = RENEW_INTERVAL.min(2 * interval);
-        }
+            self.leases.request(Method::POST).with(&Lease { id: self.id.clone(), renewal, state })
+        };
+        let _ = self.leases.client.hedge::<IgnoredAny>(WRITE_HEDGE_INTERVAL, request).await;
     }
 }
 
@@ -105,27 +90,67 @@ impl BatchLeases {
     fn request(&self, method: Method) -> Request {
         Request::new(method, &["batches", &self.batch, "leases"])
     }
-
-    async fn write_at(&self, node: NodeId, lease: Lease) -> std::result::Result<(), Setback> {
-        let request = self.request(Method::POST).with(&lease);
-        let response = self.client.nodes.send(node, &request, PATIENCE).await;
-        if let Err(Setback::Silent(_)) = response {
-            self.client.nodes.suspect(node);
-        }
-        response?.whole::<IgnoredAny>().await.map(drop)
-    }
 }
 
 impl LeaseStore for BatchLeases {
     type Error = Error;
 
     async fn read(&self) -> Result<Vec<Lease>> {
-        let request = self.request(Method::GET);
-        Ok(self.client.call::<Leases>(&mut Route::anywhere(), &request).await?.leases)
+        let request = || self.request(Method::GET);
+        Ok(self.client.hedge::<Leases>(READ_HEDGE_INTERVAL, request).await?.leases)
     }
 
     fn write_in_background(&self, lease: Lease) {
-        let (leases, node) = (self.clone(), Route::anywhere().pick(&self.client));
-        tokio::spawn(async move { leases.write_at(node, lease).await });
+        let (client, request) = (self.client.clone(), self.request(Method::POST).with(&lease));
+        tokio::spawn(timeout(END_TIMEOUT, async move {
+            client.hedge::<IgnoredAny>(WRITE_HEDGE_INTERVAL, || request.clone()).await
+        }));
+    }
+}
+
+impl Client {
+    /// Like `call`, but it asks a further node after each interval, without waiting for the earlier
+    /// tries to fail. To find that a node is frozen takes seconds, which a lease cannot spare.
+    async fn hedge<T: DeserializeOwned>(
+        &self,
+        mut interval: Duration,
+        request: impl Fn() -> Request,
+    ) -> Result<T> {
+        let (mut tries, mut untried) = (FuturesUnordered::new(), Vec::new());
+        loop {
+            if untried.is_empty() {
+                untried.extend(self.nodes.shuffled());
+                untried.sort_by_cached_key(|node| self.nodes.seems_alive(*node));
+            }
+            tries.extend(untried.pop().map(|node| self.try_at(node, request())));
+            let settling = async {
+                loop {
+                    match tries.next().await {
+                        Some(Ok(answer)) => return Ok(answer),
+                        Some(Err(Setback::Refused(problem))) if !problem.code.is_transient() => {
+                            return Err(problem.into());
+                        }
+                        Some(Err(_)) => {}
+                        None => std::future::pending().await,
+                    }
+                }
+            };
+            if let Ok(settled) = timeout(interval, settling).await {
+                return settled;
+            }
+            interval = RENEW_INTERVAL.min(2 * interval);
+        }
+    }
+
+    async fn try_at<T: DeserializeOwned>(
+        &self,
+        node: NodeId,
+        request: Request,
+    ) -> std::result::Result<T, Setback> {
+        let response = self.nodes.send(node, &request, PATIENCE).await;
+        if let Err(Setback::Silent(_)) = response {
+            self.nodes.suspect(node);
+        }
+        response?.whole().await
     }
 }
