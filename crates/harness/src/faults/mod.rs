@@ -197,12 +197,16 @@ impl Nemesis {
                 watch_leaders(&self.stage).await?;
             }
             self.focus = self.draw_focus().await?;
-            for kind in self.deal() {
+            let hand = self.deal();
+            // A command gives up on a node only after some seconds, so its faults must often last longer.
+            let outlasts_commands =
+                hand.iter().any(|it| it.is_a_command()) && self.operator_rng.u32(..3) == 0;
+            for kind in hand {
                 self.strike(kind).await?;
                 let milliseconds = self.rng.u64(BETWEEN_FAULTS_MS);
                 self.wait_ms(milliseconds).await?;
             }
-            let is_long = self.rng.u32(..LONG_HOLD_ONE_IN) == 0;
+            let is_long = self.rng.u32(..LONG_HOLD_ONE_IN) == 0 || outlasts_commands;
             let milliseconds = self.rng.u64(if is_long { LONG_HOLD_MS } else { USUAL_HOLD_MS });
             self.wait_ms(milliseconds).await?;
             self.heal().await?;
