@@ -56,6 +56,13 @@ def test_a_failure_shows_the_line_the_path_and_the_variables(cluster):
     assert "row['qty']" in text and "depot-0 -> depot-2" in text and "row = {'sku': 7}" in text
 
 
+def test_a_full_inspection_cuts_no_variable_short(cluster):
+    run = cluster.start(Program.from_source("def main():\n    rows = list(range(999))\n    1 / 0\n"))
+    assert run.outcome().error.state["frames"][0]["variables"]["rows"].endswith("...")
+    state = cluster.client.inspect(run.batch, run.id, full=True)["outcome"]["state"]
+    assert state["frames"][0]["variables"]["rows"] == repr(list(range(999)))
+
+
 def test_a_failure_for_size_says_what_holds_the_bytes(cluster):
     source = (
         "import waypoint as w\ndef main():\n    hoard = bytes(1 << 25)\n    w.travel('depot-1')"

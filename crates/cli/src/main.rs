@@ -4,6 +4,7 @@
 //! [`error::Error`], which decides the exit status.
 
 mod budget;
+mod child_failures;
 mod command;
 mod connection;
 mod error;

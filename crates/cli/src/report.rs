@@ -1,10 +1,12 @@
 //! Failure reports and memory reports, written out for people.
 
 use bytesize::ByteSize;
-use waypoint_client::api::{Frame, Happening, Holder, Memory, Note, Outcome, Path, Report};
+use waypoint_client::api::{
+    FailedChild, Frame, Happening, Holder, Memory, Note, Outcome, Path, Report,
+};
 use waypoint_machine::BUDGET_EXCEEDED;
 
-use crate::output::count;
+use crate::output::{count, one_line};
 
 /// A fan-out tends to fail in one way many times over.
 const REPORTS_MAX: usize = 10;
@@ -15,17 +17,40 @@ const HOLDER_SHARE_DIVISOR: u64 = 1000;
 
 /// `None` if no agent of the launch failed.
 pub fn describe_failures(outcome: &Outcome) -> Option<String> {
-    let others = outcome.failures.iter().take(REPORTS_MAX);
-    let mut parts: Vec<String> = others.map(|report| describe("An agent", report)).collect();
-    if outcome.failures.len() > REPORTS_MAX {
-        parts.push(format!("… and {} more.\n", outcome.failures.len() - REPORTS_MAX));
+    describe_reports(&outcome.failures, outcome.report().as_ref(), 0)
+}
+
+/// `unlisted` counts further agents that have failed, whose reports are not at hand.
+pub fn describe_reports(
+    children: &[Report],
+    main: Option<&Report>,
+    unlisted: usize,
+) -> Option<String> {
+    // A reader who has asked for whole states wants all of them.
+    let is_shown =
+        |(index, it): &(usize, &Report)| *index < REPORTS_MAX || it.state.complete.is_some();
+    let shown = children.iter().enumerate().filter(is_shown);
+    let mut parts: Vec<String> = shown.map(|(_, report)| describe(report)).collect();
+    let more = children.len() - parts.len() + unlisted;
+    if more > 0 {
+        parts.push(format!("… and {more} more.\n"));
     }
     // Last, where the eye lands.
-    parts.extend(outcome.report().map(|report| describe("`main`", &report)));
+    parts.extend(main.map(describe));
     (!parts.is_empty()).then(|| parts.join("\n"))
 }
 
-fn describe(who: &str, report: &Report) -> String {
+/// For a table: the type of an error, and the first line of its message.
+pub fn summarize(kind: &str, message: &str) -> String {
+    format!("{kind}: {}", message.lines().next().unwrap_or_default())
+}
+
+pub fn describe_child(FailedChild { id, agent, kind, message, place, .. }: &FailedChild) -> String {
+    one_line(&format!("child {agent} of {id} failed at {place} with {}", summarize(kind, message)))
+}
+
+fn describe(report: &Report) -> String {
+    let who = if report.agent == "main" { "`main`" } else { "An agent" };
     let hops = count(report.state.hops as usize, "hop");
     let mut text = format!("{who} failed at {}, after {hops}.\n", report.place);
     if report.state.hops > 0 {
@@ -36,7 +61,14 @@ fn describe(who: &str, report: &Report) -> String {
     if has_variables && report.error.kind == BUDGET_EXCEEDED {
         text += "  Its last step was dropped, so these are its variables from before that step.\n";
     }
-    for frame in &frames[frames.len().saturating_sub(FRAMES_MAX)..] {
+    if report.state.complete == Some(false) {
+        text += &format!(
+            "  This is the short form of its state. If the whole was kept, --full --agent {} shows it.\n",
+            report.agent
+        );
+    }
+    let frames_max = if report.state.complete == Some(true) { usize::MAX } else { FRAMES_MAX };
+    for frame in &frames[frames.len().saturating_sub(frames_max)..] {
         text += &describe_variables(frame);
     }
     text.extend(report.state.memory.as_ref().map(describe_memory));
@@ -95,7 +127,10 @@ fn describe_variables(frame: &Frame) -> String {
     if frame.variables.is_empty() {
         return String::new();
     }
-    let heading = format!("  In {} ({}, line {}):\n", frame.function, frame.file, frame.line);
+    let heading = match frame.file.is_empty() {
+        true => "  When the launch was made:\n".to_owned(),
+        false => format!("  In {} ({}, line {}):\n", frame.function, frame.file, frame.line),
+    };
     let lines = frame.variables.iter().map(|(name, value)| format!("    {name} = {value}\n"));
     heading + &lines.collect::<String>()
 }

@@ -42,6 +42,20 @@ impl Client {
         self.look(&request, |it: &Inspection| &it.unreachable).await
     }
 
+    /// The same, with the whole last durable state of each agent that has failed.
+    pub async fn inspect_in_full(
+        &self,
+        batch: &str,
+        id: &str,
+        agent: Option<&str>,
+    ) -> Result<Inspection> {
+        check_name("a batch's name", batch)?;
+        check_name("a launch's id", id)?;
+        let mut request = get(&["batches", batch, "launches", id, "agents"], "agent", agent);
+        request.path += if agent.is_some() { "&full=true" } else { "?full=true" };
+        self.call_unless_down_by(Route::anywhere().for_a_slow_answer(), &request).await
+    }
+
     pub async fn stuck(&self, older_than_seconds: Option<f64>) -> Result<Stuck> {
         let request = get(&["stuck"], "older_than", older_than_seconds);
         self.look(&request, |it: &Stuck| &it.unreachable).await
@@ -62,7 +76,14 @@ impl Client {
     }
 
     async fn call_unless_down<T: DeserializeOwned>(&self, request: &Request) -> Result<T> {
-        let mut route = Route::anywhere();
+        self.call_unless_down_by(Route::anywhere(), request).await
+    }
+
+    async fn call_unless_down_by<T: DeserializeOwned>(
+        &self,
+        mut route: Route,
+        request: &Request,
+    ) -> Result<T> {
         tokio::select! {
             answer = self.call(&mut route, request) => answer,
             () = self.until_all_are_silent() => Err(Error::NoNodeAnswers),

@@ -65,6 +65,11 @@ impl Route {
         Route { doublings_max: 2 * PATIENCE_DOUBLINGS_MAX, ..self }
     }
 
+    /// For a request on which a node may have to work for many seconds before it answers.
+    pub fn for_a_slow_answer(self) -> Route {
+        Route { timeouts: 2 * PATIENCE_DOUBLINGS_MAX, ..self.for_a_large_answer() }
+    }
+
     /// The place's own nodes come first, since one of them leads it. After each round of them comes
     /// any other node, which may reach what this client cannot.
     pub fn pick(&self, client: &Client) -> NodeId {

@@ -197,10 +197,8 @@ fn failure(stop: Stop) -> Option<Box<Failure>> {
                 kind: "RuntimeError".into(),
                 message: message.into(),
                 traceback,
-                frames: Vec::new(),
                 is_exception: true,
-                help: None,
-                memory: None,
+                ..Failure::default()
             }))
         }
     }

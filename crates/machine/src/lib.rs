@@ -20,8 +20,8 @@ mod types;
 mod value;
 
 pub use agent::{
-    Answer, BUDGET_EXCEEDED, Ending, Extent, Failure, FrameReport, Holder, MemoryReport, Problem,
-    RefusalReason, Request, Site, TableOperation, add_json,
+    Answer, BUDGET_EXCEEDED, Encoding, Ending, Extent, Failure, FrameReport, Holder, MemoryReport,
+    Problem, RefusalReason, Request, SavedState, Site, TableOperation, add_json,
 };
 pub use image::ImageError;
 pub use interpreter::cpython_module_lacks;

@@ -61,7 +61,7 @@ impl Collector {
 }
 
 fn describe(report: Option<Report>) -> String {
-    let Some(Report { error, place, state }) = report else {
+    let Some(Report { error, place, state, .. }) = report else {
         return "it has neither a result nor a report".to_owned();
     };
     format!("failed at {place} after {} hops\n{}", state.hops, error.traceback.trim_end())

@@ -89,6 +89,9 @@ pub enum Request {
     /// `ProgramStored` or `InvalidProgram`. Modules that the node has may be left
     /// out. It is kept for a while after its last use.
     PutProgram { manifest: Manifest, modules: Vec<Bytes> },
+    /// `Program`, or at once `UnknownProgram` if this node lacks it. The node then fetches it from the
+    /// replicas of the place, and should be asked again.
+    GetProgram { program: ProgramHash, from: PlaceId },
     /// `Map`, once the edit is committed, or `EditRefused`.
     EditMap(Edit),
     /// [`Edit::ForceRemoval`] for a node that is down, when the keeper may have no quorum either.
@@ -112,6 +115,8 @@ pub enum Response {
         has_main: bool,
     },
     InvalidProgram(String),
+    /// Its modules, in the order in which they link.
+    Program(Vec<Bytes>),
     Status(Box<Status>),
     Vitals(Box<Vitals>),
     Unreachable,

@@ -4,14 +4,20 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use waypoint_machine::{Answer, Failure, Holder, MemoryReport, ProgramHash, TableOperation};
+use waypoint_machine::{
+    Answer, Encoding, Failure, FrameReport, Holder, MemoryReport, ProgramHash, SavedState,
+    TableOperation,
+};
 
-use crate::ids::{LaunchKey, Name, PlaceId, SessionId};
+use crate::ids::{AgentId, LaunchKey, Name, PlaceId, SessionId};
+use crate::letter::Doom;
 use crate::look::{Look, View};
 use crate::resident::{Boundary, Terms};
 use crate::state::{CensusOrder, Lease};
 use crate::trace::Trace;
 use crate::trail::Trail;
+
+const ARGUMENTS_SHOWN_BYTES_MAX: usize = 1000;
 
 /// Pairs a reply with its command. The caller chooses it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -201,6 +207,7 @@ pub struct Outcome {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Report {
+    pub agent: AgentId,
     pub failure: Failure,
     pub place: PlaceId,
     pub hops: u64,
@@ -228,9 +235,49 @@ impl Command {
     }
 }
 
+impl Outcome {
+    /// The reports of all its agents that failed, with `main`'s first.
+    pub fn reports(&self) -> impl Iterator<Item = &Report> {
+        self.result.as_ref().err().map(|report| &**report).into_iter().chain(&self.failures)
+    }
+}
+
 impl Report {
     pub(crate) fn new(failure: Failure, place: PlaceId, agent: &Boundary) -> Report {
-        Report { failure, place, hops: agent.hops, trail: agent.trail.clone() }
+        Report { agent: agent.agent, failure, place, hops: agent.hops, trail: agent.trail.clone() }
+    }
+
+    /// The size of the agent's whole state, which [`Report::size_bytes`] leaves out.
+    pub(crate) fn saved_bytes(&self) -> usize {
+        self.failure.saved.as_ref().map_or(0, |saved| saved.bytes.len())
+    }
+
+    /// A copy without the agent's whole state, for a reply.
+    pub(crate) fn short(&self) -> Report {
+        let mut report = self.clone();
+        report.failure.saved = None;
+        report
+    }
+
+    /// Whether the agent was only stopped with the rest of its launch.
+    pub fn is_cancellation(&self) -> bool {
+        !self.failure.is_exception && self.failure.kind == Doom::Cancelled.describe().0
+    }
+
+    /// Whether the agent may have gone further than the state that is shown, at a place that was lost.
+    pub fn may_be_stale(&self) -> bool {
+        !self.failure.is_exception && self.failure.kind == Doom::PlaceLost.describe().0
+    }
+
+    /// Shows a launch's arguments as the state, when nothing newer is known.
+    pub(crate) fn with_arguments(mut self, program: ProgramHash, json: &Bytes) -> Report {
+        let (shown, rest) = json.split_at(json.len().min(ARGUMENTS_SHOWN_BYTES_MAX));
+        let mut text = shown.utf8_chunks().next().map_or("", |chunk| chunk.valid()).to_owned();
+        text.push_str(if rest.is_empty() { "" } else { "..." });
+        self.failure.frames = vec![FrameReport::of_arguments(text)];
+        let saved = SavedState { program, encoding: Encoding::Arguments, bytes: json.clone() };
+        self.failure.saved = Some(Box::new(saved));
+        self
     }
 
     pub(crate) fn size_bytes(&self) -> usize {
@@ -251,12 +298,9 @@ impl Report {
             kind: kind.to_owned(),
             message: message.to_owned(),
             traceback: format!("{kind}: {message}\n"),
-            frames: Vec::new(),
-            is_exception: false,
-            help: None,
-            memory: None,
+            ..Failure::default()
         };
-        Report { failure, place, hops: 0, trail: Trail::default() }
+        Report { agent: AgentId::FIRST, failure, place, hops: 0, trail: Trail::default() }
     }
 }
 

@@ -140,6 +140,8 @@ pub enum Doom {
     TooMuchKept,
     /// Some of what its agents had told their home was lost with a place.
     LettersLost,
+    /// Every agent that is left waits for another, after one was lost with a place.
+    WaitsForLostAgent,
 }
 
 impl Doom {
@@ -161,6 +163,10 @@ impl Doom {
                 "PlaceLost",
                 "some of the launch's messages or output were lost with a place, so all of it was stopped; any state shown may be stale",
             ),
+            Doom::WaitsForLostAgent => (
+                "PlaceLost",
+                "another agent of the launch was lost with a place, and all those that were left waited for each other with no timeout, so they were stopped",
+            ),
             Doom::TooMuchOutput => (BUDGET_EXCEEDED, "the launch has printed too much"),
             Doom::MailboxFull => (
                 BUDGET_EXCEEDED,
@@ -175,6 +181,11 @@ impl Doom {
 }
 
 impl End {
+    /// The size of a failed agent's whole state. No budget of the program is charged for it.
+    pub fn saved_bytes(&self) -> usize {
+        if let End::Failed(report) = self { report.saved_bytes() } else { 0 }
+    }
+
     pub fn size_bytes(&self) -> usize {
         match self {
             End::Json(text) => text.len(),
@@ -190,7 +201,7 @@ impl Post {
         let contents = match self {
             Post::Output(text) => text.len(),
             Post::Note(note) => note.size_bytes(),
-            Post::Ended { end, .. } => end.size_bytes(),
+            Post::Ended { end, .. } => end.size_bytes() + end.saved_bytes(),
             Post::Send { message: parcel, .. }
             | Post::Reply { reply: parcel, .. }
             | Post::Await { awaited: Awaited::Reply { call: parcel, .. }, .. } => parcel.len(),
@@ -218,6 +229,7 @@ impl Letter {
             Letter::GiveBack { image, wakeup, .. } => image.len() + wakeup.size_bytes(),
             Letter::TableCall { operation: TableOperation::Put { value, .. }, .. } => value.len(),
             Letter::Estate(estate) => estate.size_bytes(),
+            Letter::Stranded { report, .. } => report.size_bytes() + report.saved_bytes(),
             Letter::Dooms { dooms, .. } => dooms.len() * size_of::<Target>(),
             _ => 0,
         };

@@ -76,6 +76,7 @@ function launchPanels(launch, agentId, frameIndex) {
     agent ? summary(launch, agent) : h("section.card", empty(absent)),
     h("div.stack", agent && stackPanels(agent, launch.sources, frameIndex)),
     launch.agents.length + launch.unlisted > 1 && agentList(launch, agent),
+    failedAgents(launch.failures, launch.unlisted_failures),
   ];
 }
 
@@ -164,15 +165,23 @@ function agentList({ batch, id, agents, unlisted }, shown) {
 function outcomePanels({ outcome, sources }, frameIndex) {
   const { error, state, output, failures, dead_letters } = outcome;
   const letters = dead_letters > 0 && badge("warn", plural(dead_letters, "dead letter"));
-  const report = ({ error, place }) =>
-    card(".failure", `${error.type} at ${place}`, null, block(error.traceback || error.message));
   return [
     error ? report(outcome) : card(".result", "Result", letters, block(pretty(outcome.result))),
     state?.path.places.length > 1 && card("", "Path", null, path(state.path)),
     state?.frames.length > 0 && stackPanels(state, sources, frameIndex),
     output.length > 0 && card(".output", "Output", null, block(output.join("\n"))),
-    failures.length > 0 && [h("h2", "Other agents that failed"), failures.map(report)],
+    failedAgents(failures, 0),
   ];
+}
+
+function failedAgents(failures, unlisted) {
+  const more = unlisted > 0 && h("p.soft", `${count(unlisted)} more are not listed.`);
+  return failures.length > 0 && [h("h2", "Other agents that failed"), failures.map(report), more];
+}
+
+function report({ agent, error, place }) {
+  const aside = agent && h("span.soft", `agent ${agent}`);
+  return card(".failure", `${error.type} at ${place}`, aside, block(error.traceback || error.message));
 }
 
 function pretty(value) {

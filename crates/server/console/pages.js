@@ -91,7 +91,7 @@ function watchBatches(watch, batch, draw) {
   const ask = async () => {
     const answer = await (batch ? findBatch(batch) : get(["batches"]));
     const batches = byInterest(answer.batches);
-    const total = sum(batches, (each) => each.failed);
+    const total = sum(batches, (each) => each.failed + each.failed_children);
     if (total !== listed.total || listed.unreachable.length > 0) {
       listed = { total, ...(await fetchFailures(batches)) };
     }
@@ -105,9 +105,10 @@ function watchBatches(watch, batch, draw) {
 
 async function fetchFailures(batches) {
   const all = { failures: [], unreachable: [] };
-  for (const { name } of batches.filter((batch) => batch.failed > 0).slice(0, FAILING_BATCHES_MAX)) {
-    const { failures, unreachable } = await get(["batches", name, "failures"]);
-    all.failures.push(...failures.map((failure) => ({ batch: name, ...failure })));
+  const failing = batches.filter((batch) => batch.failed + batch.failed_children > 0);
+  for (const { name } of failing.slice(0, FAILING_BATCHES_MAX)) {
+    const { failures, children, unreachable } = await get(["batches", name, "failures"]);
+    all.failures.push(...failures.map((failure) => ({ batch: name, ...failure })), ...children);
     all.unreachable.push(...unreachable);
   }
   return all;

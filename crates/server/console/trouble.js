@@ -28,7 +28,7 @@ function waitRow({ title, count: agents, wait, needs_attention, advice, examples
   ];
 }
 
-/** `failures` are some of the `total`, each with its `batch`. */
+/** `failures` are some of the `total`, each with its `batch`. That of a child has its `agent` too. */
 export function failuresPanel({ failures, total, unreachable }) {
   const title = h("h2", "Failures ", total > 0 && badge("bad", count(total)));
   const aside = total > failures.length && `${plural(failures.length, "is", "are")} listed`;
@@ -40,7 +40,8 @@ export function failuresPanel({ failures, total, unreachable }) {
   return [h("header", title, h("span.soft", aside)), body];
 }
 
-function failureRow({ batch, id, type, message, place }) {
+function failureRow({ batch, id, agent, type, message, place }) {
   const error = h("span.clipped", { title: `${type}: ${message}` }, h("b", type), " ", message);
-  return [launchLink(batch, id), error, h("span.name", place), batchLink(batch)];
+  const launch = [launchLink(batch, id), agent && h("span.soft", ` child ${agent}`)];
+  return [launch, error, h("span.name", place), batchLink(batch)];
 }

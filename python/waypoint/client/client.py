@@ -16,6 +16,9 @@ from .route import Route, check_place, deadline_after, refresh_map
 from .tables import Row, Sessions, Table
 from .values import batch_path, check_name, dump, launch_path, path
 
+# A node may need this long to write out the whole state of a large agent.
+FULL_STATE_PATIENCE_SECONDS = 128.0
+
 
 class Client:
     """Talks to a cluster, and waits out whatever is down. Threads and forks may share it.
@@ -136,12 +139,20 @@ class Client:
         """
         return status.status(self._nodes)
 
-    def inspect(self, batch: str, id: str) -> dict[str, Any]:
+    def inspect(self, batch: str, id: str, *, full: bool = False) -> dict[str, Any]:
         """A launch's `agents`: the `place` and `frames` of each, and its `wait`.
 
-        The answer is complete only if `unreachable` is empty and `unlisted` is 0.
+        The answer is complete only if `unreachable` is empty and `unlisted` is 0. The reports on
+        agents that have failed are in `failures` while the launch runs, and then in `outcome`. With
+        `full`, each report has the agent's whole last durable state, with no variable cut short.
         """
-        return status.look(self._nodes, launch_path(batch, id, "agents"))
+        agents = launch_path(batch, id, "agents")
+        if not full:
+            return status.look(self._nodes, agents)
+        patience = FULL_STATE_PATIENCE_SECONDS
+        route = Route(self._nodes, first_patience=patience, patience_max=patience)
+        inspection: dict[str, Any] = route.call(Request("GET", f"{agents}?full=true"))
+        return inspection
 
     def stuck(self, older_than: float = 5) -> dict[str, Any]:
         """The waits that have lasted over so many seconds, in `groups` by their cause.

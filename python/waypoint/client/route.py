@@ -41,12 +41,14 @@ class Route:
         *,
         abandoned: threading.Event | None = None,
         deadline: float | None = None,
+        first_patience: float = FIRST_PATIENCE_SECONDS,
         patience_max: float = PATIENCE_SECONDS_MAX,
     ) -> None:
         self.nodes = nodes
         self._place = place
         self._abandoned = abandoned or threading.Event()
         self._deadline = deadline
+        self._first_patience = first_patience
         self._patience_max = patience_max
         self._first = random.randrange(len(nodes.chart.nodes))
         self._passed_over = 0
@@ -74,7 +76,7 @@ class Route:
 
     def succeed(self) -> None:
         self._pause = FIRST_PAUSE_SECONDS
-        self._patience = FIRST_PATIENCE_SECONDS
+        self._patience = self._first_patience
         self._held_up_since = time.monotonic()
 
     def suffer(self, problem: Problem) -> None:

@@ -1,11 +1,13 @@
 //! `waypoint batches`: how far each batch has got, or one batch and its first failures.
 
-use waypoint_client::api::{self, BatchProgress, FailedLaunch, Failures, describe_seconds};
+use waypoint_client::api::{
+    self, BatchProgress, FailedChild, FailedLaunch, Failures, describe_seconds,
+};
 
 use crate::connection::ClusterOption;
 use crate::error::Error;
-use crate::output;
 use crate::table::table;
+use crate::{output, report};
 
 const ROWS_MAX: usize = 20;
 
@@ -70,14 +72,14 @@ fn row(batch: &BatchProgress, is_whole: bool) -> [String; 7] {
 }
 
 fn describe_failures(
-    Failures { failed, failures, unreachable }: &Failures,
+    Failures { failed, failures, failed_children, children, unreachable }: &Failures,
     rows_max: usize,
 ) -> String {
     let row = |FailedLaunch { id, kind, message, place }: &FailedLaunch| {
-        let gist = message.lines().next().unwrap_or_default();
-        [id.clone(), place.clone(), format!("{kind}: {gist}")]
+        [id.clone(), place.clone(), report::summarize(kind, message)]
     };
-    let text = match failed {
+    let mut text = match failed {
+        0 if *failed_children > 0 => "No launch has failed.\n".to_owned(),
         0 => "No failures found.\n".to_owned(),
         _ => {
             let rows = table(["ID", "PLACE", "ERROR"], 3, failures.iter().map(row), rows_max);
@@ -86,5 +88,19 @@ fn describe_failures(
             )
         }
     };
+    if *failed_children > 0 {
+        let row = |FailedChild { id, agent, kind, message, place, running, .. }: &FailedChild| {
+            let launch = if *running { "running" } else { "ended" }.to_owned();
+            [id.clone(), launch, agent.clone(), place.clone(), report::summarize(kind, message)]
+        };
+        let rows = table(
+            ["ID", "LAUNCH", "CHILD", "PLACE", "ERROR"],
+            5,
+            children.iter().map(row),
+            rows_max,
+        );
+        let agents = output::count(*failed_children as usize, "agent");
+        text += &format!("\n{rows}\n{agents} other than `main` failed in all.\n");
+    }
     text + &output::incomplete(unreachable, "The launches recorded there are not counted.")
 }

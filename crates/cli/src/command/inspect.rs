@@ -31,12 +31,19 @@ pub struct Inspect {
     /// Show every frame, and every agent that was listed
     #[arg(long)]
     all: bool,
+    /// Show the whole last durable state of each agent that has failed, with no variable cut short
+    #[arg(long)]
+    full: bool,
 }
 
 impl Inspect {
     pub fn run(self, named: &ClusterOption) -> Result<(), Error> {
         named.with_client(async |client| {
-            let launch = client.inspect(&self.batch, &self.id, self.agent.as_deref()).await?;
+            let agent = self.agent.as_deref();
+            let launch = match self.full {
+                true => client.inspect_in_full(&self.batch, &self.id, agent).await?,
+                false => client.inspect(&self.batch, &self.id, agent).await?,
+            };
             match self.json {
                 true => output::write(&output::json_line(&launch)?),
                 false => output::write_defused(&self.describe(&launch)),
@@ -57,6 +64,11 @@ impl Inspect {
             parts.push(table(["AGENT", "AT", "LINE", "WAIT"], 4, rest.iter().map(row), ROWS_MAX));
         }
         parts.extend(self.describe_unlisted(launch));
+        parts.extend(report::describe_reports(
+            &launch.failures,
+            None,
+            launch.unlisted_failures as usize,
+        ));
         parts.extend(launch.outcome.as_ref().and_then(report::describe_failures));
         parts.join("\n")
             + &output::incomplete(&launch.unreachable, "Any agents there may be missing.")
@@ -114,8 +126,12 @@ fn headline(launch: &Inspection) -> String {
     let agents = output::count(launch.agents.len() + launch.unlisted as usize, "agent");
     let result =
         launch.outcome.as_ref().and_then(|outcome| serde_json::to_string(&outcome.result).ok());
+    let failed = launch.failures.len() as u64 + launch.unlisted_failures;
     let standing = match launch.status {
         LaunchStatus::Running if launch.stopping => format!("is stopping, with {agents} left"),
+        LaunchStatus::Running if failed > 0 => {
+            format!("is running, with {agents}; {failed} more failed")
+        }
         LaunchStatus::Running => format!("is running, with {agents}"),
         LaunchStatus::Done => format!("is done: {}", result.unwrap_or_default()),
         LaunchStatus::Failed => "has failed".to_owned(),

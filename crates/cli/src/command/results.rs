@@ -4,7 +4,7 @@ use futures_util::StreamExt;
 
 use crate::connection::ClusterOption;
 use crate::error::Error;
-use crate::output;
+use crate::{child_failures, output};
 
 #[derive(clap::Args)]
 pub struct Results {
@@ -20,7 +20,8 @@ impl Results {
         named.with_client(async |client| {
             let mut is_empty = true;
             let outcomes = client.results(&self.batch, self.wait);
-            output::json_lines(outcomes.inspect(|_| is_empty = false)).await?;
+            let printing = output::json_lines(outcomes.inspect(|_| is_empty = false));
+            child_failures::announce_during(&client, &self.batch, printing).await?;
             if is_empty {
                 let batch = &self.batch;
                 output::note(&match self.wait {

@@ -1,11 +1,13 @@
 //! `waypoint stuck`: what the cluster is holding up and what to do, then what waits of its own accord.
 
-use waypoint_client::api::{self, WaitGroup, Waiting, describe_seconds};
+use waypoint_client::api::{self, FailedChild, WaitGroup, Waiting, describe_seconds};
 
 use crate::connection::ClusterOption;
 use crate::error::Error;
-use crate::output;
 use crate::table::table;
+use crate::{output, report};
+
+const FAILED_CHILDREN_MAX: usize = 10;
 
 #[derive(clap::Args)]
 pub struct Stuck {
@@ -29,7 +31,9 @@ impl Stuck {
     }
 }
 
-fn describe(api::Stuck { older_than, groups, unreachable }: &api::Stuck) -> String {
+fn describe(
+    api::Stuck { older_than, groups, failed_children, unreachable }: &api::Stuck,
+) -> String {
     let (held_up, others): (Vec<_>, Vec<_>) = groups.iter().partition(|it| it.needs_attention);
     let mut parts: Vec<String> = held_up.into_iter().map(describe_held_up).collect();
     if parts.is_empty() {
@@ -37,11 +41,26 @@ fn describe(api::Stuck { older_than, groups, unreachable }: &api::Stuck) -> Stri
         let time = describe_seconds(*older_than);
         parts.push(format!("Nothing{scope} has been held up for over {time}.\n"));
     }
+    if !failed_children.is_empty() {
+        parts.push(describe_failed_children(failed_children));
+    }
     if !others.is_empty() {
         let headings = ["OTHER WAITS", "FOR EXAMPLE", "AGENTS", "LONGEST"];
         parts.push(table(headings, 2, others.into_iter().map(row), usize::MAX));
     }
     parts.join("\n") + &output::incomplete(unreachable, "What waits there is not shown.")
+}
+
+fn describe_failed_children(children: &[FailedChild]) -> String {
+    let mut text = "These launches are still running, but a child has failed. Their other agents may be waiting for it.\n".to_owned();
+    for child in children.iter().take(FAILED_CHILDREN_MAX) {
+        let launch = arguments(&child.batch, &child.id);
+        text += &format!("    waypoint inspect {launch}  # {}\n", report::describe_child(child));
+    }
+    if children.len() > FAILED_CHILDREN_MAX {
+        text += "    … and more, which `waypoint batches --failures BATCH` lists.\n";
+    }
+    text
 }
 
 fn describe_held_up(group: &WaitGroup) -> String {

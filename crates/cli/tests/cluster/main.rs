@@ -24,6 +24,7 @@ mod paths;
 mod references;
 mod regions;
 mod release;
+mod reports;
 mod restarts;
 mod retire;
 mod scripts;

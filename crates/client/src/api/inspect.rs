@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Frame, Memory, Outcome, Path};
+use super::{Frame, Memory, Outcome, Path, Report};
 
 /// Batches that have not been forgotten, by name.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -26,6 +26,9 @@ pub struct BatchProgress {
     pub running: u64,
     pub done: u64,
     pub failed: u64,
+    /// How many agents other than `main` have failed, in launches that run or have ended.
+    #[serde(default)]
+    pub failed_children: u64,
     /// When its first launch was recorded, in seconds since 1970.
     pub began: f64,
     /// From then until now, or until its last launch ended if none is running.
@@ -40,6 +43,12 @@ pub struct Failures {
     /// How many there are in all.
     pub failed: u64,
     pub failures: Vec<FailedLaunch>,
+    /// How many agents other than `main` have failed. One that was only cancelled is not counted.
+    #[serde(default)]
+    pub failed_children: u64,
+    /// Some of those, with the children of launches that still run first.
+    #[serde(default)]
+    pub children: Vec<FailedChild>,
     pub unreachable: Vec<String>,
 }
 
@@ -51,6 +60,23 @@ pub struct FailedLaunch {
     /// Only its start.
     pub message: String,
     pub place: String,
+}
+
+/// An agent other than `main` that has failed. Its launch may still succeed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct FailedChild {
+    pub batch: String,
+    /// That of its launch.
+    pub id: String,
+    /// Eight hex digits.
+    pub agent: String,
+    #[serde(rename = "type")]
+    pub kind: String,
+    /// Only its start.
+    pub message: String,
+    pub place: String,
+    /// Whether its launch is still running.
+    pub running: bool,
 }
 
 /// One launch, as its home and the places saw it, each at its own moment.
@@ -68,6 +94,13 @@ pub struct Inspection {
     pub unlisted: u64,
     /// The program's own files, while it runs.
     pub sources: Vec<SourceFile>,
+    /// While it runs: the reports on the first few of its agents that have failed. Afterwards they are
+    /// all in `outcome`.
+    #[serde(default)]
+    pub failures: Vec<Report>,
+    /// How many more of its agents have failed.
+    #[serde(default)]
+    pub unlisted_failures: u64,
     pub outcome: Option<Outcome>,
     pub unreachable: Vec<String>,
 }
@@ -164,6 +197,9 @@ pub struct Stuck {
     pub older_than: f64,
     /// Those that need attention come first. Then they are in the order of [`Cause`], longest first.
     pub groups: Vec<WaitGroup>,
+    /// Some failed children of launches that still run, whose other agents may be waiting for them.
+    #[serde(default)]
+    pub failed_children: Vec<FailedChild>,
     pub unreachable: Vec<String>,
 }
 

@@ -19,8 +19,8 @@ mod trace;
 use std::borrow::Borrow;
 
 pub use inspect::{
-    Agent, BatchProgress, Batches, Cause, FailedLaunch, Failures, Inspection, LaunchStatus,
-    SourceFile, Stuck, Wait, WaitGroup, Waiting, describe_seconds,
+    Agent, BatchProgress, Batches, Cause, FailedChild, FailedLaunch, Failures, Inspection,
+    LaunchStatus, SourceFile, Stuck, Wait, WaitGroup, Waiting, describe_seconds,
 };
 pub use json::Json;
 pub use launch::{Launch, Launches, Limits, SourceFiles, Upload, Uploaded, Verdict};

@@ -34,6 +34,9 @@ pub enum Ending {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Report {
+    /// `main`, or eight hex digits, as in the `repr` of the agent's handle.
+    #[serde(default)]
+    pub agent: String,
     pub error: Fault,
     pub place: String,
     pub state: State,
@@ -63,6 +66,13 @@ pub struct State {
     /// Only if it ran out of memory, or failed straight after a `too_large` refusal.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub memory: Option<Memory>,
+    /// True in a `PlaceLost` report: this is the newest state that survives, and the agent may have gone
+    /// further. If nothing newer survives, it is one frame that holds the launch's `arguments` as JSON.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub stale: bool,
+    /// Only in an inspection with `full`: whether `frames` has every frame and the whole of every variable.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub complete: Option<bool>,
 }
 
 /// The places that an agent has passed.
@@ -100,7 +110,7 @@ pub struct Frame {
     pub line: u32,
     pub function: String,
     pub source: String,
-    /// The start of each one's `repr`.
+    /// The start of each one's `repr`, or all of it if the state is `complete`.
     pub variables: IndexMap<String, String>,
 }
 
@@ -179,6 +189,7 @@ impl Outcome {
     /// The report on `main`, if it failed.
     pub fn report(&self) -> Option<Report> {
         Some(Report {
+            agent: "main".to_owned(),
             error: self.error.clone()?,
             place: self.place.clone()?,
             state: self.state.clone()?,

@@ -9,6 +9,7 @@ mod memory;
 mod natives;
 mod report;
 mod request;
+mod saved;
 
 use std::sync::Arc;
 
@@ -18,6 +19,7 @@ pub use memory::{Extent, Holder, MemoryReport};
 pub use natives::NATIVES;
 pub use report::{BUDGET_EXCEEDED, Failure, FrameReport, Site};
 pub use request::{Answer, Ending, Problem, RefusalReason, Request, TableOperation, add_json};
+pub use saved::{Encoding, SavedState};
 
 use crate::error::{Result, fault, raise};
 use crate::heap::{Id, View};

@@ -4,9 +4,9 @@ use std::fmt::Write;
 
 use serde::{Deserialize, Serialize};
 
-use super::MemoryReport;
+use super::{MemoryReport, SavedState};
 use crate::error::{Cause, Interrupt, Resource, Result, fault};
-use crate::heap::{Object, Position, View};
+use crate::heap::{Position, View};
 use crate::library::{Args, text};
 use crate::machine::{Machine, Stop};
 use crate::stack::{Frame, Role};
@@ -15,7 +15,7 @@ use crate::value::Value;
 /// Bounds that keep a report small, however large the agent.
 const FRAMES_SHOWN_MAX: usize = 40;
 const VARIABLES_SHOWN_MAX: usize = 64;
-const VARIABLE_BYTES_MAX: usize = 400;
+pub(super) const VARIABLE_BYTES_MAX: usize = 400;
 /// A report is free of charge and may be made on a place's own thread, and a small agent can name large
 /// frozen values. So its variables share this much work, counted as fuel is: a millisecond or two.
 const REPORT_WORK_MAX: u64 = 120_000;
@@ -51,6 +51,8 @@ pub struct Failure {
     pub help: Option<String>,
     /// Which variables held the bytes, if it failed for its size. The host asks for it, and fills it in.
     pub memory: Option<Box<MemoryReport>>,
+    /// The whole of the state that `frames` shows the start of. The host fills this in too.
+    pub saved: Option<Box<SavedState>>,
 }
 
 /// A line of the program, and the function that it is in.
@@ -154,7 +156,8 @@ impl Machine {
     /// An exception has reached the boundary's own frame. That frame gives way to one that turns
     /// the exception into text, which may call the program, and then calls [`fail`].
     pub(crate) fn report_uncaught(&mut self, exception: Value) -> Result<()> {
-        let frames = self.report_frames(self.live_frames().chain(self.unwound.frames()).collect());
+        let left = || self.live_frames().chain(self.unwound.frames());
+        let (frames, flat) = (self.report_frames(left().collect()), self.flatten_frames(left()));
         let state = self.heap.new_bytes(postcard::to_stdvec(&frames).unwrap_or_default())?;
         let mut chain = vec![exception];
         while let Some((earlier, _)) = self.earlier_exception(chain[chain.len() - 1])?
@@ -163,7 +166,7 @@ impl Machine {
         {
             chain.push(earlier);
         }
-        let arguments = [self.heap.new_list(chain)?, state];
+        let arguments = [self.heap.new_list(chain)?, state, self.heap.new_tuple(flat)?];
         let Ok(reporter) = self.helper("_uncaught") else {
             let class = self.heap.type_name(exception);
             let text = text::describe(self, exception, MESSAGE_BYTES_MAX)?;
@@ -191,7 +194,7 @@ impl Machine {
         })
     }
 
-    fn live_frames(&self) -> impl DoubleEndedIterator<Item = (Position, &[Value])> {
+    pub(super) fn live_frames(&self) -> impl DoubleEndedIterator<Item = (Position, &[Value])> {
         self.with_slots(&self.frames[self.innermost_boundary()..])
     }
 
@@ -222,7 +225,7 @@ impl Machine {
         reports
     }
 
-    fn report_frame(
+    pub(super) fn report_frame(
         &self,
         position: Position,
         slots: &[Value],
@@ -250,20 +253,14 @@ impl Machine {
     }
 
     fn describe_variable(&self, slot: Value, work_left: &mut u64) -> Option<String> {
-        let value = match self.heap.object(slot) {
-            Ok(Some(Object::Cell(held))) => *held,
-            _ => slot,
-        };
-        let describe = || {
-            if *work_left == 0 {
-                return "...".to_owned();
-            }
-            let work_max = VARIABLE_WORK_MAX.min(*work_left);
-            let (text, work) = text::describe_within(self, value, VARIABLE_BYTES_MAX, work_max);
-            *work_left -= work;
-            text
-        };
-        (!value.is_unbound()).then(describe)
+        let value = self.variable_in(slot)?;
+        if *work_left == 0 {
+            return Some("...".to_owned());
+        }
+        let work_max = VARIABLE_WORK_MAX.min(*work_left);
+        let (text, work) = text::describe_within(self, value, VARIABLE_BYTES_MAX, work_max);
+        *work_left -= work;
+        Some(text)
     }
 
     fn format_traceback(&self, outermost_first: &[Position], kind: &str, message: &str) -> String {

@@ -105,7 +105,7 @@ pub struct Heap {
     used_bytes: usize,
     /// How much may be in use before the next collection.
     threshold_bytes: usize,
-    limit_bytes: usize,
+    pub(crate) limit_bytes: usize,
     /// The most that may be in use, garbage included. See [`Heap::reserve`].
     ceiling_bytes: usize,
     /// What is left for this step. A cell, because code that only reads the heap pays too.

@@ -7,12 +7,13 @@
 use bytes::Bytes;
 use foldhash::HashSet;
 
+use super::codec::Decoder;
 use super::header::{self, Magic};
 use super::restore::read_marks;
 use super::save::Continuation;
 use super::{Context, Encoder, Locals};
 use crate::error::{Result, fault, type_error};
-use crate::heap::{GeneratorState, Id};
+use crate::heap::{GeneratorState, Id, VALUE_BYTES};
 use crate::machine::Machine;
 use crate::stack::Role;
 use crate::value::Value;
@@ -51,14 +52,43 @@ impl Machine {
         self.finish_capture(encoder, &HashSet::default())
     }
 
+    /// A parcel of several values, for a report. Nothing moves, and neither fuel nor the memory budget
+    /// can stop it.
+    pub(crate) fn capture_values_unmetered(&mut self, values: &[Value]) -> Result<Bytes> {
+        let limit_bytes = std::mem::replace(&mut self.heap.limit_bytes, usize::MAX);
+        let mut encoder = self.encoder(Magic::Parcel);
+        encoder.sequence(values);
+        let parcel = encoder.trace().map(|()| {
+            self.write_marks(&mut encoder);
+            header::seal(encoder.finish().0)
+        });
+        self.heap.limit_bytes = limit_bytes;
+        parcel
+    }
+
     /// A copy of the value in a parcel, paid for in memory and fuel.
     pub(crate) fn unpack(&mut self, parcel: &Bytes) -> Result<Value> {
+        self.unpack_with(parcel, 0, |roots| roots.value())
+    }
+
+    /// The same for what [`Machine::capture_values_unmetered`] gave.
+    pub(crate) fn unpack_values(&mut self, parcel: &Bytes) -> Result<Vec<Value>> {
+        // Each value takes at least one byte of the parcel.
+        self.unpack_with(parcel, parcel.len().saturating_mul(VALUE_BYTES), |roots| roots.sequence())
+    }
+
+    fn unpack_with<T>(
+        &mut self,
+        parcel: &Bytes,
+        roots_bytes_max: usize,
+        read: impl FnOnce(&mut Decoder) -> Result<T>,
+    ) -> Result<T> {
         let arena = header::open(Magic::Parcel, self.program(), parcel)
             .map_err(|error| fault(format!("a parcel cannot be opened: {error}")))?;
         let ids = self.heap.admit(&arena)?;
         let context = Context { locals: Locals::Listed(&ids), ..self.heap.restored_context() };
-        let mut roots = arena.roots(context, 0);
-        let (value, marks) = (roots.value()?, read_marks(&mut roots)?);
+        let mut roots = arena.roots(context, roots_bytes_max);
+        let (value, marks) = (read(&mut roots)?, read_marks(&mut roots)?);
         roots.input.finish()?;
         self.heap.marked_to_move.extend(marks);
         Ok(value)

@@ -402,7 +402,8 @@ def _spawned(task):
     _native("agent.end")((function, function := None)[0](*(task, task := None)[0]))
 
 
-def _uncaught(chain, state):
+def _uncaught(chain, state, frames):
+    # `frames` is not used here: the host reads it from this frame to save the agent's whole state.
     messages = []
     for error in chain:
         try:

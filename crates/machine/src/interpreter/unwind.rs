@@ -13,16 +13,16 @@ use crate::stack::{Frame, Role};
 use crate::types::Type;
 use crate::value::Value;
 
-/// How many of the innermost frames keep their variables for a report.
-const UNWOUND_FRAMES_MAX: usize = 32;
+/// So many of the innermost frames are remembered even if the exception is caught and raised again.
+const UNWOUND_FRAMES_KEPT: usize = 32;
 
 /// The frames that the latest exception has left, in case nobody catches it. They are only for the
 /// report: a program cannot reach them, an image omits them, and a collection forgets them.
 #[derive(Default)]
 pub struct Unwound {
     exception: Option<Value>,
-    /// Innermost first, each with where its locals start.
-    frames: Vec<(Position, usize)>,
+    /// Innermost first, each with where its variables start in `locals`.
+    frames: Vec<(Frame, usize)>,
     locals: Vec<Value>,
 }
 
@@ -35,7 +35,7 @@ impl Unwound {
 
     /// Outermost first. Each slice starts with the frame's locals.
     pub fn frames(&self) -> impl Iterator<Item = (Position, &[Value])> {
-        self.frames.iter().rev().map(|(position, start)| (*position, &self.locals[*start..]))
+        self.frames.iter().rev().map(|(frame, start)| (frame.position(), &self.locals[*start..]))
     }
 }
 
@@ -142,12 +142,19 @@ impl Machine {
         Ok(true)
     }
 
+    /// One exception can be raised any number of times. A frame therefore replaces those that used its
+    /// part of the stack before it, so that no more is remembered than a stack can hold.
     fn remember_frame(&mut self) {
-        let Frame { routine, pc, base, .. } = self.frame();
-        if self.unwound.frames.len() < UNWOUND_FRAMES_MAX {
-            self.unwound.frames.push((Position { routine, pc }, self.unwound.locals.len()));
-            self.unwound.locals.extend_from_slice(&self.stack[base as usize..]);
+        let frame = self.frame();
+        let count = self.heap.program().routine(frame.routine).code.locals.len();
+        let (base, Unwound { frames, locals, .. }) = (frame.base as usize, &mut self.unwound);
+        while frames.len() > UNWOUND_FRAMES_KEPT
+            && let Some((_, start)) = frames.pop_if(|(it, _)| it.base as usize <= base + count)
+        {
+            locals.truncate(start);
         }
+        frames.push((frame, locals.len()));
+        locals.extend(self.stack[base..].iter().take(count));
     }
 
     /// A `StopIteration` must not pass for the generator's own end.

@@ -72,6 +72,19 @@ impl Shared {
 
     /// Keeps the item until the program is here, if there is room. Its sender has the program.
     pub fn park(&mut self, hash: ProgramHash, from: NodeId, item: Item) {
+        self.fetch(hash, from);
+        let fetches = &mut self.code.fetches;
+        if let Some(fetch) = fetches.by_program.get_mut(&hash)
+            && fetches.parked_bytes < self.settings.parked_bytes_max
+        {
+            let bytes = size_of::<Parked>() + item.size_bytes();
+            fetches.parked_bytes += bytes;
+            fetch.parked.push(Parked { from, item, bytes });
+        }
+    }
+
+    /// Starts to fetch the program, or else notes one more node that has it.
+    pub(super) fn fetch(&mut self, hash: ProgramHash, from: NodeId) {
         let is_new = !self.is_fetching(hash);
         let fetches = &mut self.code.fetches;
         if is_new && fetches.by_program.len() >= FETCHES_MAX {
@@ -82,11 +95,6 @@ impl Shared {
         if !fetch.sources.contains(&from) {
             fetch.sources.truncate(SOURCES_MAX - 1);
             fetch.sources.push(from);
-        }
-        if fetches.parked_bytes < self.settings.parked_bytes_max {
-            let bytes = size_of::<Parked>() + item.size_bytes();
-            fetches.parked_bytes += bytes;
-            fetch.parked.push(Parked { from, item, bytes });
         }
         if is_new {
             self.pursue(hash, from);

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use foldhash::HashMap;
 use waypoint_machine::{Manifest, Module, ModuleHash, Program, ProgramHash};
-use waypoint_place::Moment;
+use waypoint_place::{Moment, PlaceId};
 
 use self::fetch::Fetches;
 pub use self::fetch::Parked;
@@ -117,6 +117,19 @@ impl Shared {
             Ok(modules) => self.start_job(Work::Link { hash, modules, request: Some(id) }),
             Err(reason) => self.respond(id, Response::InvalidProgram(reason)),
         }
+    }
+
+    pub fn handle_get_program(&mut self, id: RequestId, hash: ProgramHash, from: PlaceId) {
+        if self.code.touch(self.now.moment, hash)
+            && let Some(modules) = self.code.modules_of(self.code.programs[&hash].manifest())
+        {
+            let modules = modules.iter().map(|module| module.bytes().clone()).collect();
+            return self.respond(id, Response::Program(modules));
+        }
+        let mut sources = self.map.replicas(self.directory.resolve(from)).to_vec();
+        sources.retain(|node| *node != self.me);
+        sources.into_iter().for_each(|node| self.fetch(hash, node));
+        self.respond(id, Response::UnknownProgram(hash));
     }
 
     /// Gives what was parked for the program.

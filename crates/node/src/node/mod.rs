@@ -214,6 +214,9 @@ impl Node {
             Request::PutProgram { manifest, modules } => {
                 self.shared.handle_put_program(id, manifest, modules);
             }
+            Request::GetProgram { program, from } => {
+                self.shared.handle_get_program(id, program, from)
+            }
             Request::EditMap(Edit::PresumeDead(node)) => self.presume_dead(id, node),
             Request::EditMap(edit) => self.begin_edit(edit, Some(id)),
             Request::ForceRemoval { node, may_lose } => {

@@ -3,11 +3,11 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use waypoint_machine::{Budget, Machine};
+use waypoint_machine::{Budget, Encoding, Machine, SavedState};
 
 use super::Leader;
 use crate::command::Report;
-use crate::ids::PlaceId;
+use crate::ids::{AgentId, PlaceId};
 use crate::letter::{Doom, Letter, Loan, Post};
 use crate::place::Context;
 use crate::record::Change;
@@ -46,7 +46,7 @@ impl Leader {
         let launches = homes.flat_map(|(at, home)| home.running_from(None).map(|it| (*at, it)));
         let changes = launches.flat_map(|(at, (key, launch))| {
             launch.unreported_loans().filter_map(move |(agent, from, loan)| {
-                let report = Box::new(report_from(loan, from, context)?);
+                let report = Box::new(report_from(agent, loan, from, context)?);
                 let letter = Box::new(Letter::Stranded { launch: key.clone(), agent, report });
                 Some(Change::Read { at, from, letter })
             })
@@ -100,7 +100,12 @@ impl Leader {
     }
 }
 
-fn report_from(loan: &Loan, place: PlaceId, context: Context<'_>) -> Option<Report> {
+fn report_from(
+    agent: AgentId,
+    loan: &Loan,
+    place: PlaceId,
+    context: Context<'_>,
+) -> Option<Report> {
     let (program, (kind, message)) =
         (context.programs.get(&loan.program)?, Doom::PlaceLost.describe());
     // The image was within the agent's own budget when it was saved.
@@ -110,6 +115,8 @@ fn report_from(loan: &Loan, place: PlaceId, context: Context<'_>) -> Option<Repo
         Some(machine.failure(kind, message))
     };
     // A bug in the machine must not kill each new leader in turn.
-    let failure = catch_unwind(AssertUnwindSafe(describe)).ok()??;
-    Some(Report { failure, place, hops: loan.hops, trail: loan.trail.clone() })
+    let mut failure = catch_unwind(AssertUnwindSafe(describe)).ok()??;
+    let (program, bytes) = (loan.program, loan.image.clone());
+    failure.saved = Some(Box::new(SavedState { program, encoding: Encoding::Image, bytes }));
+    Some(Report { agent, failure, place, hops: loan.hops, trail: loan.trail.clone() })
 }

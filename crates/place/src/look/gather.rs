@@ -9,10 +9,11 @@ use waypoint_machine::{Program, ProgramHash};
 
 use super::walk::Stop;
 use super::{
-    Bookmark, Cause, Example, Look, Offered, Seen, Sitting, Undelivered, View, WaitGroup, Waited,
+    Bookmark, Cause, Example, Failed, Look, Offered, Seen, Sitting, Undelivered, View, WaitGroup,
+    Waited,
 };
-use crate::command::Rejection;
-use crate::ids::{AgentId, LaunchKey, PlaceId, Sequence, Timestamp};
+use crate::command::{Rejection, Report};
+use crate::ids::{AgentId, LaunchKey, Name, PlaceId, Sequence, Timestamp};
 use crate::message::Verdict;
 use crate::resident::{Form, Resident};
 use crate::state::{Home, Known, State};
@@ -21,6 +22,7 @@ use crate::state::{Home, Known, State};
 const STOPS_MAX: usize = 8192;
 const AGENTS_MAX: usize = 64;
 const SOURCES_BYTES_MAX: usize = 1 << 20;
+const SAVED_BYTES_MAX: usize = 512 << 10;
 
 #[derive(Clone, Copy)]
 pub struct Looker<'a> {
@@ -50,6 +52,9 @@ impl<'a> Looker<'a> {
                 home.tallies(&prefix, &after, |batch| self.state.forgotten.contains(batch))?
             }
             Look::Failures(batch) => self.state.home_for(at, &batch)?.failures(&batch),
+            Look::SavedState { launch, child, from } => {
+                self.saved_state(at, &launch, child, from)?
+            }
         };
         Ok(Sitting::new(view))
     }
@@ -80,7 +85,34 @@ impl<'a> Looker<'a> {
             }
         });
         let is_full = self.state.residents.agents() >= self.state.capacity;
-        View::Waits { groups: groups.into_values().collect(), undelivered, offered, is_full, next }
+        let failed_children =
+            if *from == Bookmark::Start { self.failed_children(prefix) } else { Vec::new() };
+        let groups = groups.into_values().collect();
+        View::Waits { groups, undelivered, offered, is_full, failed_children, next }
+    }
+
+    fn failed_children(self, prefix: &str) -> Vec<(Name, Arc<Failed>)> {
+        let batches = self.state.homes.values().flat_map(|home| home.batches_under(prefix));
+        let children = batches.take(STOPS_MAX).flat_map(|(name, batch)| {
+            batch.failed_children_of_running().map(|child| (name.clone(), child))
+        });
+        children.take(AGENTS_MAX).collect()
+    }
+
+    fn saved_state(
+        self,
+        at: PlaceId,
+        key: &LaunchKey,
+        child: Option<u64>,
+        from: u64,
+    ) -> Result<View, Rejection> {
+        let batch = self.state.home_for(at, &key.batch)?.batch(&key.batch);
+        let saved = batch.and_then(|it| it.saved_state(&key.id, child.map(|index| index as usize)));
+        Ok(View::SavedState(saved.map(|mut saved| {
+            let mut rest = saved.bytes.split_off(saved.bytes.len().min(from as usize));
+            saved.bytes = rest.split_to(rest.len().min(SAVED_BYTES_MAX));
+            (saved, rest.len() as u64)
+        })))
     }
 
     fn addressees(self, prefix: &str, answers: Vec<Undelivered>) -> View {
@@ -96,6 +128,7 @@ impl<'a> Looker<'a> {
             undelivered: Vec::new(),
             offered: Vec::new(),
             is_full: false,
+            failed_children: Vec::new(),
             next: None,
         }
     }
@@ -163,8 +196,15 @@ impl<'a> Looker<'a> {
         let all = agents.iter().copied().chain(others);
         let (waiting, loans): (Vec<_>, Vec<_>) =
             all.filter_map(|agent| launch.waiter(agent, self.now)).unzip();
-        let (live, is_doomed) = (launch.live(), launch.is_doomed());
-        let mut sitting = Sitting::new(View::Running { live, is_doomed, waiting, ended });
+        let mut sitting = Sitting::new(View::Running {
+            live: launch.live(),
+            is_doomed: launch.is_doomed(),
+            waiting,
+            ended,
+            main_failure: launch.main_failure().map(|report| Box::new(report.short())),
+            failures: launch.failures().iter().take(AGENTS_MAX).map(Report::short).collect(),
+            failures_count: launch.failures().len() as u64,
+        });
         for (index, loan) in loans.into_iter().enumerate() {
             if let Some(loan) = loan {
                 sitting.invite(index, self.programs.get(&loan.program), &loan.image, 0);

@@ -15,13 +15,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use waypoint_machine::ProgramHash;
+use waypoint_machine::{ProgramHash, SavedState};
 
 pub(crate) use self::gather::Looker;
 pub use self::portrait::Portrait;
 pub(crate) use self::portrait::Sitting;
 pub use self::walk::Bookmark;
-use crate::command::Outcome;
+use crate::command::{Outcome, Report};
 use crate::ids::{AgentId, LaunchKey, Name, PlaceId, ResidentId, Sequence, Timestamp};
 use crate::resident::Boundary;
 use crate::trail::Trail;
@@ -43,6 +43,9 @@ pub enum Look {
     Batches { prefix: Name, after: Name },
     /// `Failures`.
     Failures(Name),
+    /// `SavedState`: a failed agent's whole state, from byte `from` on. The agent is `main`, or else the
+    /// child at this position among the launch's reports.
+    SavedState { launch: LaunchKey, child: Option<u64>, from: u64 },
 
     /// `Waits`, of the agents at this place that still wait for these answers.
     Addressees { prefix: Name, answers: Vec<Undelivered> },
@@ -59,6 +62,8 @@ pub enum View {
         /// They are in no group, since each may have started.
         offered: Vec<Offered>,
         is_full: bool,
+        /// Some failed children of launches that still run, each with its batch. Only in the first part.
+        failed_children: Vec<(Name, Arc<Failed>)>,
         next: Option<Bookmark>,
     },
     Agents {
@@ -74,6 +79,11 @@ pub enum View {
         is_doomed: bool,
         waiting: Vec<Seen>,
         ended: Vec<AgentId>,
+        /// The report on `main`, if it has failed.
+        main_failure: Option<Box<Report>>,
+        /// The first few reports on its other agents, and how many there are in all.
+        failures: Vec<Report>,
+        failures_count: u64,
     },
     Ended(Arc<Outcome>),
     Batches {
@@ -83,7 +93,12 @@ pub enum View {
     Failures {
         count: u64,
         first: Vec<Arc<Failed>>,
+        failed_children: u64,
+        children_of_running: Vec<Arc<Failed>>,
+        children_of_ended: Vec<Arc<Failed>>,
     },
+    /// A part of the state's bytes, and how many more come after it. `None` if no state was kept.
+    SavedState(Option<(SavedState, u64)>),
     /// In the order asked. One that its source has settled meanwhile counts as accepted.
     Accepted(Vec<bool>),
 }
@@ -182,20 +197,33 @@ pub struct Tally {
     pub running: u64,
     pub done: u64,
     pub failed: u64,
+    pub failed_children: u64,
     pub began: Option<Timestamp>,
     pub last_ended: Option<Timestamp>,
     /// The home stands in for a lost one, which may have had launches of it.
     pub is_lost: bool,
 }
 
-/// The gist of a failed launch, kept apart so that no outcomes are searched for it.
+/// A summary of a failed agent, kept apart so that no outcomes are searched for it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Failed {
+    /// That of its launch.
     pub id: Name,
+    pub agent: AgentId,
     pub kind: String,
     pub message: String,
     pub place: PlaceId,
     pub at: Timestamp,
+}
+
+impl Failed {
+    const TEXT_BYTES_MAX: usize = 200;
+
+    pub(crate) fn new(id: Name, report: &Report, at: Timestamp) -> Failed {
+        let cut = |text: &str| text[..text.floor_char_boundary(Failed::TEXT_BYTES_MAX)].to_owned();
+        let (kind, message) = (cut(&report.failure.kind), cut(&report.failure.message));
+        Failed { id, agent: report.agent, kind, message, place: report.place, at }
+    }
 }
 
 impl Seen {

@@ -4,50 +4,85 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use waypoint_machine::ProgramHash;
+use waypoint_machine::{ProgramHash, SavedState};
 
 use super::launch::Launch;
 use super::outcomes::Outcomes;
-use crate::command::Outcome;
+use crate::command::{Outcome, Report};
 use crate::ids::{Name, Timestamp};
 use crate::look::{Failed, Tally, View};
 
 const FAILURES_LISTED_MAX: usize = 32;
-const GIST_BYTES_MAX: usize = 200;
+/// So that one launch with many children does not fill the list.
+const CHILDREN_LISTED_PER_LAUNCH_MAX: usize = 4;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Batch {
     pub running: BTreeMap<Name, Launch>,
     /// Those of its launches, until none runs. A lent agent's report needs its code.
     pub programs: BTreeSet<ProgramHash>,
+    /// Those that stay until the batch is forgotten, because a failed agent's state needs them.
+    programs_of_failures: BTreeSet<ProgramHash>,
     pub outcomes: Outcomes,
     pub began: Option<Timestamp>,
     last_ended: Option<Timestamp>,
     failed: u64,
     first_failures: Vec<Arc<Failed>>,
+    /// How many agents other than `main` have failed, not counting those that were cancelled.
+    failed_children: u64,
+    /// The first few of them in each launch that still runs.
+    children_of_running: BTreeMap<Name, Vec<Arc<Failed>>>,
+    /// The first few of them in launches that have ended.
+    children_of_ended: Vec<Arc<Failed>>,
 }
 
 impl Batch {
     /// Says whether it has sealed a block of outcomes.
     pub fn file(&mut self, outcome: Outcome, clock: Timestamp) -> bool {
+        let states = outcome.reports().filter_map(|report| report.failure.saved.as_ref());
+        self.programs_of_failures.extend(states.map(|saved| saved.program));
         if self.running.is_empty() {
-            self.programs.clear();
+            self.programs = self.programs_of_failures.clone();
         }
         self.last_ended = Some(clock);
         self.failed += u64::from(outcome.result.is_err());
         if let Err(report) = &outcome.result
             && self.first_failures.len() < FAILURES_LISTED_MAX
         {
-            let gist = |text: &str| text[..text.floor_char_boundary(GIST_BYTES_MAX)].to_owned();
-            self.first_failures.push(Arc::new(Failed {
-                id: outcome.id.clone(),
-                kind: gist(&report.failure.kind),
-                message: gist(&report.failure.message),
-                place: report.place,
-                at: clock,
-            }));
+            self.first_failures.push(Arc::new(Failed::new(outcome.id.clone(), report, clock)));
+        }
+        if let Some(children) = self.children_of_running.remove(&outcome.id) {
+            self.children_of_ended.extend(children);
+            self.children_of_ended.truncate(FAILURES_LISTED_MAX);
         }
         self.outcomes.push(outcome)
+    }
+
+    pub fn note_failed_children(&mut self, id: &Name, children: &[Failed]) {
+        for child in children {
+            self.failed_children += 1;
+            let listed = self.children_of_running.entry(id.clone()).or_default();
+            if listed.len() < CHILDREN_LISTED_PER_LAUNCH_MAX {
+                listed.push(Arc::new(Failed { id: id.clone(), ..child.clone() }));
+            }
+        }
+    }
+
+    /// Some of the failed children of the launches that still run.
+    pub fn failed_children_of_running(&self) -> impl Iterator<Item = Arc<Failed>> {
+        self.children_of_running.values().flatten().take(FAILURES_LISTED_MAX).cloned()
+    }
+
+    /// The whole state of a launch's `main`, or of the failed child at this position among its reports.
+    pub fn saved_state(&self, id: &str, child: Option<usize>) -> Option<SavedState> {
+        let pick = |main: Option<&Report>, children: &[Report]| {
+            child.map_or(main, |index| children.get(index))?.failure.saved.as_deref().cloned()
+        };
+        if let Some(launch) = self.running.get(id) {
+            return pick(launch.main_failure(), launch.failures());
+        }
+        let outcome = self.outcomes.get_with_states(id)?;
+        pick(outcome.result.as_ref().err().map(|report| &**report), &outcome.failures)
     }
 
     pub fn tally(&self) -> Tally {
@@ -55,6 +90,7 @@ impl Batch {
             running: self.running.len() as u64,
             done: self.outcomes.len().saturating_sub(self.failed),
             failed: self.failed,
+            failed_children: self.failed_children,
             began: self.began,
             last_ended: self.last_ended,
             is_lost: false,
@@ -62,6 +98,12 @@ impl Batch {
     }
 
     pub fn failures(&self) -> View {
-        View::Failures { count: self.failed, first: self.first_failures.clone() }
+        View::Failures {
+            count: self.failed,
+            first: self.first_failures.clone(),
+            failed_children: self.failed_children,
+            children_of_running: self.failed_children_of_running().collect(),
+            children_of_ended: self.children_of_ended.clone(),
+        }
     }
 }

@@ -132,6 +132,19 @@ impl Home {
         Ok(View::Batches { batches, has_more })
     }
 
+    /// The batches whose names begin with the prefix.
+    pub fn batches_under<'a>(
+        &'a self,
+        prefix: &'a str,
+    ) -> impl Iterator<Item = (&'a Name, &'a Batch)> {
+        let from = self.batches.range(Name::from(prefix)..);
+        from.take_while(move |(name, _)| name.starts_with(prefix))
+    }
+
+    pub fn batch(&self, name: &str) -> Option<&Batch> {
+        self.batches.get(name)
+    }
+
     pub fn failures(&self, batch: &str) -> View {
         self.batches.get(batch).unwrap_or(&Batch::default()).failures()
     }
@@ -210,9 +223,7 @@ impl State {
         let key = &launch.terms.launch;
         let batch =
             self.homes.entry(home).or_default().batches.entry(key.batch.clone()).or_default();
-        let earlier = batch
-            .running
-            .insert(key.id.clone(), Launch::new(launch.terms.limits, launch.terms.tracing));
+        let earlier = batch.running.insert(key.id.clone(), Launch::new(&launch));
         assert!(earlier.is_none() && !batch.outcomes.contains(&key.id), "a launch is made twice");
         batch.programs.insert(launch.terms.program);
         batch.began.get_or_insert(time_of_day);
@@ -353,6 +364,7 @@ impl State {
         let mut effects = Effects::new(self.clock);
         act(launch, &mut effects);
         let has_ended = launch.has_ended();
+        batch.note_failed_children(&key.id, &effects.failed_children);
         if has_ended && let Some(launch) = batch.running.remove(&key.id) {
             let outcome = launch.into_outcome(key.id.clone(), self.id);
             events.push(Event::Ended { has_failed: outcome.result.is_err() });

@@ -7,16 +7,19 @@
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use waypoint_machine::ProgramHash;
 
 use super::inquest::Inquest;
 use super::loan::Woken;
 use super::mailbox::Member;
-use crate::command::{Outcome, Report};
+use crate::command::{NewLaunch, Outcome, Report};
 use crate::ids::{AgentId, Name, PlaceId, Timestamp};
 use crate::letter::{Address, Doom, End, Post, Posts};
+use crate::look::Failed;
 use crate::resident::{Limits, Wakeup};
-use crate::trace::{Happening, Note, Trace, Tracing};
+use crate::trace::{Happening, Note, Trace};
 
 const OUTPUT_BYTES_MAX: usize = 64 << 20;
 /// A budget of children does not stop children that each have a few, so the launch has one too:
@@ -29,18 +32,30 @@ const KEPT_BYTES_SPARE: u64 = 64 << 20;
 /// An outcome travels in one piece, so reports beyond this are cut down to their gist.
 const WHOLE_FAILURES_BYTES_MAX: u64 = 128 << 20;
 const GIST_BYTES_MAX: usize = 80;
+/// The whole states of failed children are kept up to this, which leaves the home's own state well
+/// under what can be sent to a replica. That of `main` is always kept.
+const SAVED_BYTES_MAX: u64 = 1 << 30;
 /// A launch with more agents than this is lent no more, which bounds the images that its home holds.
 const LENDERS_MAX: u64 = 4096;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Launch {
     pub(super) limits: Limits,
+    program: ProgramHash,
+    /// For the report, if an agent is lost and nothing newer survives.
+    arguments: Bytes,
     /// By their outermost agents.
     pub(super) machines: BTreeMap<AgentId, Correspondent>,
     pub(super) members: BTreeMap<AgentId, Member>,
     pub(super) doom: Option<Doom>,
     pub(super) dead_letters: u64,
     pub(super) inquest: Option<Box<Inquest>>,
+    /// Whether an agent has been lost with a place.
+    pub(super) has_lost_an_agent: bool,
+    /// Whether letters have been lost with a place. From then on only the ends of agents are read.
+    pub(super) has_lost_letters: bool,
+    /// How many agents wait here with no timeout. Each is in a different machine.
+    pub(super) untimed_waiters: u64,
     live_agents: u64,
     live_servers: u64,
     output: String,
@@ -48,6 +63,7 @@ pub struct Launch {
     result: Option<Result<String, Box<Report>>>,
     failures: Vec<Report>,
     failures_bytes: u64,
+    saved_bytes: u64,
     /// What its ended agents have left behind.
     kept_bytes: u64,
 }
@@ -78,6 +94,8 @@ pub struct Effects {
     pub alarms: Vec<(AgentId, Timestamp, bool)>,
     pub dooms: Vec<(Option<AgentId>, Doom)>,
     pub has_news: bool,
+    /// The children that have just failed, other than by being cancelled.
+    pub failed_children: Vec<Failed>,
     /// The launch has been written off, but some of its agents may still be about.
     pub leaves_orphans: bool,
 }
@@ -91,27 +109,34 @@ impl Effects {
             alarms: Vec::new(),
             dooms: Vec::new(),
             has_news: false,
+            failed_children: Vec::new(),
             leaves_orphans: false,
         }
     }
 }
 
 impl Launch {
-    pub fn new(limits: Limits, tracing: Tracing) -> Launch {
+    pub fn new(launch: &NewLaunch) -> Launch {
         Launch {
-            limits,
+            limits: launch.terms.limits,
+            program: launch.terms.program,
+            arguments: launch.arguments.clone(),
             machines: BTreeMap::new(),
             members: BTreeMap::new(),
             doom: None,
             dead_letters: 0,
             inquest: None,
+            has_lost_an_agent: false,
+            has_lost_letters: false,
+            untimed_waiters: 0,
             live_agents: 1,
             live_servers: 0,
             output: String::new(),
-            trace: Trace::new(tracing),
+            trace: Trace::new(launch.terms.tracing),
             result: None,
             failures: Vec::new(),
             failures_bytes: 0,
+            saved_bytes: 0,
             kept_bytes: 0,
         }
     }
@@ -126,6 +151,16 @@ impl Launch {
 
     pub fn limits(&self) -> Limits {
         self.limits
+    }
+
+    /// The report on `main`, if it has failed while other agents have yet to stop.
+    pub fn main_failure(&self) -> Option<&Report> {
+        self.result.as_ref()?.as_ref().err().map(|report| &**report)
+    }
+
+    /// The reports on its other agents, in the order in which they came.
+    pub fn failures(&self) -> &[Report] {
+        &self.failures
     }
 
     pub fn is_doomed(&self) -> bool {
@@ -174,6 +209,9 @@ impl Launch {
 
     pub fn read(&mut self, letter: Posts, effects: &mut Effects) {
         self.meet_first_agent();
+        if self.has_lost_letters {
+            return self.read_after_gap(letter.address, letter.posts, effects);
+        }
         let correspondent = self.machines.entry(letter.machine).or_default();
         correspondent.early.insert(letter.number, (letter.address, letter.posts));
         let mut readable = vec![letter.machine];
@@ -185,6 +223,7 @@ impl Launch {
             }
         }
         self.close_servers_if_alone(effects);
+        self.stop_if_deadlocked_by_loss(effects);
     }
 
     /// The posts of a step taken here. All of that machine's letters have been read, and it sends no
@@ -199,6 +238,7 @@ impl Launch {
         for post in posts {
             self.read_post(machine, address, post, effects);
         }
+        self.stop_if_deadlocked_by_loss(effects);
     }
 
     pub(super) fn close_servers_if_alone(&mut self, effects: &mut Effects) {
@@ -221,11 +261,10 @@ impl Launch {
         self.machines.get(&machine).is_some_and(|each| !each.early.is_empty())
     }
 
-    /// Answers the machines that wait behind a letter that will never come.
-    pub(super) fn turn_away_unread(&self, doom: Doom, effects: &mut Effects) {
-        let unread = self.machines.values().flat_map(|machine| machine.early.values());
-        let waiting = unread.filter(|(_, posts)| matches!(posts.last(), Some(Post::Await { .. })));
-        effects.wakeups.extend(waiting.map(|(address, _)| (*address, Wakeup::Doomed(doom))));
+    /// Takes the letters that wait behind one that will never come.
+    pub(super) fn take_unread(&mut self) -> Vec<(Address, Vec<Post>)> {
+        let unread = self.machines.values_mut().map(|machine| std::mem::take(&mut machine.early));
+        unread.flat_map(BTreeMap::into_values).collect()
     }
 
     fn next_letter(&mut self, machine: AgentId) -> Option<(Address, Vec<Post>)> {
@@ -309,22 +348,39 @@ impl Launch {
         self.machines.remove(&agent);
         match end {
             End::Failed(report) if agent == AgentId::FIRST => {
-                self.result = Some(Err(report));
+                self.result = Some(Err(Box::new(self.complete(agent, *report))));
                 self.doom(Doom::MainFailed, effects);
             }
-            End::Failed(report) => self.file_failure(*report),
+            End::Failed(report) => self.file_failure(self.complete(agent, *report), effects),
             End::Json(value) if agent == AgentId::FIRST => self.result = Some(Ok(value)),
             _ if agent == AgentId::FIRST => self.result = Some(Ok("null".to_owned())),
             _ => {}
         }
     }
 
-    fn file_failure(&mut self, mut report: Report) {
+    /// A report that comes with no state gets the launch's arguments. That is all that a home knows of
+    /// an agent which never began, or which left no copy outside a place that was lost.
+    fn complete(&self, agent: AgentId, report: Report) -> Report {
+        let report = Report { agent, ..report };
+        let lacks_state = report.failure.frames.is_empty() && report.failure.saved.is_none();
+        match lacks_state && (agent == AgentId::FIRST || report.may_be_stale()) {
+            true => report.with_arguments(self.program, &self.arguments),
+            false => report,
+        }
+    }
+
+    fn file_failure(&mut self, mut report: Report, effects: &mut Effects) {
+        let saved = report.failure.saved.take();
         self.failures_bytes += report.size_bytes() as u64;
         if self.failures_bytes > WHOLE_FAILURES_BYTES_MAX {
             let message = &report.failure.message;
             let gist = &message[..message.floor_char_boundary(GIST_BYTES_MAX)];
             report.failure = Report::bare(&report.failure.kind, gist, report.place).failure;
+        }
+        report.failure.saved = saved.filter(|_| self.saved_bytes < SAVED_BYTES_MAX);
+        self.saved_bytes += report.saved_bytes() as u64;
+        if !report.is_cancellation() {
+            effects.failed_children.push(Failed::new(Name::default(), &report, effects.clock));
         }
         self.failures.push(report);
     }

@@ -59,6 +59,12 @@ enum Wants {
     Other,
 }
 
+impl Waiter {
+    fn is_untimed(&self) -> bool {
+        !matches!(self.wants, Wants::Message { due: Some(_) })
+    }
+}
+
 impl Member {
     pub fn new(is_server: bool) -> Member {
         Member { is_server, ..Member::default() }
@@ -144,6 +150,7 @@ impl Launch {
     pub(super) fn wake(&mut self, agent: AgentId, wakeup: Wakeup, effects: &mut Effects) {
         let Some(member) = self.members.get_mut(&agent) else { return };
         let Some(waiter) = member.waiter.take() else { return };
+        self.untimed_waiters -= u64::from(waiter.is_untimed());
         if let Wants::Message { due: Some(due) } = waiter.wants {
             effects.alarms.push((agent, due, false));
         }
@@ -180,7 +187,10 @@ impl Launch {
             Awaited::Call => Wants::Call,
             Awaited::End { .. } | Awaited::Reply { .. } => Wants::Other,
         };
-        member.waiter = Some(Waiter { machine, address, wants, since: effects.clock, loan });
+        let waiter = Waiter { machine, address, wants, since: effects.clock, loan };
+        self.untimed_waiters += u64::from(waiter.is_untimed());
+        let earlier = member.waiter.replace(waiter);
+        self.untimed_waiters -= u64::from(earlier.is_some_and(|it| it.is_untimed()));
         if let Some(doom) = self.doom.or(member.has_overflowed.then_some(Doom::MailboxFull)) {
             return self.wake(agent, Wakeup::Doomed(doom), effects);
         }
@@ -307,6 +317,7 @@ impl Launch {
         let ended = Member { end: Some(answer.clone()), ..Member::new(member.is_server) };
         let member = std::mem::replace(member, ended);
         self.dead_letters += member.messages.len() as u64;
+        self.untimed_waiters -= u64::from(member.waiter.is_some_and(|it| it.is_untimed()));
         // If the first agent has failed, those who wait for it are stopped rather than told.
         if agent != AgentId::FIRST || !matches!(end, End::Failed(_)) {
             member.joiners.iter().for_each(|joiner| self.answer(*joiner, answer.clone(), effects));

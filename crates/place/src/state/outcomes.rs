@@ -61,7 +61,24 @@ impl Outcomes {
         self.starting_at(*self.positions.get(id)?).next()
     }
 
+    /// The same, with the whole states of its failed agents.
+    pub fn get_with_states(&self, id: &str) -> Option<Arc<Outcome>> {
+        self.with_states_from(*self.positions.get(id)?).next()
+    }
+
+    /// The whole states of failed agents are left out, since they are sent only on request.
     pub fn starting_at(&self, position: u64) -> impl Iterator<Item = Arc<Outcome>> {
+        self.with_states_from(position).map(|mut outcome| {
+            if saved_bytes(&outcome) > 0 {
+                let Outcome { result, failures, .. } = Arc::make_mut(&mut outcome);
+                let reports = result.as_mut().err().map(|it| &mut **it).into_iter().chain(failures);
+                reports.for_each(|report| report.failure.saved = None);
+            }
+            outcome
+        })
+    }
+
+    fn with_states_from(&self, position: u64) -> impl Iterator<Item = Arc<Outcome>> {
         let open_start = self.len().saturating_sub(self.open.len() as u64);
         let passed = match position < open_start {
             true => self.sealed.partition_point(|(start, _)| *start <= position).saturating_sub(1),
@@ -77,7 +94,7 @@ impl Outcomes {
 
     /// Says whether it has sealed a block.
     pub fn push(&mut self, outcome: Outcome) -> bool {
-        let bytes = outcome_bytes(&outcome) as u64;
+        let bytes = (outcome_bytes(&outcome) + saved_bytes(&outcome)) as u64;
         self.bytes += outcome.id.len() as u64 + bytes;
         self.open_bytes += bytes;
         self.positions.insert(outcome.id.clone(), self.len());
@@ -111,6 +128,10 @@ pub fn outcome_bytes(outcome: &Outcome) -> usize {
         + outcome.output.len()
         + outcome.trace.as_ref().map_or(0, |trace| trace.size_bytes())
         + outcome.failures.iter().map(Report::size_bytes).sum::<usize>()
+}
+
+fn saved_bytes(outcome: &Outcome) -> usize {
+    outcome.reports().map(Report::saved_bytes).sum()
 }
 
 impl Block {

@@ -3,14 +3,16 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use waypoint_machine::{Answer, Failure, FrameReport, Machine};
+use waypoint_machine::{Answer, Encoding, Failure, Machine, SavedState};
 
 use super::{AgentStep, Dropped, Effects};
 use crate::command::Report;
 use crate::letter::{Doom, End, Letter, Post};
 use crate::resident::{Form, Wait, Wakeup};
 
-const ARGUMENTS_SHOWN_BYTES_MAX: usize = 1000;
+/// Many agents inside one machine can fail in one step, and each may reach all of its data. Once their
+/// whole states come to this, only that of the outermost agent is still saved.
+pub(super) const SAVED_BYTES_MAX: usize = 64 << 20;
 
 pub(super) fn dropped(kind: &str, message: &str) -> Dropped {
     Dropped::Failed(Box::new(Report::bare(kind, message, Default::default()).failure))
@@ -23,7 +25,7 @@ impl AgentStep {
         let mut effects = self.fail(spares_others, |machine, is_server| match machine {
             _ if is_server && !spares_others => None,
             Some(machine) => Some(machine.failure(kind, message)),
-            None => Some(Report::bare(kind, message, self.place).failure),
+            None => Some(self.without_machine(Report::bare(kind, message, self.place).failure)),
         });
         if doom == Doom::Cancelled {
             effects.posts.insert(0, Post::Cancelled);
@@ -38,9 +40,12 @@ impl AgentStep {
         let (kind, message) = Doom::PlaceLost.describe();
         let bare = Report::bare(kind, message, self.place).failure;
         let mut report = Report::new(bare, self.place, &boundary);
-        if let Ok(Some(failure)) =
-            catch_unwind(AssertUnwindSafe(|| Some(self.machine_before()?.failure(kind, message))))
-        {
+        let describe = || {
+            let mut machine = self.machine_before()?;
+            let saved = self.save_innermost(&mut machine).map(Box::new);
+            Some(Failure { saved, ..machine.failure(kind, message) })
+        };
+        if let Ok(Some(failure)) = catch_unwind(AssertUnwindSafe(describe)) {
             report.failure = failure;
         }
         let launch = self.resident.terms.launch.clone();
@@ -53,28 +58,39 @@ impl AgentStep {
     /// The traceback shows where the step broke off, and the frames show the state before it.
     pub(super) fn dropped(&self, failure: Failure) -> Effects {
         self.fail(true, |machine, _| {
-            Some(Failure {
-                frames: machine
-                    .map_or_else(|| self.launch_frames(&failure), Machine::frame_reports),
-                ..failure.clone()
+            Some(match machine {
+                Some(machine) => Failure { frames: machine.frame_reports(), ..failure.clone() },
+                None => self.without_machine(failure.clone()),
             })
         })
     }
 
     /// Before a launch's first step, all its state is its arguments.
-    fn launch_frames(&self, failure: &Failure) -> Vec<FrameReport> {
-        let Form::Arguments(json) = &self.resident.form else { return Vec::new() };
-        let (shown, rest) = json.split_at(json.len().min(ARGUMENTS_SHOWN_BYTES_MAX));
-        let mut text = shown.utf8_chunks().next().map_or("", |chunk| chunk.valid()).to_owned();
-        text.push_str(if rest.is_empty() { "" } else { "..." });
-        let outermost = failure.frames.first().filter(|frame| frame.function == "main");
-        vec![FrameReport {
-            file: failure.frames.first().map(|frame| frame.file.clone()).unwrap_or_default(),
-            line: outermost.map_or(1, |frame| frame.line),
-            function: "main".to_owned(),
-            source: outermost.map(|frame| frame.source.clone()).unwrap_or_default(),
-            variables: vec![("arguments".to_owned(), text)],
-        }]
+    fn without_machine(&self, mut failure: Failure) -> Failure {
+        let at_failure = std::mem::take(&mut failure.frames);
+        let Form::Arguments(json) = &self.resident.form else { return failure };
+        let report = Report { failure, ..Report::bare("", "", self.place) };
+        let mut failure = report.with_arguments(self.resident.terms.program, json).failure;
+        if let (Some(outermost), [frame]) = (at_failure.first(), &mut failure.frames[..]) {
+            frame.file = outermost.file.clone();
+            if outermost.function == frame.function {
+                (frame.line, frame.source) = (outermost.line, outermost.source.clone());
+            }
+        }
+        failure
+    }
+
+    /// The whole state of the machine's innermost boundary. Usually the stored image is just that.
+    fn save_innermost(&self, machine: &mut Machine) -> Option<SavedState> {
+        let has_lost_a_boundary = matches!(
+            self.resident.wait,
+            Wait::Over(Wakeup::Parted(_) | Wakeup::Answer(Answer::Ended))
+        );
+        if has_lost_a_boundary || self.resident.boundaries.len() > 1 {
+            return machine.save_frames();
+        }
+        let (program, bytes) = (self.resident.terms.program, self.resident.form.bytes().clone());
+        Some(SavedState { program, encoding: Encoding::Image, bytes })
     }
 
     /// Fails the innermost boundary, and unless its callers are spared, each of those in turn.
@@ -94,12 +110,17 @@ impl AgentStep {
         spares_callers: bool,
         describe: impl Fn(Option<&Machine>, bool) -> Option<Failure>,
     ) -> Effects {
-        let mut effects = self.no_effects();
+        let (mut effects, mut saved_bytes) = (self.no_effects(), 0);
         while let Some(boundary) = effects.resident.boundaries.pop() {
+            let mut failure = describe(machine.as_ref(), boundary.is_server);
+            if let Some((failure, machine)) = failure.as_mut().zip(machine.as_mut())
+                && (saved_bytes <= SAVED_BYTES_MAX || !machine.has_caller())
+            {
+                failure.saved = self.save_innermost(machine).map(Box::new);
+            }
             let report = |failure| Box::new(Report::new(failure, self.place, &boundary));
-            let end = describe(machine.as_ref(), boundary.is_server)
-                .map(report)
-                .map_or(End::Closed, End::Failed);
+            let end = failure.map(report).map_or(End::Closed, End::Failed);
+            saved_bytes += end.saved_bytes();
             effects.posts.push(Post::Ended {
                 agent: boundary.agent,
                 end,

@@ -7,7 +7,7 @@ use waypoint_machine::{
 };
 
 use super::clock::AgentClock;
-use super::failure::dropped;
+use super::failure::{SAVED_BYTES_MAX, dropped};
 use super::lend::{HOME_FUEL, is_placeless};
 use super::{AgentStep, Dropped, Effects, Reads, TableCall};
 use crate::command::Report;
@@ -24,6 +24,8 @@ pub(super) const HOP_BYTES_MAX: usize = 16 << 20;
 /// What one step may ask its place to store, whatever its budget.
 const EFFECT_BYTES_MAX: u64 = 256 << 20;
 const READS_KEPT_BYTES_MAX: usize = 8 << 20;
+/// A trial that has saved this much of failed agents leaves any further one to another thread.
+const TRIAL_SAVED_BYTES_MAX: usize = 64 << 10;
 /// What a request costs, in instructions, besides its bytes.
 const REQUEST_FUEL: u64 = 100;
 const BYTES_PER_FUEL: usize = 8;
@@ -42,6 +44,8 @@ pub(super) struct Run<'a> {
     reads: Reads,
     read_bytes: usize,
     posted_bytes: usize,
+    /// The whole states of the agents that have failed in this step.
+    saved_bytes: usize,
     /// How many boundaries there were when the step began.
     pub first_depth: usize,
     random: Option<blake3::OutputReader>,
@@ -79,6 +83,7 @@ pub(super) fn run(step: &AgentStep, allowance: u64) -> Result<(Effects, Reads), 
         reads: Reads { version: step.tables.version(), calls: (!is_trial).then(Vec::new) },
         read_bytes: 0,
         posted_bytes: 0,
+        saved_bytes: 0,
         random: None,
     };
     match run.until_wait() {
@@ -195,18 +200,28 @@ impl Run<'_> {
 
     /// What the program did wrong itself ends its step like any other end. The rest drops the step.
     fn fail(&mut self, failure: Failure) -> Result<Next, Dropped> {
-        let failure = self.with_memory_if_to_blame(failure)?;
+        let mut failure = self.with_memory_if_to_blame(failure)?;
         if !failure.is_exception && failure.kind != "Unsupported" {
             return Err(Dropped::Failed(Box::new(failure)));
         }
+        if self.is_trial && self.saved_bytes > TRIAL_SAVED_BYTES_MAX {
+            return Err(Dropped::Unfinished);
+        }
+        if self.saved_bytes <= SAVED_BYTES_MAX || !self.machine.has_caller() {
+            failure.saved = self.machine.save_frames().map(Box::new);
+        }
         let report = Report::new(failure, self.step.place, self.innermost()?);
+        self.saved_bytes += report.saved_bytes();
         self.end(End::Failed(Box::new(report)))
     }
 
     fn end(&mut self, end: End) -> Result<Next, Dropped> {
         let Boundary { agent, ref inbox, .. } = *self.innermost()?;
         let unreceived = inbox.len() as u64;
+        let saved_bytes = end.saved_bytes();
         self.post(Post::Ended { agent, end, unreceived });
+        // Keeping a failed agent's state must not exhaust its caller's budget.
+        self.posted_bytes -= saved_bytes;
         self.effects.resident.boundaries.pop();
         Ok(match self.effects.resident.boundaries.len() {
             0 => Next::Finish,

@@ -223,7 +223,7 @@ def main():
 }
 
 /// Does the steward's part, for a place that is out of reach.
-fn lose(world: &mut World, lost: PlaceId, successor: PlaceId) {
+pub fn lose(world: &mut World, lost: PlaceId, successor: PlaceId) {
     use Phase::{Fence, Judge, List, Part, Report, Watch};
     world.set_standing(lost, Standing::Lost { successor, era: Era(1) });
     for phase in [Fence, Watch, List, Part, Report, Judge] {

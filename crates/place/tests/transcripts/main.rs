@@ -10,6 +10,7 @@ mod handoff;
 mod loans;
 mod looks;
 mod messages;
+mod reports;
 mod retirement;
 mod scans;
 mod thinning;

@@ -34,6 +34,8 @@ pub struct World {
     pub parked: Vec<Step>,
     /// What is sent to it is lost.
     pub unreachable: Option<PlaceId>,
+    /// What is sent from the first to the second is lost.
+    pub severed: Option<(PlaceId, PlaceId)>,
     /// All that have been committed, oldest first.
     records: Vec<(PlaceId, Bytes)>,
     around: Surroundings,
@@ -92,6 +94,7 @@ impl World {
             parks_steps: false,
             parked: Vec::new(),
             unreachable: None,
+            severed: None,
             records: Vec::new(),
             around: Surroundings {
                 now: Moment(0),
@@ -165,6 +168,7 @@ impl World {
         while let Some(output) = place.poll_output() {
             match output {
                 Output::Send { message, .. } if Some(message.to) == self.unreachable => {}
+                Output::Send { message, .. } if Some((at, message.to)) == self.severed => {}
                 Output::Send { message, .. } => self.wire.push_back(message),
                 Output::Reply { ticket, reply } => drop(self.replies.insert(ticket, reply)),
                 Output::Run(step) if self.parks_steps => self.parked.push(*step),
@@ -209,6 +213,10 @@ impl World {
         }
         self.fail_over(at);
         self.work(at);
+    }
+
+    pub fn program(&self, hash: ProgramHash) -> Arc<Program> {
+        self.around.programs[&hash].clone()
     }
 
     pub fn state(&self, at: PlaceId) -> &State {

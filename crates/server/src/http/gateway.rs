@@ -37,6 +37,8 @@ pub struct Gateway {
     pub body_room: Arc<Semaphore>,
     /// One program is compiled at a time, since each may use a whole budget.
     pub compiler: Arc<Semaphore>,
+    /// The same goes for writing out the whole state of a failed agent.
+    pub renderer: Arc<Semaphore>,
     pub overviews: Overviews,
     pub readiness: Recent<Option<bool>>,
     /// The bytes that are used, and those that are free.
@@ -54,6 +56,7 @@ impl Gateway {
             node,
             body_room: Arc::new(Semaphore::new(BODIES_BYTES_MAX)),
             compiler: Arc::new(Semaphore::new(1)),
+            renderer: Arc::new(Semaphore::new(1)),
             overviews: Overviews::default(),
             readiness: Recent::default(),
             disk: Recent::default(),

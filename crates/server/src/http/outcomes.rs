@@ -2,7 +2,9 @@
 
 use waypoint_client::api::{self, Ending, Fault, Frame, Json, Problem, State};
 use waypoint_machine::{FrameReport, Holder, MemoryReport};
-use waypoint_place::{Directory, Outcome, PlaceId, Report, Trail};
+use waypoint_place::{AgentId, Directory, Outcome, PlaceId, Report, Trail};
+
+pub const MAIN: &str = "main";
 
 pub fn publish(directory: &Directory, outcome: &Outcome) -> Result<api::Outcome, Problem> {
     let mut published = api::Outcome {
@@ -19,7 +21,7 @@ pub fn publish(directory: &Directory, outcome: &Outcome) -> Result<api::Outcome,
     match &outcome.result {
         Ok(json) => published.result = Some(Json::from_cluster(json.clone())?),
         Err(failed) => {
-            let api::Report { error, place, state } = report(directory, failed);
+            let api::Report { error, place, state, .. } = report(directory, failed);
             published.status = Ending::Failed;
             published.error = Some(error);
             published.place = Some(place);
@@ -29,7 +31,12 @@ pub fn publish(directory: &Directory, outcome: &Outcome) -> Result<api::Outcome,
     Ok(published)
 }
 
-fn report(directory: &Directory, Report { failure, place, hops, trail }: &Report) -> api::Report {
+pub fn agent_id(agent: AgentId) -> String {
+    if agent == AgentId::FIRST { MAIN.to_owned() } else { format!("{:08x}", agent.tag()) }
+}
+
+pub fn report(directory: &Directory, report: &Report) -> api::Report {
+    let Report { agent, failure, place, hops, trail } = report;
     let path = path(directory, trail, *hops, *place);
     let place = directory.name(*place).to_owned();
     let error = Fault {
@@ -40,8 +47,9 @@ fn report(directory: &Directory, Report { failure, place, hops, trail }: &Report
     };
     let frames = failure.frames.iter().cloned().map(frame).collect();
     let memory = failure.memory.as_deref().map(memory);
-    let state = State { frames, place: place.clone(), hops: *hops, path, memory };
-    api::Report { error, place, state }
+    let (hops, stale) = (*hops, report.may_be_stale());
+    let state = State { frames, place: place.clone(), hops, path, memory, stale, complete: None };
+    api::Report { agent: agent_id(*agent), error, place, state }
 }
 
 /// Of an agent that is at `place` after so many hops.

@@ -28,7 +28,7 @@ mod unicode;
 pub use convert::{builtin_str, short_decimal};
 pub use format::builtin_format;
 pub use kind::part;
-pub use repr::{builtin_repr, describe, describe_within};
+pub use repr::{builtin_repr, describe, describe_whole, describe_within};
 pub use sequence::{binary, contains, get_item};
 
 use super::Native;

@@ -6,10 +6,12 @@
 
 use std::fmt::Write;
 
+use foldhash::{HashMap, HashSet};
+
 use super::layout::{Contents, Layout, class_path, label, layout};
 use super::quote;
-use crate::error::{Interrupt, Result, raise};
-use crate::heap::{DictPart, View};
+use crate::error::{Cause, Interrupt, Resource, Result, raise};
+use crate::heap::{DictPart, Id, View};
 use crate::library::number;
 use crate::machine::Machine;
 use crate::types::Type;
@@ -23,6 +25,12 @@ pub const NESTING_MAX: usize = 1000;
 const FUEL_PER_VALUE: usize = 4;
 /// The same for one byte that may need an escape.
 const FUEL_PER_ESCAPE: usize = 2;
+/// A larger integer is written in hexadecimal by [`describe_whole`], because decimal would take too long.
+const DECIMAL_BITS_MAX: u64 = 1 << 18;
+/// [`describe_whole`] fails rather than write more than this, which would endanger the host.
+const WHOLE_BYTES_MAX: usize = 2 << 30;
+/// A shorter string is never worth a label.
+const LABELLED_BYTES_MIN: usize = 32;
 
 /// A container that is partly written.
 struct Open {
@@ -40,12 +48,25 @@ struct Writer<'a> {
     open: Vec<Open>,
     /// Only for a report, which ignores the program's `__repr__` and shows attributes instead.
     bytes_max: Option<usize>,
+    /// Only for [`describe_whole`].
+    whole: Option<&'a mut Whole>,
+}
+
+/// What a description of any size and depth remembers, from one of its values to the next.
+#[derive(Default)]
+struct Whole {
+    /// The containers in `Writer::open`, which may be too many to search.
+    open: HashSet<Id>,
+    /// Whether an object that has been written before is replaced by its label.
+    has_labels: bool,
+    written: HashSet<Id>,
+    labels: HashMap<Id, usize>,
 }
 
 /// Appends `repr(value)`, ignoring its own `__repr__`. Returns false, having appended only a part,
 /// if something inside it has one.
 pub fn write_repr(machine: &Machine, value: Value, out: &mut String) -> Result<bool> {
-    Writer { machine, out, open: Vec::new(), bytes_max: None }.walk(value)
+    Writer { machine, out, open: Vec::new(), bytes_max: None, whole: None }.walk(value)
 }
 
 /// `repr(value)` as its built-in ancestor gives it, ignoring its own `__repr__`. May ask once.
@@ -74,14 +95,44 @@ pub fn describe_within(
 ) -> (String, u64) {
     let mut text = String::new();
     let fuel = machine.heap.fuel.replace(work_max);
-    let walked = Writer { machine, out: &mut text, open: Vec::new(), bytes_max: Some(bytes_max) }
-        .walk(value);
+    let (out, open) = (&mut text, Vec::new());
+    let walked = Writer { machine, out, open, bytes_max: Some(bytes_max), whole: None }.walk(value);
     let work = work_max - machine.heap.fuel.replace(fuel);
     if text.len() > bytes_max || walked.is_err() {
         text.truncate(text.floor_char_boundary(bytes_max));
         text.push_str("...");
     }
     (text, work)
+}
+
+/// A `repr` for a report of each of the values, with nothing left out however large or deep they are.
+///
+/// Shared objects can make that text exponentially long. So if it would pass `expanded_bytes_max` in
+/// all, each shared object is written once, as `#1=[...]`, and later only as `#1#`. That is the
+/// notation of Common Lisp, and it keeps the text in proportion to the objects.
+pub fn describe_whole(
+    machine: &Machine,
+    values: &[Value],
+    expanded_bytes_max: usize,
+) -> Result<Vec<String>> {
+    let describe_all = |whole: &mut Whole, mut bytes_left: usize| {
+        let describe = |value: &Value| {
+            let mut text = String::new();
+            let (bytes_max, whole) = (Some(bytes_left), Some(&mut *whole));
+            Writer { machine, out: &mut text, open: Vec::new(), bytes_max, whole }.walk(*value)?;
+            bytes_left =
+                bytes_left.checked_sub(text.len()).ok_or(Cause::Exhausted(Resource::Memory))?;
+            Ok(text)
+        };
+        values.iter().map(describe).collect::<Result<Vec<String>>>()
+    };
+    describe_all(&mut Whole::default(), expanded_bytes_max).or_else(|_| {
+        // The first pass finds out which objects need a label where they are first written.
+        let mut whole = Whole { has_labels: true, ..Whole::default() };
+        describe_all(&mut whole, WHOLE_BYTES_MAX)?;
+        whole.written.clear();
+        describe_all(&mut whole, WHOLE_BYTES_MAX)
+    })
 }
 
 #[cold]
@@ -134,6 +185,24 @@ impl Writer<'_> {
         }
     }
 
+    /// Writes the value's label if it needs one. Returns true if the label stands for the whole value.
+    fn write_label(&mut self, value: Value) -> bool {
+        let whole = self.whole.as_mut().filter(|whole| whole.has_labels);
+        let Some((whole, id)) = whole.zip(value.as_object()) else { return false };
+        if matches!(self.machine.heap.view(&value), Ok(View::Str(it)) if it.len() < LABELLED_BYTES_MIN)
+        {
+            return false;
+        }
+        let is_repeat = !whole.written.insert(id);
+        if is_repeat {
+            let next = whole.labels.len() + 1;
+            let _ = write!(self.out, "#{}#", whole.labels.entry(id).or_insert(next));
+        } else if let Some(label) = whole.labels.get(&id) {
+            let _ = write!(self.out, "#{label}=");
+        }
+        is_repeat
+    }
+
     /// Writes a simple value, or opens a container.
     fn begin(&mut self, value: Value) -> Result<()> {
         let heap = &self.machine.heap;
@@ -167,6 +236,10 @@ impl Writer<'_> {
     }
 
     fn begin_for_report(&mut self, value: Value, bytes_max: usize) {
+        if self.write_label(value) {
+            return;
+        }
+        let bytes_max = if self.whole.is_some() { usize::MAX } else { bytes_max };
         let heap = &self.machine.heap;
         let begun = match heap.plain_view(&value) {
             Err(_) if value.as_object().is_some() => return self.out.push_str("<moved>"),
@@ -175,6 +248,14 @@ impl Writer<'_> {
             }
             Ok(View::Bytes(bytes)) => {
                 return quote::quote_bytes(self.out, &bytes[..bytes.len().min(bytes_max)]);
+            }
+            // A program's own `repr` refuses an integer of over 4,300 digits.
+            Ok(View::BigInt(number)) if self.whole.is_some() => {
+                let _ = match number.bits() <= DECIMAL_BITS_MAX {
+                    true => write!(self.out, "{number}"),
+                    false => write!(self.out, "{number:#x}"),
+                };
+                return;
             }
             Ok(View::Instance(it)) if it.payload.is_unbound() => {
                 self.enter_attributes(value, it.class, it.attributes)
@@ -214,15 +295,22 @@ impl Writer<'_> {
 
     fn enter(&mut self, layout: Layout) -> Result<()> {
         let Layout { container, opening, contents, closing, cycle } = layout;
-        self.machine.heap.charge_bytes(self.open.len() * size_of::<Value>())?;
-        if let Some(cycle) = cycle
-            && self.open.iter().any(|open| open.container == container)
-        {
-            self.out.push_str(&cycle);
-            return Ok(());
-        }
-        if self.open.len() >= NESTING_MAX {
-            return Err(too_deep());
+        if let Some(whole) = &mut self.whole {
+            if container.as_object().is_some_and(|id| !whole.open.insert(id)) {
+                self.out.push_str(cycle.as_deref().unwrap_or("..."));
+                return Ok(());
+            }
+        } else {
+            self.machine.heap.charge_bytes(self.open.len() * size_of::<Value>())?;
+            if let Some(cycle) = cycle
+                && self.open.iter().any(|open| open.container == container)
+            {
+                self.out.push_str(&cycle);
+                return Ok(());
+            }
+            if self.open.len() >= NESTING_MAX {
+                return Err(too_deep());
+            }
         }
         self.out.push_str(&opening);
         self.open.push(Open { container, contents, closing, position: 0, is_started: false });
@@ -235,6 +323,9 @@ impl Writer<'_> {
             let is_pairs = matches!(open.contents, Contents::Part(_, DictPart::Items));
             let Some(next) = open.next(self.machine)? else {
                 self.out.extend([if is_pairs && open.is_started { ")" } else { "" }, open.closing]);
+                if let Some((whole, id)) = self.whole.as_mut().zip(open.container.as_object()) {
+                    whole.open.remove(&id);
+                }
                 self.open.pop();
                 continue;
             };

@@ -13,16 +13,15 @@ use waypoint_client::api::{Agent, Code, Ending, Inspection, LaunchStatus, Proble
 use waypoint_machine::ProgramHash;
 use waypoint_place::{AgentId, Cause, Directory, LaunchKey, Look, PlaceId, Seen, View};
 
-use super::waits;
-use crate::http::body::json;
+use super::{full, waits};
+use crate::http::body::{json, on_a_thread};
 use crate::http::gateway::Call;
 use crate::http::guard::Answered;
-use crate::http::outcomes;
+use crate::http::outcomes::{self, MAIN};
 
 /// No place lists more, so to ask again would not find the rest.
 const AGENTS_MAX: usize = 64;
 const SWEEPS_MAX: usize = 6;
-const MAIN: &str = "main";
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -31,6 +30,9 @@ pub struct Only {
     /// The `id` of the one agent to show.
     #[param(pattern = "^(main|[0-9a-fA-F]{1,8})$")]
     agent: Option<String>,
+    /// Give the whole last durable state of each agent that has failed, with no variable cut short.
+    #[serde(default)]
+    full: bool,
 }
 
 struct Search {
@@ -51,7 +53,7 @@ struct Search {
 pub async fn inspect(
     call: Call,
     Path((batch, id)): Path<(String, String)>,
-    Query(Only { agent }): Query<Only>,
+    Query(Only { agent, full }): Query<Only>,
 ) -> Answered {
     let (launch, only) = (call.launch_key(&batch, &id)?, agent.as_deref().map(tag).transpose()?);
     let mut search = Search {
@@ -79,7 +81,12 @@ pub async fn inspect(
             break;
         }
     }
-    Ok(json(&search.publish(standing).await?))
+    let mut inspection = search.publish(standing).await?;
+    if !full {
+        return Ok(json(&inspection));
+    }
+    search.complete_states(&mut inspection).await?;
+    Ok(on_a_thread(move || Ok(json(&inspection))).await?)
 }
 
 fn tag(id: &str) -> Result<u32, Problem> {
@@ -144,7 +151,7 @@ impl Search {
         Ok(files.into_iter().map(|(file, text)| SourceFile { file, text }).collect())
     }
 
-    async fn publish(mut self, standing: Option<View>) -> Result<Inspection, Problem> {
+    async fn publish(&mut self, standing: Option<View>) -> Result<Inspection, Problem> {
         let directory = self.call.directory();
         let (live, stopping, outcome) = match &standing {
             Some(View::Running { live, is_doomed, .. }) => (*live, *is_doomed, None),
@@ -156,6 +163,14 @@ impl Search {
             (_, Some(Ending::Failed)) => LaunchStatus::Failed,
             (Some(_), None) => LaunchStatus::Running,
             (None, None) => LaunchStatus::Unknown,
+        };
+        let (failures, unlisted_failures) = match &standing {
+            Some(View::Running { main_failure, failures, failures_count, .. }) => {
+                let reports = main_failure.as_deref().into_iter().chain(failures);
+                let reports = reports.map(|report| outcomes::report(&directory, report)).collect();
+                (reports, failures_count.saturating_sub(failures.len() as u64))
+            }
+            _ => (Vec::new(), 0),
         };
         let mut found: Vec<Seen> = std::mem::take(&mut self.found).into_values().collect();
         found.sort_by_key(|seen| {
@@ -172,9 +187,33 @@ impl Search {
             unlisted: live.saturating_sub(found.len() as u64),
             agents: found.into_iter().map(|seen| publish_agent(&directory, seen)).collect(),
             sources: self.sources().await?,
+            failures,
+            unlisted_failures,
             outcome,
             unreachable: self.call.place_names(&self.silent),
         })
+    }
+
+    /// Replaces the short state in each report by the whole one, or only in that of the one agent.
+    async fn complete_states(&self, inspection: &mut Inspection) -> Result<(), Problem> {
+        let mains = inspection.failures.iter().take_while(|report| report.agent == MAIN).count();
+        let (main, children) = inspection.failures.split_at_mut(mains);
+        let (main, children) = match &mut inspection.outcome {
+            Some(outcome) => (outcome.state.as_mut(), &mut outcome.failures[..]),
+            None => (main.first_mut().map(|report| &mut report.state), children),
+        };
+        let is_wanted = |id: &str| self.only.is_none() || tag(id).ok() == self.only;
+        let home = self.call.directory().home_of(&self.launch);
+        let mut reader = full::Reader::new(&self.call, &self.launch, home);
+        if let Some(state) = main.filter(|_| is_wanted(MAIN)) {
+            reader.fill(state, None).await?;
+        }
+        for (position, child) in (0..).zip(children) {
+            if is_wanted(&child.agent) {
+                reader.fill(&mut child.state, Some(position)).await?;
+            }
+        }
+        Ok(())
     }
 }
 
@@ -198,10 +237,9 @@ fn combine(known: Option<Seen>, at_home: Seen) -> Seen {
 }
 
 fn publish_agent(directory: &Directory, seen: Seen) -> Agent {
-    let is_first = seen.agent == AgentId::FIRST;
     let portrait = seen.portrait.unwrap_or_default();
     Agent {
-        id: if is_first { MAIN.to_owned() } else { format!("{:08x}", seen.agent.tag()) },
+        id: outcomes::agent_id(seen.agent),
         server: seen.is_server,
         place: directory.name(seen.place).to_owned(),
         hops: seen.hops,

@@ -4,6 +4,7 @@
 //! wanted. They wait for it only briefly, and name it as `unreachable` beside what the others said.
 
 pub mod agents;
+mod full;
 pub mod progress;
 pub mod stuck;
 mod waits;
@@ -12,10 +13,11 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use tokio::time::Instant;
-use waypoint_client::api::{Code, Problem, full_batch_name};
-use waypoint_place::{Bookmark, Command, Look, Name, PlaceId, Reply, View};
+use waypoint_client::api::{Code, FailedChild, Problem, full_batch_name};
+use waypoint_place::{Bookmark, Command, Failed, Look, Name, PlaceId, Reply, View};
 
 use super::gateway::{Call, unexpected};
+use super::outcomes::agent_id;
 
 /// Long enough for a look to be sent a second time.
 const LOOK_TIMEOUT: Duration = Duration::from_secs(2);
@@ -110,6 +112,18 @@ impl Call {
     /// The name by which the caller knows one of those.
     pub fn own_name(&self, batch: &str) -> String {
         batch.strip_prefix(&*self.prefix()).unwrap_or(batch).to_owned()
+    }
+
+    fn failed_child(&self, batch: &str, child: &Failed, running: bool) -> FailedChild {
+        FailedChild {
+            batch: self.own_name(batch),
+            id: child.id.to_string(),
+            agent: agent_id(child.agent),
+            kind: child.kind.clone(),
+            message: child.message.clone(),
+            place: self.directory().name(child.place).to_owned(),
+            running,
+        }
     }
 
     fn place_names(&self, places: &[PlaceId]) -> Vec<String> {

@@ -55,6 +55,7 @@ fn add(sum: &mut Tally, tally: Tally) {
     sum.running += tally.running;
     sum.done += tally.done;
     sum.failed += tally.failed;
+    sum.failed_children += tally.failed_children;
     sum.began = sum.began.into_iter().chain(tally.began).min();
     sum.last_ended = sum.last_ended.max(tally.last_ended);
     sum.is_lost |= tally.is_lost;
@@ -70,29 +71,47 @@ fn publish(name: String, sum: &Tally) -> BatchProgress {
         running: sum.running,
         done: sum.done,
         failed: sum.failed,
+        failed_children: sum.failed_children,
         began,
         seconds: (end - began).max(0.0),
         partly_lost: sum.is_lost,
     }
 }
 
-/// List the first of a batch's launches to have failed.
+/// List the first of a batch's launches to have failed, and some of its failed children.
 #[utoipa::path(get, path = "/v1/batches/{batch}/failures", operation_id = "list_failures",
     tag = "launches", responses((status = OK, body = Failures)))]
 pub async fn failures(call: Call, Path(batch): Path<String>) -> Answered {
     let (batch, directory) = (call.batch_name(&batch)?, call.directory());
     let sweep = call.sweep(directory.homes(), |_| Look::Failures(batch.clone())).await?;
     let (mut failed, mut listed) = (0, Vec::new());
+    let (mut all_failed_children, mut children) = (0, Vec::new());
     for (_, view) in sweep.views {
-        let View::Failures { count, first } = view else { continue };
+        let View::Failures {
+            count,
+            first,
+            failed_children,
+            children_of_running,
+            children_of_ended,
+        } = view
+        else {
+            continue;
+        };
         failed += count;
         listed.extend(first);
+        all_failed_children += failed_children;
+        children.extend(children_of_running.into_iter().map(|child| (child, true)));
+        children.extend(children_of_ended.into_iter().map(|child| (child, false)));
     }
-    if failed == 0 && sweep.silent.is_empty() {
+    if failed + all_failed_children == 0 && sweep.silent.is_empty() {
         // A mistyped name must not pass for a batch in which nothing has failed.
         let checked = call.briefly().check_batch_exists(&batch).await;
         checked.or_else(|it| if it.code == Code::Unavailable { Ok(()) } else { Err(it) })?;
     }
+    children.sort_by_key(|(child, is_running)| (!is_running, child.at));
+    let children = children.iter().take(FAILURES_MAX);
+    let children =
+        children.map(|(child, is_running)| call.failed_child(&batch, child, *is_running));
     listed.sort_by_key(|each| each.at);
     let failures = listed.iter().take(FAILURES_MAX).map(|each| FailedLaunch {
         id: each.id.to_string(),
@@ -101,5 +120,11 @@ pub async fn failures(call: Call, Path(batch): Path<String>) -> Answered {
         place: directory.name(each.place).to_owned(),
     });
     let unreachable = call.place_names(&sweep.silent);
-    Ok(json(&Failures { failed, failures: failures.collect(), unreachable }))
+    Ok(json(&Failures {
+        failed,
+        failures: failures.collect(),
+        failed_children: all_failed_children,
+        children: children.collect(),
+        unreachable,
+    }))
 }

@@ -23,6 +23,7 @@ use crate::http::guard::Answered;
 const DEFAULT_OLDER_THAN_SECONDS: f64 = 5.0;
 /// Any further groups of a cause are shown as one.
 const GROUPS_PER_CAUSE_MAX: usize = 5;
+const FAILED_CHILDREN_MAX: usize = 100;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -54,13 +55,26 @@ pub async fn list(call: Call, Query(threshold): Query<Threshold>) -> Answered {
     sweep.silent.sort_unstable();
     sweep.silent.dedup();
     let unreachable = call.place_names(&sweep.silent);
+    let failed_children = list_failed_children(&call, &sweep);
     let (mut groups, troubles) = merge(sweep);
     for example in unstarted {
         groups.entry((example.wait.cause, example.wait.towards)).or_default().add(example);
     }
     let groups = rank(groups, &troubles).into_iter();
     let groups = groups.filter_map(|ranked| publish(&call, ranked, &troubles)).collect();
-    Ok(json(&Stuck { older_than: seconds, groups, unreachable }))
+    Ok(json(&Stuck { older_than: seconds, groups, failed_children, unreachable }))
+}
+
+/// Earliest first.
+fn list_failed_children(call: &Call, sweep: &Sweep) -> Vec<api::FailedChild> {
+    let mut all = Vec::new();
+    for (_, view) in &sweep.views {
+        let View::Waits { failed_children, .. } = view else { continue };
+        all.extend(failed_children);
+    }
+    all.sort_by_key(|(_, child)| child.at);
+    let listed = all.into_iter().take(FAILED_CHILDREN_MAX);
+    listed.map(|(batch, child)| call.failed_child(batch, child, true)).collect()
 }
 
 /// A home knows which of its answers have not got through, and only their places know whose they are.

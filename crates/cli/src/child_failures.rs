@@ -1,0 +1,52 @@
+//! Telling an owner who waits for results that children have failed.
+//!
+//! A child's report is part of its launch's outcome. But the launch may never end, because its other
+//! agents may be waiting for that very child, so the owner is told on standard error in the meantime.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use waypoint_client::Client;
+
+use crate::{output, report};
+
+/// Each question goes to every place, so the pause grows while the wait lasts.
+const FIRST_PAUSE: Duration = Duration::from_millis(500);
+const PAUSE_MAX: Duration = Duration::from_secs(4);
+/// After so many lines about single children, only their number is reported.
+const NAMED_MAX: usize = 100;
+
+/// Does the work, and meanwhile names each failed child of the batch's running launches once.
+pub async fn announce_during<T>(client: &Client, batch: &str, work: impl Future<Output = T>) -> T {
+    tokio::select! {
+        biased;
+        done = work => done,
+        never = announce(client, batch) => match never {},
+    }
+}
+
+async fn announce(client: &Client, batch: &str) -> std::convert::Infallible {
+    let (mut named, mut counted, mut pause) = (BTreeSet::new(), 0, FIRST_PAUSE);
+    loop {
+        tokio::time::sleep(pause).await;
+        pause = PAUSE_MAX.min(2 * pause);
+        // If something is wrong with the cluster or the batch, reading the results will say so.
+        let Ok(failures) = client.failures(batch).await else { continue };
+        let mut running = failures.children.iter().filter(|child| child.running).peekable();
+        let is_any_running = running.peek().is_some();
+        for child in running {
+            if named.len() < NAMED_MAX && named.insert((child.id.clone(), child.agent.clone())) {
+                output::note(&format!(
+                    "{}; its launch is still running",
+                    report::describe_child(child)
+                ));
+            }
+        }
+        if is_any_running && failures.failed_children > counted.max(named.len() as u64) {
+            counted = failures.failed_children;
+            output::note(&format!(
+                "{counted} children have failed so far: `waypoint batches --failures` lists some"
+            ));
+        }
+    }
+}

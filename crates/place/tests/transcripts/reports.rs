@@ -1,0 +1,306 @@
+//! What is kept of an agent that fails, and what becomes of a launch whose child fails or is lost.
+
+use std::sync::Arc;
+
+use waypoint_machine::{FrameReport, SavedState};
+use waypoint_place::{Command, Limits, Look, Outcome, Reply, Report, View};
+
+use crate::loans::lose;
+use crate::world::{A, B, HOME, World, failures, result, the_launch};
+
+/// Far more than a report shows of a variable.
+const FINDINGS: &str = "findings = ['finding %d' % n for n in range(100_000)]";
+
+fn look(world: &mut World, look: Look) -> View {
+    let Reply::View(view) = world.ask(HOME, Command::Look(Box::new(look))) else {
+        panic!("there is no view")
+    };
+    *view
+}
+
+fn saved_state(world: &mut World, child: Option<u64>) -> Option<SavedState> {
+    let mut bytes = Vec::new();
+    loop {
+        let wanted = Look::SavedState { launch: the_launch(), child, from: bytes.len() as u64 };
+        let View::SavedState(part) = look(world, wanted) else { panic!() };
+        let (part, bytes_left) = part?;
+        bytes.extend_from_slice(&part.bytes);
+        if bytes_left == 0 {
+            return Some(SavedState { bytes: bytes.into(), ..part });
+        }
+    }
+}
+
+/// As a new leader of the home gives them.
+fn whole_frames(world: &mut World, child: Option<u64>) -> Vec<FrameReport> {
+    world.fail_over(HOME);
+    let saved = saved_state(world, child).expect("the state was kept");
+    assert!(world.state(HOME).programs().contains(&saved.program), "its code is kept too");
+    saved.frames(world.program(saved.program), 4 << 20).unwrap()
+}
+
+fn variable<'a>(frames: &'a [FrameReport], name: &str) -> &'a str {
+    let mut variables = frames.iter().flat_map(|frame| &frame.variables);
+    &variables.find(|(each, _)| each == name).unwrap_or_else(|| panic!("no `{name}`")).1
+}
+
+fn assert_has_all_findings(frames: &[FrameReport]) {
+    let all: Vec<String> = (0..100_000).map(|number| format!("'finding {number}'")).collect();
+    assert!(variable(frames, "findings") == format!("[{}]", all.join(", ")));
+}
+
+fn launched(limits: Limits, source: &str) -> World {
+    let mut world = World::new();
+    world.launch_with(limits, source, "[\"order 17\"]");
+    world
+}
+
+fn main_report(outcome: &Outcome) -> &Report {
+    outcome.result.as_ref().unwrap_err()
+}
+
+/// `b` is cut off after a second, and then declared lost.
+fn lose_b(world: &mut World) {
+    world.pass(1.0);
+    world.unreachable = Some(B);
+    lose(world, B, A);
+}
+
+/// The lost place still holds what it held, so `World::finish` would object.
+fn outcome(world: &mut World) -> Option<Arc<Outcome>> {
+    world.pass(60.0);
+    match look(world, Look::Launch { launch: the_launch(), agents: Vec::new() }) {
+        View::Ended(outcome) => Some(outcome),
+        _ => None,
+    }
+}
+
+#[test]
+fn every_kind_of_failure_keeps_the_whole_state_until_the_batch_is_forgotten() {
+    for (ending, kind) in [
+        ("1 / 0", "ZeroDivisionError"),
+        ("'abc'.__hash__", "Unsupported"),
+        ("while True: pass", "BudgetExceeded"),
+        ("'x' * 10**12", "BudgetExceeded"),
+        ("receive()", "Cancelled"),
+        ("agent(receive)", "Cancelled"),
+    ] {
+        let source = format!("def main(order):\n    {FINDINGS}\n    travel('b')\n    {ending}\n");
+        let mut world = launched(Limits { fuel: 10_000_000, ..Limits::default() }, &source);
+        world.pass(5.0);
+        world.ask(HOME, Command::Cancel(the_launch()));
+        let outcome = world.finish();
+        assert_eq!(failures(&outcome)[0], kind, "{ending}");
+        assert!(postcard::to_stdvec(&outcome).unwrap().len() < 2000, "results stay short");
+        assert_has_all_findings(&whole_frames(&mut world, None));
+
+        world.ask(HOME, Command::Forget("batch".into()));
+        assert!(world.state(HOME).programs().is_empty());
+        assert!(world.state(HOME).encode().len() < 2000);
+    }
+}
+
+#[test]
+fn an_exception_keeps_every_frame_that_it_left_as_it_was_then() {
+    let source = format!(
+        "
+def descend(depth):
+    return descend(depth - 1) if depth else 1 / 0
+def main(order):
+    travel('b')
+    {FINDINGS}
+    descend(500)
+"
+    );
+    let mut world = launched(Limits::default(), &source);
+    world.finish();
+    let frames = whole_frames(&mut world, None);
+    assert_eq!(frames.len(), 502);
+    assert_eq!(variable(&frames[501..], "depth"), "0");
+    assert_has_all_findings(&frames[..1]);
+}
+
+#[test]
+fn no_size_or_depth_cuts_a_variable_short() {
+    let many: String = (0..200).map(|number| format!("    v{number} = {number}\n")).collect();
+    let source = format!(
+        "
+class Box:
+    pass
+def main(order):
+{many}
+    deep = []
+    for _ in range(50_000):
+        deep = [deep]
+    huge, text, box = 10**5000, 'é' * 100_000, Box()
+    box.itself = box
+    running = (n for n in range(3))
+    next(running)
+    raise ValueError
+"
+    );
+    let mut world = launched(Limits::default(), &source);
+    world.finish();
+    let frames = whole_frames(&mut world, None);
+    assert_eq!(variable(&frames, "v199"), "199");
+    assert!(variable(&frames, "deep") == "[".repeat(50_001) + &"]".repeat(50_001));
+    assert!(variable(&frames, "huge") == format!("1{}", "0".repeat(5000)));
+    assert!(variable(&frames, "text") == format!("'{}'", "é".repeat(100_000)));
+    assert_eq!(variable(&frames, "box"), "<test.Box object {'itself': ...}>");
+}
+
+#[test]
+fn shared_values_that_would_fill_any_memory_are_written_once() {
+    let source = "
+def main(order):
+    twice = ['leaf']
+    for _ in range(100):
+        twice = [twice, twice]
+    raise ValueError
+";
+    let mut world = launched(Limits::default(), source);
+    world.finish();
+    let frames = whole_frames(&mut world, None);
+    let twice = variable(&frames, "twice");
+    assert!(twice.starts_with("[#100=[#99=[") && twice.ends_with(", #99#], #100#]"), "{twice}");
+    assert!(twice.contains("[#1=['leaf'], #1#]"), "{twice}");
+}
+
+#[test]
+fn a_failed_child_is_shown_in_full_while_its_parent_waits() {
+    for start in ["spawn", "agent"] {
+        let source = format!(
+            "
+def child():
+    {FINDINGS}
+    raise KeyError('sku')
+def main(order):
+    {start}(child)
+    receive()
+"
+        );
+        let mut world = launched(Limits::default(), &source);
+        assert_eq!(outcome(&mut world), None, "it would wait on machines that never fail, too");
+        let running = look(&mut world, Look::Launch { launch: the_launch(), agents: Vec::new() });
+        let View::Running { failures, .. } = running else { panic!() };
+        assert_eq!(failures[0].failure.kind, "KeyError");
+        let listed = look(&mut world, Look::Failures("batch".into()));
+        let View::Failures { count: 0, failed_children: 1, children_of_running, .. } = listed
+        else {
+            panic!("{listed:?}")
+        };
+        assert_eq!(children_of_running[0].agent, failures[0].agent);
+        assert_has_all_findings(&whole_frames(&mut world, Some(0)));
+
+        world.ask(HOME, Command::Cancel(the_launch()));
+        world.finish();
+        assert_has_all_findings(&whole_frames(&mut world, Some(0)));
+    }
+}
+
+#[test]
+fn keeping_the_states_of_failed_children_uses_no_budget_of_the_program() {
+    let source = "
+def child(cargo):
+    raise ValueError
+def main(order):
+    cargo = 'x' * 900_000
+    for _ in range(100):
+        agent(child, cargo)
+    return 'done'
+";
+    let mut world = launched(Limits { memory_bytes: 2 << 20, ..Limits::default() }, source);
+    let outcome = world.finish();
+    assert_eq!((result(&outcome), outcome.failures.len()), ("done".into(), 100));
+    assert_eq!(variable(&whole_frames(&mut world, Some(0)), "cargo").len(), 900_002);
+    assert_eq!(saved_state(&mut world, Some(99)), None, "one step saves only so much");
+}
+
+const LOST_CHILD: &str = "
+def child(parent):
+    travel('b')
+    sleep(1e6)
+    send(parent, 'done')
+def late(parent):
+    sleep(30)
+    send(parent, 'late')
+";
+
+#[test]
+fn agents_that_can_only_wait_for_a_lost_child_end_as_place_lost() {
+    for waiting in ["receive()", "agent(receive)", "spawn(receive).join()", "sleep(30); receive()"]
+    {
+        let source = format!(
+            "{LOST_CHILD}\ndef main(order):\n    spawn(child, me())\n    found = 29\n    {waiting}\n"
+        );
+        let mut world = launched(Limits::default(), &source);
+        lose_b(&mut world);
+        let outcome = outcome(&mut world).expect(waiting);
+        assert!(failures(&outcome).iter().all(|kind| *kind == "PlaceLost"), "{outcome:?}");
+        assert_eq!(variable(&main_report(&outcome).failure.frames, "found"), "29");
+        assert_eq!(outcome.failures[0].place, B);
+    }
+}
+
+#[test]
+fn a_launch_that_can_go_on_without_its_lost_child_does() {
+    for waiting in [
+        "spawn(late, me())\n    return receive()",
+        "try: receive(30)\n    except TimeoutError: return 'late'",
+    ] {
+        let source =
+            format!("{LOST_CHILD}\ndef main(order):\n    spawn(child, me())\n    {waiting}\n");
+        let mut world = launched(Limits::default(), &source);
+        lose_b(&mut world);
+        let outcome = outcome(&mut world).expect(waiting);
+        assert_eq!((result(&outcome), failures(&outcome)), ("late".into(), vec!["PlaceLost"]));
+    }
+}
+
+#[test]
+fn a_lost_agent_that_left_no_copy_is_reported_with_the_arguments_of_its_launch() {
+    let source =
+        format!("{LOST_CHILD}\ndef main(order):\n    spawn(child, me())\n    child(me())\n");
+    let mut world = launched(Limits::default(), &source);
+    lose_b(&mut world);
+    let outcome = outcome(&mut world).unwrap();
+    assert_eq!(failures(&outcome), ["PlaceLost", "PlaceLost"]);
+    for (report, child) in outcome.reports().zip([None, Some(0)]) {
+        assert!(report.may_be_stale());
+        assert_eq!(variable(&report.failure.frames, "arguments"), "[\"order 17\"]");
+        assert_eq!(whole_frames(&mut world, child), report.failure.frames);
+    }
+}
+
+#[test]
+fn an_agent_in_doubt_towards_a_lost_place_keeps_its_whole_state() {
+    let source = format!("def main(order):\n    {FINDINGS}\n    travel('b')\n");
+    let mut world = World::new();
+    world.unreachable = Some(B);
+    world.launch_with(Limits::default(), &source, "[0]");
+    lose_b(&mut world);
+    assert_eq!(failures(&outcome(&mut world).unwrap()), ["PlaceLost"]);
+    assert_has_all_findings(&whole_frames(&mut world, None));
+}
+
+#[test]
+fn a_living_agent_that_is_stopped_for_a_lost_letter_keeps_its_whole_state() {
+    for waiting in ["sleep(1e6)", "receive()"] {
+        let source = format!(
+            "
+def main(order):
+    travel('b')
+    print('lost with b')
+    travel('a')
+    {FINDINGS}
+    {waiting}
+"
+        );
+        let mut world = launched(Limits::default(), &source);
+        world.severed = Some((B, HOME));
+        lose_b(&mut world);
+        let outcome = outcome(&mut world).expect(waiting);
+        assert!(main_report(&outcome).failure.message.contains("all of it was stopped"));
+        assert_has_all_findings(&whole_frames(&mut world, None));
+    }
+}

@@ -1,0 +1,108 @@
+//! Showing the whole state of a launch's failed agents.
+//!
+//! The home only hands out the bytes that it has kept, a part at a time. This node turns them into
+//! text, so that a large state takes no time from the home's own work.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use waypoint_client::api::{Code, Problem, State};
+use waypoint_machine::{Module, Program, ProgramHash, SavedState};
+use waypoint_node::{Request, Response};
+use waypoint_place::{Command, LaunchKey, Look, PlaceId, Reply, View};
+
+use crate::http::body::on_a_thread;
+use crate::http::gateway::{Call, unexpected};
+use crate::http::outcomes;
+
+/// Once an answer holds this much text, its further agents keep their short form.
+const ANSWER_BYTES_MAX: usize = 256 << 20;
+/// Values that are shared are written out each time, unless that takes more than the floor plus so many
+/// times the size of the saved state.
+const EXPANDED_BYTES_FLOOR: usize = 64 << 20;
+const EXPANSION_MAX: usize = 8;
+const CODE_PAUSE: Duration = Duration::from_millis(10);
+
+/// Reads the whole states of one launch, for one request.
+pub struct Reader<'a> {
+    call: &'a Call,
+    launch: &'a LaunchKey,
+    home: PlaceId,
+    program: Option<Arc<Program>>,
+    text_bytes: usize,
+}
+
+impl<'a> Reader<'a> {
+    pub fn new(call: &'a Call, launch: &'a LaunchKey, home: PlaceId) -> Reader<'a> {
+        Reader { call, launch, home, program: None, text_bytes: 0 }
+    }
+
+    /// Replaces the short frames of `main`, or of the child at this position among the launch's reports.
+    /// If it cannot, it leaves them and sets `complete` to false.
+    pub async fn fill(&mut self, state: &mut State, child: Option<u64>) -> Result<(), Problem> {
+        state.complete = Some(false);
+        if self.text_bytes > ANSWER_BYTES_MAX {
+            return Ok(());
+        }
+        let Some(saved) = self.fetch(child).await? else { return Ok(()) };
+        let program = self.program(saved.program).await?;
+        let turn = self.call.gateway.renderer.clone().acquire_owned().await;
+        let rendered = on_a_thread(move || {
+            let _turn = turn;
+            let bytes_max = EXPANDED_BYTES_FLOOR + EXPANSION_MAX * saved.bytes.len();
+            Ok(catch_unwind(AssertUnwindSafe(|| saved.frames(program, bytes_max))))
+        });
+        let Ok(Ok(frames)) = rendered.await? else { return Ok(()) };
+        let variables = frames.iter().flat_map(|frame| &frame.variables);
+        self.text_bytes += variables.map(|(name, text)| name.len() + text.len()).sum::<usize>();
+        state.frames = frames.into_iter().map(outcomes::frame).collect();
+        state.complete = Some(true);
+        Ok(())
+    }
+
+    /// A saved state never changes, so its parts may come from different leaders.
+    async fn fetch(&self, child: Option<u64>) -> Result<Option<SavedState>, Problem> {
+        let mut bytes = Vec::new();
+        loop {
+            let (launch, from) = (self.launch.clone(), bytes.len() as u64);
+            let look = Command::Look(Box::new(Look::SavedState { launch, child, from }));
+            let Reply::View(view) = self.call.ask(self.home, look).await? else {
+                return Err(unexpected());
+            };
+            let View::SavedState(part) = *view else { return Err(unexpected()) };
+            let Some((part, bytes_left)) = part else { return Ok(None) };
+            bytes.extend_from_slice(&part.bytes);
+            if bytes_left == 0 {
+                return Ok(Some(SavedState { bytes: bytes.into(), ..part }));
+            }
+        }
+    }
+
+    /// All the agents of a launch run the same program.
+    async fn program(&mut self, hash: ProgramHash) -> Result<Arc<Program>, Problem> {
+        if let Some(program) = self.program.as_ref().filter(|program| program.hash() == hash) {
+            return Ok(program.clone());
+        }
+        let deadline = Instant::now() + self.call.timeout;
+        let modules = loop {
+            let request = Request::GetProgram { program: hash, from: self.home };
+            match self.call.gateway.node.request(request).await {
+                Response::Program(modules) => break modules,
+                _ if Instant::now() < deadline => sleep(CODE_PAUSE).await,
+                _ => {
+                    let message =
+                        format!("{} could not fetch the launch's code", self.call.gateway.me);
+                    return Err(Problem::new(Code::Unavailable, message));
+                }
+            }
+        };
+        let program = on_a_thread(move || {
+            let modules: Result<Vec<_>, _> = modules.into_iter().map(Module::from_bytes).collect();
+            let linked = modules.ok().and_then(|modules| Program::link(&modules).ok());
+            linked.ok_or_else(|| Problem::new(Code::Internal, "the launch's code does not link"))
+        });
+        Ok(self.program.insert(Arc::new(program.await?)).clone())
+    }
+}
