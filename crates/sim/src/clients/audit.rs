@@ -43,10 +43,12 @@ pub async fn audit(sim: &Sim, ledger: &Ledger) -> Checked {
             ledger.tickets(place).check_none_is_missing()?;
         }
         rows.extend(check_marks(sim, &mut client, ledger, place).await?);
-        for batch in [KEPT_BATCH, CANCELLED_BATCH] {
-            let reply = client.command(place, Command::Forget(batch.into())).await;
-            require!(reply == Reply::Done, "`{batch}` cannot be forgotten: {reply:?}");
-        }
+        forget_batches(&mut client, place).await?;
+    }
+    // A place that was added may have inherited outcomes, and with them the code of failed agents.
+    let directory = sim.map().directory();
+    for place in directory.living().filter(|place| !sim.places().contains(place)) {
+        forget_batches(&mut client, place).await?;
     }
     if sim.scenario.has_losses {
         check_losses(ledger, &rows)?;
@@ -61,6 +63,14 @@ pub async fn audit(sim: &Sim, ledger: &Ledger) -> Checked {
         sim.tell(format_args!("the audit waits for removed nodes to stop, and old replicas to go"));
         sim.map().removed().into_iter().try_for_each(|node| sim.world().start(node))?;
         wait_until(sim, |_| sim.map().node_ids().all(|node| has_only_its_seats(sim, node))).await;
+    }
+    Ok(())
+}
+
+async fn forget_batches(client: &mut Client<'_>, place: PlaceId) -> Checked {
+    for batch in [KEPT_BATCH, CANCELLED_BATCH] {
+        let reply = client.command(place, Command::Forget(batch.into())).await;
+        require!(reply == Reply::Done, "`{batch}` cannot be forgotten: {reply:?}");
     }
     Ok(())
 }
