@@ -3,7 +3,7 @@
 # prints after how many seeds it is caught. Exits 1 if a bug no longer applies, compiles or is caught.
 #
 # Usage: run.sh [NAME...], where NAME is a patch's name without `.patch`. The default is all of them.
-# The seeds start from 0, unless the patch has a line `from SEED`.
+# The seeds start from 0, unless the patch has a line `from SEED`. A line `flags FLAGS` goes to the simulator.
 set -eu
 planted=$(cd "$(dirname "$0")" && pwd)
 root=$(cd "$planted/../../.." && pwd)
@@ -27,12 +27,13 @@ simulator="$work/target/debug/waypoint-sim"
 hunt() {
     build || { echo "DOES NOT COMPILE"; return 1; }
     from=$(sed -n 's/^from //p' "$1")
-    caught=$("$simulator" survey $seeds_max --from "${from:=0}" --violations 1 2> /dev/null | grep -m1 '^seed ') ||
+    flags=$(sed -n 's/^flags //p' "$1")
+    caught=$("$simulator" survey $seeds_max $flags --from "${from:=0}" --violations 1 2> /dev/null | grep -m1 '^seed ') ||
         { echo "NOT CAUGHT in $seeds_max seeds"; return 1; }
     seed=${caught#seed }
     seed=${seed%%:*}
     # A seed that fails anyway would seem to catch every bug.
-    "$work/clean-simulator" survey 1 --from "$seed" > /dev/null 2>&1 ||
+    "$work/clean-simulator" survey 1 $flags --from "$seed" > /dev/null 2>&1 ||
         { echo "NOT CAUGHT, because seed $seed fails without the bug too"; return 1; }
     echo "caught after $((seed - from + 1)) seeds, by $caught"
 }

@@ -153,8 +153,10 @@ async fn remove(sim: &Sim, node: NodeId) -> bool {
 async fn force_if_told_to(sim: &Sim, client: &mut Client<'_>, node: NodeId, statuses: &[Status]) {
     let is_dead = sim.world().host(node).is_written_off;
     let is_calm = sim.now() > sim.scenario.storm + 2 * sim.scenario.settings.presumed_dead_after;
-    if is_dead && is_calm && !sim.map().groups_at_risk(node, statuses).is_empty() {
-        sim.tell(format_args!("{node} is to be removed by force"));
+    let at_risk = sim.map().groups_at_risk(node, statuses);
+    let looks_emptied = statuses.iter().flat_map(|it| &it.emptied).any(|it| at_risk.contains(it));
+    if is_dead && is_calm && looks_emptied {
+        sim.tell(format_args!("{node} is to be removed by force, for the sake of {at_risk:?}"));
         sim.reach("operators: told to force the removal of a dead node");
         let request = Request::ForceRemoval { node, may_lose: BTreeSet::new() };
         sim.ask(client.random.pick(&sim.nodes()), request, LOOK_EVERY).await;
