@@ -1,5 +1,7 @@
 //! `waypoint place`: an operator's changes to one place.
 
+use waypoint_node::ClusterMap;
+
 use crate::connection::ClusterOption;
 use crate::error::Error;
 use crate::output;
@@ -49,6 +51,7 @@ impl Place {
             Place::Set { place, capacity } => Ok(client.set_capacity(&place, capacity).await?),
             Place::Retire { place, drop_tables } => Ok(client.retire(&place, drop_tables).await?),
             Place::DeclareLost { place } => {
+                announce_loss(&client.map().await, &place);
                 let silent = client.declare_lost(&place).await?.join(", ");
                 if !silent.is_empty() {
                     output::note(&format!(
@@ -59,5 +62,20 @@ impl Place {
                 Ok(())
             }
         })
+    }
+}
+
+/// The command is its own `--force`, so it says what it gives up before it does so.
+fn announce_loss(map: &ClusterMap, name: &str) {
+    let directory = map.directory();
+    let Some(place) = directory.find(name).filter(|it| !map.replicas(*it).is_empty()) else {
+        return;
+    };
+    output::note(&format!(
+        "giving up {name} for good, with its tables and the agents that are there"
+    ));
+    if let Some(handover) = map.handover.filter(|handover| handover.successor == place) {
+        let retiring = directory.name(handover.place);
+        output::note(&format!("{retiring} is retiring into {name}, and is given up with it"));
     }
 }
