@@ -30,6 +30,7 @@ mod code;
 mod detour;
 mod disk;
 mod encoded;
+mod freshness;
 mod group;
 mod interface;
 mod job;

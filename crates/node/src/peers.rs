@@ -245,13 +245,18 @@ impl Peers {
         take(&mut neighbour.alive_ticks) > 0
     }
 
+    /// Whether the node has stood still for so long that its neighbours have taken it for dead.
+    pub fn was_paused(&self, now: Moment) -> bool {
+        now.since(self.next_tick) >= self.settings.dead_after
+    }
+
     /// Pings where that is due, and gives the neighbours that have just died.
     pub fn tick(&mut self, Now { moment: now, wall_clock }: Now) -> Vec<NodeId> {
         let mut dead = Vec::new();
         if now < self.next_tick {
             return dead;
         }
-        let was_paused = now.since(self.next_tick) >= self.settings.dead_after;
+        let was_paused = self.was_paused(now);
         let grace = self.ticks_of_grace();
         self.next_tick = now + time_to_next_tick(wall_clock, self.settings.ping_interval);
         for (&id, neighbour) in &mut self.neighbours {

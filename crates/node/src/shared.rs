@@ -9,6 +9,7 @@ use waypoint_place::{Context, Directory, Moment};
 use crate::balance::Balancer;
 use crate::code::Code;
 use crate::disk::{GroupId, Room, WriteNumber};
+use crate::freshness::Freshness;
 use crate::group::Promptness;
 use crate::interface::{Counters, Now, Output, RequestId, Response};
 use crate::job::{Job, Work};
@@ -35,6 +36,7 @@ pub struct Shared {
     pub is_keeper_lost: bool,
     pub needs_arranging: bool,
     pub directory: Arc<Directory>,
+    pub freshness: Freshness,
     /// How many places each node is the first replica of.
     pub first_seats: BTreeMap<NodeId, usize>,
     pub now: Now,
@@ -115,6 +117,7 @@ impl Shared {
             now: self.now.moment,
             wall_clock: self.now.wall_clock,
             directory: &self.directory,
+            map_freshness: self.freshness.known(),
             programs: self.code.programs(),
             is_saturated: self.is_saturated(),
             is_congested: self.is_congested(),

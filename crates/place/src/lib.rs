@@ -49,7 +49,7 @@ pub use look::{
     WaitGroup, Waited,
 };
 pub use message::{Advice, Body, Cargo, Claim, Message, Verdict};
-pub use place::{Context, Counters, Output, Place, Proposal};
+pub use place::{Context, Counters, MapFreshness, Output, Place, Proposal};
 pub use resident::{Limits, Terms};
 pub use state::{CensusOrder, Lease, LeaseState, Malformed, Phase, State, Summary};
 pub use stored::Thinned;

@@ -24,6 +24,7 @@ pub struct Context<'a> {
     pub now: Moment,
     pub wall_clock: Timestamp,
     pub directory: &'a Arc<Directory>,
+    pub map_freshness: MapFreshness,
     /// It must hold all that the place's state names, and that of each message and command given.
     pub programs: &'a HashMap<ProgramHash, Arc<Program>>,
     /// Whether the node has enough agents under way to keep it working. Its homes then hold their
@@ -41,7 +42,20 @@ pub struct Context<'a> {
     pub transit: Duration,
 }
 
+/// What the node knows about whether its directory is current.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct MapFreshness {
+    /// The directory shows every change that was made before this moment.
+    pub confirmed_at: Option<Moment>,
+    /// When the node last started or woke from a pause, during which it may have missed a change.
+    pub suspect_since: Moment,
+    /// By then any peer that can reach it has told it so.
+    pub suspect_until: Moment,
+}
+
 pub enum Output {
+    /// A step waits for a later [`MapFreshness::confirmed_at`]. Call [`Place::advance`] once there is one.
+    ConfirmMap,
     /// For the leader of the place that answers for `message.to`. A retry is a sign that the
     /// message has been going to the wrong node.
     Send {

@@ -29,6 +29,8 @@ mod random;
 mod scenario;
 mod seeds;
 mod sim;
+#[cfg(test)]
+mod stale_maps;
 mod story;
 mod survey;
 pub mod wide;

@@ -252,6 +252,7 @@ impl Group {
                     }
                 }
                 Output::Run(step) => shared.start_job(Work::Step(self.id, step)),
+                Output::ConfirmMap => shared.freshness.want_confirmation(shared.now.moment),
                 Output::Hopped(time) => shared.history.count_hop_time(time),
             }
         }

@@ -51,6 +51,7 @@ impl Node {
             self.requests.next_deadline(),
             self.steward_deadline(),
             self.survey_deadline(),
+            shared.freshness.next_deadline(),
             self.stop_deadline(),
             self.has_questions().then_some(self.ask_at),
             shared.peers.next_deadline(),
@@ -69,6 +70,9 @@ impl Node {
 
     fn fire_timers(&mut self) {
         let now = self.shared.now.moment;
+        if self.shared.peers.was_paused(now) {
+            self.shared.freshness.suspect(now);
+        }
         for peer in self.shared.peers.tick(self.shared.now) {
             self.handle_death(peer);
         }

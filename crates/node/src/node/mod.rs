@@ -83,6 +83,7 @@ impl Node {
         let removed = stored.blobs.get(&BlobKey::Removed);
         shared.removed = removed.and_then(|it| postcard::from_bytes(it).ok()).unwrap_or_default();
         shared.adopt(map.clone());
+        shared.freshness.suspect(now.moment);
         if shared.removed.contains(&id) || given.removed().contains(&id) {
             return Err(StartError::Removed(id));
         }
@@ -285,6 +286,7 @@ fn share(settings: Settings, me: NodeId, map: Arc<ClusterMap>, seed: [u8; 32], n
         is_keeper_lost: false,
         needs_arranging: false,
         directory: Arc::new(map.directory()),
+        freshness: Default::default(),
         first_seats: BTreeMap::new(),
         now,
         random,

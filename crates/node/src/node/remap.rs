@@ -3,7 +3,8 @@
 //! The map is a document in a group of its own, the *keeper*, which is a place that no agent can
 //! name. An edit reads it, changes it and publishes the next version, and starts again if another got
 //! there first. So any map that a node holds has been committed, and nodes pass them on freely: each
-//! packet says which version its sender has. Nothing else waits for the keeper.
+//! packet says which version its sender has. Besides edits, only the confirmations of `freshness.rs`
+//! wait for the keeper.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -29,6 +30,7 @@ pub struct Chores {
 enum Chore {
     Edit { edit: Edit, client: Option<RequestId> },
     Errand(Errand),
+    ConfirmMap,
 }
 
 impl Chores {
@@ -76,8 +78,16 @@ impl Node {
                     let edit = self.chores.steward.handle_reply(&self.shared.map, errand, reply);
                     self.begin_own_edit(edit);
                 }
+                (Some(Chore::ConfirmMap), reply) => {
+                    let shared = &mut self.shared;
+                    shared.freshness.handle_reply(shared.now.moment, reply == Some(Reply::Done));
+                    shared.led.iter().for_each(|group| shared.runnable.push(*group));
+                }
                 _ => {}
             }
+        }
+        if self.shared.freshness.poll_ping(self.shared.now.moment) {
+            self.start_chore(Chore::ConfirmMap, KEEPER, Command::Ping);
         }
         if self.steward_deadline().is_some_and(|due| due <= self.shared.now.moment) {
             self.run_errands();

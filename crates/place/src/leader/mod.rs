@@ -9,6 +9,7 @@ mod arrive;
 mod borrow;
 mod clock;
 mod command;
+mod confirm;
 mod dispatch;
 mod draft;
 mod look;
@@ -28,6 +29,7 @@ use self::arrive::Admission;
 use self::clock::Clock;
 pub use self::clock::SteadyClock;
 use self::command::Watcher;
+use self::confirm::Unconfirmed;
 use self::dispatch::Dispatcher;
 use self::draft::{Draft, Held};
 use self::look::Looks;
@@ -60,6 +62,7 @@ pub struct Leader {
     scanned_offers: BTreeSet<(PlaceId, Sequence)>,
     admission: Admission,
     scheduler: Scheduler,
+    unconfirmed: Unconfirmed,
     dispatcher: Dispatcher,
     transmitter: Transmitter,
     watchers: Vec<Watcher>,
@@ -104,6 +107,7 @@ impl Leader {
             scanned_offers: BTreeSet::new(),
             admission: Admission::default(),
             scheduler: Scheduler::new(committed, seed),
+            unconfirmed: Unconfirmed::default(),
             dispatcher: Dispatcher::new(committed),
             transmitter: Transmitter::new(committed, context.now),
             watchers: Vec::new(),
@@ -222,6 +226,9 @@ impl Leader {
             self.draft.change(Change::Clock(self.clock.now()));
         }
         self.take_events();
+        for id in self.unconfirmed.release(context.now, context.map_freshness) {
+            self.scheduler.wake(id);
+        }
         for _ in 0..WORK_PER_TURN_MAX / 2 {
             let did_input = self.can_work() && self.take_input(committed, context);
             let did_step = self.can_work() && self.run_next(context);
@@ -318,6 +325,7 @@ impl Leader {
         let deadlines = [
             work.filter(|_| self.can_work()),
             self.draft.next_deadline(now),
+            self.unconfirmed.next_deadline(),
             self.dispatcher.next_deadline(),
             self.transmitter.next_deadline(),
             watcher,

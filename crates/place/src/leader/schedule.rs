@@ -49,7 +49,11 @@ pub struct Scheduler {
 /// Why a step was not taken on the spot.
 enum Deferred {
     TooLong,
-    BackedUp { home: PlaceId },
+    BackedUp {
+        home: PlaceId,
+    },
+    /// It waits in `confirm.rs`.
+    MapUnconfirmed,
 }
 
 impl Scheduler {
@@ -114,6 +118,7 @@ impl Scheduler {
         match reason {
             Deferred::TooLong => self.long.push_back(id),
             Deferred::BackedUp { home } => self.hold(home, id),
+            Deferred::MapUnconfirmed => {}
         }
     }
 
@@ -236,8 +241,25 @@ impl Leader {
         {
             return Err(Deferred::BackedUp { home });
         }
+        if self.must_confirm_map(context, id, &effects) {
+            return Err(Deferred::MapUnconfirmed);
+        }
         self.record_step(context.directory, id, effects);
         Ok(())
+    }
+
+    fn must_confirm_map(
+        &mut self,
+        context: Context<'_>,
+        id: ResidentId,
+        effects: &Effects,
+    ) -> bool {
+        let is_held =
+            self.unconfirmed.hold(context.now, context.map_freshness, id, effects.map_use);
+        if is_held {
+            self.outputs.push_back(Output::ConfirmMap);
+        }
+        is_held
     }
 
     fn start_long(&mut self, context: Context<'_>, id: ResidentId) {
@@ -269,13 +291,25 @@ impl Leader {
         if would_disturb || !stepped.reads.still_hold(self.draft.tables()) {
             return self.scheduler.contended.push_back(stepped.id);
         }
+        if self.must_confirm_map(context, stepped.id, &stepped.effects) {
+            return;
+        }
         self.draft.counters().long_steps += 1;
         self.record_step(context.directory, stepped.id, stepped.effects);
     }
 
     fn record_step(&mut self, directory: &crate::Directory, id: ResidentId, effects: Effects) {
-        let Effects { writes, posts, spawned, mut resident, table_call, stranded, clock, machine } =
-            effects;
+        let Effects {
+            writes,
+            posts,
+            spawned,
+            mut resident,
+            table_call,
+            stranded,
+            clock,
+            machine,
+            map_use: _,
+        } = effects;
         let address = Address { place: self.draft.state().id, resident: id };
         self.scheduler.seeds.remove(&id);
         // A sleep counts from the end of its step, which may have run for a long time.

@@ -59,8 +59,20 @@ pub struct Effects {
     pub table_call: Option<TableCall>,
     /// For its home. It is no post, since the agent may be posting from somewhere else by now.
     pub stranded: Option<Letter>,
+    pub map_use: MapUse,
     /// When it began, by the place's steady clock.
     pub clock: Timestamp,
+}
+
+/// What a step was told that would be wrong if the directory lacked a place. Each variant needs
+/// more certainty about the map than the one before it.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum MapUse {
+    None,
+    /// The answer to `places()`.
+    Listed,
+    /// That there is no place of some name. Nothing follows this in a step.
+    NotFound,
 }
 
 pub struct TableCall {
@@ -149,6 +161,7 @@ impl AgentStep {
             resident,
             table_call: None,
             stranded: None,
+            map_use: MapUse::None,
             clock: self.clock,
         }
     }

@@ -9,7 +9,7 @@ use waypoint_machine::{
 use super::clock::AgentClock;
 use super::failure::{SAVED_BYTES_MAX, dropped};
 use super::lend::{HOME_FUEL, is_placeless};
-use super::{AgentStep, Dropped, Effects, Reads, TableCall};
+use super::{AgentStep, Dropped, Effects, MapUse, Reads, TableCall};
 use crate::command::Report;
 use crate::directory::Standing;
 use crate::ids::{AgentId, Timestamp};
@@ -245,7 +245,10 @@ impl Run<'_> {
         self.charge(REQUEST_FUEL);
         let answer = match request {
             Request::Here => Answer::Text(self.step.directory.name(self.step.place).to_owned()),
-            Request::Places => Answer::Json(self.step.directory.open_names_json().to_owned()),
+            Request::Places => {
+                self.effects.map_use = MapUse::Listed;
+                Answer::Json(self.step.directory.open_names_json().to_owned())
+            }
             Request::Now => Answer::Number(self.now().seconds_since_1970()),
             Request::SteadyClock => Answer::Number(self.step.clock.0 as f64 / 1e6),
             Request::Random { bytes } => Answer::Bytes(self.random(bytes)),
@@ -413,6 +416,7 @@ impl Run<'_> {
     fn go(&mut self, name: &str) -> Result<Next, Dropped> {
         let refused = |reason| Ok(Next::Wait(Wait::Over(Wakeup::Answer(Answer::Refused(reason)))));
         let Some(to) = self.step.directory.find(name) else {
+            self.effects.map_use = MapUse::NotFound;
             return refused(RefusalReason::Unknown);
         };
         let is_here = to == self.step.place;

@@ -13,5 +13,6 @@ mod messages;
 mod reports;
 mod retirement;
 mod scans;
+mod stale_maps;
 mod thinning;
 mod world;

@@ -10,8 +10,9 @@ use serde_json::Value;
 use waypoint_compiler::Sources;
 use waypoint_machine::{Answer, Budget, Program, ProgramHash, TableOperation};
 use waypoint_place::{
-    Command, Context, Directory, LaunchKey, Limits, Listing, Message, Moment, NewLaunch, Outcome,
-    Output, Place, PlaceId, Reply, Standing, State, Step, Summary, Terms, Ticket, Timestamp,
+    Command, Context, Directory, LaunchKey, Limits, Listing, MapFreshness, Message, Moment,
+    NewLaunch, Outcome, Output, Place, PlaceId, Reply, Standing, State, Step, Summary, Terms,
+    Ticket, Timestamp,
 };
 
 /// The home of every launch.
@@ -55,6 +56,8 @@ struct Surroundings {
     directory: Arc<Directory>,
     /// What the home's node has instead.
     old_directory: Option<Arc<Directory>>,
+    /// With none, every directory is confirmed at every moment.
+    map_freshness: Option<MapFreshness>,
     programs: HashMap<ProgramHash, Arc<Program>>,
 }
 
@@ -68,6 +71,10 @@ impl Surroundings {
                 .as_ref()
                 .filter(|_| at == HOME)
                 .unwrap_or(&self.directory),
+            map_freshness: self.map_freshness.unwrap_or(MapFreshness {
+                confirmed_at: Some(self.now),
+                ..MapFreshness::default()
+            }),
             programs: &self.programs,
             is_saturated: self.is_saturated,
             is_congested: self.is_congested,
@@ -103,6 +110,7 @@ impl World {
                 skews: Default::default(),
                 directory,
                 old_directory: None,
+                map_freshness: None,
                 programs: HashMap::default(),
             },
             wire: VecDeque::new(),
@@ -173,7 +181,7 @@ impl World {
                 Output::Reply { ticket, reply } => drop(self.replies.insert(ticket, reply)),
                 Output::Run(step) if self.parks_steps => self.parked.push(*step),
                 Output::Run(step) => place.handle_stepped(context, step.run()),
-                Output::Hopped(_) => {}
+                Output::Hopped(_) | Output::ConfirmMap => {}
             }
         }
     }
@@ -338,6 +346,11 @@ impl World {
     pub fn set_home_ignorant_of_b(&mut self, is_ignorant: bool) {
         let listings = [HOME, A].map(|at| self.listing(at));
         self.around.old_directory = is_ignorant.then(|| Directory::new(listings.into(), 1).into());
+    }
+
+    pub fn set_map_freshness(&mut self, freshness: Option<MapFreshness>) {
+        self.around.map_freshness = freshness;
+        [HOME, A, B].into_iter().for_each(|at| self.work(at));
     }
 
     fn listing(&self, at: PlaceId) -> Listing {
