@@ -13,6 +13,7 @@
 //! | `peers` | which neighbours are alive, and what goes in which packet |
 //! | `mesh` | how a large cluster's nodes reach each other through relays |
 //! | `detour` | how a node is reached when the network has failed in part |
+//! | `replica_sender` | when a snapshot or a moving replica is sent, and whether it was lost |
 //! | `writer` | what waits for the disk |
 //! | `code` | which programs the node holds, and how it gets those that it lacks |
 //! | `router` | which node leads each place |
@@ -42,6 +43,7 @@ mod packer;
 mod packet;
 mod peers;
 pub mod rejoin;
+mod replica_sender;
 mod requests;
 mod router;
 mod schedule;

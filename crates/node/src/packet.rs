@@ -132,6 +132,13 @@ pub enum Item {
         epoch: u64,
     },
     Replica(Box<Parcel>),
+    /// Follows a snapshot or a moving replica in the bulk lane. See `replica_sender`.
+    WantReceipt {
+        group: GroupId,
+        number: u64,
+    },
+    /// The transfer with this number has been handled, or will never arrive.
+    Receipt(u64),
     WantReport,
     Report(Report),
     /// The only answer that a removed node gets.
@@ -312,6 +319,7 @@ impl Item {
             // Whatever their size, for one that overtook another would be turned down.
             Item::Raft { message: RaftMessage::Append { .. }, .. } => Lane::Normal,
             Item::Raft { message: RaftMessage::Snapshot(_), .. } | Item::Replica(_) => Lane::Bulk,
+            Item::WantReceipt { .. } => Lane::Bulk,
             Item::Place { message, .. } => match message.body {
                 Body::Offer { .. } | Body::Probe { .. } => by_size(message.cargo_bytes()),
                 Body::Want { .. } | Body::Verdict { .. } => Lane::Control,

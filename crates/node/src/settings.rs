@@ -2,11 +2,6 @@
 
 use std::time::Duration;
 
-use crate::schedule::backoff;
-
-/// The slowest link that a first try allows for.
-const BYTES_PER_SECOND_MIN: u64 = 4 << 20;
-
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Settings {
     /// A neighbour that has been sent nothing for this long gets a ping.
@@ -28,11 +23,13 @@ pub struct Settings {
     pub busy_load: u64,
     /// And with fewer agents under way than this, for then it is keeping up.
     pub busy_agents: usize,
-    /// Until it is answered, a rejoin question, a request for code or for status is repeated so often.
+    /// Until it is answered, a rejoin question or a request for code, status or a receipt is repeated so often.
     pub ask_again_after: Duration,
     /// How long a node that the operator is removing as dead must stay silent, before a replica that
     /// has restarted rejoins without its answer.
     pub presumed_dead_after: Duration,
+    /// A neighbour that stays silent is sent the cluster map so often.
+    pub introduction_interval: Duration,
     /// A place's replicas are asked who leads it no more often than this.
     pub search_interval: Duration,
     /// A command without a reply is sent again after this, and from then on after twice as long.
@@ -43,7 +40,7 @@ pub struct Settings {
     pub append_bytes_max: usize,
     /// No append goes to a follower that has this many bytes of one group unacknowledged.
     pub group_flight_bytes_max: usize,
-    /// The same for all the groups that a peer follows.
+    /// The same for all the groups that a peer follows, and separately for snapshots and moving replicas.
     pub peer_flight_bytes_max: usize,
     /// Anything larger goes by the bulk lane.
     pub bulk_bytes_min: usize,
@@ -67,8 +64,6 @@ pub struct Settings {
     /// And for no longer than this.
     pub retained_age_max: Duration,
     pub snapshots_max: usize,
-    /// A snapshot is given up for lost after this, and a second more for each 4 MiB.
-    pub snapshot_timeout: Duration,
     /// A busy group does not checkpoint before its log is this large.
     pub checkpoint_log_bytes_min: usize,
     /// A group that has applied nothing for this long is quiet.
@@ -100,12 +95,6 @@ impl Settings {
     pub(crate) fn appends_in_flight_max(&self) -> usize {
         (self.group_flight_bytes_max / self.append_bytes_max.max(1)).max(1)
     }
-
-    /// When to give up for lost a snapshot or a moving replica, after so many earlier tries.
-    pub(crate) fn sending_timeout(&self, size_bytes: usize, tries: u32) -> Duration {
-        let transit = Duration::from_secs(size_bytes as u64 / BYTES_PER_SECOND_MIN);
-        backoff(self.snapshot_timeout + transit, tries)
-    }
 }
 
 impl Default for Settings {
@@ -124,6 +113,7 @@ impl Default for Settings {
             busy_agents: 100,
             ask_again_after: Duration::from_millis(300),
             presumed_dead_after: Duration::from_secs(10),
+            introduction_interval: Duration::from_secs(3),
             search_interval: Duration::from_millis(100),
             request_retry: Duration::from_millis(1200),
             requests_max: 1 << 17,
@@ -140,7 +130,6 @@ impl Default for Settings {
             retained_bytes_max: 256 << 20,
             retained_age_max: Duration::from_secs(20),
             snapshots_max: 8,
-            snapshot_timeout: Duration::from_secs(3),
             checkpoint_log_bytes_min: 2 << 20,
             quiet_after: Duration::from_secs(5),
             quiet_log_bytes_min: 16 << 10,

@@ -18,6 +18,7 @@ use crate::map::{ClusterMap, KEEPER, NodeId};
 use crate::mesh::Grid;
 use crate::packet::Item;
 use crate::peers::Peers;
+use crate::replica_sender::ReplicaSender;
 use crate::router::Router;
 use crate::schedule::{Line, Slots};
 use crate::settings::Settings;
@@ -42,6 +43,7 @@ pub struct Shared {
     pub now: Now,
     pub random: Random,
     pub peers: Peers,
+    pub replica_sender: ReplicaSender,
     pub writer: Writer,
     pub room: Room,
     pub code: Code,

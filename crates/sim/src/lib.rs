@@ -26,6 +26,8 @@ mod idle;
 mod membership;
 mod programs;
 mod random;
+#[cfg(test)]
+mod replication;
 mod scenario;
 mod seeds;
 mod sim;

@@ -256,7 +256,7 @@ impl Scenario {
             &mut settings.search_interval,
             &mut settings.request_retry,
             &mut settings.retained_age_max,
-            &mut settings.snapshot_timeout,
+            &mut settings.introduction_interval,
             &mut settings.quiet_after,
         ] {
             *time /= FRENZY_HASTE;

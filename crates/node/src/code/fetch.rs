@@ -7,9 +7,10 @@ use bytes::Bytes;
 use waypoint_machine::{Manifest, Module, ModuleHash, ProgramHash};
 use waypoint_place::Moment;
 
+use crate::disk::GroupId;
 use crate::job::Work;
 use crate::map::NodeId;
-use crate::packet::Item;
+use crate::packet::{Item, RaftMessage};
 use crate::schedule::{Timers, backoff};
 use crate::shared::Shared;
 
@@ -64,6 +65,16 @@ impl Shared {
     /// Whether it is worth queueing behind. Code that a stray message named may never come.
     pub fn is_coming_soon(&self, hash: ProgramHash) -> bool {
         self.code.fetches.by_program.get(&hash).is_some_and(|fetch| fetch.retries == 0)
+    }
+
+    /// Whether a snapshot or a moving replica of the group is parked for code that is coming soon.
+    pub fn is_state_waiting_for_code(&self, id: GroupId) -> bool {
+        let fetches = self.code.fetches.by_program.values().filter(|fetch| fetch.retries == 0);
+        fetches.flat_map(|fetch| &fetch.parked).any(|parked| match &parked.item {
+            Item::Raft { group, message: RaftMessage::Snapshot(_), .. } => *group == id,
+            Item::Replica(parcel) => parcel.group == id,
+            _ => false,
+        })
     }
 
     fn is_fetching(&self, hash: ProgramHash) -> bool {

@@ -69,7 +69,8 @@ impl Group {
 
     fn send(&mut self, shared: &mut Shared, message: Message, must_wait: bool) {
         let (Some(to), term) = (wire::node_id(message.to), message.term) else { return };
-        let Some(message) = wire::from_raft(message, self.held_by_all) else { return };
+        let Some(mut message) = wire::from_raft(message, self.held_by_all) else { return };
+        self.empty_if_large_probe(to, &mut message);
         let item = self.raft_item(shared, term, message);
         if item.is_append() {
             self.note_sent(to, shared.now.moment);

@@ -45,6 +45,10 @@ impl Group {
                 self.held_by_all = held_by_all;
                 self.step(from, term, message);
             }
+            RaftMessage::Appended { index, .. } => {
+                self.step(from, term, message);
+                self.end_probe_if_accepted(from, term, index);
+            }
             _ => self.step(from, term, message),
         }
     }

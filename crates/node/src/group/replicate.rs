@@ -2,6 +2,10 @@
 //!
 //! There is a heartbeat only for a living follower that lacks entries or the commit index, and that
 //! no append has gone to lately. Its answer makes Raft send whatever is needed.
+//!
+//! Heartbeats overtake appends. While Raft is probing for the end of a follower's log, it repeats its
+//! append at every answer to a heartbeat, even if the first copy is still crossing a slow link. So a
+//! large probe is sent without its entries, which follow once the follower has accepted it.
 
 use raft::{Progress, ProgressState};
 use waypoint_place::Moment;
@@ -17,6 +21,8 @@ use crate::shared::Shared;
 /// Nothing waits for a partner to learn the commit index, so it is left this many intervals for the
 /// next append to bring it.
 const COMMIT_NEWS_FACTOR: u32 = 5;
+/// A probe whose entries are larger than this is sent without them.
+const PROBE_BYTES_MAX: usize = 1 << 10;
 
 pub struct Follower {
     pub node: NodeId,
@@ -26,7 +32,6 @@ pub struct Follower {
     /// What it had matched and knew to be committed then.
     progress: (u64, u64),
     pub snapshot: Option<Sending>,
-    pub snapshots_lost: u32,
     stopwatch: Stopwatch,
 }
 
@@ -39,7 +44,6 @@ impl Follower {
             stalls: 0,
             progress: (0, 0),
             snapshot: None,
-            snapshots_lost: 0,
             stopwatch: Stopwatch::default(),
         }
     }
@@ -87,6 +91,29 @@ impl Group {
         (progress.next_idx, progress.recent_active) = (next_index, false);
     }
 
+    pub(super) fn empty_if_large_probe(&self, to: NodeId, message: &mut RaftMessage) {
+        if let RaftMessage::Append { entries, .. } = message
+            && self.is_probing(to)
+            && entries.iter().map(|entry| entry.data.len()).sum::<usize>() > PROBE_BYTES_MAX
+        {
+            entries.clear();
+        }
+    }
+
+    /// Raft ends a probe only when it learns something new, which an empty probe need not tell it.
+    pub(super) fn end_probe_if_accepted(&mut self, from: NodeId, term: u64, index: u64) {
+        let is_accepted = |progress: &Progress| progress.next_idx == index + 1;
+        if term == self.raw.raft.term && self.is_probing(from) && is_accepted(self.progress(from)) {
+            self.progress_mut(from).become_replicate();
+            self.raw.raft.send_append(wire::raft_id(from));
+        }
+    }
+
+    fn is_probing(&self, node: NodeId) -> bool {
+        let progress = self.raw.raft.prs().get(wire::raft_id(node));
+        self.is_raft_leader() && progress.is_some_and(|it| it.state == ProgressState::Probe)
+    }
+
     pub(super) fn tend_followers(&mut self, shared: &mut Shared) -> Option<Moment> {
         if self.is_raft_leader() {
             let matched = self.followers.iter().map(|each| self.progress(each.node).matched);
@@ -101,9 +128,9 @@ impl Group {
                 self.abandon_snapshot(shared, node);
                 return None;
             }
-            let snapshot = self.tend_snapshot(shared, position);
+            self.tend_snapshot(shared, position);
             match self.followers[position].snapshot {
-                Some(_) => snapshot,
+                Some(_) => None,
                 None if self.is_trailing(node) => None,
                 None => self.tend_heartbeat(shared, position),
             }

@@ -4,10 +4,10 @@
 //! and decode it, and the follower stores the same bytes as its own checkpoint.
 
 use raft::ProgressState;
-use waypoint_place::{Moment, Place};
+use waypoint_place::Place;
 
 use super::Group;
-use crate::disk::Write;
+use crate::disk::{Write, WriteNumber};
 use crate::job::{Decoded, Origin, Purpose, Work};
 use crate::map::NodeId;
 use crate::packet::{Item, RaftMessage, Snapshot};
@@ -17,8 +17,7 @@ use crate::shared::Shared;
 #[derive(Clone, Copy)]
 pub struct Sending {
     index: u64,
-    /// `None` while it is being encoded.
-    lost_at: Option<Moment>,
+    is_encoded: bool,
 }
 
 impl Group {
@@ -27,25 +26,22 @@ impl Group {
     }
 
     /// For a living follower of this leader.
-    pub(super) fn tend_snapshot(&mut self, shared: &mut Shared, position: usize) -> Option<Moment> {
+    pub(super) fn tend_snapshot(&mut self, shared: &mut Shared, position: usize) {
         let node = self.followers[position].node;
         let is_awaited = self.progress(node).state == ProgressState::Snapshot;
-        let follower = &mut self.followers[position];
-        match follower.snapshot {
+        let is_on_its_way = shared.replica_sender.is_sending(self.id, node);
+        match self.followers[position].snapshot {
             None => {}
-            Some(_) if !is_awaited => {
-                follower.snapshots_lost = 0;
-                self.end_snapshot(shared, node);
-            }
-            Some(Sending { lost_at: Some(lost_at), .. }) if lost_at <= shared.now.moment => {
-                follower.snapshots_lost = follower.snapshots_lost.saturating_add(1);
+            Some(_) if !is_awaited => _ = self.end_snapshot(shared, node),
+            // The follower has given a receipt but no acknowledgement, so the snapshot was lost.
+            Some(Sending { is_encoded: true, .. }) if !is_on_its_way => {
                 self.abandon_snapshot(shared, node);
             }
-            Some(Sending { lost_at, .. }) => return lost_at,
+            Some(_) => return,
         }
-        if self.needs_snapshot(node) && shared.snapshot_slots.take(self.id) {
+        if self.needs_snapshot(node) && !is_on_its_way && shared.snapshot_slots.take(self.id) {
             let index = self.applied.index;
-            self.followers[position].snapshot = Some(Sending { index, lost_at: None });
+            self.followers[position].snapshot = Some(Sending { index, is_encoded: false });
             self.progress_mut(node).become_snapshot(index);
             let (state, purpose) =
                 (Box::new(self.place.state().clone()), Purpose::Snapshot { to: node });
@@ -56,7 +52,6 @@ impl Group {
                 state,
             });
         }
-        None
     }
 
     fn needs_snapshot(&mut self, node: NodeId) -> bool {
@@ -70,7 +65,11 @@ impl Group {
     /// Says whether there was one.
     pub(super) fn end_snapshot(&mut self, shared: &mut Shared, node: NodeId) -> bool {
         let sending = self.follower(node).and_then(|follower| follower.snapshot.take());
-        sending.inspect(|_| shared.snapshot_slots.give_back()).is_some()
+        if sending.is_some() {
+            shared.snapshot_slots.give_back();
+            shared.replica_sender.cancel(self.id, node);
+        }
+        sending.is_some()
     }
 
     /// It may have arrived for all that, so the follower is asked before it is sent another.
@@ -83,19 +82,18 @@ impl Group {
     pub fn handle_snapshot_encoded(&mut self, shared: &mut Shared, to: NodeId, snapshot: Snapshot) {
         let (group, term, is_leader) = (self.id, self.raw.raft.term, self.is_raft_leader());
         let Some(follower) = self.follower(to).filter(|_| is_leader) else { return };
-        let Some(Sending { index, lost_at: lost_at @ None }) = &mut follower.snapshot else {
-            return;
-        };
-        if *index == snapshot.position.index {
-            let timeout =
-                shared.settings.sending_timeout(snapshot.data.len(), follower.snapshots_lost);
-            *lost_at = Some(shared.now.moment + timeout);
+        let Some(sending) = &mut follower.snapshot else { return };
+        if sending.index == snapshot.position.index && !sending.is_encoded {
+            sending.is_encoded = true;
             shared.counters.snapshots_sent += 1;
-            shared.peers.send(
-                to,
-                Item::Raft { group, term, message: RaftMessage::Snapshot(snapshot), clock: None },
-            );
+            let message = RaftMessage::Snapshot(snapshot);
+            let item = Item::Raft { group, term, message, clock: None };
+            shared.replica_sender.send(group, to, WriteNumber::default(), item);
         }
+    }
+
+    pub fn is_taking_snapshot(&self) -> bool {
+        self.is_decoding || self.installing.is_some()
     }
 
     pub(super) fn handle_snapshot(

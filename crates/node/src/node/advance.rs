@@ -31,6 +31,7 @@ impl Node {
         self.free_code();
         let shared = &mut self.shared;
         shared.tend_detours();
+        shared.tend_replica_sender();
         shared.outputs.extend(shared.writer.flush());
         shared.counters.packets_sent += shared.peers.flush(now.moment, &mut shared.outputs);
     }
@@ -55,6 +56,7 @@ impl Node {
             self.stop_deadline(),
             self.has_questions().then_some(self.ask_at),
             shared.peers.next_deadline(),
+            shared.replica_sender.next_deadline(),
             shared.router.next_deadline(now),
             shared.next_fetch_retry(),
             shared.next_sweep(),

@@ -145,7 +145,7 @@ impl Node {
         if shared.map.seatings.is_empty() || shared.now.moment < self.members.introduce_at {
             return;
         }
-        self.members.introduce_at = shared.now.moment + shared.settings.snapshot_timeout;
+        self.members.introduce_at = shared.now.moment + shared.settings.introduction_interval;
         let is_unheard = |node: &NodeId| *node < shared.me && !shared.peers.is_alive(*node);
         for node in shared.peers.neighbours().filter(is_unheard).collect::<Vec<_>>() {
             shared.peers.send(node, Item::Map(shared.map.encode()));

@@ -291,6 +291,7 @@ fn share(settings: Settings, me: NodeId, map: Arc<ClusterMap>, seed: [u8; 32], n
         now,
         random,
         peers: Peers::new(me, incarnation, settings.clone(), now.moment),
+        replica_sender: Default::default(),
         writer: Writer::default(),
         room: Room::Plenty,
         code: Code::default(),

@@ -8,7 +8,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use waypoint_machine::ProgramHash;
-use waypoint_place::{Moment, State};
+use waypoint_place::State;
 
 use super::Node;
 use crate::disk::{Checkpoint, GroupId, StoredGroup, Write};
@@ -31,9 +31,7 @@ pub struct Leaving {
     state: State,
     /// The code that its disk names. After a restart the parcel is made from that, and needs it.
     on_disk: Vec<ProgramHash>,
-    sendings: u32,
-    /// `None` while it is being packed.
-    may_send_at: Option<Moment>,
+    is_packing: bool,
 }
 
 impl Moves {
@@ -104,10 +102,7 @@ impl Node {
         let mut programs = state.programs();
         programs.extend(stored.entries.iter().flat_map(|entry| &entry.programs));
         let parcel = Parcel { group, epoch: 0, stored, programs: programs.into_iter().collect() };
-        let may_send_at = Some(self.shared.now.moment);
-        self.moves
-            .leaving
-            .insert(group, Leaving { parcel, state, on_disk, sendings: 0, may_send_at });
+        self.moves.leaving.insert(group, Leaving { parcel, state, on_disk, is_packing: false });
     }
 
     /// After any change to the map or to the removals.
@@ -171,9 +166,11 @@ impl Node {
 
     pub(super) fn handle_want_replica(&mut self, group: GroupId, epoch: u64) {
         let shared = &mut self.shared;
+        let seating = shared.map.seating(group.place());
         if let Some(leaving) = self.moves.leaving.get_mut(&group)
-            && epoch == shared.map.seating(group.place()).epoch
-            && leaving.may_send_at.take_if(|at| *at <= shared.now.moment).is_some()
+            && epoch == seating.epoch
+            && seating.arrival.is_some_and(|it| !shared.replica_sender.is_sending(group, it.node))
+            && !std::mem::replace(&mut leaving.is_packing, true)
         {
             let parcel = Box::new(Parcel { epoch, ..leaving.parcel.clone() });
             shared.start_job(Work::Pack { parcel, state: Box::new(leaving.state.clone()) });
@@ -183,13 +180,11 @@ impl Node {
     /// It waits for the sync of the map, or a restart could put this replica back in its seat.
     pub(super) fn handle_packed(&mut self, parcel: Box<Parcel>) {
         let shared = &mut self.shared;
-        let Some(leaving) = self.moves.leaving.get_mut(&parcel.group) else { return };
-        let Some(arrival) = shared.map.seating(parcel.group.place()).arrival else { return };
-        let item = Item::Replica(parcel);
-        let timeout = shared.settings.sending_timeout(item.size_bytes(), leaving.sendings);
-        leaving.may_send_at = Some(shared.now.moment + timeout);
-        leaving.sendings = leaving.sendings.saturating_add(1);
-        shared.send_once_synced(shared.writer.latest(), arrival.node, item);
+        let (group, written) = (parcel.group, shared.writer.latest());
+        let Some(leaving) = self.moves.leaving.get_mut(&group) else { return };
+        leaving.is_packing = false;
+        let Some(arrival) = shared.map.seating(group.place()).arrival else { return };
+        shared.replica_sender.send(group, arrival.node, written, Item::Replica(parcel));
     }
 
     fn is_awaited(&self, parcel: &Parcel) -> bool {

@@ -180,6 +180,12 @@ impl Node {
             Item::Map(bytes) => self.handle_map_from_peer(&bytes),
             Item::WantReplica { group, epoch } => self.handle_want_replica(group, epoch),
             Item::Replica(parcel) => self.handle_replica(from, parcel),
+            Item::WantReceipt { group, number } => self.handle_want_receipt(from, group, number),
+            Item::Receipt(number) => {
+                if let Some(group) = shared.replica_sender.handle_receipt(from, number) {
+                    self.with_group(group, |_, _| {});
+                }
+            }
             Item::WantReport => self.handle_want_report(from),
             Item::Report(report) => self.handle_report(from, report),
             Item::Removed => self.learn_removals(&[self.shared.me]),
@@ -202,6 +208,17 @@ impl Node {
             Item::Vitals(call, vitals) => {
                 self.requests.handle_response(shared, call, Response::Vitals(vitals));
             }
+        }
+    }
+
+    /// The sender asks again if this node is still busy with the transfer. The receipt waits for the
+    /// disk so that it follows Raft's acknowledgement of a snapshot.
+    fn handle_want_receipt(&mut self, from: NodeId, id: GroupId, number: u64) {
+        let is_busy = self.moves.awaited.get(&id) == Some(&true)
+            || self.groups.get(&id).is_some_and(|group| group.is_taking_snapshot())
+            || self.shared.is_state_waiting_for_code(id);
+        if !is_busy {
+            self.shared.send_once_synced(self.shared.writer.latest(), from, Item::Receipt(number));
         }
     }
 

@@ -8,7 +8,7 @@ use waypoint_place::{Body, Cargo, Era, Message, PlaceId};
 
 use crate::random::Random;
 
-const BYTES_PER_MICROSECOND: u64 = 100;
+const BYTES_PER_SECOND: u64 = 100_000_000;
 
 pub struct Network {
     /// Each is a direction in which nothing passes. Faults overlap, so one may be listed twice.
@@ -24,6 +24,8 @@ pub struct Network {
     pub weather: Vec<Weather>,
     /// Added to all that goes from one node to another.
     pub distances: BTreeMap<(NodeId, NodeId), Duration>,
+    /// How fast each lane carries packets.
+    pub bytes_per_second: u64,
     latency_max_us: u64,
     random: Random,
     /// When the last packet in each lane arrives.
@@ -59,6 +61,7 @@ impl Network {
         Network {
             gags_verdicts: false,
             distances: BTreeMap::new(),
+            bytes_per_second: BYTES_PER_SECOND,
             cuts,
             lasting_cuts: BTreeSet::new(),
             cut_off_places,
@@ -99,7 +102,7 @@ impl Network {
         let last = self.lanes.entry((from, to, lane)).or_default();
         let latency = random.micros(self.latency_max_us / 8..=self.latency_max_us);
         let latency = latency + self.distances.get(&(from, to)).copied().unwrap_or_default();
-        let sending = Duration::from_micros(size_bytes as u64 / BYTES_PER_MICROSECOND);
+        let sending = Duration::from_micros(size_bytes as u64 * 1_000_000 / self.bytes_per_second);
         *last = (*last).max(now + latency) + sending;
         let mut copies = vec![*last - now];
         for weather in &self.weather {
