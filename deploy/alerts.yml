@@ -56,6 +56,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is short of disk. Free some space, or `waypoint forget` old batches."
 
+      - alert: WaypointDiskHung
+        expr: waypoint_disk_hung == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} has stopped completing writes, so the node counts as down."
+
       - alert: WaypointDiskSlow
         expr: histogram_quantile(0.99, rate(waypoint_sync_duration_seconds_bucket[5m])) > 0.1
         for: 10m

@@ -41,6 +41,7 @@ fn ailment(Status { nodes, places, .. }: &Status) -> Option<String> {
     of_nodes(|node| !node.up, "to be up or removed")
         .or_else(|| of_nodes(|node| node.stopping, "to stop and come back"))
         .or_else(|| of_nodes(|node| node.disk_full, "to have room on disk"))
+        .or_else(|| of_nodes(|node| node.disk_hung, "to have a disk that responds"))
         .or_else(|| of_nodes(|node| node.recovering != Some(0), "to recover"))
         .or_else(|| awaited(idle.map(|place| &place.name), "to serve"))
 }

@@ -71,7 +71,8 @@ impl Client {
 
     async fn report_absent_nodes(&self, newcomer: NodeId) {
         let Ok(status) = self.status().await else { return };
-        let absent = status.nodes.into_iter().filter(|node| node.recovering.is_none());
+        let absent =
+            status.nodes.into_iter().filter(|node| node.recovering.is_none() || node.disk_hung);
         let absent = absent.map(|node| node.name).collect::<Vec<_>>().join(", ");
         if !absent.is_empty() {
             self.report_waiting(&format!(
@@ -175,7 +176,8 @@ impl Client {
             let map = self.map().await;
             let node = map.find_node(name).filter(|it| map.membership(*it) != Membership::Removed);
             let Some(node) = node else { return Ok(None) };
-            let Ok(Some(Condition { disk_full: false })) = self.ask(node, "condition").await else {
+            let condition = self.ask(node, "condition").await;
+            let Ok(Some(Condition { disk_full: false, disk_hung: false })) = condition else {
                 return Ok(None);
             };
             let asking =

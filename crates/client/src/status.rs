@@ -61,7 +61,7 @@ impl Client {
 
     async fn ask_if_full(&self, node: &mut NodeStatus) {
         let Some(id) = self.nodes.chart().map.find_node(&node.name) else { return };
-        if let Ok(Some(Condition { disk_full: true })) = self.ask(id, "condition").await {
+        if let Ok(Some(Condition { disk_full: true, .. })) = self.ask(id, "condition").await {
             (node.up, node.disk_full) = (true, true);
         }
     }

@@ -30,7 +30,8 @@ pub enum Output {
         packet: Packet,
     },
     /// To be stored all or not at all, and after every batch with a lower number. Report it with
-    /// [`Node::handle_synced`](crate::Node::handle_synced).
+    /// [`Node::handle_synced`](crate::Node::handle_synced). An empty batch only asks whether the
+    /// disk still responds.
     Store {
         number: WriteNumber,
         writes: Vec<Write>,
@@ -122,6 +123,8 @@ pub enum Response {
     Unreachable,
     /// To a command, a program or an edit. Nothing was done, and another node should be asked.
     DiskFull,
+    /// The same, from a node whose disk has hung.
+    DiskHung,
     Map(Arc<ClusterMap>),
     EditRefused(EditError),
 }
@@ -147,6 +150,8 @@ pub struct Status {
     pub is_congested: bool,
     /// Then it answers no peer, so only its own clients can learn of this.
     pub is_disk_full: bool,
+    /// Writes wait for its disk, which completes nothing. Its peers count it as down meanwhile.
+    pub is_disk_hung: bool,
     pub is_stopping: bool,
     /// The name of the binary that it runs.
     pub release: String,

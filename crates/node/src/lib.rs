@@ -15,6 +15,7 @@
 //! | `detour` | how a node is reached when the network has failed in part |
 //! | `replica_sender` | when a snapshot or a moving replica is sent, and whether it was lost |
 //! | `writer` | what waits for the disk |
+//! | `disk_watch` | whether the disk has hung |
 //! | `code` | which programs the node holds, and how it gets those that it lacks |
 //! | `router` | which node leads each place |
 //! | `balance` | which places a busy node hands the lead of to others |
@@ -30,6 +31,7 @@ mod balance;
 mod code;
 mod detour;
 mod disk;
+mod disk_watch;
 mod encoded;
 mod freshness;
 mod group;

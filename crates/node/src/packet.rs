@@ -60,6 +60,8 @@ pub struct Envelope {
     pub is_hearing: bool,
     /// Whether the sender would rather not lead.
     pub is_short_of_disk: bool,
+    /// Whether the sender's disk has hung. If so, the packet does not keep the sender alive.
+    pub is_disk_hung: bool,
     /// Whether the sender is about to stop.
     pub is_stopping: bool,
     pub burden: Burden,

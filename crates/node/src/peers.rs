@@ -2,7 +2,8 @@
 //!
 //! A *neighbour* is a node that shares a group with this one. Only neighbours are watched, and one
 //! watch serves all the groups that they share. A neighbour is alive if it has lately said that it
-//! hears us, so a link that works one way only is dead at both ends.
+//! hears us, so a link that works one way only is dead at both ends. One that says that its disk has
+//! hung is dead too, unless ours has hung as well.
 //!
 //! Silence is counted in ticks, not by the clock. A node that was itself stalled has heard nothing
 //! through no fault of its neighbours, and to it the whole stall is one tick.
@@ -37,6 +38,7 @@ pub struct Peers {
     /// Removals that the map does not show yet.
     removed: Vec<NodeId>,
     room: Room,
+    is_disk_hung: bool,
     is_stopping: bool,
     burden: Burden,
     neighbours: BTreeMap<NodeId, Neighbour>,
@@ -58,6 +60,7 @@ struct Neighbour {
     alive_since: Moment,
     control_sent_at: Moment,
     is_short_of_disk: bool,
+    is_disk_hung: bool,
     is_stopping: bool,
     burden: Burden,
     window: Window,
@@ -106,6 +109,7 @@ impl Peers {
             directory_version: 0,
             removed: Vec::new(),
             room: Room::Plenty,
+            is_disk_hung: false,
             is_stopping: false,
             burden: Burden::default(),
             neighbours,
@@ -178,8 +182,24 @@ impl Peers {
         }
     }
 
+    pub fn announce_disk_hung(&mut self, is_hung: bool) {
+        self.is_disk_hung = is_hung;
+        self.greet_neighbours();
+    }
+
+    pub fn is_disk_hung(&self, node: NodeId) -> bool {
+        match self.neighbours.get(&node) {
+            Some(neighbour) => neighbour.is_disk_hung,
+            None => node == self.me && self.is_disk_hung,
+        }
+    }
+
     pub fn announce_stop(&mut self) {
         self.is_stopping = true;
+        self.greet_neighbours();
+    }
+
+    fn greet_neighbours(&mut self) {
         self.neighbours().collect::<Vec<_>>().into_iter().for_each(|node| self.greet(node));
     }
 
@@ -211,14 +231,18 @@ impl Peers {
         neighbour.hearing_ticks = grace;
         neighbour.burden = envelope.burden;
         neighbour.is_short_of_disk = envelope.is_short_of_disk;
+        neighbour.is_disk_hung = envelope.is_disk_hung;
         // Lanes overtake each other, and an incarnation never changes its mind.
         neighbour.is_stopping |= envelope.is_stopping;
         let is_for_me = envelope.receiver == Some(self.incarnation);
-        let has_revived = is_for_me && envelope.is_hearing && neighbour.alive_ticks == 0;
+        // Disks that hang together usually respond again together, and that should cost no election.
+        let is_worse_off = envelope.is_disk_hung && !self.is_disk_hung;
+        let is_well = is_for_me && envelope.is_hearing && !is_worse_off;
+        let has_revived = is_well && neighbour.alive_ticks == 0;
         if has_revived {
             neighbour.alive_since = now;
         }
-        if is_for_me && envelope.is_hearing {
+        if is_well {
             neighbour.alive_ticks = grace;
         }
         if is_for_me {
@@ -404,6 +428,7 @@ impl Peers {
                 receiver: neighbour.incarnation,
                 is_hearing: neighbour.hearing_ticks > 0,
                 is_short_of_disk: self.room != Room::Plenty,
+                is_disk_hung: self.is_disk_hung,
                 is_stopping: self.is_stopping,
                 burden: self.burden,
                 appends_sent: if lane == Lane::Normal { neighbour.window.sent } else { 0 },

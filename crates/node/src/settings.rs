@@ -8,6 +8,10 @@ pub struct Settings {
     pub ping_interval: Duration,
     /// A neighbour that has been silent for this long is taken for dead.
     pub dead_after: Duration,
+    /// A disk that completes nothing for this long, while writes wait for it, is hung.
+    pub disk_hung_after: Duration,
+    /// A disk that has had nothing to do for this long is probed with an empty batch.
+    pub disk_probe_interval: Duration,
     /// How much later than the rank before it a follower stands for election.
     pub election_stagger: Duration,
     /// A failed election is tried again after this, doubled with each failure.
@@ -102,6 +106,8 @@ impl Default for Settings {
         Settings {
             ping_interval: Duration::from_millis(150),
             dead_after: Duration::from_millis(600),
+            disk_hung_after: Duration::from_secs(2),
+            disk_probe_interval: Duration::from_secs(1),
             election_stagger: Duration::from_millis(100),
             election_retry: Duration::from_millis(250),
             election_retry_max: Duration::from_secs(2),

@@ -9,6 +9,7 @@ use waypoint_place::{Context, Directory, Moment};
 use crate::balance::Balancer;
 use crate::code::Code;
 use crate::disk::{GroupId, Room, WriteNumber};
+use crate::disk_watch::DiskWatch;
 use crate::freshness::Freshness;
 use crate::group::Promptness;
 use crate::interface::{Counters, Now, Output, RequestId, Response};
@@ -45,6 +46,7 @@ pub struct Shared {
     pub peers: Peers,
     pub replica_sender: ReplicaSender,
     pub writer: Writer,
+    pub disk_watch: DiskWatch,
     pub room: Room,
     pub code: Code,
     pub router: Router,

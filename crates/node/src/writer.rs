@@ -46,6 +46,10 @@ impl Writer {
         number <= self.synced
     }
 
+    pub fn has_unsynced_batches(&self) -> bool {
+        !self.unsynced.is_empty()
+    }
+
     pub fn unsynced_bytes(&self) -> usize {
         self.unsynced_bytes
     }
@@ -71,13 +75,15 @@ impl Writer {
     }
 
     pub fn flush(&mut self) -> Option<Output> {
-        if self.open.is_empty() {
-            return None;
-        }
-        self.issued = self.latest();
+        (!self.open.is_empty()).then(|| self.issue())
+    }
+
+    /// Issues the open batch, even if it is empty.
+    pub fn issue(&mut self) -> Output {
+        self.issued = WriteNumber(self.issued.0 + 1);
         self.unsynced_bytes += self.open_bytes;
         self.unsynced.push_back((self.issued, std::mem::take(&mut self.open_bytes)));
-        Some(Output::Store { number: self.issued, writes: std::mem::take(&mut self.open) })
+        Output::Store { number: self.issued, writes: std::mem::take(&mut self.open) }
     }
 
     /// Releases what waited, in the order in which it was held.

@@ -89,6 +89,9 @@ impl Driver {
         let mut batch = Vec::new();
         loop {
             let began = self.clock.now();
+            if self.log.progress.take() {
+                self.node.handle_disk_progress(began);
+            }
             self.node.advance(began);
             self.dispatch_outputs();
             if self.node.may_stop() {

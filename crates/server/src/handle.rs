@@ -68,7 +68,7 @@ impl NodeHandle {
     }
 
     /// It is weighed on another thread, since a slow disk can hold up even a listing.
-    pub async fn disk_in_use_bytes(&self) -> u64 {
+    async fn disk_in_use_bytes(&self) -> u64 {
         let path = self.shared.parts.data_path.clone();
         tokio::task::spawn_blocking(move || bytes_in_use(&path)).await.unwrap_or(0)
     }

@@ -21,6 +21,8 @@ mod detours;
 mod faults;
 mod fuzz;
 #[cfg(test)]
+mod hung_disks;
+#[cfg(test)]
 mod idle;
 #[cfg(test)]
 mod membership;

@@ -25,6 +25,9 @@ pub struct Features {
     /// Several operators add and remove nodes, and add, retire and lose places, all at once.
     #[arg(long)]
     pub overlapping_commands: bool,
+    /// Disks hang. In some seeds nothing else goes wrong, and places must then fail over in time.
+    #[arg(long)]
+    pub hung_disks: bool,
 }
 
 pub struct Scenario {
@@ -122,6 +125,24 @@ impl Scenario {
     pub fn add_features(&mut self, features: Features, random: &mut Random) {
         if features.overlapping_commands {
             self.add_overlapping_commands(random);
+        }
+        if features.hung_disks {
+            self.add_hung_disks(random);
+        }
+    }
+
+    /// Failover has a time limit only with the default settings, and with nothing else amiss.
+    fn add_hung_disks(&mut self, random: &mut Random) {
+        let is_steady = self.member_changes == 0
+            && self.retiring.is_empty()
+            && self.planned_stops_seed.is_none()
+            && self.lasting_cuts_seed.is_none();
+        if is_steady && random.percent(30) {
+            (self.settings, self.haste) = (Settings::default(), 1);
+            (self.faults, self.saboteurs) = (faults::TIMED_HUNG_DISKS.to_vec(), 1);
+        } else {
+            self.faults.extend(faults::HUNG_DISKS.repeat(self.faults.len().div_ceil(2)));
+            self.saboteurs = self.saboteurs.max(1);
         }
     }
 
@@ -246,6 +267,8 @@ impl Scenario {
         for time in [
             &mut settings.ping_interval,
             &mut settings.dead_after,
+            &mut settings.disk_hung_after,
+            &mut settings.disk_probe_interval,
             &mut settings.election_stagger,
             &mut settings.election_retry,
             &mut settings.election_retry_max,

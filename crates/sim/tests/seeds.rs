@@ -55,7 +55,8 @@ fn nodes_that_come_and_go_break_no_promise() {
 
 #[test]
 fn overlapping_commands_break_no_promise() {
-    let survey = survey_with(Features { overlapping_commands: true }, 0..20, THREADS, 1);
+    let features = Features { overlapping_commands: true, ..Features::default() };
+    let survey = survey_with(features, 0..20, THREADS, 1);
     assert_eq!(survey.violations.first_key_value(), None);
     for path in [
         "operators: two nodes of one group removed at once",
@@ -87,6 +88,16 @@ fn looks_and_traces_break_no_promise() {
 #[test]
 fn full_disks_break_no_promise() {
     require_no_violation(FULL_DISK_SEEDS.step_by(3));
+}
+
+#[test]
+fn hung_disks_break_no_promise_and_places_fail_over() {
+    let features = Features { hung_disks: true, ..Features::default() };
+    let survey = survey_with(features, (0..20).chain(1000..1005), THREADS, 1);
+    assert_eq!(survey.violations.first_key_value(), None);
+    for path in ["fault: hang_disk", "hung disk: places failed over in time"] {
+        assert!(survey.paths[path].0 > 0, "no seed reaches {path}");
+    }
 }
 
 #[test]

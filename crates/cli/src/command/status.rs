@@ -57,8 +57,16 @@ fn describe(mut status: api::Status, rows_max: usize) -> String {
              run `waypoint place declare-lost {name}`\n"
         );
     }
+    for NodeStatus { name, .. } in status.nodes.iter().filter(|it| it.disk_hung).take(rows_max) {
+        summary += &format!(
+            "{name} takes no part, because its disk has stopped completing writes. Check the disk: \
+             the node carries on by itself when the disk responds\n"
+        );
+    }
     if status.nodes.len() > rows_max {
-        status.nodes.sort_by_key(|node| (node.up && !node.disk_full, node.recovering == Some(0)));
+        status.nodes.sort_by_key(|node| {
+            (node.up && !node.disk_full && !node.disk_hung, node.recovering == Some(0))
+        });
     }
     let nodes = status.nodes.iter().map(|node| node_row(node, &status.places));
     let nodes =
@@ -126,6 +134,7 @@ fn stalls(status: &api::Status, rows_max: usize) -> String {
 fn state(node: &NodeStatus) -> String {
     match (node.up, node.recovering) {
         _ if node.disk_full => "disk full".to_owned(),
+        _ if node.disk_hung => "disk hung".to_owned(),
         _ if node.stopping => "stopping".to_owned(),
         (false, _) => "down".to_owned(),
         (true, Some(replicas @ 1..)) => format!("recovering {replicas}"),

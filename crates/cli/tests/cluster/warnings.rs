@@ -10,7 +10,7 @@ use std::process::Command;
 use serde_json::{Value, json};
 
 use crate::harness::{BINARY, Cluster, Running, launches, text, wait_until, waypoint};
-use crate::watching::{PROGRAM, events, metric, overview, probe};
+use crate::watching::{PROGRAM, events, get, metric, overview, probe};
 
 fn has_logged(cluster: &Cluster, event: &str, field: &str) -> bool {
     let path = |node| cluster.directory().join(format!("n{node}.log"));
@@ -139,4 +139,66 @@ fn a_node_whose_disk_is_full_is_alive_but_not_ready_until_there_is_room() {
     file.set_len(0).unwrap();
     wait_until("it is ready again", || probe(&cluster, 0, "/readyz") == Some(200));
     wait_until("it says so", || !events(&node, "disk_ok").is_empty());
+}
+
+/// A file system in a file, which is unmounted when this is dropped.
+struct LoopDisk(tempfile::TempDir);
+
+impl LoopDisk {
+    fn mount() -> LoopDisk {
+        let disk = LoopDisk(tempfile::tempdir().unwrap());
+        let script = "mkdir mount && truncate -s 512M image && mkfs.ext4 -q image";
+        assert!(disk.run(script) && disk.run("mount -o loop image mount"));
+        disk
+    }
+
+    fn run(&self, script: &str) -> bool {
+        Command::new("sh").args(["-c", script]).current_dir(&self.0).status().unwrap().success()
+    }
+
+    /// A process that waits for a frozen file system cannot be killed, so drop this before the node.
+    fn freeze(&self) -> Frozen<'_> {
+        assert!(self.run("fsfreeze --freeze mount"));
+        Frozen(self)
+    }
+}
+
+impl Drop for LoopDisk {
+    fn drop(&mut self) {
+        self.run("umount --lazy mount");
+    }
+}
+
+struct Frozen<'a>(&'a LoopDisk);
+
+impl Drop for Frozen<'_> {
+    fn drop(&mut self) {
+        self.0.run("fsfreeze --unfreeze mount");
+    }
+}
+
+#[test]
+#[ignore = "freezes a file system of its own, which needs root on Linux"]
+fn an_idle_node_whose_disk_hangs_says_so_and_loses_its_places_until_the_disk_responds() {
+    let (disk, mut cluster) = (LoopDisk::mount(), Cluster::stopped(3, 3));
+    cluster.start_nodes([1, 2]);
+    let mut serve = Command::new(BINARY);
+    serve.arg("serve").arg(cluster.directory()).args(["n0", "--log-format", "json", "--data"]);
+    let node = Running::start(serve.arg(disk.0.path().join("mount/n0")));
+    let leader = || cluster.status()["places"][0]["leader"].clone();
+    cluster.run(&["status", "--wait-healthy"], "").succeeds();
+    wait_until("n0 leads", || leader() == "n0");
+
+    let frozen = disk.freeze();
+    wait_until("another node leads", || leader() == "n1" || leader() == "n2");
+    assert_eq!(cluster.status()["nodes"][0]["disk_hung"], true);
+    assert_eq!(get(&cluster, 0, "/readyz", false), Some((503, "no: its disk is hung\n".into())));
+    assert_eq!(metric(&cluster, "waypoint_disk_hung"), 1.0);
+    wait_until("it logs why", || !events(&node, "disk_hung").is_empty());
+    let row = json!({"place": "depot-0", "key": "k", "value": 1}).to_string();
+    cluster.run(&["table", "load", "inventory"], &row).succeeds();
+
+    drop(frozen);
+    wait_until("it is ready again", || probe(&cluster, 0, "/readyz") == Some(200));
+    wait_until("n0 leads again", || leader() == "n0");
 }

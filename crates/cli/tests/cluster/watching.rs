@@ -18,7 +18,7 @@ def main(number):
 ";
 
 /// The status and the body, or `None` while the port is closed.
-fn get(cluster: &Cluster, node: usize, path: &str, has_token: bool) -> Option<(u16, String)> {
+pub fn get(cluster: &Cluster, node: usize, path: &str, has_token: bool) -> Option<(u16, String)> {
     let config = waypoint_config::Cluster::open(&cluster.directory()).unwrap();
     let token = if has_token { config.token().unwrap().expose().to_owned() } else { String::new() };
     let mut socket = TcpStream::connect(&config.map().nodes[node].http_address).ok()?;
@@ -32,7 +32,17 @@ fn get(cluster: &Cluster, node: usize, path: &str, has_token: bool) -> Option<(u
 
 pub fn probe(cluster: &Cluster, node: usize, path: &str) -> Option<u16> {
     let (status, body) = get(cluster, node, path, false)?;
-    assert!(["ok\n", "no\n"].contains(&&*body), "{body}");
+    // A caller without a token must learn nothing but these fixed words.
+    let answers = [
+        "ok\n",
+        "no: it does not answer\n",
+        "no: its disk is hung\n",
+        "no: its disk is full\n",
+        "no: it is stopping\n",
+        "no: it reaches none of its peers\n",
+        "no: its replicas are recovering\n",
+    ];
+    assert!(answers.contains(&&*body), "{body}");
     Some(status)
 }
 

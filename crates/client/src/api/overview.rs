@@ -35,6 +35,8 @@ pub enum NodeHealth {
     Stopping,
     /// Only the node itself can tell this. To the others it is unreachable.
     DiskFull,
+    /// Its disk has stopped completing writes.
+    DiskHung,
     Unreachable,
 }
 

@@ -25,6 +25,9 @@ pub struct NodeStatus {
     pub recovering: Option<u64>,
     /// It runs, but takes no part in the cluster until its disk has room.
     pub disk_full: bool,
+    /// It runs, but takes no part in the cluster until its disk completes a write.
+    #[serde(default)]
+    pub disk_hung: bool,
     /// It has been told to stop, and is handing over the places that it leads.
     #[serde(default)]
     pub stopping: bool,
@@ -74,6 +77,8 @@ pub struct Totals {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Condition {
     pub disk_full: bool,
+    #[serde(default)]
+    pub disk_hung: bool,
 }
 
 /// What one node's process has used since it started.
@@ -151,6 +156,7 @@ impl NodeStatus {
             up: view.is_some(),
             recovering: view.map(|view| view.recovering),
             disk_full: view.is_some_and(|view| view.is_disk_full),
+            disk_hung: view.is_some_and(|view| view.is_disk_hung),
             stopping: view.is_some_and(|view| view.is_stopping),
             version: view.map(|view| view.release.clone()),
         }

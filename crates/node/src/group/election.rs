@@ -2,7 +2,8 @@
 //!
 //! A replica that has no living leader holds a trial election, Raft's pre-vote. One that has ignores
 //! such trials, so a replica with a bad link cannot unseat a leader that has a quorum. A leader
-//! without a quorum steps down. One that has a quorum gives up the lead only by a `transfer`.
+//! without a quorum steps down. So does one whose disk has hung, if the others can replace it.
+//! Any other gives up the lead only by a `transfer`.
 
 use raft::eraftpb::MessageType;
 use raft::{INVALID_ID, StateRole};
@@ -39,10 +40,20 @@ impl Group {
         living.count() > self.replicas.len() / 2
     }
 
+    /// When all the disks have hung together, an election would only add to the delay.
+    fn should_step_down(&self, shared: &Shared) -> bool {
+        if !shared.is_disk_hung() {
+            return !self.has_living_quorum(shared);
+        }
+        let is_well = |node| shared.peers.is_alive(node) && !shared.peers.is_disk_hung(node);
+        self.replicas.iter().filter(|node| is_well(**node)).count() > self.replicas.len() / 2
+    }
+
     pub(super) fn tend_election(&mut self, shared: &mut Shared) -> Option<Moment> {
         let step_down_at = self.tend_quorum(shared);
         if self.living_leader(shared).is_some()
             || !self.rejoin.is_done()
+            || shared.is_disk_hung()
             || !self.has_living_quorum(shared)
         {
             (self.election.stand_at, self.election.failures) = (None, 0);
@@ -89,7 +100,7 @@ impl Group {
     fn tend_quorum(&mut self, shared: &Shared) -> Option<Moment> {
         let now = shared.now.moment;
         let step_down_at = self.election.step_down_at.take();
-        if !self.is_raft_leader() || self.has_living_quorum(shared) {
+        if !self.is_raft_leader() || !self.should_step_down(shared) {
             return None;
         }
         let step_down_at = step_down_at.unwrap_or(now + shared.settings.dead_after);

@@ -112,6 +112,7 @@ impl Group {
         (is_stable || shared.peers.is_stopping(shared.me))
             && !shared.peers.is_stopping(node)
             && !shared.peers.is_short_of_disk(node)
+            && !shared.peers.is_disk_hung(node)
             && is_keeping_up
     }
 

@@ -13,6 +13,7 @@ impl Node {
         self.shared.now = now;
         self.has_input = false;
         self.shared.history.advance(now.moment);
+        self.watch_disk();
         self.fire_timers();
         self.balance();
         self.hand_over_leads();
@@ -33,6 +34,7 @@ impl Node {
         shared.tend_detours();
         shared.tend_replica_sender();
         shared.outputs.extend(shared.writer.flush());
+        shared.probe_disk_if_idle();
         shared.counters.packets_sent += shared.peers.flush(now.moment, &mut shared.outputs);
     }
 
@@ -59,6 +61,7 @@ impl Node {
             shared.replica_sender.next_deadline(),
             shared.router.next_deadline(now),
             shared.next_fetch_retry(),
+            Some(shared.next_disk_check()),
             shared.next_sweep(),
             shared.retained.front().map(|oldest| oldest.since + shared.settings.retained_age_max),
         ];
@@ -68,6 +71,15 @@ impl Node {
     fn has_questions(&self) -> bool {
         let is_alone = self.groups.is_empty() && self.shared.map.nodes.len() > 1;
         !self.recovering.is_empty() || !self.moves.awaited.is_empty() || is_alone
+    }
+
+    fn watch_disk(&mut self) {
+        self.shared.watch_disk();
+        let is_hung = self.shared.is_disk_hung();
+        if is_hung != self.shared.peers.is_disk_hung(self.shared.me) {
+            self.shared.peers.announce_disk_hung(is_hung);
+            self.groups.keys().for_each(|group| self.dirty.push(*group));
+        }
     }
 
     fn fire_timers(&mut self) {

@@ -153,7 +153,7 @@ impl Node {
 
     /// Every batch up to and including this one is on disk.
     pub fn handle_synced(&mut self, now: Now, number: WriteNumber) {
-        self.note_input(now);
+        self.handle_disk_progress(now);
         for held in self.shared.writer.handle_synced(number) {
             match held {
                 Held::Send(to, item) => self.shared.peers.send(to, *item),
@@ -162,6 +162,12 @@ impl Node {
                 }
             }
         }
+    }
+
+    /// The disk has completed some work that finished no batch, such as a part of a very large one.
+    pub fn handle_disk_progress(&mut self, now: Now) {
+        self.note_input(now);
+        self.shared.disk_watch.note_progress(now.moment);
     }
 
     /// A node starts with plenty, and must be told of every change.
@@ -208,6 +214,11 @@ impl Node {
                 if self.shared.room == Room::Full =>
             {
                 self.shared.respond(id, Response::DiskFull);
+            }
+            Request::Command { .. } | Request::PutProgram { .. } | Request::EditMap(_)
+                if self.shared.is_disk_hung() =>
+            {
+                self.shared.respond(id, Response::DiskHung);
             }
             Request::Command { place, command } => {
                 self.requests.handle_command(&mut self.shared, id, place, command);
@@ -265,6 +276,7 @@ impl Node {
             retained_bytes: shared.totals.retained_bytes as u64,
             is_congested: shared.is_congested(),
             is_disk_full: shared.room == Room::Full,
+            is_disk_hung: shared.is_disk_hung(),
             is_stopping: self.stopping.is_some(),
             release: self.release.clone(),
         }
@@ -293,6 +305,7 @@ fn share(settings: Settings, me: NodeId, map: Arc<ClusterMap>, seed: [u8; 32], n
         peers: Peers::new(me, incarnation, settings.clone(), now.moment),
         replica_sender: Default::default(),
         writer: Writer::default(),
+        disk_watch: Default::default(),
         room: Room::Plenty,
         code: Code::default(),
         router: Router::new(settings.search_interval),

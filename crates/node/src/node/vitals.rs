@@ -20,11 +20,15 @@ impl Node {
             led: led.filter_map(|id| self.groups[id].vitals(shared.now.moment)).collect(),
             neighbours: peers.neighbours().count() as u64,
             unreachable: dead
-                .map(|node| Unreachable { node, is_heard: peers.hears(node) })
+                .map(|node| Unreachable {
+                    node,
+                    is_heard: peers.hears(node) && !peers.is_disk_hung(node),
+                })
                 .collect(),
             is_congested: shared.is_congested(),
             is_short_of_disk: shared.room != Room::Plenty,
             is_disk_full: shared.room == Room::Full,
+            is_disk_hung: shared.is_disk_hung(),
             is_stopping: self.stopping.is_some(),
             counters: shared.counters,
             hop_times: shared.history.hop_times(),

@@ -33,6 +33,7 @@ pub struct Vitals {
     pub is_congested: bool,
     pub is_short_of_disk: bool,
     pub is_disk_full: bool,
+    pub is_disk_hung: bool,
     pub is_stopping: bool,
     pub counters: Counters,
     /// Since it started, from each first offer of an agent until the verdict that accepted it.
@@ -56,9 +57,16 @@ pub struct Unreachable {
 }
 
 impl Vitals {
-    /// Whether clients are as well served here as anywhere.
-    pub fn is_ready(&self) -> bool {
+    /// Why clients would be better served at another node, if they would.
+    pub fn why_not_ready(&self) -> Option<&'static str> {
         let is_cut_off = self.neighbours > 0 && self.unreachable.len() as u64 == self.neighbours;
-        self.recovering == 0 && !self.is_disk_full && !self.is_stopping && !is_cut_off
+        let reasons = [
+            (self.is_disk_hung, "its disk is hung"),
+            (self.is_disk_full, "its disk is full"),
+            (self.is_stopping, "it is stopping"),
+            (is_cut_off, "it reaches none of its peers"),
+            (self.recovering > 0, "its replicas are recovering"),
+        ];
+        reasons.into_iter().find_map(|(is_so, reason)| is_so.then_some(reason))
     }
 }

@@ -24,6 +24,7 @@ const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 const TIMEOUT_MAX: Duration = Duration::from_secs(600);
 /// Of all the request bodies under way. Beyond it, the next is not read yet.
 const BODIES_BYTES_MAX: usize = 256 << 20;
+const DISK_TIMEOUT: Duration = Duration::from_secs(2);
 const BUSY_PAUSE: Duration = Duration::from_millis(20);
 
 /// What all requests share.
@@ -40,9 +41,10 @@ pub struct Gateway {
     /// The same goes for writing out the whole state of a failed agent.
     pub renderer: Arc<Semaphore>,
     pub overviews: Overviews,
-    pub readiness: Recent<Option<bool>>,
+    /// Why the node is not ready, or `None` if it does not answer.
+    pub readiness: Recent<Option<Option<&'static str>>>,
     /// The bytes that are used, and those that are free.
-    pub disk: Recent<Option<(u64, u64)>>,
+    disk: Recent<Option<(u64, u64)>>,
 }
 
 impl Gateway {
@@ -61,6 +63,14 @@ impl Gateway {
             readiness: Recent::default(),
             disk: Recent::default(),
         }
+    }
+
+    /// `None` if the disk is too slow to say. One measurement is under way at most, so a disk that
+    /// hangs does not take a thread for each request.
+    pub async fn disk_used_and_free_bytes(&self) -> Option<(u64, u64)> {
+        let node = self.node.clone();
+        let measuring = async move { node.disk_used_and_free_bytes().await };
+        timeout(DISK_TIMEOUT, self.disk.get(Duration::ZERO, measuring)).await.ok()??
     }
 }
 
@@ -176,6 +186,7 @@ impl Call {
                 Err(Problem::new(Code::UnknownProgram, message))
             }
             Response::DiskFull => Err(disk_full()),
+            Response::DiskHung => Err(disk_hung()),
             Response::Unreachable => Err(self.unavailable(&[place])),
             _ => Err(unexpected()),
         }
@@ -191,6 +202,10 @@ impl Call {
 
 pub fn disk_full() -> Problem {
     Problem::new(Code::Unavailable, "this node's disk is full, and some space must be freed")
+}
+
+pub fn disk_hung() -> Problem {
+    Problem::new(Code::Unavailable, "this node's disk is hung, so another node must be asked")
 }
 
 fn rejected(place: &str, rejection: Rejection) -> Problem {

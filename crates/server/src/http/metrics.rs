@@ -12,7 +12,6 @@ use prometheus::proto::{
     self, Bucket, Counter, Gauge, LabelPair, Metric, MetricFamily, MetricType,
 };
 use prometheus::{TEXT_FORMAT, TextEncoder};
-use tokio::time::timeout;
 use waypoint_client::api::{Code, Problem};
 use waypoint_node::{Counters, Histogram, Vitals};
 use waypoint_place::Glance;
@@ -20,8 +19,6 @@ use waypoint_place::Glance;
 use super::gateway::{Call, Gateway};
 use super::guard::Answered;
 use crate::handle::NodeHandle;
-
-const DISK_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A [`Histogram`] is exact at these.
 const BUCKETS_MICROS: [u64; 15] = [
@@ -110,10 +107,15 @@ impl Page {
             ("replicas_leaderless", "Those that know of no leader.", of.leaderless.len() as u64),
             ("peers", "Nodes that share a place with this one.", of.neighbours),
             ("peers_unreachable", "Those taken for dead.", of.unreachable.len() as u64),
-            ("ready", "1 if /readyz succeeds.", of.is_ready().into()),
+            ("ready", "1 if /readyz succeeds.", of.why_not_ready().is_none().into()),
             ("congested", "1 if it holds launches back for lack of room.", of.is_congested.into()),
             ("disk_short", "1 if it gives up leads for lack of disk.", of.is_short_of_disk.into()),
             ("disk_full", "1 if it takes no part for lack of disk.", of.is_disk_full.into()),
+            (
+                "disk_hung",
+                "1 if it takes no part because its disk is hung.",
+                of.is_disk_hung.into(),
+            ),
         ] {
             self.gauge(&format!("waypoint_{name}"), help, count as f64);
         }
@@ -140,12 +142,8 @@ impl Page {
     }
 
     /// They are left out while the disk is too slow to say, which is when the others matter most.
-    /// One weighing is under way at most, so a disk that hangs does not take a thread for each scrape.
     async fn add_disk(&mut self, gateway: &Gateway) {
-        let node = gateway.node.clone();
-        let weighing = async move { node.disk_used_and_free_bytes().await };
-        let weighed = timeout(DISK_TIMEOUT, gateway.disk.get(Duration::ZERO, weighing)).await;
-        let Ok(Some(Some((used, free)))) = weighed else { return };
+        let Some((used, free)) = gateway.disk_used_and_free_bytes().await else { return };
         self.gauge("waypoint_disk_used_bytes", "What its data directory takes.", used as f64);
         self.gauge("waypoint_disk_free_bytes", "What its file system has left.", free as f64);
     }

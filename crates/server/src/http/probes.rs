@@ -1,7 +1,7 @@
 //! Whether this node is alive, and whether it is ready, for a supervisor or a load balancer.
 //!
-//! These need no token, so they stand outside the guard, and say only yes or no. However many
-//! strangers ask, the node's thread is asked ten times a second at most.
+//! These need no token, so they stand outside the guard, and say only yes, or no with a few fixed words.
+//! However many strangers ask, the node's thread is asked ten times a second at most.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,8 +12,9 @@ use axum::http::StatusCode;
 use super::gateway::Gateway;
 
 const SHARED_FOR: Duration = Duration::from_millis(100);
+const NO_ANSWER: &str = "it does not answer";
 
-type Verdict = (StatusCode, &'static str);
+type Verdict = (StatusCode, String);
 
 /// Probe whether this node is alive.
 #[utoipa::path(get, path = "/livez", operation_id = "probe_liveness", tag = "probes", security(()),
@@ -21,7 +22,7 @@ type Verdict = (StatusCode, &'static str);
         (status = SERVICE_UNAVAILABLE, body = String, description = "It is not.")))]
 pub async fn live(State(gateway): State<Arc<Gateway>>) -> Verdict {
     // It goes through the node's own thread, for this one can run while that one hangs.
-    verdict(readiness(&gateway).await.is_some())
+    verdict(readiness(&gateway).await.is_none().then_some(NO_ANSWER))
 }
 
 /// Probe whether this node is ready for requests.
@@ -29,16 +30,19 @@ pub async fn live(State(gateway): State<Arc<Gateway>>) -> Verdict {
     responses((status = OK, body = String, description = "It is."),
         (status = SERVICE_UNAVAILABLE, body = String, description = "It is not.")))]
 pub async fn ready(State(gateway): State<Arc<Gateway>>) -> Verdict {
-    verdict(readiness(&gateway).await == Some(true))
+    verdict(readiness(&gateway).await.unwrap_or(Some(NO_ANSWER)))
 }
 
-/// `None` if the node does not answer.
-async fn readiness(gateway: &Gateway) -> Option<bool> {
+/// Why the node is not ready, or `None` if it does not answer.
+async fn readiness(gateway: &Gateway) -> Option<Option<&'static str>> {
     let node = gateway.node.clone();
-    let asking = async move { Some(node.vitals().await?.is_ready()) };
+    let asking = async move { Some(node.vitals().await?.why_not_ready()) };
     gateway.readiness.get(SHARED_FOR, asking).await?
 }
 
-fn verdict(is_so: bool) -> Verdict {
-    if is_so { (StatusCode::OK, "ok\n") } else { (StatusCode::SERVICE_UNAVAILABLE, "no\n") }
+fn verdict(objection: Option<&str>) -> Verdict {
+    match objection {
+        None => (StatusCode::OK, "ok\n".to_owned()),
+        Some(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("no: {reason}\n")),
+    }
 }

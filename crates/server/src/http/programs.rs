@@ -88,6 +88,7 @@ async fn store(call: &Call, modules: Vec<Module>) -> Answered {
         }
         Response::InvalidProgram(reason) => Err(invalid(reason).into()),
         Response::DiskFull => Err(super::gateway::disk_full().into()),
+        Response::DiskHung => Err(super::gateway::disk_hung().into()),
         // Any other means that the node is stopping, or has too many requests.
         Response::Unreachable | Response::Reply(_) => {
             Err(Problem::new(Code::Unavailable, "the node cannot take a program now").into())

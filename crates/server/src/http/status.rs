@@ -34,7 +34,7 @@ pub async fn health(_: Call) -> HttpResponse {
     tag = "cluster", responses((status = OK, body = Condition)))]
 pub async fn condition(Call { gateway, .. }: Call) -> Answered {
     let view = own_view(&gateway).await?;
-    Ok(json(&Condition { disk_full: view.is_disk_full }))
+    Ok(json(&Condition { disk_full: view.is_disk_full, disk_hung: view.is_disk_hung }))
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -93,7 +93,7 @@ pub async fn status(Call { gateway, .. }: Call) -> Answered {
     tag = "cluster", responses((status = OK, body = Usage)))]
 pub async fn usage(Call { gateway, .. }: Call) -> Answered {
     let view = own_view(&gateway).await?;
-    let disk_in_use_bytes = gateway.node.disk_in_use_bytes().await;
+    let disk_in_use_bytes = gateway.disk_used_and_free_bytes().await.map_or(0, |(used, _)| used);
     let used = gateway.node.usage();
     Ok(json(&Usage {
         disk_in_use_bytes,

@@ -6,6 +6,8 @@ use std::fs::{self, File};
 use std::io::{self, ErrorKind, IoSlice, IoSliceMut};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use rustix::fs::{FallocateFlags, fallocate, fstatvfs};
 use rustix::io::{ReadWriteFlags, preadv2, pwritev, retry_on_intr};
@@ -16,6 +18,9 @@ pub const BLOCK_BYTES: usize = 4096;
 
 /// What the operating system takes in one vectored write.
 const PARTS_PER_CALL_MAX: usize = 1024;
+
+/// A longer write is synced in pieces of about this size, so that the disk is seen to make progress.
+const PIECE_BYTES: usize = 8 << 20;
 
 /// About as many segments as a log has.
 const OPEN_TO_READ_MAX: usize = 16;
@@ -32,6 +37,10 @@ pub trait Files {
     /// Writes the parts one after another. Together they are whole blocks.
     fn write(&mut self, name: &str, offset: usize, parts: &[&[u8]]) -> io::Result<()>;
     fn sync(&mut self, name: &str) -> io::Result<()>;
+    /// Changes nothing, but waits if a write or a sync would.
+    fn probe(&mut self, name: &str) -> io::Result<()> {
+        self.sync(name)
+    }
     fn rename(&mut self, from: &str, to: &str) -> io::Result<()>;
     fn remove(&mut self, name: &str) -> io::Result<()>;
     /// Makes creations, renamings and removals durable.
@@ -46,12 +55,34 @@ pub struct Directory {
     directory: File,
     written: Option<(String, File)>,
     read: BTreeMap<String, File>,
+    pub(super) progress: Progress,
+}
+
+/// Tells another thread that a sync has completed. One batch of writes may need many.
+#[derive(Clone, Default)]
+pub struct Progress(Arc<AtomicBool>);
+
+impl Progress {
+    fn note(&self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+
+    /// Whether there has been any since the last call.
+    pub fn take(&self) -> bool {
+        self.0.swap(false, Ordering::Relaxed)
+    }
 }
 
 impl Directory {
     pub fn open(path: &Path) -> io::Result<Directory> {
         let (path, directory) = (path.to_owned(), File::open(path)?);
-        Ok(Directory { path, directory, written: None, read: BTreeMap::new() })
+        Ok(Directory {
+            path,
+            directory,
+            written: None,
+            read: BTreeMap::new(),
+            progress: Progress::default(),
+        })
     }
 
     /// An open file would keep its space after it was removed.
@@ -104,23 +135,38 @@ impl Files for Directory {
 
     fn write(&mut self, name: &str, mut offset: usize, parts: &[&[u8]]) -> io::Result<()> {
         let file = keep_open(&mut self.written, name, || open_to_write(&self.path.join(name)))?;
-        let parts = parts.iter().filter(|part| !part.is_empty());
-        let mut slices: Vec<IoSlice<'_>> = parts.map(|part| IoSlice::new(part)).collect();
-        let mut rest = &mut slices[..];
+        let parts = parts.iter().flat_map(|part| part.chunks(PIECE_BYTES));
+        let mut slices: Vec<IoSlice<'_>> = parts.map(IoSlice::new).collect();
+        let (mut rest, mut synced_to) = (&mut slices[..], offset);
         while !rest.is_empty() {
-            let some = &rest[..rest.len().min(PARTS_PER_CALL_MAX)];
+            let some = first_piece(rest);
             let written = retry_on_intr(|| pwritev(file, some, offset as u64))?;
             if written == 0 {
                 return Err(ErrorKind::WriteZero.into());
             }
             offset += written;
             IoSlice::advance_slices(&mut rest, written);
+            if offset - synced_to >= PIECE_BYTES && !rest.is_empty() {
+                // A failed sync must stop the node, even if it blames a full disk.
+                file.sync_data().map_err(io::Error::other)?;
+                self.progress.note();
+                synced_to = offset;
+            }
         }
         Ok(())
     }
 
     fn sync(&mut self, name: &str) -> io::Result<()> {
-        keep_open(&mut self.written, name, || open_to_write(&self.path.join(name)))?.sync_data()
+        let file = keep_open(&mut self.written, name, || open_to_write(&self.path.join(name)))?;
+        file.sync_data().inspect(|()| self.progress.note())
+    }
+
+    /// A frozen file system holds up even a write of no bytes, and a hung device the sync.
+    fn probe(&mut self, name: &str) -> io::Result<()> {
+        let file = keep_open(&mut self.written, name, || open_to_write(&self.path.join(name)))?;
+        // Only the wait matters. If this fails, the next real write will too.
+        let _ = file.write_at(&[], 0);
+        self.sync(name)
     }
 
     fn rename(&mut self, from: &str, to: &str) -> io::Result<()> {
@@ -134,7 +180,7 @@ impl Files for Directory {
     }
 
     fn sync_names(&mut self) -> io::Result<()> {
-        self.directory.sync_all()
+        self.directory.sync_all().inspect(|()| self.progress.note())
     }
 
     fn available_bytes(&mut self) -> io::Result<usize> {
@@ -147,6 +193,16 @@ impl Files for Directory {
             disk.f_bavail.saturating_mul(disk.f_frsize) as usize
         })
     }
+}
+
+/// As many of the slices as one call should write. None is longer than a piece.
+fn first_piece<'a, 'b>(slices: &'a [IoSlice<'b>]) -> &'a [IoSlice<'b>] {
+    let mut bytes = 0;
+    let has_room = |slice: &&IoSlice<'_>| {
+        bytes += slice.len();
+        bytes - slice.len() < PIECE_BYTES
+    };
+    &slices[..slices.iter().take(PARTS_PER_CALL_MAX).take_while(has_room).count()]
 }
 
 fn keep_open<'a>(

@@ -127,6 +127,14 @@ impl<F: Files> Log<F> {
         Ok(())
     }
 
+    /// Returns once the disk has shown that it responds. Nothing is written.
+    pub fn probe(&mut self) -> Result<(), LogError> {
+        match self.segments.back() {
+            Some(last) => self.files.probe(&last.name).map_err(LogError::Sync),
+            None => Ok(()),
+        }
+    }
+
     pub fn is_sealed(&self) -> bool {
         self.is_sealed
     }

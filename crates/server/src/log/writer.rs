@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use waypoint_node::{Room, Write, WriteNumber};
 
-use super::files::Files;
+use super::files::{Files, Progress};
 use super::{Directory, Log, LogError};
 use crate::inbox::{Inbox, Input};
 use crate::memory;
@@ -41,13 +41,15 @@ pub(super) struct Batch {
 pub struct LogWriter {
     batches: Sender<Batch>,
     thread: JoinHandle<()>,
+    pub progress: Progress,
 }
 
 impl LogWriter {
     pub fn start(log: Log<Directory>, inbox: Arc<Inbox>, meters: Arc<Meters>) -> io::Result<Self> {
         let (batches, queue) = mpsc::channel();
+        let progress = log.files.progress.clone();
         let run = move || write_or_halt(log, queue, inbox, meters);
-        Ok(LogWriter { batches, thread: process::spawn_vital("log", run)? })
+        Ok(LogWriter { batches, thread: process::spawn_vital("log", run)?, progress })
     }
 
     /// The inbox hears when it is durable.
@@ -94,7 +96,7 @@ impl<F: Files> Writer<F> {
         self.measure_room()?;
         loop {
             memory::tend();
-            let next = match self.queue.recv_timeout(self.patience()) {
+            let next = match self.wait_for_writes()? {
                 Ok(batch) => Some(batch),
                 Err(RecvTimeoutError::Timeout) => self.tidy()?,
                 Err(RecvTimeoutError::Disconnected) => return unless_full(self.log.seal()),
@@ -109,7 +111,21 @@ impl<F: Files> Writer<F> {
         }
     }
 
-    /// A log with nothing to do wakes only a few times more, to give back memory.
+    /// Answers empty batches while it waits. They do not count as work, or the log would never be idle.
+    fn wait_for_writes(&mut self) -> Result<Result<Batch, RecvTimeoutError>, LogError> {
+        let (began, patience) = (Instant::now(), self.patience());
+        loop {
+            match self.queue.recv_timeout(patience.saturating_sub(began.elapsed())) {
+                Ok(Batch { number, writes }) if writes.is_empty() => {
+                    self.log.probe()?;
+                    self.inbox.push(Input::Synced(number));
+                }
+                next => return Ok(next),
+            }
+        }
+    }
+
+    /// A log with nothing to do needs upkeep only a few times more, to give back memory.
     fn patience(&self) -> Duration {
         if self.room != Room::Plenty {
             MEASURE_INTERVAL

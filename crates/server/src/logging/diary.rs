@@ -64,6 +64,7 @@ impl Diary {
             halted: halted.map(|led| led.place).collect(),
             awaited: long_doubts.map(|doubt| doubt.to).collect(),
             is_recovering: vitals.recovering > 0,
+            is_disk_hung: vitals.is_disk_hung,
             ..Outlook::default()
         };
         if now >= self.greeted_at {

@@ -23,9 +23,19 @@ pub struct Outlook {
     /// Those of them that this node hears.
     pub deaf: BTreeSet<NodeId>,
     pub is_recovering: bool,
+    pub is_disk_hung: bool,
 }
 
 pub fn tell(before: &Outlook, after: &Outlook, map: &ClusterMap) {
+    match (before.is_disk_hung, after.is_disk_hung) {
+        (false, true) => error!(
+            event = "disk_hung",
+            "this node's disk has stopped completing writes, so the node takes no part in the \
+             cluster. Check the disk. The node will carry on by itself when the disk responds"
+        ),
+        (true, false) => warn!(event = "disk_responds", "this node's disk responds again"),
+        _ => {}
+    }
     tell_of_peers(before, after, map);
     match (before.is_recovering, after.is_recovering) {
         (false, true) => {

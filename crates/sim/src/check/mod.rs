@@ -1,7 +1,8 @@
 //! The promises, checked. Nothing here looks inside a node except [`replicas`], [`thinning`],
-//! [`regions`] and [`doubt`]: the rest judges what clients sent and what they got back.
+//! [`regions`], [`failover`] and [`doubt`]: the rest judges what clients sent and what they got back.
 
 pub mod doubt;
+pub mod failover;
 pub mod launch;
 pub mod losses;
 pub mod regions;

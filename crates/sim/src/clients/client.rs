@@ -111,6 +111,6 @@ impl<'a> Client<'a> {
         let patience = if self.random.percent(15) { 1..=300 } else { 300..=8000 };
         let patience = self.random.millis(patience) / self.sim.scenario.haste;
         let response = self.sim.ask(self.node, request, patience).await;
-        response.filter(|response| *response != Response::DiskFull)
+        response.filter(|response| !matches!(response, Response::DiskFull | Response::DiskHung))
     }
 }

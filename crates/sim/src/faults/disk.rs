@@ -1,9 +1,9 @@
-//! Disks that dawdle, disks that fill up, and disks that forget.
+//! Disks that dawdle or hang, disks that fill up, and disks that forget.
 
 use waypoint_node::{Room, Stored};
 
 use super::Strike;
-use crate::check::Checked;
+use crate::check::{Checked, failover};
 use crate::world::Stop;
 
 pub async fn slow_disk(mut strike: Strike<'_>) -> Checked {
@@ -11,6 +11,32 @@ pub async fn slow_disk(mut strike: Strike<'_>) -> Checked {
     strike.sim.world().host(strike.victim).disk.slowness += slowness;
     strike.last().await;
     strike.sim.world().host(strike.victim).disk.slowness -= slowness;
+    Ok(())
+}
+
+/// Sometimes it is a disk that all the nodes share.
+pub async fn hang_disk(mut strike: Strike<'_>) -> Checked {
+    let sim = strike.sim;
+    let victims = if strike.random.percent(20) { sim.nodes() } else { vec![strike.victim] };
+    victims.iter().for_each(|victim| sim.world().hang_disk(*victim));
+    strike.last().await;
+    victims.iter().for_each(|victim| sim.world().release_disk(*victim));
+    Ok(())
+}
+
+pub async fn hang_disk_until_failover(strike: Strike<'_>) -> Checked {
+    let (sim, victim) = (strike.sim, strike.victim);
+    // A replica that has just started needs an answer from both others, so it cannot replace one.
+    let has_recovered = |node| sim.world().host(node).status().is_some_and(|it| it.recovering == 0);
+    if !sim.nodes().into_iter().all(has_recovered) {
+        return Ok(());
+    }
+    sim.world().hang_disk(victim);
+    sim.sleep(failover::WITHIN).await;
+    failover::check_is_replaced(sim, victim)?;
+    sim.reach("hung disk: places failed over in time");
+    strike.last().await;
+    sim.world().release_disk(victim);
     Ok(())
 }
 

@@ -62,6 +62,10 @@ pub const ALL: &[Fault] = faults![
 /// Apart from the rest, so that the seeds from before it was written keep their faults.
 pub const FULL_DISKS: &[Fault] = faults![disk::fill_disk];
 
+pub const HUNG_DISKS: &[Fault] = faults![disk::hang_disk];
+/// This one checks that places fail over in time, so no other fault may be under way beside it.
+pub const TIMED_HUNG_DISKS: &[Fault] = faults![disk::hang_disk_until_failover];
+
 /// What a fault is given.
 pub struct Strike<'a> {
     sim: &'a Sim,

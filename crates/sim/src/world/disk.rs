@@ -20,6 +20,10 @@ pub struct Disk {
     /// How far each place's committed entries reached on it before that.
     pub owed: Vec<(PlaceId, u64)>,
     pub(super) room: Room,
+    /// How many faults are hanging it. No sync completes until they have all ended.
+    pub(super) hangs: u32,
+    /// The sync that would have completed meanwhile.
+    pub(super) hung_sync: Option<WriteNumber>,
     unsynced: VecDeque<(WriteNumber, Vec<Write>)>,
     is_syncing: bool,
     /// Where each log ended when its node dropped it.
@@ -28,7 +32,7 @@ pub struct Disk {
 
 impl Disk {
     pub fn has_unsynced_writes(&self) -> bool {
-        !self.unsynced.is_empty()
+        self.unsynced.iter().any(|(_, writes)| !writes.is_empty())
     }
 
     /// The index at which a group's durable log ends.
@@ -61,7 +65,7 @@ impl Disk {
 
     /// The oldest of the unsynced batches may have reached the disk all the same.
     pub(super) fn lose_power(&mut self, random: &mut Random, log: &mut Log) -> Checked {
-        self.is_syncing = false;
+        (self.is_syncing, self.hung_sync) = (false, None);
         let kept = if random.percent(50) { 0 } else { random.below(self.unsynced.len() + 1) };
         self.keep(kept, log)?;
         log.count("disk: unsynced batch lost", self.unsynced.len() as u64);

@@ -224,6 +224,17 @@ impl World {
         self.give(node, Input::Room(room));
     }
 
+    pub fn hang_disk(&mut self, node: NodeId) {
+        self.host(node).disk.hangs += 1;
+    }
+
+    pub fn release_disk(&mut self, node: NodeId) {
+        self.host(node).disk.hangs -= 1;
+        if let Some(number) = self.host(node).disk.hung_sync.take() {
+            self.schedule_at(node, Duration::ZERO, Local::Sync(number));
+        }
+    }
+
     pub fn want_checkpoints(&mut self, node: NodeId) {
         self.give(node, Input::CheckpointsWanted);
     }

@@ -194,6 +194,10 @@ impl World {
     }
 
     pub(super) fn sync(&mut self, node: NodeId, number: WriteNumber) -> Checked {
+        if self.host(node).disk.hangs > 0 {
+            self.host(node).disk.hung_sync = Some(number);
+            return Ok(());
+        }
         self.log.note(Everything, format_args!("{node} has synced {}", number.0));
         self.hosts[node.0 as usize].disk.finish_sync(number, &mut self.log)?;
         self.give(node, Input::Synced(number));

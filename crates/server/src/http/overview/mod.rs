@@ -112,6 +112,7 @@ fn node_health(vitals: Option<&Vitals>) -> NodeHealth {
     match vitals {
         None => NodeHealth::Unreachable,
         Some(vitals) if vitals.is_disk_full => NodeHealth::DiskFull,
+        Some(vitals) if vitals.is_disk_hung => NodeHealth::DiskHung,
         Some(vitals) if vitals.is_stopping => NodeHealth::Stopping,
         Some(vitals) if vitals.recovering > 0 => NodeHealth::Recovering,
         Some(_) => NodeHealth::Up,
@@ -204,7 +205,10 @@ fn place_health(place: &PlaceEntry, leader: Leader, by_node: &[Option<Vitals>]) 
 
 fn lacks_quorum(place: &PlaceEntry, by_node: &[Option<Vitals>]) -> bool {
     let is_absent = |node: &&NodeId| {
-        matches!(health_of(**node, by_node), NodeHealth::Unreachable | NodeHealth::DiskFull)
+        matches!(
+            health_of(**node, by_node),
+            NodeHealth::Unreachable | NodeHealth::DiskFull | NodeHealth::DiskHung
+        )
     };
     2 * place.replicas.iter().filter(is_absent).count() >= place.replicas.len()
 }

@@ -44,6 +44,7 @@ fn leading(places: &[u32]) -> Option<Vitals> {
         is_congested: false,
         is_short_of_disk: false,
         is_disk_full: false,
+        is_disk_hung: false,
         is_stopping: false,
         counters: Default::default(),
         hop_times: Default::default(),

@@ -229,3 +229,15 @@ fn real_files_read_back_across_restarts() {
         write_batches(&mut log, &mut model, 20);
     }
 }
+
+#[test]
+fn a_long_write_shows_progress_before_its_sync_and_a_probe_changes_nothing() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut files = Directory::open(directory.path()).unwrap();
+    let bytes: Vec<u8> = (0..20 << 20).map(|index: u32| (index % 251) as u8).collect();
+    files.create("file", 0).unwrap();
+    files.write("file", 0, &[&bytes[..100], &[], &bytes[100..]]).unwrap();
+    assert!(files.progress.take());
+    files.probe("file").unwrap();
+    assert!(std::fs::read(directory.path().join("file")).unwrap() == bytes);
+}

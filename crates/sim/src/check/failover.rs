@@ -1,0 +1,26 @@
+//! The places of a node whose disk hangs are soon led by other nodes.
+
+use std::time::Duration;
+
+use waypoint_node::{Node, NodeId};
+
+use super::{Checked, require};
+use crate::sim::Sim;
+
+pub const WITHIN: Duration = Duration::from_secs(5);
+
+/// Each group that the node shares with two others must be led by one of them, and not by the node.
+pub fn check_is_replaced(sim: &Sim, victim: NodeId) -> Checked {
+    let map = sim.map();
+    for place in map.groups_at(victim).filter(|place| map.replicas(*place).len() == 3) {
+        let leads = |node: &Node| node.status().led.iter().any(|led| led.place == place);
+        let replicas = map.replicas(place).iter().copied();
+        let leaders: Vec<NodeId> =
+            replicas.filter(|node| sim.world().host(*node).node().is_some_and(leads)).collect();
+        require!(
+            !leaders.is_empty() && !leaders.contains(&victim),
+            "{WITHIN:?} after {victim}'s disk hung, {place:?} is led by {leaders:?}"
+        );
+    }
+    Ok(())
+}
