@@ -6,6 +6,7 @@ from typing import Any, Self
 
 from . import status, tables
 from .directory import Directory
+from .errors import Unavailable
 from .launches import Launcher, LaunchLike, Limits
 from .leases import hold_lease
 from .nodes import Nodes, Request
@@ -16,6 +17,8 @@ from .route import Route, check_place, deadline_after, refresh_map
 from .tables import Row, Sessions, Table
 from .values import batch_path, check_name, dump, launch_path, path
 
+# How long `places` tries to have its list confirmed.
+CONFIRM_SECONDS_MAX = 3.0
 # A node may need this long to write out the whole state of a large agent.
 FULL_STATE_PATIENCE_SECONDS = 128.0
 
@@ -128,8 +131,15 @@ class Client:
     # The cluster
 
     def places(self) -> list[str]:
-        """The names of the places that take arrivals, in the order in which they were made."""
-        refresh_map(self._nodes)
+        """The names of the places that take arrivals, in the order in which they were made.
+
+        Scripts call this before they launch, and a launch must not wait for the metadata group. So
+        if no node can confirm the list within a few seconds, it gives one node's, which may be old.
+        """
+        try:
+            refresh_map(self._nodes, deadline_after(CONFIRM_SECONDS_MAX))
+        except (TimeoutError, Unavailable):
+            self._nodes.adopt(self._call("GET", "/v1/map"))
         return list(self._nodes.chart.open_places)
 
     def status(self) -> dict[str, Any]:

@@ -127,9 +127,9 @@ def deadline_after(timeout: float | None) -> float | None:
     return None if timeout is None else time.monotonic() + timeout
 
 
-def refresh_map(nodes: Nodes) -> None:
+def refresh_map(nodes: Nodes, deadline: float | None = None) -> None:
     """Afterwards the chart shows every change to the places that was complete before the call."""
-    nodes.adopt(Route(nodes).call(Request("GET", "/v1/map?current=true")))
+    nodes.adopt(Route(nodes, deadline=deadline).call(Request("GET", "/v1/map?current=true")))
 
 
 def check_place(nodes: Nodes, place: str) -> str:
