@@ -44,7 +44,7 @@ cp "$simulator" "$work/clean-simulator"
 status=0
 for name in "$@"; do
     name=$(basename "$name" .patch)
-    bug="$planted/$name.patch"
+    bug="$work/tree/crates/sim/planted/$name.patch"
     if ! patch -s -f -p1 --dry-run < "$bug"; then
         echo "$name: DOES NOT APPLY"
         status=1
