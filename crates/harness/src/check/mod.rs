@@ -122,7 +122,7 @@ pub fn check(history: &[Entry]) -> Result<Report> {
         launch.check(id, &changes, &mut accesses, &mut hops, &mut report);
     }
     cells::check(&accesses, &mut report);
-    doubt::check(history, &hops, &mut report);
+    doubt::check(history, &runs, &hops, &mut report);
     changes.check(&runs, &mut report);
     batches::check(&runs, &changes, &mut report);
     dumps::check(&runs, &changes, &mut report);
@@ -154,6 +154,7 @@ fn gather<'a>(history: &'a [Entry], changes: &Changes, report: &mut Report) -> E
                 report.breach(Promise::LossIsContained, format!("no place was lost, yet {said}"));
             }
             Event::Skipped(why) => report.skipped.push(why.clone()),
+            Event::Destroyed(_) => report.count("nodes_destroyed", 1),
             Event::DiskFilled => report.count("disks_filled", 1),
             Event::Fault(_) => report.count("faults", 1),
             Event::Shed(_) => report.count("leads_shed", 1),

@@ -10,7 +10,7 @@ use tokio::task::JoinSet;
 
 use super::{Focus, Kind, Rig};
 use crate::command::Command;
-use crate::history::{Reply, Request};
+use crate::history::{Event, Reply, Request};
 use crate::run::Stage;
 use crate::script::Scripts;
 
@@ -92,6 +92,7 @@ impl Operator {
             Kind::LoseNode => match self.choose_node(focus, rig, rng) {
                 Some(node) => {
                     rig.destroy(node)?;
+                    self.stage.recorder.note(Event::Destroyed(node));
                     self.remove_node(node, rng.bool(), rig);
                 }
                 None => self.add_nodes(rig),
