@@ -107,9 +107,12 @@ impl Heap {
         // The shortcuts must agree with the long way, for `(1.0, 2)` is the same key as `(1, 2)`.
         match self.peek(key) {
             Some(Object::Str { text, .. }) => Ok(hash(text.as_str())),
-            Some(Object::Tuple(parts)) if is_flat(parts) => Ok(parts
-                .iter()
-                .rfold(hash(Value::count(parts.len())), |so_far, part| hash((so_far, hash(part))))),
+            Some(Object::Tuple(parts)) if self.are_scalars(parts) => {
+                parts.iter().try_rfold(hash(Value::count(parts.len())), |so_far, part| {
+                    Ok(hash((so_far, self.hash_leaf(part, true)?)))
+                })
+            }
+            None => self.hash_leaf(&key, true),
             _ => self.hash_leaves(&self.leaves(key, Heap::as_key)?.0, true),
         }
     }
@@ -134,14 +137,23 @@ impl Heap {
         }
     }
 
+    /// Whether it is a string, a small number, or a short tuple of those.
     #[inline(always)]
     fn is_usual_key(&self, key: Value) -> bool {
-        is_simple(key)
-            || match self.peek(key) {
-                Some(Object::Str { .. }) => true,
-                Some(Object::Tuple(parts)) => is_flat(parts),
-                _ => false,
-            }
+        match self.peek(key) {
+            Some(Object::Tuple(parts)) => self.are_scalars(parts),
+            _ => self.is_scalar(key),
+        }
+    }
+
+    #[inline(always)]
+    fn is_scalar(&self, value: Value) -> bool {
+        value.as_object().is_none() || matches!(self.peek(value), Some(Object::Str { .. }))
+    }
+
+    #[inline(always)]
+    fn are_scalars(&self, parts: &[Value]) -> bool {
+        parts.len() < HASHED_PARTS_MAX && parts.iter().all(|part| self.is_scalar(*part))
     }
 
     /// A tuple of all that a key's hash depends on, if that can change.
@@ -167,6 +179,10 @@ impl Heap {
         while leaves.len() < HASHED_PARTS_MAX
             && let Some(part) = pending.pop()
         {
+            if self.is_scalar(part) {
+                leaves.push(part);
+                continue;
+            }
             leaves.push(match as_key(self, &part)? {
                 Key::Compound(class, parts) if class.as_type() != Some(Type::Method) => {
                     has_fields |= class.as_object().is_some();
@@ -184,19 +200,27 @@ impl Heap {
     fn hash_leaves(&self, leaves: &[Value], with_members: bool) -> Result<u32> {
         let mut combined = None;
         for leaf in leaves.iter().take(HASHED_PARTS_MAX) {
-            let own = match self.as_plain_key(leaf)? {
-                Key::Bits(bits) => hash(bits),
-                Key::BigInt(number) => hash(&*number),
-                Key::Str(text) => hash(text),
-                Key::Bytes(bytes) => hash(bytes),
-                Key::Set(members) if with_members => self.hash_members(members)?,
-                Key::Set(members) => hash(members.len()),
-                // A bound method, whose last part is the identity of its receiver.
-                Key::Compound(_, parts) => hash(parts.last()),
-            };
+            let own = self.hash_leaf(leaf, with_members)?;
             combined = Some(combined.map_or(own, |so_far| hash((so_far, own))));
         }
         Ok(combined.unwrap_or(0))
+    }
+
+    #[inline(always)]
+    fn hash_leaf(&self, leaf: &Value, with_members: bool) -> Result<u32> {
+        if is_simple(*leaf) {
+            return Ok(hash(leaf));
+        }
+        Ok(match self.as_plain_key(leaf)? {
+            Key::Bits(bits) => hash(bits),
+            Key::BigInt(number) => hash(&*number),
+            Key::Str(text) => hash(text),
+            Key::Bytes(bytes) => hash(bytes),
+            Key::Set(members) if with_members => self.hash_members(members)?,
+            Key::Set(members) => hash(members.len()),
+            // A bound method, whose last part is the identity of its receiver.
+            Key::Compound(_, parts) => hash(parts.last()),
+        })
     }
 
     fn hash_members(&self, members: &Dict) -> Result<u32> {
