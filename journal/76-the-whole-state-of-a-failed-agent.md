@@ -53,5 +53,8 @@ harmless while outcomes needed no code. The audit now tells every living place, 
 
 ## What it costs
 
-Failed agents take about the room that their images did, but at their homes, and until the batch is forgotten. They count towards the 256 MiB that a retiring
-place can hand over. Neither that nor the cost to the night of keeping arguments was measured here.
+Failed agents take about the room that their images did, but at their homes, and until the batch is forgotten. With 100 agents of 4 MB on three nodes,
+each node held 434 to 454 MiB while they slept, 438 to 449 MiB after they had been cancelled, and 452 MiB when they had raised an exception instead.
+
+Saved states count towards the 256 MiB that a retiring place can hand over, so a batch with many large failures must be forgotten before its home can retire.
+What it costs the night to keep each running launch's arguments was not measured.

@@ -128,7 +128,8 @@ fn describe_variables(frame: &Frame) -> String {
         return String::new();
     }
     let heading = match frame.file.is_empty() {
-        true => "  When the launch was made:\n".to_owned(),
+        true if frame.function == "main" => "  When the launch was made:\n".to_owned(),
+        true => "  When it was spawned:\n".to_owned(),
         false => format!("  In {} ({}, line {}):\n", frame.function, frame.file, frame.line),
     };
     let lines = frame.variables.iter().map(|(name, value)| format!("    {name} = {value}\n"));

@@ -18,7 +18,7 @@ const VARIABLES_SHOWN_MAX: usize = 64;
 pub(super) const VARIABLE_BYTES_MAX: usize = 400;
 /// A report is free of charge and may be made on a place's own thread, and a small agent can name large
 /// frozen values. So its variables share this much work, counted as fuel is: a millisecond or two.
-const REPORT_WORK_MAX: u64 = 120_000;
+pub(super) const REPORT_WORK_MAX: u64 = 120_000;
 const VARIABLE_WORK_MAX: u64 = REPORT_WORK_MAX / 4;
 const MESSAGE_BYTES_MAX: usize = 16 << 10;
 const CHAIN_LENGTH_MAX: usize = 8;
@@ -252,7 +252,7 @@ impl Machine {
         }
     }
 
-    fn describe_variable(&self, slot: Value, work_left: &mut u64) -> Option<String> {
+    pub(super) fn describe_variable(&self, slot: Value, work_left: &mut u64) -> Option<String> {
         let value = self.variable_in(slot)?;
         if *work_left == 0 {
             return Some("...".to_owned());

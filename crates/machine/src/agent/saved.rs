@@ -9,7 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::FrameReport;
-use super::report::{VARIABLE_BYTES_MAX, cut};
+use super::report::{REPORT_WORK_MAX, VARIABLE_BYTES_MAX, cut};
 use crate::error::{Result, fault};
 use crate::heap::{Object, Position};
 use crate::image::ImageError;
@@ -23,6 +23,8 @@ use crate::value::Value;
 const UNCAUGHT_FRAMES_SLOT: usize = 2;
 /// Stands for an unbound variable in a tuple, which cannot hold `Value::UNBOUND`.
 const ABSENT: Value = Value::EXHAUSTED;
+/// A state was within the agent's own budget when it was saved.
+const UNLIMITED: Budget = Budget { fuel: u64::MAX, memory_bytes: u64::MAX };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SavedState {
@@ -39,6 +41,8 @@ pub enum Encoding {
     Frames,
     /// The JSON array that the launch gave to `main`.
     Arguments,
+    /// The function and arguments that `spawn` captured, for a child that has not finished a step.
+    Task,
 }
 
 impl FrameReport {
@@ -52,9 +56,35 @@ impl FrameReport {
             variables: vec![("arguments".to_owned(), json)],
         }
     }
+
+    /// The frame that is shown for a child that has not finished a step.
+    fn of_task(texts: Vec<String>) -> FrameReport {
+        let variables =
+            ["function", "arguments"].map(str::to_owned).into_iter().zip(texts).collect();
+        FrameReport {
+            function: "spawn".to_owned(),
+            variables,
+            ..FrameReport::of_arguments(String::new())
+        }
+    }
 }
 
 impl SavedState {
+    /// The short form of a state whose encoding is [`Encoding::Task`].
+    pub fn task_frame(&self, program: Arc<Program>) -> Option<FrameReport> {
+        let (machine, parts) = self.unpack_task(program).ok()?;
+        let mut work_left = REPORT_WORK_MAX;
+        let texts = parts.into_iter().map(|part| machine.describe_variable(part, &mut work_left));
+        Some(FrameReport::of_task(texts.collect::<Option<_>>()?))
+    }
+
+    fn unpack_task(&self, program: Arc<Program>) -> Result<(Machine, Vec<Value>)> {
+        let mut machine = Machine::new(program, UNLIMITED);
+        let task = machine.unpack(&self.bytes)?;
+        let parts = machine.heap.items(task)?.to_vec();
+        Ok((machine, parts))
+    }
+
     /// Every frame, outermost first, with the whole of every variable. No code of the program runs.
     ///
     /// A value that is reached many times is written out each time, which can take far more room
@@ -65,20 +95,23 @@ impl SavedState {
         program: Arc<Program>,
         expanded_bytes_max: usize,
     ) -> std::result::Result<Vec<FrameReport>, ImageError> {
-        // The state was within the agent's own budget when it was saved.
-        let budget = Budget { fuel: u64::MAX, memory_bytes: u64::MAX };
         let (machine, flat) = match self.encoding {
             Encoding::Arguments => {
                 let json = String::from_utf8_lossy(&self.bytes).into_owned();
                 return Ok(vec![FrameReport::of_arguments(json)]);
             }
+            Encoding::Task => {
+                let (machine, parts) = self.unpack_task(program)?;
+                let texts = text::describe_whole(&machine, &parts, expanded_bytes_max)?;
+                return Ok(vec![FrameReport::of_task(texts)]);
+            }
             Encoding::Image => {
-                let machine = Machine::restore(program, self.bytes.clone(), budget)?;
+                let machine = Machine::restore(program, self.bytes.clone(), UNLIMITED)?;
                 let flat = machine.flatten_frames(machine.live_frames());
                 (machine, flat)
             }
             Encoding::Frames => {
-                let mut machine = Machine::new(program, budget);
+                let mut machine = Machine::new(program, UNLIMITED);
                 let flat = machine.unpack_values(&self.bytes)?;
                 (machine, flat)
             }

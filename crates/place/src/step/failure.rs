@@ -65,9 +65,16 @@ impl AgentStep {
         })
     }
 
-    /// Before a launch's first step, all its state is its arguments.
+    /// Before an agent's first step, all its state is its arguments.
     fn without_machine(&self, mut failure: Failure) -> Failure {
         let at_failure = std::mem::take(&mut failure.frames);
+        if let Form::Task(task) = &self.resident.form {
+            let program = self.resident.terms.program;
+            let saved = SavedState { program, encoding: Encoding::Task, bytes: task.clone() };
+            let frame = catch_unwind(AssertUnwindSafe(|| saved.task_frame(self.program.clone())));
+            failure.frames.extend(frame.ok().flatten());
+            failure.saved = Some(Box::new(saved));
+        }
         let Form::Arguments(json) = &self.resident.form else { return failure };
         let report = Report { failure, ..Report::bare("", "", self.place) };
         let mut failure = report.with_arguments(self.resident.terms.program, json).failure;

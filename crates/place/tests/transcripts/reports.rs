@@ -199,6 +199,22 @@ def main(order):
 }
 
 #[test]
+fn a_child_whose_first_step_is_dropped_keeps_what_it_was_spawned_with() {
+    let source = "
+def child(rows):
+    while True: pass
+def main(order):
+    spawn(child, list(range(1000)))
+";
+    let mut world = launched(Limits { fuel: 1_000_000, ..Limits::default() }, source);
+    let outcome = world.finish();
+    assert_eq!(failures(&outcome), ["BudgetExceeded"]);
+    assert_eq!(variable(&outcome.failures[0].failure.frames, "function"), "<function child>");
+    let arguments = format!("({:?},)", Vec::from_iter(0..1000));
+    assert_eq!(variable(&whole_frames(&mut world, Some(0)), "arguments"), arguments);
+}
+
+#[test]
 fn keeping_the_states_of_failed_children_uses_no_budget_of_the_program() {
     let source = "
 def child(cargo):
