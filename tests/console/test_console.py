@@ -80,6 +80,14 @@ class ConsoleTest(unittest.TestCase):
         for request in self.requests():
             self.assertTrue(request["name"].startswith(origin) and token not in request["name"], request)
 
+    def test_a_failed_child_is_shown_while_its_launch_runs(self):
+        source = "from waypoint import receive, spawn\ndef main():\n    spawn(lambda: 1 / 0)\n    receive()\n"
+        self.cluster.launch(source, "monday", {"parent": []})
+        self.browser.open(self.cluster.link())
+        self.browser.wait_for(".failures", "ZeroDivisionError")
+        self.browser.click(".failures a")
+        self.browser.wait_for(".failure", "ZeroDivisionError at depot-0")
+
     def test_the_front_page_shows_progress_plots_places_and_failures(self):
         browser = self.browser
         launches = {f"a{n}": ["end", n] for n in range(6)} | {"bad": ["fail", "no"], "slow": ["wait", 0]}
