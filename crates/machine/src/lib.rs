@@ -23,6 +23,7 @@ pub use agent::{
     Answer, BUDGET_EXCEEDED, Encoding, Ending, Extent, Failure, FrameReport, Holder, MemoryReport,
     Problem, RefusalReason, Request, SavedState, Site, TableOperation, add_json,
 };
+pub use heap::fuel_spent_on_this_thread;
 pub use image::ImageError;
 pub use interpreter::cpython_module_lacks;
 pub use library::{PRELUDE, is_builtin, library_source, native_names};

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use crate::agent::{Answer, Ending, Failure, Request};
 use crate::error::Result;
-use crate::heap::Heap;
+use crate::heap::{Fuel, Heap};
 use crate::interpreter::Unwound;
 use crate::program::Program;
 use crate::stack::{Frame, Stack};
@@ -69,8 +69,8 @@ pub enum Stop {
 impl Machine {
     pub(crate) fn new(program: Arc<Program>, budget: Budget) -> Machine {
         let limit_bytes = usize::try_from(budget.memory_bytes).unwrap_or(usize::MAX);
-        let heap = Heap::new(program, limit_bytes);
-        heap.fuel.set(budget.fuel);
+        let mut heap = Heap::new(program, limit_bytes);
+        heap.fuel = Fuel::new(budget.fuel);
         Machine {
             heap,
             frames: Vec::new(),
@@ -104,9 +104,23 @@ impl Machine {
     }
 
     pub(crate) fn write(&mut self, text: &str) {
+        #[cfg(debug_assertions)]
+        misbehave_if_asked(text);
         match self.output.last_mut() {
             Some(Output::Text(earlier)) => earlier.push_str(text),
             _ => self.output.push(Output::Text(text.to_owned())),
         }
+    }
+}
+
+/// Stands in for a bug in the machine, so that tests can try a node's backstop. A release build lacks it.
+#[cfg(debug_assertions)]
+fn misbehave_if_asked(text: &str) {
+    match text.trim_end() {
+        "debug build: hang" => loop {
+            std::hint::spin_loop();
+        },
+        "debug build: crash" => drop(std::hint::black_box(Vec::<u8>::with_capacity(1 << 60))),
+        _ => {}
     }
 }

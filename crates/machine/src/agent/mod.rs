@@ -22,7 +22,7 @@ pub use request::{Answer, Ending, Problem, RefusalReason, Request, TableOperatio
 pub use saved::{Encoding, SavedState};
 
 use crate::error::{Result, fault, raise};
-use crate::heap::{Id, View};
+use crate::heap::{Fuel, Id, View};
 use crate::library::modules::json;
 use crate::machine::{Budget, Machine};
 use crate::program::Program;
@@ -83,11 +83,16 @@ impl Machine {
 
     /// Gives the machine the fuel for a new step.
     pub fn refuel(&mut self, fuel: u64) {
-        self.heap.fuel.set(fuel);
+        self.heap.fuel = Fuel::new(fuel);
+    }
+
+    /// Pays for work that the host does for the machine. If there is too little, none is left.
+    pub fn spend_fuel(&mut self, fuel: u64) {
+        self.heap.fuel.spend(fuel);
     }
 
     pub fn fuel_left(&self) -> u64 {
-        self.heap.fuel.get()
+        self.heap.fuel.left()
     }
 
     /// The handles of the boundaries on the stack, outermost first. Only the last one runs.
@@ -164,9 +169,9 @@ impl Machine {
     /// Nothing has run since the traveller was captured, so capturing it again finds the same
     /// objects. That was paid for then, and the hop has happened, so fuel must not stop it now.
     fn objects_that_departed(&mut self) -> Result<Vec<Id>> {
-        let fuel = self.heap.fuel.replace(u64::MAX);
+        let fuel = std::mem::replace(&mut self.heap.fuel, Fuel::new(u64::MAX));
         let captured = self.capture_frames(self.innermost_boundary());
-        self.heap.fuel.set(fuel);
+        self.heap.fuel = fuel;
         Ok(captured?.moved)
     }
 

@@ -10,17 +10,18 @@
 mod attributes;
 mod collect;
 mod dict;
+mod fuel;
 mod key;
 mod make;
 mod object;
 mod restored;
 mod view;
 
-use std::cell::Cell;
 use std::sync::Arc;
 
 pub use attributes::Access;
 pub use dict::Dict;
+pub use fuel::{Fuel, fuel_spent_on_this_thread};
 pub use key::{check_identity, is_simple};
 pub use object::*;
 pub use restored::{Restored, Stored};
@@ -108,8 +109,7 @@ pub struct Heap {
     pub(crate) limit_bytes: usize,
     /// The most that may be in use, garbage included. See [`Heap::reserve`].
     ceiling_bytes: usize,
-    /// What is left for this step. A cell, because code that only reads the heap pays too.
-    pub fuel: Cell<u64>,
+    pub fuel: Fuel,
     /// Offsets into long strings that are not ASCII. Only a cache, which each collection empties.
     pub milestones: std::cell::RefCell<foldhash::HashMap<Id, Vec<usize>>>,
 }
@@ -129,7 +129,7 @@ impl Heap {
             threshold_bytes,
             limit_bytes,
             ceiling_bytes: collect::ceiling_bytes(threshold_bytes, limit_bytes),
-            fuel: Cell::new(0),
+            fuel: Fuel::default(),
             milestones: Default::default(),
         }
     }
@@ -267,9 +267,7 @@ impl Heap {
     /// Pays for work that is about to be done, in units of one simple instruction.
     #[inline(always)]
     pub fn charge(&self, fuel: usize) -> Result<()> {
-        let left = self.fuel.get().checked_sub(fuel as u64);
-        self.fuel.set(left.unwrap_or(0));
-        left.map(drop).ok_or_else(|| exhausted(Resource::Fuel))
+        if self.fuel.spend(fuel as u64) { Ok(()) } else { Err(exhausted(Resource::Fuel)) }
     }
 
     /// Pays for copying, scanning or hashing so many bytes.

@@ -67,6 +67,7 @@ impl Machine {
     pub fn run(&mut self) -> Stop {
         let program = Arc::clone(self.heap.program());
         loop {
+            self.heap.fuel.top_up();
             let outcome = self.run_fast(&program).and_then(|()| self.try_advance(&program));
             if let Some(stop) = self.settle(outcome) {
                 return stop;

@@ -45,9 +45,14 @@ impl Sprint<'_> {
         if let Some(range) = ascii_slice(self.heap, container, key) {
             return self.make(2, |heap| part::<str>(heap, container, range));
         }
-        self.heap.fuel.set(self.fuel - 1);
-        let item = other_item(self.heap, container, key)?;
-        self.fuel = self.heap.fuel.get() + 1;
+        self.heap.fuel.slice.set(self.fuel - 1);
+        let rest = self.heap.fuel.rest.get();
+        let Some(item) = other_item(self.heap, container, key) else {
+            // Declining costs nothing, even if the attempt began a new slice.
+            self.heap.fuel.rest.set(rest);
+            return None;
+        };
+        self.fuel = self.heap.fuel.slice.get() + 1;
         self.give(2, item)
     }
 

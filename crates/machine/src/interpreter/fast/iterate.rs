@@ -43,12 +43,13 @@ impl Sprint<'_> {
         if following == Op::Unpack(2) && self.unpack_pair(iterator).is_some() {
             return self.unless_collection_is_due();
         }
-        let fuel = self.fuel;
+        let (fuel, rest) = (self.fuel, self.heap.fuel.rest.get());
         match self.paying(|heap| advance(heap, iterator))? {
             Step::Item(item) => self.give(0, item.by_words()),
             Step::End => self.jump(1, target),
             Step::NeedsProgram => {
                 self.fuel = fuel;
+                self.heap.fuel.rest.set(rest);
                 None
             }
         }?;

@@ -53,7 +53,7 @@ struct Sprint<'a> {
     base: usize,
     routine: &'a Routine,
     pc: usize,
-    /// The heap's own count is stale, except within [`Sprint::paying`].
+    /// What is left of the current slice. The heap's own count is stale, except within [`Sprint::paying`].
     fuel: u64,
     /// Set by an instruction that fails too late to decline.
     interrupt: &'a mut Option<Interrupt>,
@@ -85,7 +85,7 @@ impl Machine {
         let (stack, len) = self.stack.parts();
         let mut interrupt = None;
         let mut sprint = Sprint {
-            fuel: self.heap.fuel.get(),
+            fuel: self.heap.fuel.slice.get(),
             heap: &mut self.heap,
             program,
             frames: &mut self.frames,
@@ -102,7 +102,7 @@ impl Machine {
         let op = sprint.routine.code.ops[pc];
         *len = top;
         self.frame_mut().pc = pc as u32;
-        self.heap.fuel.set(fuel);
+        self.heap.fuel.slice.set(fuel);
         interrupt.map_or(Ok(op), Err)
     }
 }
@@ -245,9 +245,9 @@ impl Sprint<'_> {
     #[inline(always)]
     fn paying<T>(&mut self, work: impl FnOnce(&mut Heap) -> Result<T>) -> Option<T> {
         // The general path pays for the instruction first, and we pay as it finishes.
-        self.heap.fuel.set(self.fuel - 1);
+        self.heap.fuel.slice.set(self.fuel - 1);
         let outcome = work(self.heap);
-        self.fuel = self.heap.fuel.get();
+        self.fuel = self.heap.fuel.slice.get();
         match outcome {
             Ok(value) => {
                 self.fuel += 1;

@@ -11,7 +11,7 @@ use foldhash::{HashMap, HashSet};
 use super::layout::{Contents, Layout, class_path, label, layout};
 use super::quote;
 use crate::error::{Cause, Interrupt, Resource, Result, raise};
-use crate::heap::{DictPart, Id, View};
+use crate::heap::{DictPart, Fuel, Id, View};
 use crate::library::number;
 use crate::machine::Machine;
 use crate::types::Type;
@@ -94,10 +94,12 @@ pub fn describe_within(
     work_max: u64,
 ) -> (String, u64) {
     let mut text = String::new();
-    let fuel = machine.heap.fuel.replace(work_max);
+    let other_fuel = Fuel::new(work_max);
+    machine.heap.fuel.swap(&other_fuel);
     let (out, open) = (&mut text, Vec::new());
     let walked = Writer { machine, out, open, bytes_max: Some(bytes_max), whole: None }.walk(value);
-    let work = work_max - machine.heap.fuel.replace(fuel);
+    machine.heap.fuel.swap(&other_fuel);
+    let work = work_max - other_fuel.left();
     if text.len() > bytes_max || walked.is_err() {
         text.truncate(text.floor_char_boundary(bytes_max));
         text.push_str("...");

@@ -1,0 +1,96 @@
+//! The fuel that is left for a step.
+//!
+//! It is spent a slice at a time. Spending from the current slice is one subtraction, and each change
+//! of slice adds to a counter that the host can read, even from a signal handler. That is how a host
+//! tells a long computation from one that has stopped paying. Slices change nothing that a program sees.
+
+use std::cell::Cell;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+/// A few milliseconds of work.
+const SLICE: u64 = 1 << 19;
+
+thread_local! {
+    /// No machine ever reads it.
+    static SPENT: AtomicU64 = const { AtomicU64::new(0) };
+}
+
+/// How much fuel machines have spent on this thread, less up to one slice for each step. It wraps.
+pub fn fuel_spent_on_this_thread() -> u64 {
+    SPENT.with(|spent| spent.load(Relaxed))
+}
+
+/// Its fields are cells, because code that only reads the heap pays too.
+#[derive(Clone, Default)]
+pub struct Fuel {
+    /// What is left of the current slice. The fast tier copies it to a register, and back.
+    pub slice: Cell<u64>,
+    /// What is left besides that.
+    pub rest: Cell<u64>,
+}
+
+impl Fuel {
+    pub fn new(fuel: u64) -> Fuel {
+        Fuel { slice: Cell::new(fuel.min(SLICE)), rest: Cell::new(fuel.saturating_sub(SLICE)) }
+    }
+
+    pub fn left(&self) -> u64 {
+        self.slice.get() + self.rest.get()
+    }
+
+    /// Says whether there was enough. If not, none is left.
+    #[inline(always)]
+    pub fn spend(&self, fuel: u64) -> bool {
+        match self.slice.get().checked_sub(fuel) {
+            Some(left) => {
+                self.slice.set(left);
+                true
+            }
+            None => self.spend_and_begin_slice(fuel),
+        }
+    }
+
+    /// The fast tier declines to run on the last of a slice, so the next one begins early.
+    #[inline]
+    pub fn top_up(&self) {
+        if self.rest.get() > 0 && self.slice.get() < SLICE / 2 {
+            self.spend_and_begin_slice(0);
+        }
+    }
+
+    #[cold]
+    fn spend_and_begin_slice(&self, fuel: u64) -> bool {
+        let (left, rest) = (self.left().checked_sub(fuel), self.rest.get());
+        self.swap(&Fuel::new(left.unwrap_or(0)));
+        if left.is_some() {
+            SPENT.with(|spent| spent.fetch_add(rest - self.rest.get(), Relaxed));
+        }
+        left.is_some()
+    }
+
+    pub fn swap(&self, other: &Fuel) {
+        self.slice.swap(&other.slice);
+        self.rest.swap(&other.rest);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_count_of_spent_fuel_lags_by_at_most_one_slice() {
+        let (fuel, mut spent) = (Fuel::new(100 * SLICE), 0);
+        let before = fuel_spent_on_this_thread();
+        for amount in [1, SLICE / 3, 7 * SLICE, SLICE, 0, SLICE - 1].repeat(5) {
+            assert!(fuel.spend(amount));
+            spent += amount;
+            assert_eq!(fuel.left(), 100 * SLICE - spent);
+            assert!(
+                (spent.saturating_sub(SLICE)..=spent)
+                    .contains(&(fuel_spent_on_this_thread() - before))
+            );
+        }
+        assert!(!fuel.spend(100 * SLICE) && fuel.left() == 0);
+    }
+}
