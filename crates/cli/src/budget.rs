@@ -4,6 +4,7 @@ use bytesize::ByteSize;
 use waypoint_client::api;
 use waypoint_machine::Budget;
 use waypoint_place::Limits;
+use waypoint_server::agent_bytes_max;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Budget")]
@@ -27,7 +28,7 @@ impl BudgetOptions {
     /// built. A large one is passed on, since there is no other way to give a top level more.
     pub fn top_level_budget(&self) -> Budget {
         let least = Budget::default();
-        let memory_bytes = self.max_memory.as_u64().max(least.memory_bytes);
+        let memory_bytes = self.max_memory.as_u64().clamp(least.memory_bytes, agent_bytes_max());
         Budget { fuel: self.fuel.max(least.fuel), memory_bytes }
     }
 

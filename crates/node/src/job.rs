@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 use std::fmt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use waypoint_machine::{Module, ModuleError, Program, ProgramHash};
-use waypoint_place::{State, Step, Stepped};
+use waypoint_place::{Fault, LaunchKey, State, Step, Stepped};
 
 use crate::disk::GroupId;
 use crate::interface::RequestId;
@@ -105,6 +106,19 @@ impl Job {
                 Done::Linked(Linked { hash, modules, request, program })
             }
         })
+    }
+
+    /// See [`Step::owners_work`].
+    pub fn owners_work(&self) -> Option<(&LaunchKey, Duration)> {
+        let Work::Step(_, step) = &self.0 else { return None };
+        step.owners_work()
+    }
+
+    /// See [`Step::blame`].
+    pub fn blame(&mut self, fault: Fault) {
+        if let Work::Step(_, step) = &mut self.0 {
+            step.blame(fault);
+        }
     }
 
     /// Whether it runs an agent, and so may take as long as its fuel lasts. A host should not let

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use waypoint_place::{Context, Directory, Moment};
+use waypoint_place::{Backstop, Context, Directory, Moment};
 
 use crate::balance::Balancer;
 use crate::code::Code;
@@ -30,6 +30,7 @@ use crate::writer::{Held, Writer};
 pub struct Shared {
     pub me: NodeId,
     pub settings: Settings,
+    pub backstop: &'static dyn Backstop,
     pub map: Arc<ClusterMap>,
     /// It only grows, and is ahead of the map: a removal must not wait for the keeper, which may
     /// itself be waiting for the removed node.
@@ -123,6 +124,7 @@ impl Shared {
             directory: &self.directory,
             map_freshness: self.freshness.known(),
             programs: self.code.programs(),
+            backstop: self.backstop,
             is_saturated: self.is_saturated(),
             is_congested: self.is_congested(),
             is_short_of_room: self.is_short_of_room(),

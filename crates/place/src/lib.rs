@@ -12,6 +12,7 @@
 //! There is no IO here, and no clock, thread or randomness: inputs are `handle_*`, and outputs are
 //! `poll_*`.
 
+mod backstop;
 mod command;
 mod delta;
 mod directory;
@@ -34,6 +35,7 @@ mod tables;
 mod trace;
 mod trail;
 
+pub use backstop::{Backstop, Fault, unmetered_time};
 pub use command::{
     Command, Document, NewLaunch, Occupancy, Once, Outcome, Rejection, Reply, Report, Results,
     Ticket,

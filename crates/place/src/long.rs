@@ -1,10 +1,13 @@
 //! Steps that are too long for the place's own thread: an agent's, a read of many rows, or a look at
 //! large agents. Each has its own copy of what it reads, so it sees one view however long it takes.
 
+use std::time::Duration;
+
 use waypoint_machine::{Answer, TableOperation};
 
+use crate::backstop::Fault;
 use crate::command::Ticket;
-use crate::ids::Name;
+use crate::ids::{LaunchKey, Name};
 use crate::letter::Address;
 use crate::look::{Sitting, View};
 use crate::message::Message;
@@ -62,6 +65,25 @@ pub struct RemoteScan {
 }
 
 impl Step {
+    /// If it runs or decodes an owner's code, the arguments for [`Backstop::watch`](crate::Backstop::watch).
+    pub fn owners_work(&self) -> Option<(&LaunchKey, Duration)> {
+        match &self.work {
+            Work::Agent(step) => Some((&step.resident.terms.launch, step.unmetered_time())),
+            Work::Portray { sitting, .. } => sitting.owners_work(),
+            Work::Read { .. } | Work::RemoteScan { .. } => None,
+        }
+    }
+
+    /// Makes it do without the work that failed in isolation: an agent's step fails its agent, and a
+    /// look shows no frames. What is left may need isolating again, but not after a second call.
+    pub fn blame(&mut self, fault: Fault) {
+        match &mut self.work {
+            Work::Agent(step) => step.blame(fault),
+            Work::Portray { sitting, .. } => sitting.drop_images(),
+            Work::Read { .. } | Work::RemoteScan { .. } => {}
+        }
+    }
+
     pub fn run(self) -> Stepped {
         let done = match self.work {
             Work::Agent(step) => Done::Agent(Box::new(step.run())),

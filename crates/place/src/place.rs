@@ -8,6 +8,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use waypoint_machine::{Program, ProgramHash};
 
+use crate::backstop::Backstop;
 use crate::command::{Command, Reply, Ticket};
 use crate::directory::Directory;
 use crate::glance::Glance;
@@ -40,6 +41,7 @@ pub struct Context<'a> {
     pub is_impaired: bool,
     /// How long a verdict may take for distance alone, with no queue anywhere.
     pub transit: Duration,
+    pub backstop: &'a dyn Backstop,
 }
 
 /// What the node knows about whether its directory is current.

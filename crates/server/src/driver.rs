@@ -10,7 +10,9 @@ use foldhash::HashMap;
 use tokio::sync::{Notify, oneshot, watch};
 use waypoint_config::Cluster;
 use waypoint_node::{ClusterMap, Encoded, Job, Node, NodeId, Now, Output, RequestId, Response};
+use waypoint_place::Backstop;
 
+use crate::backstop::Supervisor;
 use crate::clock::Clock;
 use crate::inbox::{Inbox, Input};
 use crate::log::LogWriter;
@@ -30,24 +32,33 @@ const CHECKPOINT_NICENESS: i32 = 1;
 const CHECKPOINT_THREADS_MAX: usize = 2;
 
 /// Steps and checkpoints have a pool each, so that endless agents cannot keep the log from being
-/// trimmed.
+/// trimmed. Isolated steps have a thread of their own, since each may hang for some seconds.
 pub struct Workers {
+    supervisor: &'static Supervisor,
     steps: Pool,
+    isolated_steps: Pool,
     checkpoints: Pool,
 }
 
 impl Workers {
-    pub fn new(step_threads_max: usize) -> Workers {
+    pub fn new(step_threads_max: usize, supervisor: &'static Supervisor) -> Workers {
         let checkpoint_threads_max = step_threads_max.min(CHECKPOINT_THREADS_MAX);
         Workers {
+            supervisor,
             steps: Pool::new("step", step_threads_max, STEP_NICENESS),
+            isolated_steps: Pool::new("isolated step", 1, STEP_NICENESS),
             checkpoints: Pool::new("checkpoint", checkpoint_threads_max, CHECKPOINT_NICENESS),
         }
     }
 
     fn run(&self, job: Job, inbox: Arc<Inbox>) {
+        let supervisor = self.supervisor;
+        if job.owners_work().is_some_and(|(launch, _)| supervisor.is_isolated(launch)) {
+            let run = move || inbox.push(Input::JobDone(supervisor.run_isolated(job)));
+            return self.isolated_steps.run(run);
+        }
         let pool = if job.is_step() { &self.steps } else { &self.checkpoints };
-        pool.run(move || inbox.push(Input::JobDone(job.run())));
+        pool.run(move || inbox.push(Input::JobDone(supervisor.run_watched(job))));
     }
 }
 

@@ -13,6 +13,7 @@
 //! on a small `tokio` runtime. Stopping cleanly hands over the node's leads, but saves nothing: a node
 //! must survive being killed at any moment, so that is the only way of starting again that there is.
 
+mod backstop;
 mod clock;
 mod data_directory;
 mod driver;
@@ -36,6 +37,6 @@ pub use error::ServeError;
 pub use http::openapi_document;
 pub use log::LogError;
 pub use logging::{LogFormat, Logging, start_logging};
-pub use memory::{Allocator, allow_huge_pages};
+pub use memory::{Allocator, agent_bytes_max, allow_huge_pages};
 pub use process::raise_open_file_limit;
 pub use serve::{compatibility, serve};

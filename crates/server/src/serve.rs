@@ -12,6 +12,7 @@ use tokio::sync::{oneshot, watch};
 use waypoint_config::{Cluster, is_loopback};
 use waypoint_node::{ClusterMap, NodeEntry, NodeId, PROTOCOL_VERSION, StartError};
 
+use crate::backstop::Supervisor;
 use crate::clock::Clock;
 use crate::data_directory::{self, Copies, DataDirectory, Identity};
 use crate::driver::{Driver, Workers};
@@ -106,7 +107,8 @@ fn assemble(
     let clock = Clock::start();
     let (log, node) = recover(&Arc::new(cluster.map().clone()), id, data, &clock, release)?;
     data.note_release(release);
-    let node = node.with_release(release);
+    let supervisor = Supervisor::start()?;
+    let node = node.with_release(release).with_backstop(supervisor);
     let (maps, map) = watch::channel(Arc::clone(node.map()));
 
     // The ports open only now, so that peers and clients turn elsewhere while a long log is read.
@@ -134,7 +136,7 @@ fn assemble(
         log: LogWriter::start(log, Arc::clone(&inbox), meters)?,
         inbox,
         transport,
-        workers: Workers::new(cores.min(STEP_THREADS_MAX)),
+        workers: Workers::new(cores.min(STEP_THREADS_MAX), supervisor),
         pace: Pace::new(Instant::now()),
         responders: Default::default(),
     };

@@ -93,3 +93,20 @@ async fn a_token_that_a_node_has_not_heard_of_is_worth_another_try_only_if_it_is
     api.token = api.token.replace("ann", "bob");
     assert_eq!(api.refused("GET", "health", ""), "401 unauthorized");
 }
+
+/// Only a debug build has the faults that these lines ask for.
+#[cfg(debug_assertions)]
+#[tokio::test]
+async fn a_top_level_that_hangs_or_crashes_is_refused_and_the_node_carries_on() {
+    let (mut cluster, _) = start(1, 1).await;
+    let api = crate::raw::Caller::new(cluster.directory());
+    for (fault, saying) in [("crash", "crashed the process"), ("hang", "without spending fuel")] {
+        let source = format!("print('debug build: {fault}')");
+        let (status, body) = api.call("POST", "sources/a.py", &source);
+        assert!(status == 400 && body.contains(saying), "{status} {body}");
+    }
+    api.ok("POST", "sources/a.py", "def main(): pass");
+    cluster.check().unwrap();
+    let log = std::fs::read_to_string(cluster.directory().join("n0.log")).unwrap();
+    assert_eq!(log.matches("program_blamed").count(), 2, "{log}");
+}

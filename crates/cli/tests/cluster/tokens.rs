@@ -8,14 +8,14 @@ use tempfile::TempDir;
 use crate::harness::{Cluster, Run, launches, run, text, wait_until};
 
 /// It has only what an owner is given.
-struct Owner<'a> {
+pub struct Owner<'a> {
     cluster: &'a Cluster,
     directory: TempDir,
     token: String,
 }
 
 impl Owner<'_> {
-    fn admit<'a>(cluster: &'a Cluster, arguments: &[&str]) -> Owner<'a> {
+    pub fn admit<'a>(cluster: &'a Cluster, arguments: &[&str]) -> Owner<'a> {
         let created = cluster.run(&[&["token", "create"], arguments].concat(), "").succeeds();
         let directory = TempDir::new().unwrap();
         fs::create_dir(directory.path().join("credentials")).unwrap();
@@ -26,7 +26,7 @@ impl Owner<'_> {
     }
 
     #[track_caller]
-    fn run(&self, arguments: &[&str], input: &str) -> Run {
+    pub fn run(&self, arguments: &[&str], input: &str) -> Run {
         let mut command = self.cluster.command(arguments);
         command.env("WAYPOINT_CLUSTER", self.directory.path()).env("WAYPOINT_TOKEN", &self.token);
         let run = run(&mut command, input);

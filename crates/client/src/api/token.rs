@@ -64,3 +64,8 @@ pub fn full_batch_name(owner: Option<&str>, batch: &str) -> String {
         None => batch.to_owned(),
     }
 }
+
+/// The owner in a name that [`full_batch_name`] made, or `None` for the operator's batch.
+pub fn owner_of_batch(full_name: &str) -> Option<&str> {
+    Some(full_name.strip_prefix('@')?.split_once('/')?.0)
+}

@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use waypoint_place::{Moment, PlaceId, State};
+use waypoint_place::{Backstop, Moment, PlaceId, State};
 
 use self::early::EarlyPackets;
 use self::members::Members;
@@ -127,6 +127,12 @@ impl Node {
     /// Names the binary, for [`Status`] alone.
     pub fn with_release(self, release: &str) -> Node {
         Node { release: release.to_owned(), ..self }
+    }
+
+    /// A node has none unless it is given one before its first input.
+    pub fn with_backstop(mut self, backstop: &'static dyn Backstop) -> Node {
+        self.shared.backstop = backstop;
+        self
     }
 
     pub fn map(&self) -> &Arc<ClusterMap> {
@@ -294,6 +300,7 @@ fn share(settings: Settings, me: NodeId, map: Arc<ClusterMap>, seed: [u8; 32], n
 
     Shared {
         me,
+        backstop: &(),
         removed: BTreeSet::new(),
         is_keeper_lost: false,
         needs_arranging: false,

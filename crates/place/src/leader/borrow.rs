@@ -2,12 +2,13 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
+use std::time::Duration;
 
 use waypoint_machine::{Budget, Encoding, Machine, SavedState};
 
 use super::Leader;
 use crate::command::Report;
-use crate::ids::{AgentId, PlaceId};
+use crate::ids::{AgentId, LaunchKey, PlaceId};
 use crate::letter::{Doom, Letter, Loan, Post};
 use crate::place::Context;
 use crate::record::Change;
@@ -46,7 +47,7 @@ impl Leader {
         let launches = homes.flat_map(|(at, home)| home.running_from(None).map(|it| (*at, it)));
         let changes = launches.flat_map(|(at, (key, launch))| {
             launch.unreported_loans().filter_map(move |(agent, from, loan)| {
-                let report = Box::new(report_from(agent, loan, from, context)?);
+                let report = Box::new(report_from(&key, agent, loan, from, context)?);
                 let letter = Box::new(Letter::Stranded { launch: key.clone(), agent, report });
                 Some(Change::Read { at, from, letter })
             })
@@ -94,13 +95,16 @@ impl Leader {
             seed: Default::default(),
             doom: None,
             is_at_home: true,
+            host_memory_bytes: context.backstop.memory_bytes_max(),
+            fault: None,
         };
-        let (effects, _) = step.attempt(HOME_FUEL)?;
+        let (effects, _) = step.watched_attempt(context.backstop, HOME_FUEL)?;
         matches!(effects.resident.wait, Wait::Home { is_lent: true, .. }).then_some(effects.posts)
     }
 }
 
 fn report_from(
+    launch: &LaunchKey,
     agent: AgentId,
     loan: &Loan,
     place: PlaceId,
@@ -114,8 +118,12 @@ fn report_from(
         let machine = Machine::restore(program.clone(), loan.image.clone(), budget).ok()?;
         Some(machine.failure(kind, message))
     };
+    if context.backstop.is_isolated(launch) {
+        return None;
+    }
     // A bug in the machine must not kill each new leader in turn.
-    let mut failure = catch_unwind(AssertUnwindSafe(describe)).ok()??;
+    let describe = || catch_unwind(AssertUnwindSafe(describe)).ok()?;
+    let mut failure = context.backstop.run(launch, Duration::ZERO, describe)?;
     let (program, bytes) = (loan.program, loan.image.clone());
     failure.saved = Some(Box::new(SavedState { program, encoding: Encoding::Image, bytes }));
     Some(Report { agent, failure, place, hops: loan.hops, trail: loan.trail.clone() })

@@ -2,6 +2,7 @@
 //! when it is most wanted, can still be looked at.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use super::Leader;
 use crate::command::{Rejection, Reply, Ticket};
@@ -42,10 +43,23 @@ impl Leader {
         let offered_for = |to, sequence| self.transmitter.offered_for(context.now, to, sequence);
         let (programs, now) = (context.programs, self.clock.now());
         let looker = Looker { state: committed, programs, now, offered_for: &offered_for };
-        let reply = match looker.look(at, look) {
+        let launch = match &look {
+            Look::Agents { launch, .. } | Look::Launch { launch, .. } => Some(launch.clone()),
+            _ => None,
+        };
+        let is_isolated = launch.as_ref().is_some_and(|it| context.backstop.is_isolated(it));
+        let sitting = looker.look(at, look).map(|sitting| sitting.of_launch(launch.clone()));
+        let reply = match sitting {
             // It is asked again, and by then the successor answers.
             _ if committed.lifecycle.is_sealed() => Reply::Rejected(Rejection::Busy),
-            Ok(sitting) if sitting.is_quick() => Reply::View(Box::new(sitting.finish())),
+            Ok(sitting) if sitting.is_quick() && !is_isolated => {
+                Reply::View(Box::new(match launch {
+                    Some(launch) => {
+                        context.backstop.run(&launch, Duration::ZERO, || sitting.finish())
+                    }
+                    None => sitting.finish(),
+                }))
+            }
             Ok(sitting) if self.looks.sittings < SITTINGS_AT_ONCE_MAX => {
                 self.looks.sittings += 1;
                 return self.run_elsewhere(Work::Portray { ticket, sitting: Box::new(sitting) });

@@ -5,6 +5,9 @@
 //! on. It commits if its table calls would still get the same answers. If not, it is run once more
 //! with the place held still, so that it cannot lose for ever.
 //!
+//! The steps that the host's backstop isolates get no trial. They have a queue of their own, and run
+//! one at a time, so that they hold up no other agent's long steps.
+//!
 //! While too many letters wait for a home, a step that would add to them is dropped and its agent
 //! held back, and so is any long step of that home's launches. The agent stays a resident, so the
 //! place's capacity bounds those that are held.
@@ -38,6 +41,9 @@ pub struct Scheduler {
     runnable: VecDeque<ResidentId>,
     /// Those whose trial was too short.
     long: VecDeque<ResidentId>,
+    isolated: VecDeque<ResidentId>,
+    /// It does not count as `running`.
+    running_isolated: Option<ResidentId>,
     /// Those whose long step lost a race for a table.
     contended: VecDeque<ResidentId>,
     /// Those that wait for the letters towards their home to drain. No queue is empty.
@@ -69,6 +75,8 @@ impl Scheduler {
             seeds: BTreeMap::new(),
             runnable: runnable.map(|(id, _)| id).collect(),
             long: VecDeque::new(),
+            isolated: VecDeque::new(),
+            running_isolated: None,
             contended: VecDeque::new(),
             held: BTreeMap::new(),
             running: 0,
@@ -92,6 +100,7 @@ impl Scheduler {
         !self.runnable.is_empty()
             || !self.contended.is_empty()
             || self.can_start_long()
+            || self.can_start_isolated()
             || self.drained_home(state).is_some()
     }
 
@@ -124,6 +133,26 @@ impl Scheduler {
 
     fn can_start_long(&self) -> bool {
         !self.long.is_empty() && self.running < LONG_STEPS_AT_ONCE_MAX
+    }
+
+    fn can_start_isolated(&self) -> bool {
+        !self.isolated.is_empty() && self.running_isolated.is_none()
+    }
+
+    /// The next long step that there is room for. One whose launch is isolated changes queues here.
+    fn next_long(
+        &mut self,
+        is_isolated: impl Fn(ResidentId) -> bool,
+    ) -> Option<(ResidentId, bool)> {
+        while self.can_start_long()
+            && let Some(id) = self.long.pop_front()
+        {
+            if !is_isolated(id) {
+                return Some((id, false));
+            }
+            self.isolated.push_back(id);
+        }
+        self.can_start_isolated().then(|| self.isolated.pop_front())?.map(|id| (id, true))
     }
 
     /// No two steps share a seed, and hashing it is left to the few that want randomness.
@@ -160,13 +189,14 @@ impl Leader {
     pub(super) fn run_next(&mut self, context: Context<'_>) -> bool {
         if let Some(id) = self.scheduler.contended.pop_front() {
             self.scheduler.exclusive = Some(id);
-            self.start_long(context, id);
-        } else if self.scheduler.can_start_long()
-            && let Some(id) = self.scheduler.long.pop_front()
-        {
+            self.start_long(context, id, false);
+        } else if let Some((id, is_isolated)) = self.scheduler.next_long(|id| {
+            let resident = self.draft.state().residents.get(id);
+            resident.is_some_and(|it| context.backstop.is_isolated(&it.terms.launch))
+        }) {
             match self.backed_up_home(context, &self.runnable(id)) {
                 Some(home) => self.scheduler.hold(home, id),
-                None => self.start_long(context, id),
+                None => self.start_long(context, id, is_isolated),
             }
         } else if let Some(id) = self
             .scheduler
@@ -207,6 +237,8 @@ impl Leader {
             doom: state.doom_of(&resident),
             resident,
             is_at_home: false,
+            host_memory_bytes: context.backstop.memory_bytes_max(),
+            fault: None,
         }
     }
 
@@ -232,7 +264,7 @@ impl Leader {
     }
 
     fn take_trial(&mut self, context: Context<'_>, step: AgentStep) -> Result<(), Deferred> {
-        let (id, attempt) = (step.id, step.attempt(TRIAL_FUEL));
+        let (id, attempt) = (step.id, step.watched_attempt(context.backstop, TRIAL_FUEL));
         // The step's copy of the tables is gone by the time they change, so they change in place.
         drop(step);
         let (effects, _) = attempt.ok_or(Deferred::TooLong)?;
@@ -262,8 +294,11 @@ impl Leader {
         is_held
     }
 
-    fn start_long(&mut self, context: Context<'_>, id: ResidentId) {
-        self.scheduler.running += 1;
+    fn start_long(&mut self, context: Context<'_>, id: ResidentId, is_isolated: bool) {
+        match is_isolated {
+            true => self.scheduler.running_isolated = Some(id),
+            false => self.scheduler.running += 1,
+        }
         let step = self.prepare(context, id, self.runnable(id));
         self.scheduler.keep_seed(id, step.seed);
         self.run_elsewhere(Work::Agent(Box::new(step)));
@@ -285,7 +320,9 @@ impl Leader {
 
     fn finish_long(&mut self, context: Context<'_>, stepped: AgentStepped) {
         self.clock.observe(context);
-        self.scheduler.running -= 1;
+        if self.scheduler.running_isolated.take_if(|id| *id == stepped.id).is_none() {
+            self.scheduler.running -= 1;
+        }
         self.scheduler.exclusive.take_if(|id| *id == stepped.id);
         let would_disturb = self.scheduler.is_exclusive() && !stepped.effects.writes.is_empty();
         if would_disturb || !stepped.reads.still_hold(self.draft.tables()) {

@@ -2,12 +2,15 @@
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::{Budget, Extent, FrameReport, Machine, MemoryReport, Program};
 
 use super::View;
+use crate::backstop::unmetered_time;
+use crate::ids::LaunchKey;
 
 const PORTRAITS_MAX: usize = 8;
 /// No more images are taken on once they come to this.
@@ -29,6 +32,8 @@ pub struct Portrait {
 pub struct Sitting {
     view: View,
     sitters: Vec<Sitter>,
+    /// The one that all the images belong to.
+    launch: Option<LaunchKey>,
 }
 
 struct Sitter {
@@ -42,7 +47,11 @@ struct Sitter {
 
 impl Sitting {
     pub fn new(view: View) -> Sitting {
-        Sitting { view, sitters: Vec::new() }
+        Sitting { view, sitters: Vec::new(), launch: None }
+    }
+
+    pub fn of_launch(self, launch: Option<LaunchKey>) -> Sitting {
+        Sitting { launch, ..self }
     }
 
     /// It is left out if there is no room.
@@ -61,6 +70,16 @@ impl Sitting {
 
     fn bytes(&self) -> usize {
         self.sitters.iter().map(|sitter| sitter.image.len()).sum()
+    }
+
+    /// See [`Step::owners_work`](crate::Step::owners_work).
+    pub fn owners_work(&self) -> Option<(&LaunchKey, Duration)> {
+        let launch = self.launch.as_ref().filter(|_| !self.sitters.is_empty())?;
+        Some((launch, unmetered_time(self.bytes())))
+    }
+
+    pub fn drop_images(&mut self) {
+        self.sitters.clear();
     }
 
     pub fn is_quick(&self) -> bool {

@@ -3,6 +3,7 @@
 //! A step is a pure function of what it is given, and changes nothing: it returns what should
 //! change. So it can be dropped, run again, or run on another thread while its place carries on.
 
+mod backstop;
 mod clock;
 mod failure;
 mod lend;
@@ -16,6 +17,7 @@ use std::sync::Arc;
 use waypoint_machine::{Answer, Program, TableOperation};
 
 pub use self::lend::HOME_FUEL;
+use crate::backstop::Fault;
 use crate::directory::Directory;
 use crate::ids::{AgentId, PlaceId, ResidentId, Timestamp};
 use crate::letter::{Doom, Letter, Post};
@@ -37,6 +39,10 @@ pub struct AgentStep {
     pub(crate) doom: Option<Doom>,
     /// The machine is lent, and this is its home's attempt. `place` is still the machine's own.
     pub(crate) is_at_home: bool,
+    /// What the host can give, which may be less than the agent's budget.
+    pub(crate) host_memory_bytes: u64,
+    /// Set when the host blames this step, which then fails its agent without running it.
+    pub(crate) fault: Option<Fault>,
 }
 
 /// What an [`AgentStep`] did.
@@ -129,6 +135,9 @@ impl AgentStep {
         }
         if let Some(doom) = doom {
             return Some((self.doomed(doom), unread));
+        }
+        if let Some(fault) = self.fault {
+            return Some((self.blamed(fault), unread));
         }
         // A bug in the machine must not kill each new leader in turn.
         let ran = catch_unwind(AssertUnwindSafe(|| run::run(self, fuel)));

@@ -60,7 +60,7 @@ enum Next {
 
 impl AgentStep {
     pub(super) fn budget(&self, fuel: u64) -> Budget {
-        Budget { fuel, memory_bytes: self.resident.terms.limits.memory_bytes }
+        Budget { fuel, memory_bytes: self.memory_bytes() }
     }
 }
 
@@ -295,7 +295,7 @@ impl Run<'_> {
     }
 
     fn charge(&mut self, fuel: u64) {
-        self.machine.refuel(self.machine.fuel_left().saturating_sub(fuel));
+        self.machine.spend_fuel(fuel);
     }
 
     fn now(&mut self) -> Timestamp {

@@ -39,9 +39,16 @@ impl Run<'_> {
             && self.effects.resident.boundaries.len() == self.first_depth;
         if failure.is_out_of_memory() {
             let memory = self.measure(&self.machine, Extent::Machine)?;
-            let limit_bytes = self.step.resident.terms.limits.memory_bytes;
+            let limit_bytes = self.step.memory_bytes();
             let held_little = memory.is_complete && memory.total_bytes < limit_bytes / 2;
             failure.help = held_little.then(|| ASKED_AT_ONCE.to_owned());
+            if limit_bytes < self.step.resident.terms.limits.memory_bytes {
+                failure.help = Some(format!(
+                    "the node that ran it can give one agent only {} MiB, which is less than its \
+                     budget, so raising --max-memory will not help",
+                    limit_bytes >> 20
+                ));
+            }
             failure.memory = Some(memory);
         } else if was_refused && let Some(refused) = self.step.machine_before() {
             failure.memory = Some(self.measure(&refused, Extent::Agent)?);

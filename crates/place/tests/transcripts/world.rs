@@ -10,9 +10,9 @@ use serde_json::Value;
 use waypoint_compiler::Sources;
 use waypoint_machine::{Answer, Budget, Program, ProgramHash, TableOperation};
 use waypoint_place::{
-    Command, Context, Directory, LaunchKey, Limits, Listing, MapFreshness, Message, Moment,
-    NewLaunch, Outcome, Output, Place, PlaceId, Reply, Standing, State, Step, Summary, Terms,
-    Ticket, Timestamp,
+    Backstop, Command, Context, Directory, LaunchKey, Limits, Listing, MapFreshness, Message,
+    Moment, NewLaunch, Outcome, Output, Place, PlaceId, Reply, Standing, State, Step, Summary,
+    Terms, Ticket, Timestamp,
 };
 
 /// The home of every launch.
@@ -48,6 +48,7 @@ pub struct World {
 }
 
 struct Surroundings {
+    backstop: &'static dyn Backstop,
     now: Moment,
     is_saturated: bool,
     is_congested: bool,
@@ -80,6 +81,7 @@ impl Surroundings {
             is_congested: self.is_congested,
             is_impaired: false,
             transit: Duration::ZERO,
+            backstop: self.backstop,
             is_short_of_room: false,
             is_short_of_disk: false,
         }
@@ -104,6 +106,7 @@ impl World {
             severed: None,
             records: Vec::new(),
             around: Surroundings {
+                backstop: &(),
                 now: Moment(0),
                 is_saturated: false,
                 is_congested: false,
@@ -271,6 +274,10 @@ impl World {
         let end = self.after(seconds);
         while self.proceed(end) {}
         self.around.now = end;
+    }
+
+    pub fn set_backstop(&mut self, backstop: &'static dyn Backstop) {
+        self.around.backstop = backstop;
     }
 
     pub fn set_congested(&mut self, is_congested: bool) {

@@ -5,14 +5,16 @@ use axum::extract::Path;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use waypoint_client::api::{Code, Problem, SourceFiles, Upload, Uploaded, check_name};
 use waypoint_compiler::Sources;
-use waypoint_machine::{Budget, Manifest, Module, ProgramHash};
+use waypoint_machine::{Budget, Manifest, Module, Program, ProgramHash};
 use waypoint_node::{Request, Response};
+use waypoint_place::unmetered_time;
 
 use super::body::{Payload, check_count, in_proportion, json, on_a_thread};
-use super::caller::check_seal;
+use super::caller::{Caller, check_seal};
 use super::gateway::{Call, unexpected};
 use super::guard::Answered;
 use super::openapi::SourceText;
+use crate::backstop::{OPERATOR, isolate};
 
 /// Give this node a compiled program.
 #[utoipa::path(post, path = "/v1/programs", operation_id = "upload_program",
@@ -22,7 +24,19 @@ pub async fn upload(call: Call, mut payload: Payload) -> Answered {
     let Upload { modules } = payload.parse().await?;
     check_count("modules", modules.len())?;
     let modules = in_proportion(size, move || modules.iter().map(|text| decode(text)).collect());
-    store(&call, modules.await?).await
+    let modules: Vec<Module> = modules.await?;
+    // Linking runs no top level, and the operator is trusted not to forge a module.
+    if call.caller.owner().is_some() {
+        let modules = modules.clone();
+        let turn = call.gateway.compiler.clone().acquire_owned().await;
+        let caller = call.caller.clone();
+        on_a_thread(move || {
+            let _turn = turn;
+            try_in_isolation(&caller, size, || Program::link(&modules))
+        })
+        .await?;
+    }
+    store(&call, modules).await
 }
 
 /// Compile a program of one file, and run its top level.
@@ -33,7 +47,7 @@ pub async fn upload(call: Call, mut payload: Payload) -> Answered {
     responses((status = OK, body = Uploaded)))]
 pub async fn compile(call: Call, Path(file): Path<String>, payload: Payload) -> Answered {
     check_name("a file's name", &file)?;
-    build(&call, move || {
+    build(&call, payload.bytes.len(), move || {
         let source = str::from_utf8(&payload.bytes).map_err(invalid)?;
         Ok(Sources::single(&file, source))
     })
@@ -46,22 +60,51 @@ pub async fn compile(call: Call, Path(file): Path<String>, payload: Payload) -> 
 #[utoipa::path(post, path = "/v1/sources", operation_id = "compile_sources",
     tag = "programs", request_body = SourceFiles, responses((status = OK, body = Uploaded)))]
 pub async fn compile_files(call: Call, mut payload: Payload) -> Answered {
+    let size = payload.bytes.len();
     let SourceFiles { main, files } = payload.parse().await?;
     check_count("files", files.len())?;
     files.keys().chain([&main]).try_for_each(|file| check_name("a file's name", file))?;
-    build(&call, move || Ok(Sources::in_memory(&main, files))).await
+    build(&call, size, move || Ok(Sources::in_memory(&main, files))).await
 }
 
 async fn build(
     call: &Call,
+    size_bytes: usize,
     sources: impl FnOnce() -> Result<Sources, Problem> + Send + 'static,
 ) -> Answered {
     let turn = call.gateway.compiler.clone().acquire_owned().await;
+    let caller = call.caller.clone();
     let built = on_a_thread(move || {
         let _turn = turn;
-        waypoint_compiler::build(&sources()?, Budget::default()).map_err(invalid)
+        let sources = sources()?;
+        let build = || waypoint_compiler::build(&sources, Budget::default());
+        try_in_isolation(&caller, size_bytes, || build().map(|it| Program::link(&it.modules)))?;
+        build().map_err(invalid)
     });
     store(call, built.await?.modules).await
+}
+
+/// Building and linking are deterministic. So if they end in a child process, they are safe on this
+/// node, on those that fetch the program, and at every later start.
+fn try_in_isolation<T>(
+    caller: &Caller,
+    size_bytes: usize,
+    work: impl FnOnce() -> T,
+) -> Result<(), Problem> {
+    let verdict = isolate(unmetered_time(size_bytes), work).map_err(|error| {
+        Problem::new(Code::Unavailable, format!("the node could not try the program: {error}"))
+    })?;
+    let Some(fault) = verdict else { return Ok(()) };
+    let owner = caller.owner().map_or(OPERATOR, |owner| &owner.name);
+    tracing::error!(
+        event = "program_blamed",
+        owner,
+        "building a program {fault}, so it is refused"
+    );
+    Err(invalid(format!(
+        "building the program and running its top level {fault}. This is a bug in Waypoint: please \
+         report it with the program"
+    )))
 }
 
 /// For an owner the hash has a seal after it. A failure report quotes source, so to launch a program

@@ -8,6 +8,7 @@
 //! idle thread never does. So left alone, a node keeps a sample of every burst that it has seen.
 
 mod allocator;
+mod limit;
 #[cfg(target_os = "linux")]
 mod trim;
 
@@ -18,6 +19,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 
 pub use allocator::Allocator;
+pub use limit::agent_bytes_max;
 
 /// Memory that was given back costs a page fault when it is next used, so not too often.
 const RELEASE_INTERVAL: Duration = Duration::from_secs(2);

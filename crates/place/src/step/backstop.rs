@@ -1,0 +1,64 @@
+//! A step's side of the host's [`Backstop`].
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use waypoint_machine::BUDGET_EXCEEDED;
+
+use super::{AgentStep, Effects, Reads};
+use crate::backstop::{Backstop, Fault, unmetered_time};
+use crate::command::Report;
+use crate::resident::{Form, Wait};
+
+/// Collecting, saving and measuring a heap cost no fuel, and a large allocation is paid for once it is
+/// filled. They are allowed the time that decoding this fraction of the memory budget would be.
+const HEAP_DIVISOR: u64 = 256;
+
+impl AgentStep {
+    /// [`AgentStep::attempt`] on the place's own thread, or `None` if it must not run there.
+    pub(crate) fn watched_attempt(
+        &self,
+        backstop: &dyn Backstop,
+        fuel: u64,
+    ) -> Option<(Effects, Reads)> {
+        let launch = &self.resident.terms.launch;
+        if backstop.is_isolated(launch) {
+            return None;
+        }
+        backstop.run(launch, unmetered_time(self.input_bytes()), || self.attempt(fuel))
+    }
+
+    /// For a run with all the fuel of its budget.
+    pub(crate) fn unmetered_time(&self) -> Duration {
+        let heap_bytes = self.memory_bytes() / HEAP_DIVISOR;
+        unmetered_time(self.input_bytes() + heap_bytes as usize)
+    }
+
+    fn input_bytes(&self) -> usize {
+        let answer = match &self.resident.wait {
+            Wait::Over(wakeup) => wakeup.size_bytes(),
+            _ => 0,
+        };
+        self.resident.form.bytes().len() + answer
+    }
+
+    pub(super) fn memory_bytes(&self) -> u64 {
+        self.resident.terms.limits.memory_bytes.min(self.host_memory_bytes)
+    }
+
+    /// The report shows the state before the step. If reading that state is blamed too, it shows none.
+    pub(crate) fn blame(&mut self, fault: Fault) {
+        if self.fault.replace(fault).is_some() {
+            self.resident.form = Form::Task(Bytes::new());
+        }
+    }
+
+    pub(super) fn blamed(&self, fault: Fault) -> Effects {
+        let kind = if fault == Fault::Hang { BUDGET_EXCEEDED } else { "MachineFault" };
+        let message = format!(
+            "the agent's step {fault}, also when it was run in isolation, so it was dropped. This is \
+             a bug in Waypoint: please report it with the program"
+        );
+        self.dropped(Report::bare(kind, &message, self.place).failure)
+    }
+}

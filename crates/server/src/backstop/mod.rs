@@ -1,0 +1,197 @@
+//! The last defence against code that hangs or crashes the node which runs it.
+//!
+//! Fuel and memory budgets are the first defence, but one operation that costs too little fuel would
+//! defeat them, and each new leader would then hang on the same step. So there are three stages:
+//!
+//! 1. Every step is *watched* (`watch.rs`). If its thread crashes, or uses far more CPU time than its
+//!    fuel pays for, the node restarts itself in place. That fails nobody: it only makes a *suspect* of
+//!    the step's owner, or of its batch if the operator launched it.
+//! 2. The node *isolates* a suspect's steps (`isolate.rs`): it tries each in a child process first.
+//!    A step is a pure function, so if it ends there, the node can safely run it again for its result.
+//! 3. A step that hangs in the child, or crashes there twice, is *blamed*, and its agent fails.
+//!
+//! Programs are rare enough to skip the first stage: they are compiled, and an owner's are linked, in
+//! a child process before the node does so itself.
+//!
+//! Nothing here is stored on a disk or sent to a peer. A node that is killed forgets its suspects.
+
+#[cfg(target_os = "linux")]
+mod isolate;
+#[cfg(target_os = "linux")]
+mod watch;
+
+use std::ffi::CString;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+use std::{env, io, thread};
+
+use parking_lot::Mutex;
+use waypoint_client::api::owner_of_batch;
+use waypoint_node::{Job, JobDone};
+use waypoint_place::{Backstop, Fault, LaunchKey};
+
+#[cfg(target_os = "linux")]
+pub use self::isolate::isolate;
+use crate::{logging, memory, process};
+
+/// Carries the suspects through a restart, as a JSON list.
+const SUSPECTS_VARIABLE: &str = "WAYPOINT_SUSPECTS";
+/// The oldest are forgotten beyond this, since the environment has little room.
+const SUSPECTS_MAX: usize = 64;
+/// How long a suspect's steps are isolated, from the restart or from the last step that was blamed.
+const SUSPECTED_FOR: Duration = Duration::from_secs(600);
+/// After a child process could not be started, or was killed from outside.
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+
+pub struct Supervisor {
+    /// Each with the time until which it is suspected. The newest is last.
+    suspects: Mutex<Vec<(String, Instant)>>,
+    /// So that the usual step takes no lock.
+    has_suspects: AtomicBool,
+    memory_bytes_max: u64,
+}
+
+impl Supervisor {
+    /// There must be only one in a process, since it takes over some of its signals.
+    pub fn start() -> io::Result<&'static Supervisor> {
+        let inherited = env::var(SUSPECTS_VARIABLE).ok();
+        let inherited = inherited.and_then(|text| serde_json::from_str::<Vec<String>>(&text).ok());
+        let supervisor: &Supervisor = Box::leak(Box::new(Supervisor {
+            suspects: Mutex::default(),
+            has_suspects: AtomicBool::new(false),
+            memory_bytes_max: memory::agent_bytes_max(),
+        }));
+        for suspect in inherited.unwrap_or_default() {
+            supervisor.suspect(&suspect);
+            restore_process_name();
+        }
+        #[cfg(target_os = "linux")]
+        watch::start(|launch, fault| supervisor.restart(launch, fault))?;
+        Ok(supervisor)
+    }
+
+    fn suspect(&self, name: &str) {
+        let mut suspects = self.suspects.lock();
+        suspects.retain(|(other, _)| other != name);
+        suspects.push((name.to_owned(), Instant::now() + SUSPECTED_FOR));
+        if suspects.len() > SUSPECTS_MAX {
+            suspects.remove(0);
+        }
+        self.has_suspects.store(true, Relaxed);
+    }
+
+    /// The thread cannot be stopped or unwound, so the process is replaced. It keeps its id, and needs
+    /// no service manager for that. To its peers this is a crash like any other.
+    fn restart(&self, launch: &LaunchKey, fault: Fault) -> ! {
+        let (owner, batch, id) = (owner_name(launch), &*launch.batch, &*launch.id);
+        tracing::error!(
+            event = "step_suspected",
+            owner,
+            batch,
+            id,
+            "a step of this launch {fault}, so this node restarts itself. It will then try such \
+             steps in a separate process first, and fail only an agent that does it again there"
+        );
+        logging::write_last_lines();
+        self.suspect(suspect_of(launch));
+        let names: Vec<String> = self.suspects.lock().iter().map(|it| it.0.clone()).collect();
+        let mut arguments = env::args_os();
+        // This very binary, even if an upgrade has replaced its file.
+        let error = Command::new("/proc/self/exe")
+            .arg0(arguments.next().unwrap_or_default())
+            .args(arguments)
+            .env(SUSPECTS_VARIABLE, serde_json::json!(names).to_string())
+            .exec();
+        process::halt(format_args!("it could not restart itself: {error}"))
+    }
+
+    pub fn run_watched(&self, job: Job) -> JobDone {
+        let Some((launch, unmetered)) = job.owners_work() else { return job.run() };
+        <dyn Backstop>::run(self, &launch.clone(), unmetered, || job.run())
+    }
+
+    /// For a job whose launch [`Backstop::is_isolated`].
+    pub fn run_isolated(&self, mut job: Job) -> JobDone {
+        while let Some((launch, unmetered)) = job.owners_work() {
+            let (launch, mut slot) = (launch.clone(), Some(job));
+            let outcome = isolate(unmetered, || slot.take().map(Job::run));
+            job = slot.expect("only the child process takes the job");
+            match outcome {
+                // It is known to end, so only a crash is watched for.
+                Ok(None) => return <dyn Backstop>::run(self, &launch, Duration::MAX, || job.run()),
+                Ok(Some(fault)) => {
+                    let (owner, batch, id) = (owner_name(&launch), &*launch.batch, &*launch.id);
+                    tracing::error!(
+                        event = "step_blamed",
+                        owner,
+                        batch,
+                        id,
+                        "a step of this launch {fault}, also in isolation, so it is dropped. This is \
+                         a bug in Waypoint: please report it. If the owner keeps causing it, cancel \
+                         the batch and revoke the owner's tokens"
+                    );
+                    self.suspect(suspect_of(&launch));
+                    job.blame(fault);
+                }
+                Err(error) => {
+                    tracing::warn!(
+                        "could not try a step in isolation, and will try again: {error}"
+                    );
+                    thread::sleep(RETRY_PAUSE);
+                }
+            }
+        }
+        job.run()
+    }
+}
+
+impl Backstop for Supervisor {
+    #[cfg(target_os = "linux")]
+    fn watch(&self, launch: &LaunchKey, unmetered: Duration, work: &mut dyn FnMut()) {
+        watch::watch(launch, unmetered, work);
+    }
+
+    fn is_isolated(&self, launch: &LaunchKey) -> bool {
+        if !self.has_suspects.load(Relaxed) {
+            return false;
+        }
+        let (mut suspects, now) = (self.suspects.lock(), Instant::now());
+        suspects.retain(|(_, until)| now < *until);
+        self.has_suspects.store(!suspects.is_empty(), Relaxed);
+        suspects.iter().any(|(name, _)| name == suspect_of(launch))
+    }
+
+    fn memory_bytes_max(&self) -> u64 {
+        self.memory_bytes_max
+    }
+}
+
+/// The owner's prefix of the batch's name, or all of it for the operator's batch. An owner can make any
+/// number of batches, and must not get a restart out of each.
+fn suspect_of(launch: &LaunchKey) -> &str {
+    let batch = &*launch.batch;
+    owner_of_batch(batch).map_or(batch, |owner| &batch[..owner.len() + "@/".len()])
+}
+
+fn owner_name(launch: &LaunchKey) -> &str {
+    owner_of_batch(&launch.batch).unwrap_or(OPERATOR)
+}
+
+/// For log lines. No owner's name has a space.
+pub const OPERATOR: &str = "the operator";
+
+/// After a restart, `ps` and `pgrep` would otherwise call this process `exe`.
+fn restore_process_name() {
+    let path = env::args_os().next().map(std::path::PathBuf::from).unwrap_or_default();
+    let name = CString::new(path.file_name().unwrap_or_default().as_encoded_bytes());
+    #[cfg(target_os = "linux")]
+    let _ = name.map(|name| rustix::thread::set_name(&name));
+}
+
+/// Other systems have no backstop.
+#[cfg(not(target_os = "linux"))]
+pub fn isolate<T>(_: Duration, _: impl FnOnce() -> T) -> io::Result<Option<Fault>> {
+    Ok(None)
+}

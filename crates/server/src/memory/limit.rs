@@ -1,0 +1,46 @@
+//! How much memory this host can give one agent.
+//!
+//! An allocation that fails aborts the process, and one that the kernel grants but cannot back gets it
+//! killed. So a budget that is larger than the host must never reach the allocator.
+
+use std::fs;
+use std::path::Path;
+
+use rustix::process::{Resource, getrlimit};
+use waypoint_machine::Budget;
+
+/// With its garbage and spare room, an agent that runs away takes about three times its budget.
+const HOST_BYTES_PER_BUDGET_BYTE: u64 = 3;
+/// For a system that does not say how much it has.
+const ASSUMED_HOST_BYTES: u64 = 8 << 30;
+
+/// It is never less than the default budget, so that a program which keeps to that means the same on
+/// every host.
+pub fn agent_bytes_max() -> u64 {
+    let of_process = [Resource::As, Resource::Data].map(|resource| getrlimit(resource).current);
+    let limits = of_process.into_iter().chain([control_group_bytes()]).flatten();
+    let host_bytes = limits.fold(physical_bytes().unwrap_or(ASSUMED_HOST_BYTES), u64::min);
+    (host_bytes / HOST_BYTES_PER_BUDGET_BYTE).max(Budget::default().memory_bytes)
+}
+
+fn physical_bytes() -> Option<u64> {
+    let text = fs::read_to_string("/proc/meminfo").ok()?;
+    let line = text.lines().find_map(|line| line.strip_prefix("MemTotal:"))?;
+    Some(line.split_whitespace().next()?.parse::<u64>().ok()? << 10)
+}
+
+/// The lowest limit of this process's control group and those above it, in version 1 or 2.
+fn control_group_bytes() -> Option<u64> {
+    let groups = fs::read_to_string("/proc/self/cgroup").ok()?;
+    let limits = groups.lines().filter_map(|line| {
+        let (controllers, group) = line.split_once(':')?.1.split_once(':')?;
+        let (root, file) = match controllers {
+            "" => ("/sys/fs/cgroup", "memory.max"),
+            "memory" => ("/sys/fs/cgroup/memory", "memory.limit_in_bytes"),
+            _ => return None,
+        };
+        let read = |group: &Path| fs::read_to_string(format!("{root}{}/{file}", group.display()));
+        Path::new(group).ancestors().filter_map(|it| read(it).ok()?.trim().parse().ok()).min()
+    });
+    limits.min()
+}
