@@ -69,6 +69,26 @@ fn owners_keep_to_their_own_batches_and_tables() {
 }
 
 #[test]
+fn an_owners_budget_keeps_under_the_ceilings_of_its_token_and_the_operators_does_not() {
+    let cluster = Cluster::start(1, 1);
+    cluster.write("job.py", "def main():\n    return sum(range(100_000))\n");
+    let ann = Owner::admit(&cluster, &["ann"]);
+    for flag in ["--fuel", "--max-memory", "--max-children", "--max-mailbox"] {
+        let run = ["run", "job.py", flag, "2000000000"];
+        ann.run(&run, "").fails(2, "ceiling").fails(2, flag);
+        let launch = ["launch", "job.py", "--batch", "b", flag, "2000000000"];
+        ann.run(&launch, &launches(1, "depot-0")).fails(2, "ceiling");
+        cluster.run(&run, "").succeeds();
+        Owner::admit(&cluster, &["ann", flag, "2000000000"]).run(&run, "").succeeds();
+    }
+    // A ceiling that is lower than the default budget takes its place.
+    let bob = Owner::admit(&cluster, &["bob", "--fuel", "1000"]);
+    bob.run(&["run", "job.py"], "").fails(1, "BudgetExceeded");
+    let listed = cluster.run(&["token", "list"], "").succeeds().lines();
+    assert_eq!(listed[5]["ceilings"]["fuel"], 1000);
+}
+
+#[test]
 fn a_revocation_names_the_nodes_that_missed_it_and_outlasts_restarts() {
     let mut cluster = Cluster::start(3, 2);
     let token = cluster.run(&["token", "create", "ann"], "").succeeds().stdout;

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Code, Problem, check_name};
+use super::{Code, Limits, Problem, check_name};
 
 const OWNER_BYTES_MAX: usize = 32;
 /// Each hop of an owner's agents carries the names.
@@ -17,6 +17,9 @@ pub struct Grant {
     /// The only tables that it may use. Without them it may use all.
     #[schema(max_items = 32)]
     pub tables: Option<Vec<String>>,
+    /// The largest budget that a launch made with this token may have. What is left out has its default.
+    #[serde(default)]
+    pub ceilings: Limits,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -25,6 +28,7 @@ pub struct ListedToken {
     pub hash: String,
     pub owner: String,
     pub tables: Option<Vec<String>>,
+    pub ceilings: Limits,
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]

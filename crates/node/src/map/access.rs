@@ -4,7 +4,7 @@
 //! A revoked token stays listed: a late copy of the edit that granted it then finds nothing to do.
 
 use serde::{Deserialize, Serialize};
-use waypoint_place::Name;
+use waypoint_place::{Limits, Name};
 
 /// Of all that were ever granted. Every node gets the whole map at each change.
 const TOKENS_MAX: usize = 8192;
@@ -17,6 +17,8 @@ pub struct Owner {
     pub name: Name,
     /// The only tables that it and its agents may use, in order, if it is so limited.
     pub tables: Option<Vec<Name>>,
+    /// The largest budget that a launch made with this token may have.
+    pub ceilings: Limits,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,7 +74,7 @@ impl Access {
             return (grant.owner.as_ref() == Some(owner)).then_some(()).ok_or(AccessError::Taken);
         }
         let mut owners = self.grants.iter().filter_map(|grant| grant.owner.as_ref());
-        if owners.any(|other| other.name == owner.name && other != owner) {
+        if owners.any(|other| other.name == owner.name && other.tables != owner.tables) {
             return Err(AccessError::OtherTables);
         }
         if self.grants.len() >= TOKENS_MAX {
@@ -96,7 +98,8 @@ mod tests {
     #[test]
     fn a_late_copy_of_a_grant_does_not_bring_a_revoked_token_back() {
         let (mut access, hash) = (Access::default(), TokenHash([1; 32]));
-        let grant = AccessEdit::Grant(hash, Owner { name: "ann".into(), tables: None });
+        let owner = Owner { name: "ann".into(), tables: None, ceilings: Limits::default() };
+        let grant = AccessEdit::Grant(hash, owner);
         for edit in [&grant, &grant, &AccessEdit::Revoke(hash), &AccessEdit::Revoke(hash)] {
             access.edit(edit).unwrap();
         }

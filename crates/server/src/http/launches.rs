@@ -8,13 +8,13 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use serde::Deserialize;
 use utoipa::IntoParams;
-use waypoint_client::api::{self, Launches, Problem, Progress, Verdict};
-use waypoint_place::{Command, LaunchKey, Limits, Name, NewLaunch, Reply, Terms};
+use waypoint_client::api::{Launches, Problem, Progress, Verdict};
+use waypoint_place::{Command, LaunchKey, Name, NewLaunch, Reply, Terms};
 
 use super::body::{Done, JSON_LINES, Payload, check_count, done, json, line, lines};
 use super::gateway::{Call, unexpected};
 use super::guard::Answered;
-use super::{outcomes, programs, trace};
+use super::{budgets, outcomes, programs, trace};
 
 /// The first launch of a request with some id. Commands can overtake each other, so later ones with
 /// that id are never sent: they share its verdict.
@@ -87,7 +87,8 @@ pub async fn cancel(call: Call, Path((batch, id)): Path<(String, String)>) -> An
 
 fn prepare(call: &Call, batch: Name, request: Launches) -> Result<Vec<Distinct>, Problem> {
     check_count("launches", request.launches.len())?;
-    let (program, limits) = (programs::parse_name(call, &request.program)?, limits(request.limits));
+    let program = programs::parse_name(call, &request.program)?;
+    let limits = budgets::of_launch(request.limits, call.caller.owner())?;
     let tracing = trace::tracing(request.trace);
     let tables = call.caller.owner().and_then(|owner| owner.tables.as_ref());
     let mut distinct: Vec<Distinct> = Vec::with_capacity(request.launches.len());
@@ -118,14 +119,4 @@ async fn send(call: Call, Distinct { launch, positions }: Distinct) -> Vec<u8> {
     let error = call.ask_once(home, Command::Launch(launch)).await.err();
     let verdict = |index| line(&Verdict { index, id: id.clone(), error: error.clone() });
     positions.into_iter().flat_map(verdict).collect()
-}
-
-fn limits(given: api::Limits) -> Limits {
-    let default = Limits::default();
-    Limits {
-        fuel: given.fuel.unwrap_or(default.fuel),
-        memory_bytes: given.memory_bytes.unwrap_or(default.memory_bytes),
-        children: given.children.unwrap_or(default.children),
-        mailbox: given.mailbox.unwrap_or(default.mailbox),
-    }
 }

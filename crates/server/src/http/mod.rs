@@ -10,6 +10,7 @@
 
 mod batches;
 mod body;
+mod budgets;
 mod caller;
 mod console;
 mod current;

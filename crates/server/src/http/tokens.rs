@@ -10,6 +10,7 @@ use waypoint_node::{AccessEdit, Edit, Owner, TokenHash};
 use waypoint_place::Name;
 
 use super::body::{Payload, json};
+use super::budgets;
 use super::gateway::Call;
 use super::guard::Answered;
 use super::status::views;
@@ -24,10 +25,11 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(20);
 pub async fn list(call: Call) -> Answered {
     let map = call.edit_map(Edit::Nothing).await?;
     let listed = map.access.grants.iter().filter_map(|grant| {
-        let Owner { name, tables } = grant.owner.as_ref()?;
+        let Owner { name, tables, ceilings } = grant.owner.as_ref()?;
         Some(ListedToken {
             hash: blake3::Hash::from(grant.hash.0).to_string(),
             owner: name.to_string(),
+            ceilings: budgets::publish(*ceilings),
             tables: tables.as_ref().map(|tables| tables.iter().map(Name::to_string).collect()),
         })
     });
@@ -45,7 +47,8 @@ pub async fn grant(call: Call, Path(hash): Path<String>, mut body: Payload) -> A
         tables.dedup();
         tables.into_iter().map(Name::from).collect()
     });
-    let owner = Owner { name: grant.owner.into(), tables };
+    let owner =
+        Owner { name: grant.owner.into(), tables, ceilings: budgets::ceilings(grant.ceilings) };
     Ok(json(&spread(&call, AccessEdit::Grant(parse_hash(&hash)?, owner)).await?))
 }
 

@@ -1,0 +1,53 @@
+//! The budget of a launch, and the ceilings that the operator sets on an owner's.
+
+use waypoint_client::api::{self, Code, Problem};
+use waypoint_node::Owner;
+use waypoint_place::Limits;
+
+/// A step of some seconds, and an agent that an ordinary host has room for.
+const DEFAULT_CEILINGS: Limits =
+    Limits { fuel: 1_500_000_000, memory_bytes: 1 << 30, children: 1_000_000, mailbox: 1_000_000 };
+
+/// What was left out has its default, or is the owner's ceiling if that is lower. The operator has none.
+pub fn of_launch(given: api::Limits, owner: Option<&Owner>) -> Result<Limits, Problem> {
+    let default = Limits::default();
+    let choose = |name: &str, given: Option<u64>, field: fn(&Limits) -> u64| {
+        let ceiling = owner.map_or(u64::MAX, |owner| field(&owner.ceilings));
+        match given.unwrap_or(field(&default).min(ceiling)) {
+            wanted if wanted <= ceiling => Ok(wanted),
+            wanted => Err(Problem::new(
+                Code::Forbidden,
+                format!(
+                    "the budget's {name} is {wanted}, but this token's ceiling is {ceiling}. Ask for \
+                     less, or ask the operator for a token with a higher ceiling"
+                ),
+            )),
+        }
+    };
+    Ok(Limits {
+        fuel: choose("fuel (--fuel)", given.fuel, |it| it.fuel)?,
+        memory_bytes: choose("memory in bytes (--max-memory)", given.memory_bytes, |it| {
+            it.memory_bytes
+        })?,
+        children: choose("number of children (--max-children)", given.children, |it| it.children)?,
+        mailbox: choose("mailbox size (--max-mailbox)", given.mailbox, |it| it.mailbox)?,
+    })
+}
+
+pub fn ceilings(given: api::Limits) -> Limits {
+    Limits {
+        fuel: given.fuel.unwrap_or(DEFAULT_CEILINGS.fuel),
+        memory_bytes: given.memory_bytes.unwrap_or(DEFAULT_CEILINGS.memory_bytes),
+        children: given.children.unwrap_or(DEFAULT_CEILINGS.children),
+        mailbox: given.mailbox.unwrap_or(DEFAULT_CEILINGS.mailbox),
+    }
+}
+
+pub fn publish(limits: Limits) -> api::Limits {
+    api::Limits {
+        fuel: Some(limits.fuel),
+        memory_bytes: Some(limits.memory_bytes),
+        children: Some(limits.children),
+        mailbox: Some(limits.mailbox),
+    }
+}
