@@ -54,3 +54,18 @@ fn a_long_loop_that_makes_garbage_runs_in_bounded_memory() {
     }
     guard.finish();
 }
+
+/// The guard allows five times its own budget, which is far less than these would allocate.
+#[test]
+fn a_large_object_that_the_fuel_cannot_pay_for_is_never_allocated() {
+    let mut guard = Guard::new(Budget { fuel: 0, memory_bytes: 0 });
+    for case in ["[0] * 10**7", "(0,) * 10**7", "bytes(10**8)", "'x'.center(10**8)", "1 << 10**9"] {
+        let unit = compile(&format!("x = {case}"));
+        let mut machine = start(unit, Budget { fuel: 100_000, memory_bytes: 1 << 30 });
+        guard.case(case, || match machine.run() {
+            Stop::Failed(failure) if failure.kind == "BudgetExceeded" => Ok(()),
+            stop => Err(format!("{stop:?}")),
+        });
+    }
+    guard.finish();
+}

@@ -156,8 +156,14 @@ impl Dict {
         }
     }
 
+    /// Whether the next new key removes the holes, and the index with them.
+    #[inline]
+    fn is_due_for_compaction(&self) -> bool {
+        self.holes as usize > self.len().max(SCAN_ENTRIES_MAX / 2)
+    }
+
     fn push(&mut self, key: Value, value: Value, hash: Option<u32>, snapshot: Option<Value>) {
-        if self.holes as usize > self.len().max(SCAN_ENTRIES_MAX / 2) {
+        if self.is_due_for_compaction() {
             *self = self.select(self.positions());
         }
         if snapshot.is_some() || !self.snapshots().is_empty() {
@@ -288,6 +294,9 @@ impl Heap {
             self.dict_mut(table)?.set_value_at(position, value);
             return Ok(false);
         }
+        if dict.is_due_for_compaction() {
+            self.charge_for_index(dict)?;
+        }
         let hash = dict.index().map(|_| self.hash_key(key)).transpose()?;
         let snapshot = self.snapshot_of(key)?;
         self.grow(ENTRY_BYTES + usize::from(snapshot.is_some()) * VALUE_BYTES)?;
@@ -341,7 +350,7 @@ impl Heap {
         for position in (0..dict.snapshots().len()).filter(|at| dict.snapshot_at(*at).is_some()) {
             let key = dict.entries[position].0;
             self.check_hashable(key)?;
-            if self.hash_key(key)? != self.hash_at(dict, position)? {
+            if self.hash_key(key)? != self.paid_hash_at(dict, position)? {
                 return Err(unsupported(
                     "combining or comparing a dict or set whose key has changed",
                 ));
@@ -362,7 +371,7 @@ impl Heap {
                 if !stored.is_unbound()
                     && matches(*stored)?
                     && (dict.snapshot_at(position).is_none()
-                        || self.hash_at(dict, position)? == hash()?)
+                        || self.paid_hash_at(dict, position)? == hash()?)
                 {
                     return Ok(Some(position));
                 }
@@ -390,7 +399,24 @@ impl Heap {
         Ok(first)
     }
 
-    /// Free of charge: an agent must not be able to tell from its fuel that it was restored.
+    /// A key's snapshot may be far larger than the key is now.
+    fn paid_hash_at(&self, dict: &Dict, position: usize) -> Result<u32> {
+        self.charge_for_stored_keys(dict, [position], true)?;
+        self.hash_at(dict, position)
+    }
+
+    /// Pays in advance for the index of a new table with these keys, in case it is ever built.
+    #[inline]
+    pub fn charge_for_index(&self, dict: &Dict) -> Result<()> {
+        // Small tables pay too, since they may grow. Simple keys are paid for with their entries.
+        match dict.has_complex_keys {
+            true => self.charge_for_stored_keys(dict, dict.positions(), true),
+            false => Ok(()),
+        }
+    }
+
+    /// Free of charge: an agent must not be able to tell from its fuel that it was restored. An
+    /// operation that leaves a table without its index calls [`Heap::charge_for_index`] instead.
     #[cold]
     fn build_index<'a>(&self, dict: &'a Dict) -> Result<&'a HashTable<Indexed>> {
         let mut index = HashTable::with_capacity(dict.len());

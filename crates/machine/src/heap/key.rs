@@ -20,8 +20,11 @@ use crate::value::Value;
 const HASHED_PARTS_MAX: usize = 1024;
 /// Comparing frozensets looks each member up, and that is the one recursion here.
 const FROZENSET_NESTING_MAX: u32 = 100;
+/// Searching an instance's attributes for a field.
+const ATTRIBUTES_PER_FUEL: usize = 4;
 
 type Parts = SmallVec<[Value; 8]>;
+type AsKey = for<'a> fn(&'a Heap, &'a Value) -> Result<Key<'a>>;
 
 /// A hashable value, reduced to what its equality depends on.
 enum Key<'a> {
@@ -33,6 +36,18 @@ enum Key<'a> {
     /// Equal to one with the same class and equal parts.
     Compound(Value, Parts),
     Set(&'a Dict),
+}
+
+impl Key<'_> {
+    /// How much there is to hash or compare, apart from any parts or members.
+    fn bytes(&self) -> usize {
+        match self {
+            Key::Str(text) => text.len(),
+            Key::Bytes(bytes) => bytes.len(),
+            Key::BigInt(number) => number.bits() as usize / 8,
+            Key::Bits(_) | Key::Compound(..) | Key::Set(_) => 0,
+        }
+    }
 }
 
 /// Whether a value equals another simple one exactly when their bits are equal.
@@ -71,28 +86,54 @@ impl Heap {
             None if is_simple(key) => Ok(()),
             Some(Object::Str { text, .. }) => self.charge_bytes(text.len()),
             Some(Object::Tuple(parts)) if is_flat(parts) => self.charge(1 + parts.len()),
-            _ => self.check_parts_hashable(key),
+            _ => self.charge_for_hashing(key, Heap::as_key, true),
         }
     }
 
+    /// Pays for hashing all of a key. As in the hash, only the outermost frozenset has its members visited.
     #[inline(never)]
-    fn check_parts_hashable(&self, key: Value) -> Result<()> {
+    fn charge_for_hashing(&self, key: Value, as_key: AsKey, with_members: bool) -> Result<()> {
         let mut pending: Parts = smallvec![key];
         while let Some(part) = pending.pop() {
-            match self.as_key(&part)? {
+            match as_key(self, &part)? {
                 Key::Compound(_, parts) => {
-                    self.charge(1 + parts.len())?;
+                    self.charge_for_parts(part, parts.len())?;
                     self.reserve(pending.len() * size_of::<Value>())?;
                     pending.extend(parts);
                 }
-                Key::Str(text) => self.charge_bytes(text.len())?,
-                Key::Bytes(bytes) => self.charge_bytes(bytes.len())?,
-                Key::BigInt(number) => self.charge_bytes(number.bits() as usize / 8)?,
-                Key::Set(members) => self.charge(members.len())?,
-                Key::Bits(_) => {}
+                Key::Set(members) if with_members => {
+                    self.charge(members.entries().len())?;
+                    self.charge_for_stored_keys(members, members.positions(), false)?;
+                }
+                leaf => self.charge_bytes(leaf.bytes())?,
             }
         }
         Ok(())
+    }
+
+    /// Pays for [`Heap::hash_at`] at these positions, or for hashing those members of a frozenset.
+    pub(super) fn charge_for_stored_keys(
+        &self,
+        dict: &Dict,
+        positions: impl IntoIterator<Item = usize>,
+        with_members: bool,
+    ) -> Result<()> {
+        let hashed =
+            positions.into_iter().map(|at| dict.snapshot_at(at).unwrap_or(dict.entries()[at].0));
+        hashed
+            .filter(|key| !self.is_free_key(*key))
+            .try_for_each(|key| self.charge_for_hashing(key, Heap::as_plain_key, with_members))
+    }
+
+    /// Pays for taking a compound key apart. Each field of an instance is found by a scan.
+    fn charge_for_parts(&self, key: Value, parts: usize) -> Result<()> {
+        let scanned = match self.peek(key) {
+            Some(Object::Instance(instance)) if instance.payload.is_unbound() => {
+                self.dict(instance.attributes)?.entries().len()
+            }
+            _ => 0,
+        };
+        self.charge(1 + parts + parts * scanned / ATTRIBUTES_PER_FUEL)
     }
 
     #[inline(always)]
@@ -265,19 +306,28 @@ impl Heap {
             if is_simple(left) && is_simple(right) {
                 return Ok(false);
             }
+            // Taking a compound key apart costs fuel, and looking up a free key must cost none.
+            let sought = self.as_key(&right)?;
+            if !matches!(sought, Key::Compound(..))
+                && matches!(self.plain_view(&left), Ok(View::Tuple(_) | View::Instance(_)))
+            {
+                return Ok(false);
+            }
             // The stored key, on the left, may have changed into something that cannot be hashed.
             let stored = match self.as_key(&left) {
                 Err(error) if !error.is_fatal() => return Ok(false),
                 stored => stored?,
             };
-            let equal = match (stored, self.as_key(&right)?) {
+            let stored_value = left;
+            self.charge_bytes(stored.bytes().min(sought.bytes()))?;
+            let equal = match (stored, sought) {
                 (Key::Bits(left), Key::Bits(right)) => left == right,
                 (Key::BigInt(left), Key::BigInt(right)) => left == right,
                 (Key::Str(left), Key::Str(right)) => left == right,
                 (Key::Bytes(left), Key::Bytes(right)) => left == right,
                 (Key::Set(left), Key::Set(right)) => self.same_members(left, right, nesting)?,
                 (Key::Compound(class, left), Key::Compound(other_class, right)) => {
-                    self.charge(1 + left.len())?;
+                    self.charge_for_parts(stored_value, left.len())?;
                     self.reserve(pending.len() * size_of::<(Value, Value)>())?;
                     pending.extend(left.iter().copied().zip(right.iter().copied()));
                     class == other_class && left.len() == right.len()
@@ -298,9 +348,10 @@ impl Heap {
         if left.len() != right.len() {
             return Ok(false);
         }
-        self.charge(left.len())?;
+        self.charge(left.entries().len())?;
         self.check_keys_unchanged(left)?;
         for member in left.keys() {
+            self.check_hashable(member)?;
             if self.find_nested(right, member, nesting + 1)?.is_none() {
                 return Ok(false);
             }

@@ -35,6 +35,9 @@ use crate::value::Value;
 /// Copying, scanning or hashing this many bytes costs one unit of fuel, as one instruction does.
 pub const BYTES_PER_FUEL: usize = 32;
 
+/// Filling more than this takes a noticeable part of a short step.
+const LARGE_BYTES: usize = 1 << 20;
+
 /// Enough for a short step.
 const YOUNG_OBJECTS_AT_FIRST: usize = 16;
 
@@ -283,7 +286,14 @@ impl Heap {
     /// live data. So this is a ceiling well above the budget, and the collector judges exactly.
     #[inline]
     pub fn reserve(&self, bytes: usize) -> Result<()> {
-        if self.has_room(bytes) { Ok(()) } else { Err(exhausted(Resource::Memory)) }
+        if !self.has_room(bytes) {
+            return Err(exhausted(Resource::Memory));
+        }
+        // An object is paid for once it is filled. A large one that the fuel cannot cover is never begun.
+        if bytes > LARGE_BYTES && (bytes / BYTES_PER_FUEL) as u64 > self.fuel.left() {
+            return self.charge_bytes(bytes);
+        }
+        Ok(())
     }
 
     /// The same for working memory that is gone when the instruction ends, and so may be more than

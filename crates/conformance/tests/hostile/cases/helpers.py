@@ -48,6 +48,11 @@ class Record:
     item: object
 
 
+@dataclass(unsafe_hash=True)
+class Key:
+    item: object
+
+
 class Liar:
     """Its special methods all return one value, whatever they ought to."""
 

@@ -34,6 +34,7 @@ pub const NATIVES: &[Native] = &[
 pub fn copy_of_table(heap: &Heap, table: Value) -> Result<Dict> {
     let table = heap.dict(table)?;
     heap.reserve(table.size_bytes())?;
+    heap.charge_for_index(table)?;
     if table.len() == table.entries().len() {
         return Ok(table.clone());
     }
