@@ -1,18 +1,20 @@
 //! Showing the whole state of a launch's failed agents.
 //!
 //! The home only hands out the bytes that it has kept, a part at a time. This node turns them into
-//! text, so that a large state takes no time from the home's own work.
+//! text, so that a large state takes no time from the home's own work. It does so in a child process
+//! first, since the state may be the very one that hung or crashed a step.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use waypoint_client::api::{Code, Problem, State};
+use waypoint_client::api::{Code, Problem, State, owner_of_batch};
 use waypoint_machine::{Module, Program, ProgramHash, SavedState};
 use waypoint_node::{Request, Response};
-use waypoint_place::{Command, LaunchKey, Look, PlaceId, Reply, View};
+use waypoint_place::{Command, LaunchKey, Look, PlaceId, Reply, View, unmetered_time};
 
+use crate::backstop::{OPERATOR, isolate};
 use crate::http::body::on_a_thread;
 use crate::http::gateway::{Call, unexpected};
 use crate::http::outcomes;
@@ -49,12 +51,33 @@ impl<'a> Reader<'a> {
         let Some(saved) = self.fetch(child).await? else { return Ok(()) };
         let program = self.program(saved.program).await?;
         let turn = self.call.gateway.renderer.clone().acquire_owned().await;
+        let (batch, id) = (self.launch.batch.clone(), self.launch.id.clone());
         let rendered = on_a_thread(move || {
             let _turn = turn;
             let bytes_max = EXPANDED_BYTES_FLOOR + EXPANSION_MAX * saved.bytes.len();
-            Ok(catch_unwind(AssertUnwindSafe(|| saved.frames(program, bytes_max))))
+            let render = || saved.frames(program.clone(), bytes_max);
+            let fault =
+                isolate(unmetered_time(bytes_max / EXPANSION_MAX), render).map_err(|error| {
+                    Problem::new(
+                        Code::Unavailable,
+                        format!("the node could not read the state: {error}"),
+                    )
+                })?;
+            if let Some(fault) = fault {
+                let (owner, batch, id) =
+                    (owner_of_batch(&batch).unwrap_or(OPERATOR), &*batch, &*id);
+                tracing::error!(
+                    event = "state_blamed",
+                    owner,
+                    batch,
+                    id,
+                    "showing a state {fault}"
+                );
+                return Ok(None);
+            }
+            Ok(catch_unwind(AssertUnwindSafe(render)).ok())
         });
-        let Ok(Ok(frames)) = rendered.await? else { return Ok(()) };
+        let Some(Ok(frames)) = rendered.await? else { return Ok(()) };
         let variables = frames.iter().flat_map(|frame| &frame.variables);
         self.text_bytes += variables.map(|(name, text)| name.len() + text.len()).sum::<usize>();
         state.frames = frames.into_iter().map(outcomes::frame).collect();
