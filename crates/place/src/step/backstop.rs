@@ -46,7 +46,7 @@ impl AgentStep {
         self.resident.terms.limits.memory_bytes.min(self.host_memory_bytes)
     }
 
-    /// The report shows the state before the step. If reading that state is blamed too, it shows none.
+    /// The report shows the state before the step. If reading that state is blamed too, it is dropped.
     pub(crate) fn blame(&mut self, fault: Fault) {
         if self.fault.replace(fault).is_some() {
             self.resident.form = Form::Task(Bytes::new());

@@ -72,14 +72,15 @@ fn a_blamed_step_has_no_effects_and_its_report_shows_the_state_before_it() {
 }
 
 #[test]
-fn an_agent_whose_state_cannot_even_be_read_fails_without_it() {
+fn an_agent_whose_state_cannot_even_be_read_fails_with_the_launchs_arguments() {
     let mut world = with_isolated_step();
     world.parked[0].blame(Fault::Crash);
     world.parked[0].blame(Fault::Crash);
     world.unpark(A);
     let outcome = world.finish();
     assert_eq!(failures(&outcome), ["MachineFault"]);
-    assert!(outcome.result.as_ref().unwrap_err().failure.frames.is_empty());
+    let frames = &outcome.result.as_ref().unwrap_err().failure.frames;
+    assert_eq!(frames[0].variables, [("arguments".to_owned(), "[]".to_owned())]);
 }
 
 #[test]
