@@ -127,7 +127,10 @@ impl Driver {
     }
 
     fn finish(mut self) {
-        self.log.finish();
+        // Waiting for a hung disk would leave the ports open, with no node behind them to answer.
+        if !self.node.status().is_disk_hung {
+            self.log.finish();
+        }
         self.diary.look(self.clock.now().moment, &mut self.node);
     }
 

@@ -180,8 +180,8 @@ impl Drop for Frozen<'_> {
 #[test]
 #[ignore = "freezes a file system of its own, which needs root on Linux"]
 fn an_idle_node_whose_disk_hangs_says_so_and_loses_its_places_until_the_disk_responds() {
-    let (disk, mut cluster) = (LoopDisk::mount(), Cluster::stopped(3, 3));
-    cluster.start_nodes([1, 2]);
+    let (disk, mut cluster) = (LoopDisk::mount(), Cluster::stopped(4, 3));
+    cluster.start_nodes([1, 2, 3]);
     let mut serve = Command::new(BINARY);
     serve.arg("serve").arg(cluster.directory()).args(["n0", "--log-format", "json", "--data"]);
     let node = Running::start(serve.arg(disk.0.path().join("mount/n0")));
@@ -197,6 +197,9 @@ fn an_idle_node_whose_disk_hangs_says_so_and_loses_its_places_until_the_disk_res
     wait_until("it logs why", || !events(&node, "disk_hung").is_empty());
     let row = json!({"place": "depot-0", "key": "k", "value": 1}).to_string();
     cluster.run(&["table", "load", "inventory"], &row).succeeds();
+    cluster.run(&["place", "add", "annex"], "").succeeds();
+    let replicas = cluster.status()["places"][3]["replicas"].clone();
+    assert!(!replicas.as_array().unwrap().contains(&json!("n0")), "{replicas}");
 
     drop(frozen);
     wait_until("it is ready again", || probe(&cluster, 0, "/readyz") == Some(200));
