@@ -13,8 +13,8 @@ A transfer can be lost with no fault at all. The code has these ways to drop one
 - The receiver drops a snapshot while it is still decoding an earlier one.
 - A connection breaks, and a ping revives the peer in the same round, before the group has seen it dead.
 
-We added a fourth node to three that held four places of 150 MB. One run of the old binary took 43.0 s, which fits the timeout of 38 s, and one
-replica was sent twice. Six more runs took 2.1 to 3.6 s, so we never learned which of those ways it was. Our first guess was the wait for code, but runs
+We added a fourth node to three that held four places of 150 MB. One run of the old binary took 43.0 s, which fits the timeout of 38 s, and two
+replicas were sent twice. Six more runs took 2.1 to 3.6 s, so we never learned which of those ways it was. Our first guess was the wait for code, but runs
 with and without code were equally quick. Nor did we reproduce the 73 s with real processes: the worst of 46 pairs of quick restarts took 16.7 s.
 The simulator reproduces both stalls every time, by losing the bulk lane's packets for two seconds.
 
