@@ -49,7 +49,7 @@ impl AgentStep {
     /// The report shows the state before the step. If reading that state is blamed too, it is dropped.
     pub(crate) fn blame(&mut self, fault: Fault) {
         if self.fault.replace(fault).is_some() {
-            self.resident.form = Form::Task(Bytes::new());
+            self.resident.form = Form::Image(Bytes::new());
         }
     }
 
