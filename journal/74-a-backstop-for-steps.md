@@ -60,7 +60,7 @@ would have left a release binary with that feature in `target/`. The release bin
 All of it was on a shared 32-core machine with a load average between 90 and 250, so elapsed times are long and noisy.
 
 - Three nodes and six places, with six hanging launches from one owner, and a SIGKILL of every node in the middle (debug build). Each node restarted itself once
-  before the kill and once after it. All six agents failed with a report, the last after about 107 s. Another owner's batches of 30 tours, run before the kill and right after it, all
+  before the kill and once after it. All six agents failed with a report, within two minutes. Another owner's batches of 30 tours, run before the kill and right after it, all
   finished, in 0.7 to 1.7 s each.
 - Five innocent steps with huge budgets (1.5 billion iterations, a list of 4 GB, `7 ** 10_000_000`, a sort of 10 million items, a dict of 5 million), with every node
   stopped for 10 s in the middle (release build). All finished, and no node restarted.
