@@ -84,4 +84,5 @@ that one case. The wait itself is a real cost of the safer removal: 6868646 gave
 CI used to check only that each of the simulator's planted bugs compiles. It now checks that each is caught. The script used to guard against
 false catches with a clean survey of seeds 0 to 199, but two bugs start from other seeds. It now replays the very seed that
 caught a bug on a build without it. The bugs are built one after another, incrementally, in one directory. A directory for each would build in parallel, but would
-compile the dependencies again each time, and was not needed.
+compile the dependencies again each time, and was not needed: all 15 bugs were caught in 362 s, each within 86 seeds. That run found the
+dependencies already built. A run that had to build them, and stopped short of two bugs, took 512 s.

@@ -51,7 +51,9 @@ async fn every_promise_is_kept_while_an_operator_changes_the_cluster() {
         Kind::FillDisk,
         Kind::HangDisk,
         Kind::AddNode,
+        Kind::RemoveNode,
         Kind::AddPlace,
+        Kind::Mistype,
     ];
     let binary = env!("CARGO_BIN_EXE_waypoint").into();
     let target = Target::Own { binary, nodes: 5, places: 8, faults };
