@@ -72,6 +72,9 @@ So three runs, or about seven minutes, found all three. Defects 1 and 3 showed i
 One run of 20 s with `lose-place` and `mistype` also found the outcomes that were lost with unrelated places, `PlaceLost` reports without a
 state, and commands that succeed on a batch that never existed.
 
+It also found one defect that nobody had listed, in two of seven runs with `lose-place`. `place add` exited 2, as for bad input, if the
+census of a lost place was under way. It now waits.
+
 ## A check that was wrong
 
 After removals had become safe, two of three runs had hops in doubt for 11.4 and 14.0 s after a healing, against a limit of 10 s. In both, a node was dead for good

@@ -295,3 +295,15 @@ fn the_map_outlives_two_of_its_keepers_and_a_place_that_did_not_is_named() {
     cluster.run(&["place", "add", "annex"], "").succeeds();
     assert_eq!(cluster.stock("depot-1", "nothing"), Value::Null);
 }
+
+/// With seven nodes, `depot-1` is on n1 to n3 and `depot-2` on n2 to n4, so `depot-2` holds the census up.
+#[test]
+fn adding_a_place_waits_for_the_census_of_a_lost_one() {
+    let mut cluster = Cluster::start(7, 7);
+    cluster.kill_nodes([2, 3]);
+    cluster.run(&["place", "declare-lost", "depot-1"], "").succeeds();
+    let adding = Running::start(&mut cluster.command(&["place", "add", "extra"]));
+    wait_until("it mentions the census", || adding.stderr().contains("a census of lost agents"));
+    cluster.start_nodes([2, 3]);
+    adding.finish().succeeds();
+}

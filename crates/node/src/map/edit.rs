@@ -76,7 +76,7 @@ pub enum EditError {
     NodeTaken,
     #[error("a place of that name has been retired or lost, and names are not used again")]
     NameUsed,
-    #[error("a census of lost agents is under way; try again when it has ended")]
+    #[error("a census of lost agents is under way, and must end first")]
     CensusUnderWay,
     #[error("the cluster has lost as many places as it can count")]
     TooManyLost,

@@ -11,7 +11,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use waypoint_client::api::{Code, Problem, TIMEOUT_HEADER, name_some};
 use waypoint_config::{ClusterId, Token};
-use waypoint_node::{ClusterMap, Edit, NodeId, Request, Response};
+use waypoint_node::{ClusterMap, Edit, EditError, NodeId, Request, Response};
 use waypoint_place::{Command, Directory, PlaceId, Rejection, Reply};
 
 use super::caller::Caller;
@@ -116,6 +116,10 @@ impl Call {
     pub async fn edit_map(&self, edit: Edit) -> Result<Arc<ClusterMap>, Problem> {
         match timeout(self.timeout, self.gateway.node.request(Request::EditMap(edit))).await {
             Ok(Response::Map(map)) => Ok(map),
+            // A census ends by itself, so the client should try again.
+            Ok(Response::EditRefused(error @ EditError::CensusUnderWay)) => {
+                Err(Problem::new(Code::Unavailable, error.to_string()))
+            }
             Ok(Response::EditRefused(error)) => Err(Problem::new(Code::Invalid, error.to_string())),
             _ => Err(self.no_answer_from_keeper()),
         }
