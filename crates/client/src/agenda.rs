@@ -1,7 +1,7 @@
-//! Which homes are due for a request, gathered by node so that several share one.
+//! Which places are due for a request, gathered by node so that several share one.
 //!
-//! The first home that is due goes at once. Those that follow within a short pause go together, so
-//! the number of requests depends on the nodes, and not on the homes or on the load.
+//! The first place that is due goes at once. Those that follow within a short pause go together, so
+//! the number of requests depends on the nodes, and not on the places or on the load.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -19,53 +19,53 @@ use crate::{Client, Result};
 /// How many chunks may wait for the caller before the work that makes them is held back.
 const OUTLET_CHUNKS_MAX: usize = 16;
 
-pub struct Agenda {
+/// A `K` is a place, or one of several queues of work for a place.
+pub struct Agenda<K = PlaceId> {
     client: Client,
-    /// By home.
-    routes: Vec<Route>,
-    due: BTreeSet<(Instant, PlaceId)>,
+    routes: BTreeMap<K, Route>,
+    due: BTreeSet<(Instant, K)>,
     pause: Duration,
     paused_until: Instant,
 }
 
-/// The homes that are to be asked through one node.
-#[derive(Default)]
-pub struct Party {
-    pub homes: Vec<PlaceId>,
+/// The places that are to be asked through one node.
+pub struct Party<K = PlaceId> {
+    pub homes: Vec<K>,
     pub patience: Duration,
 }
 
 pub type Outlet<T> = mpsc::Sender<Result<Vec<T>>>;
 
-impl Agenda {
-    pub fn new(client: &Client, pause: Duration) -> Agenda {
+impl<K: Copy + Ord + Into<PlaceId>> Agenda<K> {
+    pub fn new(client: &Client, pause: Duration) -> Agenda<K> {
         Agenda {
             client: client.clone(),
-            routes: client.directory().homes().map(Route::to).collect(),
+            routes: BTreeMap::new(),
             due: BTreeSet::new(),
             pause,
             paused_until: Instant::now(),
         }
     }
 
-    /// The home must be neither due already nor in a request.
-    pub fn add(&mut self, home: PlaceId) {
+    /// The place must be neither due already nor in a request.
+    pub fn add(&mut self, home: K) {
         self.due.insert((Instant::now(), home));
     }
 
     /// Like `add`, but after a pause. It fails if the setback is for good.
-    pub fn add_again(&mut self, home: PlaceId, node: NodeId, setback: Setback) -> Result<()> {
-        let pause = self.routes[home.0 as usize].suffer(&self.client, node, setback)?;
+    pub fn add_again(&mut self, home: K, node: NodeId, setback: Setback) -> Result<()> {
+        let route = self.routes.entry(home).or_insert_with(|| Route::to(home.into()));
+        let pause = route.suffer(&self.client, node, setback)?;
         self.due.insert((Instant::now() + pause, home));
         Ok(())
     }
 
-    pub fn succeed(&mut self, home: PlaceId) {
-        self.routes[home.0 as usize].succeed();
+    pub fn succeed(&mut self, home: K) {
+        self.routes.entry(home).and_modify(Route::succeed);
     }
 
-    /// Waits until some homes are due, and takes them. Dropping the future loses nothing.
-    pub async fn next(&mut self) -> BTreeMap<NodeId, Party> {
+    /// Waits until some places are due, and takes them. Dropping the future loses nothing.
+    pub async fn next(&mut self) -> BTreeMap<NodeId, Party<K>> {
         let Some((first, _)) = self.due.first() else { return std::future::pending().await };
         let start = self.paused_until.max(*first);
         // Even a sleep that is already over would cost a tick of the timer.
@@ -74,13 +74,15 @@ impl Agenda {
         }
         let now = Instant::now();
         self.paused_until = now + self.pause;
-        let mut parties: BTreeMap<NodeId, Party> = BTreeMap::new();
+        let mut parties = BTreeMap::new();
         while let Some(&(at, home)) = self.due.first()
             && at <= now
         {
             self.due.pop_first();
-            let route = &self.routes[home.0 as usize];
-            let party = parties.entry(route.pick(&self.client)).or_default();
+            let route = self.routes.entry(home).or_insert_with(|| Route::to(home.into()));
+            let party = parties
+                .entry(route.pick(&self.client))
+                .or_insert(Party { homes: Vec::new(), patience: Duration::ZERO });
             party.homes.push(home);
             party.patience = party.patience.max(route.patience());
         }

@@ -12,7 +12,7 @@ use crate::{Client, Result};
 impl Client {
     /// One launch's output and any trace, as they come. The last item has its outcome.
     pub fn follow(&self, batch: &str, id: &str) -> BoxStream<'static, Result<Progress>> {
-        let (client, route) = (self.clone(), self.route_home(batch, id));
+        let (client, route) = (self.clone(), self.route_launch(batch, id));
         let request = Request::new(Method::GET, &["batches", batch, "launches", id]);
         produce(|outlet| async move {
             let (mut route, mut from, mut notes_from) = (route?, 0, 0);
@@ -39,7 +39,7 @@ impl Client {
         check_name("a batch's name", batch)?;
         let (route, path) = match id {
             Some(id) => {
-                (self.route_home(batch, id)?, &["batches", batch, "launches", id, "cancel"][..])
+                (self.route_launch(batch, id)?, &["batches", batch, "launches", id, "cancel"][..])
             }
             None => (Route::anywhere(), &["batches", batch, "cancel"][..]),
         };
@@ -52,9 +52,9 @@ impl Client {
         self.tell(Route::anywhere(), Request::new(Method::DELETE, &["batches", batch])).await
     }
 
-    fn route_home(&self, batch: &str, id: &str) -> Result<Route> {
+    fn route_launch(&self, batch: &str, id: &str) -> Result<Route> {
         check_name("a batch's name", batch)?;
         check_name("a launch's id", id)?;
-        Ok(Route::to(self.home_of(batch, id)))
+        Ok(Route::anywhere())
     }
 }

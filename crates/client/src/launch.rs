@@ -1,12 +1,18 @@
 //! A stream of launches in, and a stream of acknowledgements out.
 //!
-//! Each home has a queue, and at most one request's worth of it is out at a time. What fails goes
-//! back to the front. Launches with one id share a home, and a node sends only the first of them in
-//! a request, so the first line for an id always wins. A home that is down or busy holds up only
-//! its own queue, until that fills the window and no more input is read. The queue of a home that is
-//! out of reach is *parked* outside the window, so that the others go on for far longer.
+//! A launch needs two places before it is acknowledged: its *registrar*, which follows from its id,
+//! and its *home*, where it starts. Either may be down or busy, and that must hold up only the
+//! launches that need it. So each place has a queue for each role. A launch normally waits in its
+//! registrar's queue, and moves to its home's while that place is what holds it up.
+//!
+//! Each queue has at most one request out at a time, and what fails goes back to the front. When the
+//! queues fill the window, no more input is read. The queue of a place that is out of reach is
+//! *parked* outside the window, so that the others go on for far longer.
+//!
+//! Requests can overtake each other. So a launch whose id is in the window already is never sent, but
+//! shares the first one's acknowledgement. That is how the first line for an id always wins.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::pin::pin;
 use std::time::Duration;
 
@@ -18,7 +24,9 @@ use waypoint_node::NodeId;
 use waypoint_place::{Name, PlaceId};
 
 use crate::agenda::{Agenda, Outlet, Party, produce};
-use crate::api::{Code, Launch, Launches, Limits, Tracing, Verdict, check_name};
+use crate::api::{
+    Code, Launch, Launches, Limits, Problem, Tracing, Verdict, check_name, name_some,
+};
 use crate::request::{Request, Setback};
 use crate::route::time_to_store;
 use crate::{Client, Error, Program, Result};
@@ -29,10 +37,10 @@ const WINDOW_BYTES_MAX: usize = 64 << 20;
 /// Of those, together with the parked ones.
 const HELD_MAX: usize = 16 * WINDOW_MAX;
 const HELD_BYTES_MAX: usize = 4 * WINDOW_BYTES_MAX;
-/// A request, or a home's share of one, is full once it has reached either of these.
+/// A request, or a queue's share of one, is full once it has reached either of these.
 const REQUEST_MAX: usize = 2048;
 const REQUEST_BYTES_MAX: usize = 2 << 20;
-/// A busy home is still offered this many.
+/// A busy place is still offered this many.
 const QUOTA_MIN: usize = 8;
 const GATHER_PAUSE: Duration = Duration::from_millis(4);
 
@@ -44,14 +52,26 @@ pub struct Acknowledged {
     pub id: String,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Role {
+    Registrar(PlaceId),
+    Home(PlaceId),
+}
+
 struct Pending {
     number: u64,
+    registrar: PlaceId,
     home: PlaceId,
+    /// The queue that it is in, or was sent from.
+    queue: Role,
     launch: Launch,
 }
 
+/// Why a launch was not acknowledged, and in which queue it is to wait.
+type Failure = (Setback, Role);
+
 /// How some launches fared at one node.
-type News = (NodeId, Vec<(Pending, std::result::Result<(), Setback>)>);
+type News = (NodeId, Vec<(Pending, std::result::Result<(), Failure>)>);
 
 /// What every request of a stream needs.
 #[derive(Clone)]
@@ -67,28 +87,33 @@ struct Courier {
 
 struct Launcher {
     courier: Courier,
-    agenda: Agenda,
-    /// By home.
-    homes: Vec<Home>,
+    agenda: Agenda<Role>,
+    queues: BTreeMap<Role, Queue>,
+    /// For each id in the window, the numbers of the later lines that repeat it.
+    repeats: HashMap<String, Vec<u64>>,
+    /// The ids that were refused because their registrars had been lost.
+    refused: Vec<String>,
     requests: JoinSet<()>,
     read: u64,
-    /// Read and not acknowledged, and the part of that which is parked.
+    /// Read and not acknowledged, and the part of that which is parked or a repeat.
     held: Size,
     parked: Size,
 }
 
 #[derive(Default)]
-struct Home {
-    queue: VecDeque<Pending>,
+struct Queue {
+    waiting: VecDeque<Pending>,
+    /// Whether it is on the agenda, or has a request out.
+    is_active: bool,
     /// How many are in a request, and have no verdict yet.
     out: usize,
-    /// Those of that request that must be sent again, and why.
-    failed: Vec<Pending>,
+    /// Why some of that request must be sent again.
     setback: Option<Setback>,
     accepted: usize,
-    /// The next request offers twice what the last got in, so little is sent in vain to a busy home.
-    quota: usize,
-    /// Of its queue and its request.
+    /// After a setback, the next request offers twice what the last got in, so that little is sent in
+    /// vain to a busy place.
+    quota: Option<usize>,
+    /// Of those that wait and those that are out.
     size: Size,
     is_parked: bool,
 }
@@ -123,11 +148,12 @@ impl Client {
     ) -> BoxStream<'static, Result<Acknowledged>> {
         let (news, inbox) = mpsc::unbounded_channel();
         let (client, program, batch) = (self.clone(), program.clone(), batch.into());
-        let new_home = |_| Home { quota: REQUEST_MAX, ..Home::default() };
         let launcher = Launcher {
             courier: Courier { client, program, batch, limits, trace, news },
             agenda: Agenda::new(self, GATHER_PAUSE),
-            homes: self.directory().homes().map(new_home).collect(),
+            queues: BTreeMap::new(),
+            repeats: HashMap::new(),
+            refused: Vec::new(),
             requests: JoinSet::new(),
             read: 0,
             held: Size::default(),
@@ -147,10 +173,10 @@ impl Launcher {
         check_name("a batch's name", &self.courier.batch)?;
         let mut input = pin!(input);
         // How the input ended, once it has.
-        let mut ending = None;
+        let mut ending: Option<Result<()>> = None;
         loop {
             if let Some(ending) = ending.take_if(|_| self.held.count == 0) {
-                return ending;
+                return self.report_refused().and(ending);
             }
             let has_room = self.has_room();
             tokio::select! {
@@ -181,28 +207,43 @@ impl Launcher {
     async fn admit(&mut self, launch: Launch) -> Result<()> {
         self.read += 1;
         let (client, number) = (&self.courier.client, self.read);
-        let checked = launch.check().and(client.check_place(&launch.place).await);
-        checked.map_err(|problem| Error::BadLine { number, problem })?;
-        let home = client.home_of(&self.courier.batch, &launch.id);
-        let pending = Pending { number, home, launch };
-        let home = &mut self.homes[pending.home.0 as usize];
-        if home.out == 0 && home.queue.is_empty() {
-            self.agenda.add(pending.home);
+        let home = launch.check().and(client.find_place(&launch.place).await);
+        let home = home.map_err(|problem| Error::BadLine { number, problem })?;
+        if let Some(repeats) = self.repeats.get_mut(&launch.id) {
+            repeats.push(number);
+            self.held.count += 1;
+            self.parked.count += 1;
+            return Ok(());
         }
+        self.repeats.insert(launch.id.clone(), Vec::new());
+        let registrar = client.registrar_of(&self.courier.batch, &launch.id);
+        let pending =
+            Pending { number, registrar, home, queue: Role::Registrar(registrar), launch };
         self.held.add(&pending);
-        home.size.add(&pending);
-        if home.is_parked {
-            self.parked.add(&pending);
-        }
-        home.queue.push_back(pending);
+        self.enqueue(self.queue_for(&pending), pending);
         Ok(())
     }
 
-    /// A home's share is never split between requests, for they could overtake each other.
-    fn dispatch(&mut self, node: NodeId, party: Party) {
+    fn queue_for(&self, pending: &Pending) -> Role {
+        let (registrar, home) = (Role::Registrar(pending.registrar), Role::Home(pending.home));
+        let is_registrar_down = self.queues.get(&registrar).is_some_and(|queue| queue.is_parked);
+        let is_home_behind = self.queues.get(&home).is_some_and(|queue| queue.is_active);
+        if is_home_behind && !is_registrar_down { home } else { registrar }
+    }
+
+    fn enqueue(&mut self, role: Role, pending: Pending) {
+        let queue = self.queues.entry(role).or_default();
+        queue.count_in(&pending, &mut self.parked);
+        queue.waiting.push_back(Pending { queue: role, ..pending });
+        if !std::mem::replace(&mut queue.is_active, true) {
+            self.agenda.add(role);
+        }
+    }
+
+    fn dispatch(&mut self, node: NodeId, party: Party<Role>) {
         let (mut request, mut size) = (Vec::new(), Size::default());
-        for home in party.homes {
-            let share = self.homes[home.0 as usize].take_share();
+        for role in party.homes {
+            let share = self.take_share(role);
             share.iter().for_each(|pending| size.add(pending));
             request.extend(share);
             if size.is_a_full_request() {
@@ -215,6 +256,33 @@ impl Launcher {
         }
     }
 
+    /// A launch whose other place has got into trouble since it was queued moves to that queue.
+    fn take_share(&mut self, role: Role) -> Vec<Pending> {
+        let (mut share, mut size) = (Vec::new(), Size::default());
+        while size.count < self.queue(role).quota.unwrap_or(REQUEST_MAX)
+            && !size.is_a_full_request()
+            && let Some(pending) = self.queue(role).waiting.pop_front()
+        {
+            let best = self.queue_for(&pending);
+            if best == role {
+                size.add(&pending);
+                share.push(pending);
+            } else {
+                self.queues.entry(role).or_default().count_out(&pending, &mut self.parked);
+                self.enqueue(best, pending);
+            }
+        }
+        let queue = self.queue(role);
+        (queue.out, queue.is_active) = (share.len(), !share.is_empty());
+        // With nothing left to send, it would never find out that its place is back.
+        queue.is_parked &= queue.is_active;
+        share
+    }
+
+    fn queue(&mut self, role: Role) -> &mut Queue {
+        self.queues.entry(role).or_default()
+    }
+
     fn send(&mut self, node: NodeId, request: Vec<Pending>, patience: Duration) {
         while self.requests.try_join_next().is_some() {}
         self.requests.spawn(self.courier.clone().carry(node, request, patience));
@@ -222,39 +290,129 @@ impl Launcher {
 
     fn settle(&mut self, (node, fates): News, acknowledged: &mut Vec<Acknowledged>) -> Result<()> {
         for (pending, fate) in fates {
-            let id = pending.home;
-            let home = &mut self.homes[id.0 as usize];
-            home.out -= 1;
+            let role = pending.queue;
+            let queue = self.queues.entry(role).or_default();
+            queue.out -= 1;
+            queue.count_out(&pending, &mut self.parked);
             match fate {
                 Ok(()) => {
-                    home.accepted += 1;
-                    home.set_parked(false, &mut self.parked);
-                    home.size.remove(&pending);
-                    self.held.remove(&pending);
-                    self.agenda.succeed(id);
+                    queue.accepted += 1;
+                    queue.set_parked(false, &mut self.parked);
+                    self.agenda.succeed(role);
+                    let numbers = self.release(&pending);
+                    let id = pending.launch.id;
                     acknowledged
-                        .push(Acknowledged { number: pending.number, id: pending.launch.id });
+                        .extend(numbers.map(|number| Acknowledged { number, id: id.clone() }));
                 }
-                Err(setback) => {
-                    let is_out_of_reach = matches!(setback.code(), None | Some(Code::Unavailable));
-                    home.set_parked(is_out_of_reach, &mut self.parked);
-                    home.failed.push(pending);
-                    home.setback = Some(setback);
+                Err((setback, _)) if setback.code() == Some(Code::PlaceLost) => {
+                    drop(self.release(&pending));
+                    self.refused.push(pending.launch.id);
                 }
+                Err((setback, culprit)) => self.put_back(node, pending, setback, culprit)?,
             }
-            if home.out == 0 {
-                match home.end_request() {
-                    Some(setback) => self.agenda.add_again(id, node, setback)?,
-                    None if home.queue.is_empty() => {}
-                    None => self.agenda.add(id),
-                }
+            if self.queue(role).out == 0 {
+                self.end_request(node, role)?;
             }
         }
         Ok(())
     }
+
+    /// Takes a launch out of the window, and gives the numbers of its lines.
+    fn release(&mut self, pending: &Pending) -> impl Iterator<Item = u64> + use<> {
+        let repeats = self.repeats.remove(&pending.launch.id).unwrap_or_default();
+        self.held.remove(pending);
+        self.held.count -= repeats.len();
+        self.parked.count -= repeats.len();
+        std::iter::once(pending.number).chain(repeats)
+    }
+
+    fn put_back(
+        &mut self,
+        node: NodeId,
+        mut pending: Pending,
+        setback: Setback,
+        culprit: Role,
+    ) -> Result<()> {
+        if let Setback::Refused(problem) = &setback
+            && !setback.is_transient()
+        {
+            return Err(problem.clone().into());
+        }
+        if let Role::Home(home) = culprit {
+            // An earlier launch with this id may have named another first place.
+            pending.home = home;
+            if pending.queue == Role::Registrar(pending.registrar) {
+                self.queues.entry(pending.queue).or_default().set_parked(false, &mut self.parked);
+            }
+        }
+        let queue = self.queues.entry(culprit).or_default();
+        queue
+            .set_parked(matches!(setback.code(), None | Some(Code::Unavailable)), &mut self.parked);
+        queue.count_in(&pending, &mut self.parked);
+        let is_its_own = pending.queue == culprit;
+        queue.waiting.push_front(Pending { queue: culprit, ..pending });
+        if is_its_own {
+            queue.setback = Some(setback);
+        } else if !std::mem::replace(&mut queue.is_active, true) {
+            queue.quota = Some(QUOTA_MIN);
+            self.agenda.add_again(culprit, node, setback)?;
+        }
+        Ok(())
+    }
+
+    fn end_request(&mut self, node: NodeId, role: Role) -> Result<()> {
+        let queue = self.queues.entry(role).or_default();
+        let earned = QUOTA_MIN.max(2 * std::mem::take(&mut queue.accepted));
+        if let Some(setback) = queue.setback.take() {
+            queue.quota = Some(earned);
+            return self.agenda.add_again(role, node, setback);
+        }
+        queue.quota = queue.quota.map(|quota| quota.max(earned));
+        queue.is_active = !queue.waiting.is_empty();
+        queue.is_parked &= queue.is_active;
+        if queue.is_active {
+            self.agenda.add(role);
+        }
+        Ok(())
+    }
+
+    fn report_refused(&self) -> Result<()> {
+        if self.refused.is_empty() {
+            return Ok(());
+        }
+        let ids: Vec<&str> = self.refused.iter().map(String::as_str).collect();
+        let message = format!(
+            "{} launches were refused ({}): their ids were recorded at a place that has been declared \
+             lost, so they may have run already. Launch those that have not in a new batch",
+            ids.len(),
+            name_some(&ids)
+        );
+        Err(Problem::new(Code::PlaceLost, message).into())
+    }
 }
 
-impl Home {
+impl From<Role> for PlaceId {
+    fn from(role: Role) -> PlaceId {
+        let (Role::Registrar(place) | Role::Home(place)) = role;
+        place
+    }
+}
+
+impl Queue {
+    fn count_in(&mut self, pending: &Pending, parked: &mut Size) {
+        self.size.add(pending);
+        if self.is_parked {
+            parked.add(pending);
+        }
+    }
+
+    fn count_out(&mut self, pending: &Pending, parked: &mut Size) {
+        self.size.remove(pending);
+        if self.is_parked {
+            parked.remove(pending);
+        }
+    }
+
     fn set_parked(&mut self, is_parked: bool, parked: &mut Size) {
         let Size { count, bytes } = self.size;
         match (std::mem::replace(&mut self.is_parked, is_parked), is_parked) {
@@ -267,28 +425,6 @@ impl Home {
             _ => {}
         }
     }
-
-    fn take_share(&mut self) -> Vec<Pending> {
-        let (mut share, mut size) = (Vec::new(), Size::default());
-        while size.count < self.quota
-            && !size.is_a_full_request()
-            && let Some(pending) = self.queue.pop_front()
-        {
-            size.add(&pending);
-            share.push(pending);
-        }
-        self.out = share.len();
-        share
-    }
-
-    fn end_request(&mut self) -> Option<Setback> {
-        let earned = 2 * std::mem::take(&mut self.accepted);
-        self.quota = if self.failed.is_empty() { self.quota.max(earned) } else { earned };
-        self.quota = self.quota.max(QUOTA_MIN);
-        self.failed.sort_unstable_by_key(|pending| pending.number);
-        self.failed.drain(..).rev().for_each(|pending| self.queue.push_front(pending));
-        self.setback.take()
-    }
 }
 
 impl Courier {
@@ -297,8 +433,11 @@ impl Courier {
         let mut open: Vec<Option<Pending>> = request.into_iter().map(Some).collect();
         let ended = self.exchange(node, &mut open, patience).await;
         let setback = ended.err().unwrap_or_else(Setback::cut_short);
-        let fates: Vec<_> =
-            open.into_iter().flatten().map(|each| (each, Err(setback.clone()))).collect();
+        let fail = |pending: Pending| {
+            let queue = pending.queue;
+            (pending, Err((setback.clone(), queue)))
+        };
+        let fates: Vec<_> = open.into_iter().flatten().map(fail).collect();
         if !fates.is_empty() {
             let _ = self.news.send((node, fates));
         }
@@ -327,12 +466,17 @@ impl Courier {
             if errors.any(|problem| problem.code == Code::UnknownProgram) {
                 self.program.note_unknown_at(node).await;
             }
-            let fates = verdicts.into_iter().filter_map(|Verdict { index, error, .. }| {
-                Some((
-                    open.get_mut(index)?.take()?,
-                    error.map(Setback::Refused).map_or(Ok(()), Err),
-                ))
-            });
+            let fates =
+                verdicts.into_iter().filter_map(|Verdict { index, error, held_up_by, .. }| {
+                    let pending = open.get_mut(index)?.take()?;
+                    let find =
+                        |name: String| self.client.directory().find(&name).unwrap_or(pending.home);
+                    let culprit =
+                        held_up_by.map(find).map_or(Role::Registrar(pending.registrar), Role::Home);
+                    let fate =
+                        error.map_or(Ok(()), |problem| Err((Setback::Refused(problem), culprit)));
+                    Some((pending, fate))
+                });
             let _ = self.news.send((node, fates.collect()));
         }
     }

@@ -87,10 +87,10 @@ impl Client {
         open.map(|place| directory.name(place).to_owned()).collect()
     }
 
-    /// The place that would keep this launch and its outcome. The launch waits while that is down.
-    pub fn home_name(&self, batch: &str, id: &str) -> String {
+    /// The place at which this id is claimed. The launch cannot be acknowledged while that is down.
+    pub fn registrar_name(&self, batch: &str, id: &str) -> String {
         let directory = self.directory();
-        directory.name(directory.resolve(self.home_of(batch, id))).to_owned()
+        directory.name(directory.resolve(self.registrar_of(batch, id))).to_owned()
     }
 
     pub fn region_of(&self, place: &str) -> Option<String> {
@@ -103,9 +103,9 @@ impl Client {
         self.nodes.chart().map.nodes.iter().map(|node| node.name.clone()).collect()
     }
 
-    fn home_of(&self, batch: &str, id: &str) -> PlaceId {
+    fn registrar_of(&self, batch: &str, id: &str) -> PlaceId {
         let batch = api::full_batch_name(self.token.owner(), batch).into();
-        self.directory().home_of(&LaunchKey { batch, id: id.into() })
+        self.directory().registrar_of(&LaunchKey { batch, id: id.into() })
     }
 
     pub async fn check_place(&self, place: &str) -> std::result::Result<(), Problem> {

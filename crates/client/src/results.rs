@@ -4,7 +4,7 @@
 //! homes that are there. A cursor moves only as its outcomes are handed to the caller. So whatever
 //! is lost with a request is read again by the next, and nothing else is.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures_util::stream::BoxStream;
@@ -38,8 +38,8 @@ enum News {
 struct Reader {
     client: Client,
     batch: String,
-    /// By home.
-    cursors: Vec<u64>,
+    /// By home, for those that have given any outcome.
+    cursors: BTreeMap<PlaceId, u64>,
     has_launches: bool,
     losses: Losses,
     outlet: Outlet<Outcome>,
@@ -85,7 +85,7 @@ impl Client {
 
 impl Reader {
     fn new(client: &Client, batch: &str, outlet: Outlet<Outcome>) -> Reader {
-        let cursors = client.directory().homes().map(|_| 0).collect();
+        let cursors = BTreeMap::new();
         Reader {
             client: client.clone(),
             batch: batch.to_owned(),
@@ -143,11 +143,24 @@ impl Reader {
     async fn read(&mut self, until: Until) -> Result<()> {
         check_name("a batch's name", &self.batch)?;
         let mut agenda = Agenda::new(&self.client, GATHER_PAUSE);
-        self.client.directory().homes().for_each(|home| agenda.add(home));
         let (news, mut inbox) = mpsc::channel(PAGES_WAITING_MAX);
         let mut visits = JoinSet::new();
-        let mut unfinished = self.cursors.len();
-        while unfinished > 0 {
+        let (mut asked, mut unfinished) = (0, 0);
+        loop {
+            // Any place can be a home, so the reading is over only when none can have been missed.
+            let is_over = asked > 0 && unfinished == 0;
+            let directory = if is_over {
+                self.client.current_directory().await?
+            } else {
+                self.client.directory()
+            };
+            for home in directory.places().skip(asked) {
+                agenda.add(home);
+                (asked, unfinished) = (asked + 1, unfinished + 1);
+            }
+            if unfinished == 0 {
+                break;
+            }
             tokio::select! {
                 parties = agenda.next() => {
                     while visits.try_join_next().is_some() {}
@@ -184,7 +197,7 @@ impl Reader {
     ) {
         let cursor = |home: &PlaceId| Cursor {
             home: self.client.directory().name(*home).to_owned(),
-            from: self.cursors[home.0 as usize],
+            from: self.cursors.get(home).copied().unwrap_or(0),
         };
         for homes in party.homes.chunks(ITEMS_MAX) {
             let request = Request::new(Method::POST, &["batches", &self.batch, "pages"])
@@ -200,7 +213,7 @@ impl Reader {
         if !outcomes.is_empty()
             && let Ok(room) = self.outlet.reserve().await
         {
-            self.cursors[home.0 as usize] += outcomes.len() as u64;
+            *self.cursors.entry(home).or_default() += outcomes.len() as u64;
             room.send(Ok(outcomes));
         }
     }

@@ -174,7 +174,7 @@ impl Description {
         if self.format != FORMAT {
             return Err(format!("it has format {}, and this version reads {FORMAT}", self.format));
         }
-        if map.nodes.is_empty() || !(1..=map.places.len()).contains(&(map.homes as usize)) {
+        if map.nodes.is_empty() || !(1..=map.places.len()).contains(&(map.registrars as usize)) {
             return Err("it lacks nodes or places".to_owned());
         }
         let mut replicas = map.places.iter().flat_map(|place| &place.replicas);

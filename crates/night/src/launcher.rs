@@ -47,8 +47,8 @@ pub(crate) struct Launcher {
     timing: Arc<Timing>,
     /// No launch is begun later than this after the first.
     time_limit: Option<Duration>,
-    /// The places that may be a launch's home, if not all may.
-    homes: Option<Arc<HashSet<String>>>,
+    /// The places that may be a launch's registrar, if not all may.
+    registrars: Option<Arc<HashSet<String>>>,
     /// How many hops the agents launched so far will make.
     hops: Arc<AtomicU64>,
     /// When each unacknowledged launch was due, by its id. The client bounds how many there are.
@@ -96,13 +96,13 @@ impl Launcher {
         time_limit: Option<Duration>,
         is_confined: bool,
     ) -> Launcher {
-        let homes = is_confined.then(|| Arc::new(workload.depots().iter().cloned().collect()));
+        let registrars = is_confined.then(|| Arc::new(workload.depots().iter().cloned().collect()));
         Launcher {
             workload,
             window,
             timing,
             time_limit,
-            homes,
+            registrars,
             hops: Arc::default(),
             due: Arc::default(),
         }
@@ -181,12 +181,12 @@ impl Launcher {
         (launch, self.workload.version_of(agent))
     }
 
-    /// The id decides the home, and an agent avoids a place only if its home is elsewhere too.
+    /// The id decides the registrar, and a launch avoids a place only if its registrar is elsewhere too.
     fn choose_id(&self, client: &Client, batch: &str, agent: u64) -> String {
-        let at_home = self.homes.as_ref().and_then(|homes| {
+        let confined = self.registrars.as_ref().and_then(|registrars| {
             let mut ids = (0..SALTS_MAX).map(|salt| salted_launch_id(agent, salt));
-            ids.find(|id| homes.contains(&client.home_name(batch, id)))
+            ids.find(|id| registrars.contains(&client.registrar_name(batch, id)))
         });
-        at_home.unwrap_or_else(|| launch_id(agent))
+        confined.unwrap_or_else(|| launch_id(agent))
     }
 }

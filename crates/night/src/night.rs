@@ -29,7 +29,7 @@ const SETTLING_BEFORE_MAX: Duration = Duration::from_secs(15);
 pub struct Night {
     pub client: Client,
     pub code: Code,
-    /// Whether the launches' homes, too, must be among the night's depots.
+    /// Whether the launches' registrars, too, must be among the night's depots.
     pub is_confined: bool,
     /// How long to watch the nodes after the batch has been forgotten.
     pub settle: Option<Duration>,

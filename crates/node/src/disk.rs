@@ -71,6 +71,8 @@ pub enum BlobKey {
     Map,
     /// The nodes that it knows to have been removed.
     Removed,
+    /// The launches that its replicas of lost places knew of, until their registrars have been told.
+    Salvage,
 }
 
 /// How much more a node's disk can take.

@@ -90,6 +90,10 @@ fn visit_strings(packet: &mut Packet, mut visit: impl FnMut(&mut Bytes)) {
                 message: Message { body: Body::Offer { cargo: Cargo::Agent(traveller), .. }, .. },
                 ..
             } => visit(traveller.form.bytes_mut()),
+            Item::Place {
+                message: Message { body: Body::Offer { cargo: Cargo::Launch(claimed), .. }, .. },
+                ..
+            } => visit(&mut claimed.launch.arguments),
             Item::Command { command: Command::Launch(launch), .. } => {
                 visit(&mut launch.arguments);
             }

@@ -325,6 +325,7 @@ impl Item {
             Item::Place { message, .. } => match message.body {
                 Body::Offer { .. } | Body::Probe { .. } => by_size(message.cargo_bytes()),
                 Body::Want { .. } | Body::Verdict { .. } => Lane::Control,
+                Body::DoomHint(_) => Lane::Normal,
             },
             Item::Command { .. } | Item::Reply { .. } | Item::Module(_) => by_size(size_bytes),
             // Its history must not hold up a ping.

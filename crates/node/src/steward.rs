@@ -68,7 +68,7 @@ impl Steward {
             era,
             phase,
             lost: census.lost.iter().map(|lost| (*lost, directory.resolve(*lost))).collect(),
-            homes: map.homes,
+            registrars: map.registrars,
             batches: if phase == Phase::Judge {
                 batches.iter().cloned().collect()
             } else {

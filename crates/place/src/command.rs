@@ -13,11 +13,11 @@ use crate::ids::{AgentId, LaunchKey, Name, PlaceId, SessionId};
 use crate::letter::Doom;
 use crate::look::{Look, View};
 use crate::resident::{Boundary, Terms};
-use crate::state::{CensusOrder, Lease};
+use crate::state::{CensusOrder, KnownLaunch, Lease};
 use crate::trace::Trace;
 use crate::trail::Trail;
 
-const ARGUMENTS_SHOWN_BYTES_MAX: usize = 1000;
+pub(crate) const ARGUMENTS_SHOWN_BYTES_MAX: usize = 1000;
 
 /// Pairs a reply with its command. The caller chooses it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -57,9 +57,16 @@ pub enum Command {
     /// `Answers`. The operations are one atomic step. Any that writes needs `once`.
     Table { name: Name, operations: Vec<TableOperation>, once: Option<Once> },
 
-    // The rest go to a home.
-    /// `Done`, once it is durable, or if a launch with its key exists already.
+    // These go to the launches' registrar.
+    /// `Done`, once its home has it durably, or if a launch with its key exists already.
     Launch(NewLaunch),
+    /// `Home`.
+    Locate(LaunchKey),
+    /// `Done`. A replica of a lost place has traces of these launches, whose homes are lost. Each
+    /// gets an outcome, unless it has one.
+    Salvage(Vec<KnownLaunch>),
+
+    // The rest go to a home.
     /// `Results`: the outcomes from position `from` on, in the order in which they ended. Without
     /// `wait` it is current. With it, it comes when there is news or after a pause, and its count of
     /// running launches may be stale.
@@ -81,7 +88,6 @@ pub enum Command {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NewLaunch {
     pub terms: Arc<Terms>,
-    pub start: PlaceId,
     /// A JSON array.
     pub arguments: Bytes,
 }
@@ -104,6 +110,7 @@ pub enum Reply {
     Leases(Vec<Lease>),
     KnowsBatch(bool),
     Session(SessionId),
+    Home(PlaceId),
     /// One for each operation: `Done`, `Missing` or `Json`.
     Answers(Vec<Answer>),
     Results(Results),
@@ -156,6 +163,8 @@ pub struct Results {
     /// How many of the batch's launches have ended at this home, in all.
     pub ended: u64,
     pub running: u64,
+    /// The home was lost while the batch existed, so some launches may have left no trace.
+    pub may_be_incomplete: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -168,10 +177,19 @@ pub enum Rejection {
         "the disk of its node is nearly full, and it takes no launches until some space is freed"
     )]
     ShortOfDisk,
+    /// From a registrar. Nothing was done, so try again shortly.
+    #[error("it has too many launches waiting to start, or is short of memory or disk")]
+    HomeBusy(PlaceId),
+    /// From a registrar, which goes on offering the launch to this home. Ask again.
+    #[error("it has not answered the offer of a launch")]
+    HomeSilent(PlaceId),
     #[error("there is no table `{0}`")]
     NoSuchTable(Name),
-    /// The batch may have had launches at this home before it was lost.
-    #[error("the place that held some of the batch's launches has been declared lost")]
+    /// There is no trace of the launch, but it may have been known here before the place was lost.
+    #[error(
+        "the place has been declared lost, so it cannot tell whether this id of the batch was \
+         launched before; if it was not, launch it in a new batch"
+    )]
     Lost,
     /// Its successor answers for its launches, and for nothing else.
     #[error("the place is gone, and its tables with it")]
@@ -226,6 +244,7 @@ impl Command {
     pub fn size_bytes(&self) -> usize {
         let contents = match self {
             Command::Launch(launch) => launch.arguments.len(),
+            Command::Salvage(launches) => KnownLaunch::size_bytes(launches),
             Command::Table { operations, .. } => {
                 operations.iter().map(crate::tables::operation_bytes).sum()
             }
@@ -239,6 +258,12 @@ impl Outcome {
     /// The reports of all its agents that failed, with `main`'s first.
     pub fn reports(&self) -> impl Iterator<Item = &Report> {
         self.result.as_ref().err().map(|report| &**report).into_iter().chain(&self.failures)
+    }
+}
+
+impl NewLaunch {
+    pub fn size_bytes(&self) -> usize {
+        size_of::<Terms>() + self.arguments.len()
     }
 }
 
@@ -269,14 +294,16 @@ impl Report {
         !self.failure.is_exception && self.failure.kind == Doom::PlaceLost.describe().0
     }
 
-    /// Shows a launch's arguments as the state, when nothing newer is known.
-    pub(crate) fn with_arguments(mut self, program: ProgramHash, json: &Bytes) -> Report {
+    /// Shows a launch's arguments as the state, when nothing newer is known. Without the program they
+    /// are not kept whole.
+    pub(crate) fn with_arguments(mut self, program: Option<ProgramHash>, json: &Bytes) -> Report {
         let (shown, rest) = json.split_at(json.len().min(ARGUMENTS_SHOWN_BYTES_MAX));
         let mut text = shown.utf8_chunks().next().map_or("", |chunk| chunk.valid()).to_owned();
         text.push_str(if rest.is_empty() { "" } else { "..." });
         self.failure.frames = vec![FrameReport::of_arguments(text)];
-        let saved = SavedState { program, encoding: Encoding::Arguments, bytes: json.clone() };
-        self.failure.saved = Some(Box::new(saved));
+        let saved =
+            |program| SavedState { program, encoding: Encoding::Arguments, bytes: json.clone() };
+        self.failure.saved = program.map(saved).map(Box::new);
         self
     }
 

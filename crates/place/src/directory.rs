@@ -32,15 +32,15 @@ pub enum Standing {
 #[derive(Debug)]
 pub struct Directory {
     listings: Vec<Listing>,
-    homes: u32,
+    registrars: u32,
     era: Era,
     by_name: HashMap<String, PlaceId>,
     open_names_json: String,
 }
 
 impl Directory {
-    /// Launches have their homes among the first `homes` places: those that the cluster began with.
-    pub fn new(listings: Vec<Listing>, homes: u32) -> Directory {
+    /// Launches' ids are claimed at the first `registrars` places: those that the cluster began with.
+    pub fn new(listings: Vec<Listing>, registrars: u32) -> Directory {
         let by_name =
             listings.iter().zip(0..).map(|(each, id)| (each.name.clone(), PlaceId(id))).collect();
         let open = listings.iter().filter(|each| each.standing == Standing::Open);
@@ -48,7 +48,7 @@ impl Directory {
         open_names.sort_unstable();
         let open_names_json = serde_json::Value::from(open_names).to_string();
         let era = losses(&listings).map(|(_, era)| era).max().unwrap_or_default();
-        Directory { listings, era, homes: homes.max(1), by_name, open_names_json }
+        Directory { listings, era, registrars: registrars.max(1), by_name, open_names_json }
     }
 
     pub fn find(&self, name: &str) -> Option<PlaceId> {
@@ -84,24 +84,25 @@ impl Directory {
         losses(&self.listings)
     }
 
-    /// How many places there have been, including those that are gone.
-    pub fn places_ever(&self) -> usize {
-        self.listings.len()
-    }
-
     /// The places that have replicas.
     pub fn living(&self) -> impl Iterator<Item = PlaceId> + '_ {
         (0..self.listings.len() as u32).map(PlaceId).filter(|place| self.resolve(*place) == *place)
     }
 
-    /// Every place that can be a home, retired or not.
-    pub fn homes(&self) -> impl Iterator<Item = PlaceId> + use<> {
-        (0..self.homes).map(PlaceId)
+    /// Every place that there has ever been. Retired and lost ones are still the homes of launches.
+    pub fn places(&self) -> impl ExactSizeIterator<Item = PlaceId> + use<> {
+        (0..self.listings.len() as u32).map(PlaceId)
     }
 
-    /// It depends on nothing that changes, so a launch that is tried again meets its first record.
-    pub fn home_of(&self, launch: &LaunchKey) -> PlaceId {
-        launch.home(self.homes)
+    /// The places at which ids are claimed, whether or not they have ended.
+    pub fn registrars(&self) -> impl ExactSizeIterator<Item = PlaceId> + Clone + use<> {
+        (0..self.registrars).map(PlaceId)
+    }
+
+    /// Where the launch's id is claimed. It depends on nothing that changes, so a launch that is
+    /// repeated meets its first claim.
+    pub fn registrar_of(&self, launch: &LaunchKey) -> PlaceId {
+        launch.registrar(self.registrars)
     }
 
     pub(crate) fn open_names_json(&self) -> &str {

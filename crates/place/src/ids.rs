@@ -44,13 +44,13 @@ pub struct LaunchKey {
 }
 
 impl LaunchKey {
-    pub(crate) fn home(&self, homes: u32) -> PlaceId {
+    pub(crate) fn registrar(&self, registrars: u32) -> PlaceId {
         let mut hasher = blake3::Hasher::new();
         hasher.update(self.batch.as_bytes()).update(&[0xff]).update(self.id.as_bytes());
         let bits = u64::from_le_bytes(
             *hasher.finalize().as_bytes().first_chunk().expect("a hash is 32 bytes"),
         );
-        PlaceId((bits % u64::from(homes.max(1))) as u32)
+        PlaceId((bits % u64::from(registrars.max(1))) as u32)
     }
 }
 

@@ -1,14 +1,16 @@
 //! Letters: all that crosses between places other than agents. Each arrives exactly once, in no
 //! particular order.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::{BUDGET_EXCEEDED, ProgramHash, TableOperation};
 
 use crate::command::Report;
-use crate::ids::{AgentId, LaunchKey, PlaceId, ResidentId};
-use crate::resident::Wakeup;
-use crate::state::{Estate, Sightings};
+use crate::ids::{AgentId, LaunchKey, Name, PlaceId, ResidentId};
+use crate::resident::{Resident, Wakeup};
+use crate::state::{Estate, KnownLaunch, Sightings};
 use crate::trace::Note;
 use crate::trail::Trail;
 
@@ -28,10 +30,23 @@ pub enum Letter {
     Stranded { launch: LaunchKey, agent: AgentId, report: Box<Report> },
     /// To a home: whom a census has seen alive at the sender.
     Sightings(Vec<(LaunchKey, Sightings)>),
+    /// To the stand-in of a lost registrar: launches whose ids were claimed there.
+    Claims(Vec<KnownLaunch>),
+    /// To the stand-in of a lost home: launches that started there.
+    LostRecords(Vec<KnownLaunch>),
+    /// To a stand-in that was added after the cluster began, and so may not have heard of these.
+    ClosedBatches(ClosedBatches),
     /// From a retiring place to its successor.
     Estate(Box<Estate>),
     /// A `Wakeup` for a machine that has taken steps at its home, with its image after the last.
     GiveBack { resident: ResidentId, image: Bytes, wakeup: Wakeup },
+}
+
+/// The names of the batches in which no more launches may run.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ClosedBatches {
+    pub cancelled: Vec<Name>,
+    pub forgotten: Vec<Name>,
 }
 
 /// What one step has to tell the home.
@@ -125,6 +140,17 @@ pub struct Target {
     pub agent: Option<AgentId>,
 }
 
+impl Target {
+    /// What the map holds for this machine's launch, or else for its innermost agent.
+    pub(crate) fn find<'a, T>(map: &'a BTreeMap<Target, T>, resident: &Resident) -> Option<&'a T> {
+        if map.is_empty() {
+            return None;
+        }
+        let get = |agent| map.get(&Target { launch: resident.terms.launch.clone(), agent });
+        get(None).or_else(|| get(resident.boundaries.last().map(|boundary| boundary.agent)))
+    }
+}
+
 /// Why an agent is to be stopped at its next wait that is not in doubt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Doom {
@@ -142,6 +168,8 @@ pub enum Doom {
     LettersLost,
     /// Every agent that is left waits for another, after one was lost with a place.
     WaitsForLostAgent,
+    /// Its record was lost with its home, and it cannot be rebuilt from the agents that survive.
+    HomeLost,
 }
 
 impl Doom {
@@ -166,6 +194,10 @@ impl Doom {
             Doom::WaitsForLostAgent => (
                 "PlaceLost",
                 "another agent of the launch was lost with a place, and all those that were left waited for each other with no timeout, so they were stopped",
+            ),
+            Doom::HomeLost => (
+                "PlaceLost",
+                "the place where the launch started was declared lost, and its record with it; it may have run in part, or to its end, and any state shown may be stale",
             ),
             Doom::TooMuchOutput => (BUDGET_EXCEEDED, "the launch has printed too much"),
             Doom::MailboxFull => (
@@ -218,8 +250,20 @@ impl Post {
 impl Letter {
     /// The code that a place needs once it has read this.
     pub fn programs(&self) -> impl Iterator<Item = ProgramHash> {
-        let estate = if let Letter::Estate(estate) = self { Some(estate) } else { None };
-        estate.into_iter().flat_map(|estate| estate.programs())
+        let (estate, posts, stranded) = match self {
+            Letter::Estate(estate) => (Some(estate), &[][..], None),
+            Letter::Posts(letter) => (None, &letter.posts[..], None),
+            Letter::Stranded { report, .. } => (None, &[][..], Some(report)),
+            _ => (None, &[][..], None),
+        };
+        // A home has the code of its own launches, but the stand-in of a lost one may not.
+        let failed = posts.iter().filter_map(|post| match post {
+            Post::Ended { end: End::Failed(report), .. } => Some(report),
+            _ => None,
+        });
+        let states = failed.chain(stranded).filter_map(|report| report.failure.saved.as_ref());
+        let of_estate = estate.into_iter().flat_map(|estate| estate.programs());
+        of_estate.chain(states.map(|saved| saved.program))
     }
 
     pub fn size_bytes(&self) -> usize {
@@ -230,6 +274,9 @@ impl Letter {
             Letter::TableCall { operation: TableOperation::Put { value, .. }, .. } => value.len(),
             Letter::Estate(estate) => estate.size_bytes(),
             Letter::Stranded { report, .. } => report.size_bytes() + report.saved_bytes(),
+            Letter::Claims(launches) | Letter::LostRecords(launches) => {
+                KnownLaunch::size_bytes(launches)
+            }
             Letter::Dooms { dooms, .. } => dooms.len() * size_of::<Target>(),
             _ => 0,
         };

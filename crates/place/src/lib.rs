@@ -47,13 +47,13 @@ pub use ids::{AgentId, Era, LaunchKey, Moment, Name, PlaceId, Sequence, SessionI
 pub use leader::SteadyClock;
 pub use long::{Step, Stepped};
 pub use look::{
-    Bookmark, Cause, Example, Failed, Look, Offered, Portrait, Seen, Tally, Undelivered, View,
-    WaitGroup, Waited,
+    Bookmark, Cause, Example, Failed, Look, Portrait, Seen, Tally, Undelivered, View, WaitGroup,
+    Waited,
 };
-pub use message::{Advice, Body, Cargo, Claim, Message, Verdict};
+pub use message::{Advice, Body, Cargo, CargoKind, Message, Verdict};
 pub use place::{Context, Counters, MapFreshness, Output, Place, Proposal};
 pub use resident::{Limits, Terms};
-pub use state::{CensusOrder, Lease, LeaseState, Malformed, Phase, State, Summary};
+pub use state::{CensusOrder, KnownLaunch, Lease, LeaseState, Malformed, Phase, State, Summary};
 pub use stored::Thinned;
 pub use trace::{Entry, Happening, Note, Trace, Tracing};
 pub use trail::Trail;

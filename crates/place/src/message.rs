@@ -9,8 +9,9 @@ use serde::{Deserialize, Serialize};
 use waypoint_machine::{ProgramHash, RefusalReason};
 
 use crate::ids::{PlaceId, Sequence};
-use crate::letter::Letter;
-use crate::resident::{Form, Traveller};
+use crate::letter::{Doom, Letter, Target};
+use crate::resident::Traveller;
+use crate::state::ClaimedLaunch;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Message {
@@ -26,11 +27,13 @@ pub enum Body {
     /// The source has committed the verdicts on everything below `floor`.
     Offer { floor: Sequence, cargo: Cargo },
     /// An offer without its cargo: every retry is one, and so is the first try of a large cargo.
-    Probe { floor: Sequence, claim: Claim, cargo_bytes: u64, attempt: u32 },
+    Probe { floor: Sequence, kind: CargoKind, cargo_bytes: u64, attempt: u32 },
     /// The answer to a probe that is no verdict: send the cargo.
     Want { attempt: u32 },
     /// The answer that ends the doubt.
     Verdict { verdict: Verdict, advice: Advice },
+    /// These agents are to be stopped. It is no part of a channel: it has no number and no answer.
+    DoomHint(Vec<(Target, Doom)>),
 }
 
 /// What the destination says of itself, for the pacing of launches and the timing of hops.
@@ -48,12 +51,13 @@ pub struct Advice {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Cargo {
     Agent(Box<Traveller>),
+    Launch(Box<ClaimedLaunch>),
     Letter(Box<Letter>),
 }
 
 /// What a cargo asks of its destination.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Claim {
+pub enum CargoKind {
     Hop,
     Launch,
     Letter,
@@ -66,17 +70,18 @@ pub enum Verdict {
 }
 
 impl Cargo {
-    pub fn claim(&self) -> Claim {
+    pub fn kind(&self) -> CargoKind {
         match self {
-            Cargo::Agent(it) if matches!(it.form, Form::Arguments(_)) => Claim::Launch,
-            Cargo::Agent(_) => Claim::Hop,
-            Cargo::Letter(_) => Claim::Letter,
+            Cargo::Agent(_) => CargoKind::Hop,
+            Cargo::Launch(_) => CargoKind::Launch,
+            Cargo::Letter(_) => CargoKind::Letter,
         }
     }
 
     pub fn size_bytes(&self) -> usize {
         match self {
             Cargo::Agent(traveller) => size_of::<Traveller>() + traveller.form.bytes().len(),
+            Cargo::Launch(claimed) => claimed.launch.size_bytes(),
             Cargo::Letter(letter) => letter.size_bytes(),
         }
     }
@@ -88,6 +93,9 @@ impl Message {
         let (of_agent, letter) = match &self.body {
             Body::Offer { cargo: Cargo::Agent(traveller), .. } => {
                 (Some(traveller.terms.program), None)
+            }
+            Body::Offer { cargo: Cargo::Launch(claimed), .. } => {
+                (Some(claimed.launch.terms.program), None)
             }
             Body::Offer { cargo: Cargo::Letter(letter), .. } => (None, Some(&**letter)),
             _ => (None, None),
@@ -101,7 +109,7 @@ impl Message {
         match &self.body {
             Body::Offer { cargo, .. } => cargo.size_bytes(),
             Body::Probe { cargo_bytes, .. } => *cargo_bytes as usize,
-            Body::Want { .. } | Body::Verdict { .. } => 0,
+            Body::Want { .. } | Body::Verdict { .. } | Body::DoomHint(_) => 0,
         }
     }
 }

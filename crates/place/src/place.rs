@@ -31,7 +31,7 @@ pub struct Context<'a> {
     /// Whether the node has enough agents under way to keep it working. Its homes then hold their
     /// launches back, and take few more.
     pub is_saturated: bool,
-    /// Whether it has far more than that. Only a trickle of launches starts here then, from any home.
+    /// Whether it has far more than that. Only a trickle of launches starts here then.
     pub is_congested: bool,
     /// Whether the node is short of memory or disk. No launch is recorded here then.
     pub is_short_of_room: bool,
@@ -178,12 +178,7 @@ impl Place {
         if let Some(leader) = &mut self.leader {
             return Ok(leader.handle_committed(&mut self.committed, context, record));
         }
-        let mut events = Vec::new();
-        stored::decode(record, |change| {
-            self.committed.apply(change, &mut events);
-            events.clear();
-        })?;
-        Ok(Counters::default())
+        self.committed.apply_record(record).map(|()| Counters::default())
     }
 
     /// Whether a record can be read, and needs no code but what it is said to. One that fails must

@@ -11,10 +11,10 @@ use waypoint_machine::{Answer, ProgramHash};
 use crate::command::{Document, NewLaunch, Once};
 use crate::delta::Delta;
 use crate::ids::{Era, LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId, Timestamp};
-use crate::letter::{Letter, Post};
+use crate::letter::{Doom, Letter, Post};
 use crate::message::Verdict;
 use crate::resident::{Form, Resident, Wait};
-use crate::state::{CensusOrder, Lease, Lifecycle};
+use crate::state::{CensusOrder, ClaimedLaunch, KnownLaunch, Lease, Lifecycle};
 use crate::tables::Write;
 
 /// Most are small, and each is moved many times, so what is large is boxed.
@@ -74,14 +74,19 @@ pub enum Change {
     },
 
     // Launches.
-    Launch {
-        home: PlaceId,
+    /// At a registrar: takes the launch's id, and offers the launch to its home.
+    Claim {
+        registrar: PlaceId,
         launch: NewLaunch,
     },
-    /// Offers the launch that has waited longest for room at this place.
-    Dispatch {
-        to: PlaceId,
+    Salvage {
+        registrar: PlaceId,
+        launches: Vec<KnownLaunch>,
     },
+    /// At a home: records the launch, which then waits for room to start.
+    Launch(Box<ClaimedLaunch>),
+    /// The launch that has waited longest takes its first step, in the changes that follow.
+    Start,
     Cancel {
         home: PlaceId,
         launch: LaunchKey,
@@ -90,6 +95,10 @@ pub enum Change {
     Forget(Name),
     /// Sends the current dooms to these places.
     Announce(Vec<PlaceId>),
+    StopSleeper {
+        id: ResidentId,
+        doom: Doom,
+    },
 
     // Retiring, and losing a place.
     Retire(Lifecycle),
@@ -124,8 +133,9 @@ impl Change {
     pub fn programs(&self) -> impl Iterator<Item = ProgramHash> {
         let (program, letter) = match self {
             Change::Put { resident, .. } => (Some(resident.terms.program), None),
-            Change::Launch { launch, .. } => (Some(launch.terms.program), None),
-            Change::Read { letter, .. } => (None, Some(&**letter)),
+            Change::Claim { launch, .. } => (Some(launch.terms.program), None),
+            Change::Launch(claimed) => (Some(claimed.launch.terms.program), None),
+            Change::Mail { letter, .. } | Change::Read { letter, .. } => (None, Some(&**letter)),
             _ => (None, None),
         };
         program.into_iter().chain(letter.into_iter().flat_map(Letter::programs))
@@ -139,7 +149,9 @@ impl Change {
             Change::Revise { revision, .. } => revision.size_bytes(),
             Change::Mail { letter, .. } | Change::Read { letter, .. } => letter.size_bytes(),
             Change::StepAtHome(posts) => posts.iter().map(Post::size_bytes).sum(),
-            Change::Launch { launch, .. } => size_of::<NewLaunch>() + launch.arguments.len(),
+            Change::Claim { launch, .. } => launch.size_bytes(),
+            Change::Launch(claimed) => claimed.launch.size_bytes(),
+            Change::Salvage { launches, .. } => KnownLaunch::size_bytes(launches),
             _ => 0,
         };
         32 + contents

@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use waypoint_machine::{Answer, Budget, ProgramHash};
 
+use crate::command::NewLaunch;
 use crate::ids::{AgentId, LaunchKey, Name, PlaceId, Timestamp};
 use crate::letter::Doom;
 use crate::trace::Tracing;
@@ -17,6 +18,8 @@ use crate::trail::Trail;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Terms {
     pub launch: LaunchKey,
+    /// The place where it starts, which keeps its record, its mailboxes and its outcome.
+    pub home: PlaceId,
     pub program: ProgramHash,
     pub limits: Limits,
     /// The only tables that it may use, if its owner is so limited.
@@ -192,6 +195,20 @@ impl Form {
 }
 
 impl Resident {
+    /// The agent that runs `main`, before its first step.
+    pub fn first_of(NewLaunch { terms, arguments }: NewLaunch) -> Resident {
+        Resident {
+            terms,
+            boundaries: [Boundary::new(AgentId::FIRST, false)].into(),
+            letters_sent: 0,
+            last_reading: None,
+            form: Form::Arguments(arguments),
+            wait: Wait::Over(Wakeup::Start),
+            since: None,
+            refusals: None,
+        }
+    }
+
     /// The agent that names this machine to the home.
     pub fn outermost(&self) -> AgentId {
         self.boundaries.first().map_or(AgentId::FIRST, |boundary| boundary.agent)
@@ -266,22 +283,15 @@ impl Resident {
 }
 
 impl Traveller {
-    /// Launches are paced by their verdicts, and an agent that leaves from inside another holds that
-    /// one up until its verdict. One that has hopped before has left nothing behind.
+    /// An agent that leaves from inside another holds that one up until its verdict. One that has
+    /// hopped before has left nothing behind.
     pub fn may_be_awaited(&self) -> bool {
-        let is_alone = self.boundary.hops > 0 || self.boundary.agent == AgentId::FIRST;
-        !(is_alone && matches!(self.form, Form::Image(_)))
+        self.boundary.hops == 0 && self.boundary.agent != AgentId::FIRST
     }
 
     pub fn arrive(mut self, from: PlaceId) -> Resident {
-        let wakeup = match self.form {
-            Form::Image(_) => {
-                self.boundary.hops = self.boundary.hops.saturating_add(1);
-                self.boundary.trail.leave(from);
-                Wakeup::Answer(Answer::Arrived)
-            }
-            Form::Arguments(_) | Form::Task(_) => Wakeup::Start,
-        };
+        self.boundary.hops = self.boundary.hops.saturating_add(1);
+        self.boundary.trail.leave(from);
         let Traveller { terms, boundary, letters_sent, last_reading, form } = self;
         Resident {
             terms,
@@ -289,7 +299,7 @@ impl Traveller {
             letters_sent,
             last_reading,
             form,
-            wait: Wait::Over(wakeup),
+            wait: Wait::Over(Wakeup::Answer(Answer::Arrived)),
             since: None,
             refusals: None,
         }

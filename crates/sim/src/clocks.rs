@@ -47,18 +47,19 @@ async fn wait(sim: &Sim, number: u32) -> Checked {
     let (code, mut client) = (programs::release(source!("sleeper"), 0), Client::new(sim));
     let launch = LaunchKey { batch: "sleepers".into(), id: number.to_string().into() };
     let how = ["sleep", "receive"][number as usize % 2];
-    let (start, home) = (PlaceId(number % 3), sim.map().directory().home_of(&launch));
+    let (home, registrar) = (PlaceId(number % 3), sim.map().directory().registrar_of(&launch));
     let terms = Arc::new(Terms {
         launch: launch.clone(),
+        home,
         program: code.manifest.hash(),
         limits: Limits::default(),
         tables: None,
         tracing: Default::default(),
     });
     let arguments = json!([how, WAIT.as_secs()]).to_string().into();
-    let command = Command::Launch(NewLaunch { terms, start, arguments });
+    let command = Command::Launch(NewLaunch { terms, arguments });
     let asked_at = sim.now();
-    client.command_with_code(home, command, Some(&code)).await;
+    client.command_with_code(registrar, command, Some(&code)).await;
     let deadline = sim.now() + WAIT + SLACK;
     let outcome = loop {
         require!(sim.now() < deadline, "{how} {number} has not ended in time");

@@ -104,11 +104,12 @@ impl Crowd {
     /// Launches one agent, and asks how it ended only when the sample is over.
     async fn wander(self, sim: &Sim, directory: &Directory, number: u32) -> Checked {
         let key = LaunchKey { batch: "crowd".into(), id: number.to_string().into() };
-        let home = directory.home_of(&key);
+        let (registrar, home) = (directory.registrar_of(&key), PlaceId(number % self.nodes));
         let code = programs::release(source!("wander"), 0);
         let (program, time) = (code.manifest.hash(), WARM_TIME + SAMPLE_TIME);
         let terms = Terms {
             launch: key.clone(),
+            home,
             program,
             limits: Default::default(),
             tables: None,
@@ -116,11 +117,10 @@ impl Crowd {
         };
         let launch = NewLaunch {
             terms: Arc::new(terms),
-            start: PlaceId(number % self.nodes),
             arguments: json!([self.nodes, HOPS, PAUSE_SECONDS]).to_string().into(),
         };
         let mut client = Client::new(sim);
-        let reply = client.command_with_code(home, Command::Launch(launch), Some(&code)).await;
+        let reply = client.command_with_code(registrar, Command::Launch(launch), Some(&code)).await;
         require!(reply == Reply::Done, "a launch was answered with {reply:?}");
         sim.sleep(time).await;
         loop {

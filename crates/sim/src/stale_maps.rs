@@ -45,19 +45,21 @@ async fn add_annex(sim: &Sim) -> Checked {
 async fn launch_explorer(sim: &Sim, sleep_seconds: u32, question: &str) -> LaunchKey {
     let (code, directory) = (release(source!("explorer"), 0), sim.map().directory());
     let mut keys = (0..).map(|id| LaunchKey { batch: question.into(), id: id.to_string().into() });
-    let key = keys.find(|key| directory.home_of(key) == START).expect("some id has that home");
+    let key =
+        keys.find(|key| directory.registrar_of(key) == START).expect("some id is claimed there");
     let modules = code.modules.iter().map(|module| module.bytes().clone()).collect();
     sim.ask(GATEWAY, Request::PutProgram { manifest: code.manifest.clone(), modules }, SECOND)
         .await;
     let terms = Arc::new(Terms {
         launch: key.clone(),
+        home: START,
         program: code.manifest.hash(),
         limits: Limits::default(),
         tables: None,
         tracing: Default::default(),
     });
     let arguments = format!(r#"["{}", {sleep_seconds}, "{question}"]"#, directory.name(UNAWARE));
-    let command = Command::Launch(NewLaunch { terms, start: START, arguments: arguments.into() });
+    let command = Command::Launch(NewLaunch { terms, arguments: arguments.into() });
     sim.ask(GATEWAY, Request::Command { place: START, command }, SECOND).await;
     key
 }

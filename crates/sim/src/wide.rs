@@ -136,7 +136,7 @@ pub struct Trial {
     pub length: Duration,
 }
 
-/// Of the couriers whose homes and stops all avoid the trouble. Each list is sorted.
+/// Of the couriers whose registrars and stops all avoid the trouble. Each list is sorted.
 #[derive(Debug, Default)]
 pub struct Timings {
     pub near_hops: Vec<Duration>,
@@ -150,7 +150,7 @@ pub struct Timings {
 
 struct Courier {
     key: LaunchKey,
-    home: PlaceId,
+    registrar: PlaceId,
     /// It starts at the first.
     stops: Vec<PlaceId>,
     due: Duration,
@@ -202,15 +202,15 @@ impl Trial {
                 stop = layout.draw_stop_after(stop, random);
                 PlaceId(stop)
             };
-            let (home, stops): (_, Vec<_>) =
-                (directory.home_of(&key), (0..=self.hops).map(next).collect());
+            let (registrar, stops): (_, Vec<_>) =
+                (directory.registrar_of(&key), (0..=self.hops).map(next).collect());
             let is_spared = self.trouble.stop().is_some() || !stops.iter().any(is_troubled);
             let is_measured = (number >= count / 2 || self.trouble.is_partial())
                 && is_spared
-                && !is_troubled(&home);
+                && !is_troubled(&registrar);
             let troubled_stop = stops.iter().copied().find(is_troubled);
             let due = MARGIN + self.length * number / count;
-            Courier { key, home, stops, due, is_measured, troubled_stop }
+            Courier { key, registrar, stops, due, is_measured, troubled_stop }
         };
         (0..count).map(draw).collect()
     }
@@ -262,7 +262,7 @@ impl Trial {
         }
     }
 
-    /// Its client is beside its home, as a real one finds it.
+    /// Its client is beside the place that it asks, as a real one finds it.
     async fn send(
         &self,
         sim: &Sim,
@@ -272,11 +272,19 @@ impl Trial {
     ) -> Checked {
         sim.sleep(courier.due.saturating_sub(sim.now())).await;
         let (map, launched_at) = (sim.map(), sim.world().wall_clock());
-        let ask = async |command| {
-            let request = Request::Command { place: courier.home, command };
-            sim.ask(map.replicas(courier.home)[0], request, self.length + MARGIN).await
+        let ask = async |place, command| {
+            let request = Request::Command { place, command };
+            let is_stopped = |node: &&NodeId| **node == VICTIM && self.trouble.stop().is_some();
+            let node = map
+                .replicas(place)
+                .iter()
+                .find(|node| place == courier.registrar || !is_stopped(node));
+            sim.ask(*node.expect("a place has several replicas"), request, self.length + MARGIN)
+                .await
         };
-        while ask(self.launch(code, courier)).await != Some(Response::Reply(Reply::Done)) {
+        while ask(courier.registrar, self.launch(code, courier)).await
+            != Some(Response::Reply(Reply::Done))
+        {
             sim.sleep(NEAR_ROUND_TRIP).await;
         }
         if !courier.is_measured {
@@ -285,7 +293,7 @@ impl Trial {
         loop {
             let follow = Command::Follow { launch: courier.key.clone(), from: 0, notes_from: 0 };
             if let Some(Response::Reply(Reply::Progress { outcome: Some(outcome), .. })) =
-                ask(follow).await
+                ask(courier.stops[0], follow).await
             {
                 let result = outcome.result.as_ref().map_err(|report| format!("{report:?}"))?;
                 let times: Vec<f64> = serde_json::from_str(result).map_err(|it| it.to_string())?;
@@ -299,6 +307,7 @@ impl Trial {
         let (launch, program) = (courier.key.clone(), code.manifest.hash());
         let terms = Arc::new(Terms {
             launch,
+            home: courier.stops[0],
             program,
             limits: Limits::default(),
             tables: None,
@@ -306,7 +315,7 @@ impl Trial {
         });
         let stops: Vec<_> = courier.stops[1..].iter().map(|it| format!("depot-{}", it.0)).collect();
         let arguments = json!([stops, self.cargo_bytes]).to_string().into();
-        Command::Launch(NewLaunch { terms, start: courier.stops[0], arguments })
+        Command::Launch(NewLaunch { terms, arguments })
     }
 }
 

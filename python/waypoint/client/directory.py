@@ -37,7 +37,8 @@ class Chart:
             each["listing"]["name"]: [nodes[number] for number in each["replicas"]]
             for each in map["places"]
         }
-        self.homes: list[str] = [each["name"] for each in listings[: map["homes"]]]
+        # A launch's home is where it starts, and a place that has ended still has its outcomes.
+        self.homes: list[str] = [each["name"] for each in listings]
         self.open_places: list[str] = [it["name"] for it in listings if it["standing"] == "Open"]
         self.living_places: list[str] = [
             each["name"] for each in listings if each["standing"] in ("Open", "Retiring")

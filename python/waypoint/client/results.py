@@ -17,7 +17,7 @@ from .errors import NoSuchBatch, PlaceLost, Problem, Silent, is_transient, parse
 from .leases import LeaseWatch
 from .nodes import Nodes, Request
 from .outcome import Outcome, parse_outcome
-from .route import Route
+from .route import Route, refresh_map
 from .values import batch_path, dump
 
 CURSORS_MAX = 16_384
@@ -72,14 +72,24 @@ class Reader:
 
     def _read(self, until: str, goes_on: Callable[[], bool] = lambda: True) -> Iterator[Outcome]:
         self._route.succeed()
-        self._unfinished = set(self._route.nodes.chart.homes)
-        while self._unfinished and goes_on():
+        asked: set[str] = set()
+        self._unfinished = set()
+        while goes_on() and self._find_homes(asked):
             try:
                 problem = yield from self._visit(until, goes_on)
             except Problem as error:
                 problem = error
             if problem is not None:
                 self._route.suffer(problem)
+
+    def _find_homes(self, asked: set[str]) -> bool:
+        """Says whether any home is unfinished, counting the places that have been added."""
+        if asked and not self._unfinished:
+            refresh_map(self._route.nodes)
+        added = set(self._route.nodes.chart.homes) - asked
+        asked |= added
+        self._unfinished |= added
+        return bool(self._unfinished)
 
     def _visit(
         self, until: str, goes_on: Callable[[], bool]
@@ -139,6 +149,7 @@ class Reader:
         if homes:
             names = ", ".join(sorted(homes))
             raise PlaceLost(
-                f"any launches of `{self._batch}` that were recorded at {names} are lost",
+                f"launches of `{self._batch}` that started at {names} may be missing, since they "
+                "may have left no trace anywhere else",
                 "check the depots' tables, and launch what is missing in a new batch",
             )

@@ -55,7 +55,7 @@ pub struct Night {
     /// Places to visit [default: 12, or all of a named cluster's]
     #[arg(long, value_name = "M", value_parser = value_parser!(u32).range(2..))]
     places: Option<u32>,
-    /// Keep to these places and regions, for homes too, so that other nights can run on the rest
+    /// Keep to these places and regions, for launches' ids too, so that other nights can run on the rest
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     only: Vec<String>,
     /// Processes in the throwaway cluster that is used when none is named

@@ -51,15 +51,15 @@ async fn the_first_line_wins_and_each_outcome_comes_once_while_nodes_fail() {
 }
 
 #[tokio::test]
-async fn a_home_that_is_down_holds_up_only_its_own_launches() {
+async fn a_registrar_that_is_down_holds_up_only_its_own_launches() {
     let (mut cluster, client) = start(6, 6).await;
     let program = upload(&client, ECHO).await;
     // Of the places, only depot-0 and depot-5 have replicas on both of these.
     (0..2).for_each(|node| cluster.kill(node).unwrap());
     let directory = Cluster::open(cluster.directory()).unwrap().map().directory();
     let is_served = |id: &str| {
-        let home = directory.home_of(&LaunchKey { batch: "b".into(), id: id.into() });
-        !matches!(home, PlaceId(0 | 5))
+        let registrar = directory.registrar_of(&LaunchKey { batch: "b".into(), id: id.into() });
+        !matches!(registrar, PlaceId(0 | 5))
     };
     let served = (0..20_000).filter(|id: &u64| is_served(&id.to_string())).count();
 

@@ -4,15 +4,12 @@ use std::time::Instant;
 
 use serde_json::{Value, json};
 use waypoint_client::Client;
-use waypoint_place::{Directory, LaunchKey, PlaceId};
 
 use crate::harness::Cluster;
 use crate::storm::{launches_of, wait_until_nothing_is_left};
 
 const COSTS: &str = include_str!("programs/costs.py");
 const PLACES: u32 = 4;
-/// Agents start at `depot-0`, and talk to others at `depot-1`. So this home is far from both.
-const HOME: PlaceId = PlaceId(3);
 const MIB: u64 = 1 << 20;
 
 #[derive(Debug)]
@@ -44,16 +41,9 @@ impl Meter {
         }
     }
 
-    /// A new batch, whose first launch has its home at [`HOME`].
     fn next_batch(&mut self) -> String {
-        loop {
-            self.batches += 1;
-            let batch = format!("b{}", self.batches);
-            let launch = LaunchKey { batch: batch.as_str().into(), id: "a0".into() };
-            if Directory::new(Vec::new(), PLACES).home_of(&launch) == HOME {
-                return batch;
-            }
-        }
+        self.batches += 1;
+        format!("b{}", self.batches)
     }
 
     fn measure(&mut self, launches: usize, arguments: Value) -> (Cost, Value) {

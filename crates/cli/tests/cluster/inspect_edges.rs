@@ -66,19 +66,21 @@ fn a_retiring_place_shows_who_holds_it_up_and_its_records_are_shown_after_it() {
 
 #[test]
 fn agents_whose_home_was_lost_can_be_inspected_and_their_batch_never_looks_whole() {
+    const LEAVER: &str =
+        "from waypoint import sleep, travel\ndef main(number):\n travel('depot-0')\n sleep(3600)";
     let cluster = Cluster::start(3, 3);
-    cluster.launch(SLEEPER, "b", &launches(12, "depot-0"));
-    look_until(&cluster, STUCK, |stuck| stuck["groups"][0]["count"] == 12);
+    cluster.launch(LEAVER, "b", &launches(12, "depot-1"));
+    look_until(&cluster, STUCK, |stuck| {
+        stuck["groups"][0]["wait"]["cause"] == "timer" && stuck["groups"][0]["count"] == 12
+    });
     cluster.run(&["place", "declare-lost", "depot-1"], "").succeeds();
     says(&cluster, &["batches"], &["partly lost"]);
     says(&cluster, &["batches", "--failures", "b"], &["INCOMPLETE"]);
-    let inspect = |number| look(&cluster, &["inspect", "b", &format!("a{number}")]);
-    let orphan = (0..12).map(inspect).find(|launch| launch["home"] == "depot-1").unwrap();
-    assert_eq!(
-        (&orphan["status"], &orphan["unreachable"]),
-        (&json!("unknown"), &json!(["depot-1"]))
-    );
-    assert_eq!(orphan["agents"][0]["frames"][0]["source"], "sleep(3600)");
+    for number in 0..12 {
+        let launch = look(&cluster, &["inspect", "b", &format!("a{number}")]);
+        assert_eq!((&launch["status"], &launch["home"]), (&json!("running"), &json!("depot-2")));
+        assert_eq!(launch["agents"][0]["frames"][0]["source"], "sleep(3600)");
+    }
 
     cluster.run(&["cancel", "b"], "").succeeds();
     cluster.run(&["results", "b", "--wait"], "");

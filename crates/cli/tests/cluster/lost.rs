@@ -2,9 +2,12 @@
 //!
 //! With seven nodes, `depot-1` is on n1 to n3 and `depot-2` on n2 to n4. The map is on n0, n2 and n4.
 
+use std::collections::BTreeSet;
+use std::fs::File;
+
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, launches, wait_until};
+use crate::harness::{Cluster, Running, launches, wait_until};
 
 const TRAVELLER: &str = "
 from waypoint import go, here, sleep
@@ -50,7 +53,7 @@ fn two_places_are_lost_together_and_every_launch_is_accounted_for() {
 
     let results = cluster.run(&["results", "b", "--wait"], "").fails(1, "depot-1, depot-2");
     let outcomes = results.lines();
-    assert!((COUNT / 2..COUNT).contains(&outcomes.len()), "{outcomes:?}");
+    assert_eq!(outcomes.len(), COUNT, "{outcomes:?}");
     for outcome in outcomes {
         let number: usize = outcome["id"].as_str().unwrap()[1..].parse().unwrap();
         if number % 2 == 1 {
@@ -75,44 +78,75 @@ fn two_places_are_lost_together_and_every_launch_is_accounted_for() {
     cluster.wait_until_serving();
 }
 
-/// A batch of one launch whose home is its first place leaves no trace anywhere else.
-#[test]
-fn a_launch_that_is_repeated_after_all_trace_of_it_was_lost_does_not_run_again() {
-    const ERRAND: &str = "
-from waypoint import rebind
+const ERRAND: &str = "
+from waypoint import rebind, travel
 def main(number):
+    travel('depot-5')
     return rebind('inventory').add('runs', 1)
 ";
-    let cluster = Cluster::start(3, 2);
-    let batches: Vec<String> = (0..8).map(|number| format!("b{number}")).collect();
-    let launch_each = || {
-        let launch = |batch: &String| {
-            cluster.launch(ERRAND, batch, &launches(1, "depot-1"));
-            cluster.run(&["results", batch, "--wait"], "")
-        };
-        batches.iter().map(launch).collect::<Vec<_>>()
-    };
-    let before: Vec<_> = launch_each().into_iter().map(|run| run.succeeds().lines()).collect();
-    for (runs, lines) in (1..).zip(&before) {
-        let results: Vec<_> = lines.iter().map(|line| &line["result"]).collect();
-        assert_eq!(results, [&Value::from(runs)], "each has run once");
+
+fn ids(lines: &[Value]) -> BTreeSet<String> {
+    lines.iter().map(|line| line["id"].as_str().unwrap().to_owned()).collect()
+}
+
+#[test]
+fn launches_that_started_at_a_lost_place_are_named_and_no_repeat_runs_again() {
+    let mut cluster = Cluster::start(7, 7);
+    cluster.launch(ERRAND, "far", &launches(COUNT, "depot-6"));
+    cluster.launch(ERRAND, "near", &launches(COUNT, "depot-1"));
+    let (before, _) = (cluster.outcomes("far"), cluster.outcomes("near"));
+    // No replica of depot-1 is left to say which launches it had.
+    cluster.kill_nodes([1, 2, 3]);
+    for place in ["depot-0", "depot-1", "depot-2"] {
+        cluster.run(&["place", "declare-lost", place], "").succeeds();
     }
-    cluster.run(&["place", "declare-lost", "depot-1"], "").succeeds();
-    let mut traceless = 0;
-    for (after, before) in launch_each().into_iter().zip(before) {
-        if after.lines() == before {
-            // Its own record survives, but nobody can know that its batch had no other at depot-1.
-            after.fails(1, "recorded at depot-1 are lost");
-            continue;
-        }
-        let [outcome] = &after.succeeds().lines()[..] else { panic!("there is one launch") };
+    let results = |batch| cluster.run(&["results", batch, "--wait"], "").fails(1, "may be missing");
+    let mut after = results("far").lines();
+    after.sort_by_key(|line| before.iter().position(|it| it["id"] == line["id"]));
+    assert_eq!(after, before);
+    let named = results("near").lines();
+    assert!((COUNT / 2..COUNT).contains(&named.len()), "{named:?}");
+    for outcome in &named {
         assert_eq!(outcome["error"]["type"], "PlaceLost", "{outcome}");
-        assert!(outcome["error"]["message"].as_str().unwrap().contains("may have run"));
-        traceless += 1;
     }
-    assert!(traceless > 0, "no batch had its home at depot-1");
-    assert!(traceless < batches.len(), "no batch kept its outcome");
-    assert_eq!(cluster.stock("depot-0", "runs"), Value::Null);
+
+    let repeat = |batch, place| {
+        cluster.run(&["launch", "job.py", "--batch", batch], &launches(COUNT, place))
+    };
+    assert_eq!(repeat("far", "depot-4").succeeds().lines().len(), COUNT);
+    assert_eq!(ids(&repeat("near", "depot-4").fails(1, "were refused").lines()), ids(&named));
+    assert_eq!(repeat("near", "depot-1").succeeds().lines().len(), COUNT);
+    let all = results("near").lines();
+    assert_eq!((all.len(), ids(&all).len()), (COUNT, COUNT));
+    assert!(all.iter().all(|outcome| outcome["error"]["type"] == "PlaceLost"), "{all:?}");
+    assert_eq!(cluster.stock("depot-5", "runs"), 2 * COUNT);
+}
+
+#[test]
+fn launches_that_the_replicas_of_a_lost_place_acknowledge_get_outcomes_later() {
+    let mut cluster = Cluster::start(7, 7);
+    cluster.run(&["status", "--wait-healthy"], "").succeeds();
+    cluster.kill_nodes([1, 2, 3]);
+    for place in ["depot-0", "depot-1", "depot-2"] {
+        cluster.run(&["place", "declare-lost", place], "").succeeds();
+    }
+    cluster.kill_nodes([0, 4, 5, 6]);
+    cluster.start_nodes([1, 2, 3]);
+    cluster.write("job.py", ERRAND);
+    std::fs::write(cluster.directory().join("input"), launches(COUNT, "depot-1")).unwrap();
+    let input = File::open(cluster.directory().join("input")).unwrap();
+    let launch =
+        Running::start(cluster.command(&["launch", "job.py", "--batch", "b"]).stdin(input));
+    wait_until("the old replicas acknowledge a launch", || launch.stdout().ends_with('\n'));
+    launch.signal("KILL");
+    let acknowledged = ids(&launch.finish().lines());
+
+    cluster.start_nodes([0, 4, 5, 6]);
+    wait_until("each has an outcome", || {
+        let outcomes = cluster.run(&["results", "b"], "").lines();
+        assert!(outcomes.iter().all(|it| it["error"]["type"] == "PlaceLost"), "{outcomes:?}");
+        ids(&outcomes).is_superset(&acknowledged)
+    });
 }
 
 #[test]

@@ -173,3 +173,27 @@ fn its_replicas_memory_and_disk_are_freed() {
     wait_until("they are freed", || growths().all(|bytes| bytes < ROWS_BYTES / 2));
     eprintln!("and afterwards: {:?}", [0, 1, 2].map(growth));
 }
+
+#[test]
+fn forgotten_and_cancelled_names_stay_closed_after_their_places_have_been_replaced() {
+    const COUNTER: &str = "from gates import stock\ndef main(number): stock.add('runs', 1)";
+    let cluster = Cluster::start(3, 2);
+    for batch in ["forgotten", "cancelled"] {
+        cluster.launch(COUNTER, batch, &launches(1, "depot-0"));
+        cluster.results(batch);
+    }
+    cluster.run(&["forget", "forgotten"], "").succeeds();
+    cluster.run(&["cancel", "cancelled"], "").succeeds();
+    cluster.run(&["place", "add", "new"], "").succeeds();
+    cluster.run(&["place", "retire", "depot-1"], "").succeeds();
+    cluster.run(&["place", "declare-lost", "depot-0"], "").succeeds();
+
+    for line in launches(8, "new").lines() {
+        let again = cluster.run(&["launch", "job.py", "--batch", "forgotten"], line);
+        assert!(again.status != Some(0) && again.stderr.contains("forgotten"), "{again:?}");
+    }
+    cluster.run(&["launch", "job.py", "--batch", "cancelled"], &launches(20, "new"));
+    let outcomes = cluster.run(&["results", "cancelled", "--wait"], "").lines();
+    assert!(outcomes.iter().any(|it| it["error"]["type"] == "Cancelled"), "{outcomes:?}");
+    assert_eq!(cluster.stock("new", "runs"), Value::Null);
+}

@@ -75,6 +75,9 @@ pub struct Verdict {
     pub id: String,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub error: Option<Problem>,
+    /// With an error, the launch's first place if it is that place which is busy or unavailable.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub held_up_by: Option<String>,
 }
 
 impl Launch {

@@ -45,7 +45,8 @@ impl Losses {
         let list = |homes: &BTreeSet<String>| Vec::from_iter(homes.iter().cloned()).join(", ");
         let message = if !self.homes.is_empty() {
             format!(
-                "any launches of `{batch}` that were recorded at {} are lost",
+                "launches of `{batch}` that started at {} may be missing, since they may have \
+                 left no trace anywhere else; every other launch has its outcome",
                 list(&self.homes)
             )
         } else if !self.is_known && !self.stand_ins.is_empty() {

@@ -99,7 +99,7 @@ impl Checker {
         }
     }
 
-    /// Only a night that chooses its homes launches under such ids.
+    /// Only a night that chooses its registrars launches under such ids.
     pub fn allowing_salted_ids(self, allows_salted_ids: bool) -> Checker {
         Checker { allows_salted_ids, ..self }
     }

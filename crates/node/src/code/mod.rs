@@ -51,7 +51,7 @@ impl Code {
 
     fn recover_blob(&mut self, now: Moment, key: BlobKey, data: Bytes) -> Option<()> {
         match key {
-            BlobKey::Map | BlobKey::Removed => {}
+            BlobKey::Map | BlobKey::Removed | BlobKey::Salvage => {}
             BlobKey::Module(hash) => {
                 let module = Module::from_bytes(data).ok().filter(|it| it.hash() == hash)?;
                 self.modules.insert(hash, module);

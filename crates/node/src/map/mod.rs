@@ -43,8 +43,9 @@ pub struct ClusterMap {
     pub nodes: Vec<NodeEntry>,
     /// By [`PlaceId`].
     pub places: Vec<PlaceEntry>,
-    /// Launches have their homes among this many of the first places.
-    pub homes: u32,
+    /// Launches' ids are claimed at this many of the first places.
+    #[serde(rename = "homes")]
+    pub registrars: u32,
     /// How many agents a new place holds before it refuses.
     pub initial_capacity: u64,
     pub initial_tables: Vec<Name>,
@@ -146,14 +147,14 @@ impl ClusterMap {
         };
         let places: Vec<PlaceEntry> = (0..places).map(place).collect();
         let initial_tables = vec!["inventory".into(), "manifests".into()];
-        let homes = places.len() as u32;
+        let registrars = places.len() as u32;
         let (keepers, handover, census) = (deal_keepers(&nodes), None, None);
         ClusterMap {
             version: 1,
             directory_version: 0,
             nodes,
             places,
-            homes,
+            registrars,
             initial_capacity,
             initial_tables,
             access: Access::default(),
@@ -212,7 +213,7 @@ impl ClusterMap {
     }
 
     pub fn directory(&self) -> Directory {
-        Directory::new(self.listings().cloned().collect(), self.homes)
+        Directory::new(self.listings().cloned().collect(), self.registrars)
     }
 
     pub fn node(&self, id: NodeId) -> Option<&NodeEntry> {

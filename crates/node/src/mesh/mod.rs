@@ -88,7 +88,8 @@ pub fn role(item: &Item) -> Option<Role> {
     match item {
         Item::Place { message, .. } => Some(match message.body {
             Body::Offer { .. } | Body::Probe { .. } => Role::Question,
-            Body::Want { .. } | Body::Verdict { .. } => Role::Answer,
+            // Like an answer, a hint is followed by nothing.
+            Body::Want { .. } | Body::Verdict { .. } | Body::DoomHint(_) => Role::Answer,
         }),
         Item::Command { at, .. } => (*at != KEEPER).then_some(Role::Request),
         Item::WhoLeads(_) | Item::WantStatus(_) | Item::WantReport => Some(Role::Question),
@@ -109,7 +110,11 @@ fn body(item: &Item) -> Option<&Body> {
 }
 
 fn is_verdict_awaited(item: &Item) -> bool {
-    matches!(body(item), Some(Body::Offer { cargo: Cargo::Agent(it), .. }) if it.may_be_awaited())
+    match body(item) {
+        Some(Body::Offer { cargo: Cargo::Agent(traveller), .. }) => traveller.may_be_awaited(),
+        Some(Body::Offer { cargo: Cargo::Launch(_), .. }) => true,
+        _ => false,
+    }
 }
 
 impl Waiting {

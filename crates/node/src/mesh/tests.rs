@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use waypoint_place::{Claim, PlaceId, Sequence};
+use waypoint_place::{CargoKind, PlaceId, Sequence};
 
 use super::*;
 
@@ -142,7 +142,7 @@ fn a_removed_node_is_not_heard_through_a_relay_and_nor_is_what_needs_an_envelope
 
 /// It stands for an offer, which is treated alike.
 fn probe() -> Item {
-    let body = Body::Probe { floor: Sequence(0), claim: Claim::Hop, cargo_bytes: 0, attempt: 1 };
+    let body = Body::Probe { floor: Sequence(0), kind: CargoKind::Hop, cargo_bytes: 0, attempt: 1 };
     let message = Message { from: PlaceId(0), to: PlaceId(4), sequence: Sequence(1), body };
     Item::Place { term: 1, message }
 }

@@ -7,6 +7,7 @@ mod moves;
 mod receive;
 mod remap;
 mod rumour;
+mod salvage;
 mod stop;
 mod vitals;
 
@@ -22,6 +23,7 @@ use self::moves::Moves;
 use self::receive::Question;
 use self::remap::Chores;
 use self::rumour::Rumour;
+use self::salvage::Salvage;
 use self::stop::Stopping;
 use crate::balance::Balancer;
 use crate::code::Code;
@@ -49,6 +51,7 @@ pub struct Node {
     early: EarlyPackets,
     members: Members,
     moves: Moves,
+    salvage: Salvage,
     /// Groups that have had an input since they were last tended.
     dirty: Line,
     timers: Timers<GroupId>,
@@ -91,8 +94,9 @@ impl Node {
             shared.writer.write(Write::PutBlob { key: BlobKey::Map, data: map.encode() });
         }
         shared.outputs.push_back(Output::Map(map));
+        let salvage = Salvage::recover(stored.blobs.get(&BlobKey::Salvage));
         shared.code = Code::recover(stored.blobs, now.moment, &mut shared.writer);
-        let mut node = Node::without_replicas(shared);
+        let mut node = Node { salvage, ..Node::without_replicas(shared) };
         for (group, stored) in stored.groups {
             node.recover_group(group, stored)?;
         }
@@ -112,6 +116,7 @@ impl Node {
             early: EarlyPackets::default(),
             members: Members::default(),
             moves: Moves::default(),
+            salvage: Salvage::default(),
             dirty: Line::default(),
             timers: Timers::default(),
             recovering: BTreeSet::new(),

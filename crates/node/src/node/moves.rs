@@ -66,7 +66,8 @@ impl Node {
         stored: StoredGroup,
     ) -> Result<(), StartError> {
         if !self.has_seat(id) && !self.is_source(id) {
-            self.shared.writer.write(Write::DropGroup { group: id });
+            let state = Group::stored_state(&self.shared, id, &stored).ok();
+            self.drop_group(id, state, &stored.entries);
             return Ok(());
         }
         let damaged = |reason| StartError::DamagedGroup { group: id, reason };
@@ -117,9 +118,10 @@ impl Node {
             }
         }
         for group in self.moves.leaving.keys().copied().collect::<Vec<_>>() {
-            if !self.is_source(group) {
-                self.moves.leaving.remove(&group);
-                self.shared.writer.write(Write::DropGroup { group });
+            if !self.is_source(group)
+                && let Some(leaving) = self.moves.leaving.remove(&group)
+            {
+                self.drop_group(group, Some(leaving.state), &leaving.parcel.stored.entries);
             }
         }
         self.make_missing_replicas();
@@ -127,11 +129,11 @@ impl Node {
 
     fn close_group(&mut self, id: GroupId) {
         let Some(group) = self.groups.remove(&id) else { return };
+        let (stored, state) = group.belongings();
         if self.is_source(id) {
-            let (stored, state) = group.belongings();
             self.leave(id, stored, state, group.programs().collect());
         } else {
-            self.shared.writer.write(Write::DropGroup { group: id });
+            self.drop_group(id, Some(state), &stored.entries);
         }
         group.dissolve(&mut self.shared);
         self.recovering.remove(&id);

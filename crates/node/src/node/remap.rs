@@ -27,10 +27,15 @@ pub struct Chores {
 }
 
 #[derive(PartialEq)]
-enum Chore {
-    Edit { edit: Edit, client: Option<RequestId> },
+pub(super) enum Chore {
+    Edit {
+        edit: Edit,
+        client: Option<RequestId>,
+    },
     Errand(Errand),
     ConfirmMap,
+    /// With the registrar that it is for.
+    Salvage(PlaceId),
 }
 
 impl Chores {
@@ -54,7 +59,7 @@ impl Node {
         );
     }
 
-    fn start_chore(&mut self, chore: Chore, place: PlaceId, command: Command) {
+    pub(super) fn start_chore(&mut self, chore: Chore, place: PlaceId, command: Command) {
         self.chores.issued += 1;
         let id = RequestId::own(self.chores.issued);
         self.chores.pending.insert(id, chore);
@@ -83,12 +88,16 @@ impl Node {
                     shared.freshness.handle_reply(shared.now.moment, reply == Some(Reply::Done));
                     shared.led.iter().for_each(|group| shared.runnable.push(*group));
                 }
+                (Some(Chore::Salvage(registrar)), reply) => {
+                    self.handle_salvage_reply(registrar, reply)
+                }
                 _ => {}
             }
         }
         if self.shared.freshness.poll_ping(self.shared.now.moment) {
             self.start_chore(Chore::ConfirmMap, KEEPER, Command::Ping);
         }
+        self.send_salvage();
         if self.steward_deadline().is_some_and(|due| due <= self.shared.now.moment) {
             self.run_errands();
         }

@@ -7,8 +7,8 @@ use waypoint_machine::RefusalReason;
 use super::draft::Held;
 use super::throttle::trickle_gap;
 use super::{Input, Leader};
-use crate::ids::{Era, Moment, PlaceId, Sequence};
-use crate::message::{Advice, Body, Cargo, Claim, Message, Verdict};
+use crate::ids::{Era, LaunchKey, Moment, PlaceId, Sequence};
+use crate::message::{Advice, Body, Cargo, CargoKind, Message, Verdict};
 use crate::place::{Context, Output};
 use crate::record::Change;
 use crate::state::{Inbound, Known, Lifecycle, State};
@@ -43,18 +43,19 @@ impl Admission {
         }
     }
 
-    fn admits_launch(&self, state: &State, context: Context<'_>) -> bool {
+    pub fn admits_launch(&self, state: &State, context: Context<'_>) -> bool {
         let half = state.capacity.div_ceil(2);
         let is_jammed = is_crowded(state) && context.now < self.blocked_until;
         let is_paced = is_crowded(state) || context.now < self.crowded_until;
         let is_too_soon = is_paced && context.now < self.next_paced_launch;
         let is_shut =
             context.is_short_of_room || (context.is_congested && context.now < self.next_trickle);
-        !(is_shut || is_jammed || is_too_soon || state.residents.in_doubt() >= half)
+        let is_full = state.residents.agents() >= state.capacity;
+        !(is_full || is_shut || is_jammed || is_too_soon || state.residents.in_doubt() >= half)
     }
 
     /// A little unused allowance is kept, since launches come in bursts.
-    fn count_launch(&mut self, state: &State, context: Context<'_>) {
+    pub fn count_launch(&mut self, state: &State, context: Context<'_>) {
         let now = context.now;
         self.next_trickle = now + trickle_gap(context);
         let gap = UPPER_HALF_FILL_TIME.div_f64(state.capacity.div_ceil(2).max(1) as f64);
@@ -102,23 +103,23 @@ impl Leader {
             return;
         }
         match message.body {
-            Body::Probe { floor, claim, attempt, .. } => {
-                match self.judge(context, message.to, claim) {
+            Body::Probe { floor, kind, attempt, .. } => {
+                match self.judge(context, message.to, kind, None) {
                     Verdict::Accepted => {
                         let message = answer(&message, Body::Want { attempt });
                         self.outputs.push_back(Output::Send { message, is_retry: false });
                     }
-                    refusal => self.pronounce(&message, floor, claim, refusal),
+                    refusal => self.pronounce(&message, floor, kind, refusal),
                 }
             }
             Body::Offer { ref cargo, .. } => {
-                let is_launch = cargo.claim() == Claim::Launch;
+                let is_launch = cargo.kind() == CargoKind::Launch;
                 if self.enqueue(Input::Offer(message)) {
                     self.queued_offers.insert(key);
                     self.queued_launches += usize::from(is_launch);
                 }
             }
-            Body::Want { .. } | Body::Verdict { .. } => {}
+            Body::Want { .. } | Body::Verdict { .. } | Body::DoomHint(_) => {}
         }
     }
 
@@ -128,16 +129,21 @@ impl Leader {
         state.listens_to(offer.from) && known(state, offer) == Some(Known::New)
     }
 
-    fn judge(&self, context: Context<'_>, at: PlaceId, claim: Claim) -> Verdict {
+    fn judge(
+        &self,
+        context: Context<'_>,
+        at: PlaceId,
+        kind: CargoKind,
+        launch: Option<&LaunchKey>,
+    ) -> Verdict {
         let state = self.draft.state();
-        if claim == Claim::Letter {
+        if kind == CargoKind::Letter {
             Verdict::Accepted
+        } else if kind == CargoKind::Launch {
+            self.judge_launch(context, at, launch)
         } else if at != state.id || state.lifecycle != Lifecycle::Open {
             Verdict::Refused(RefusalReason::Retired)
-        } else if state.residents.agents() >= state.capacity
-            || context.is_short_of_disk
-            || (claim == Claim::Launch && !self.admission.admits_launch(state, context))
-        {
+        } else if state.residents.agents() >= state.capacity || context.is_short_of_disk {
             Verdict::Refused(RefusalReason::Full)
         } else {
             Verdict::Accepted
@@ -148,7 +154,7 @@ impl Leader {
         &mut self,
         offer: &Message,
         floor: Sequence,
-        claim: Claim,
+        kind: CargoKind,
         verdict: Verdict,
     ) {
         let Message { from, to: at, sequence, .. } = *offer;
@@ -156,11 +162,11 @@ impl Leader {
         let advice = Advice { is_crowded: is_crowded(self.draft.state()), ..Advice::default() };
         self.draft.hold(Held::Verdict(answer(offer, Body::Verdict { verdict, advice })));
         let counters = self.draft.counters();
-        match (claim, verdict) {
-            (Claim::Hop, Verdict::Accepted) => counters.hops += 1,
-            (Claim::Hop, Verdict::Refused(_)) => counters.refusals += 1,
-            (Claim::Letter, _) => counters.letters += 1,
-            (Claim::Launch, _) => {}
+        match (kind, verdict) {
+            (CargoKind::Hop, Verdict::Accepted) => counters.hops += 1,
+            (CargoKind::Hop, Verdict::Refused(_)) => counters.refusals += 1,
+            (CargoKind::Letter, _) => counters.letters += 1,
+            (CargoKind::Launch, _) => {}
         }
     }
 
@@ -168,21 +174,26 @@ impl Leader {
     pub(super) fn decide(&mut self, context: Context<'_>, message: Message) {
         self.queued_offers.remove(&(message.to, message.from, message.sequence));
         let Body::Offer { floor, ref cargo } = message.body else { return };
-        let claim = cargo.claim();
-        self.queued_launches -= usize::from(claim == Claim::Launch);
+        let kind = cargo.kind();
+        self.queued_launches -= usize::from(kind == CargoKind::Launch);
         let has_code = message.programs().all(|program| context.programs.contains_key(&program));
         if !self.is_undecided(&message) || !has_code || self.put_off_long_scan(&message) {
             return;
         }
-        let verdict = self.judge(context, message.to, claim);
-        self.pronounce(&message, floor, claim, verdict);
+        let launch = match cargo {
+            Cargo::Launch(claimed) => Some(&claimed.launch.terms.launch),
+            Cargo::Agent(_) | Cargo::Letter(_) => None,
+        };
+        let verdict = self.judge(context, message.to, kind, launch);
+        self.pronounce(&message, floor, kind, verdict);
         match message.body {
             _ if verdict != Verdict::Accepted => {}
             Body::Offer { cargo: Cargo::Agent(traveller), .. } => {
-                if claim == Claim::Launch {
-                    self.admission.count_launch(self.draft.state(), context);
-                }
                 self.receive_agent(context, traveller.arrive(message.from));
+            }
+            Body::Offer { cargo: Cargo::Launch(claimed), .. } => {
+                self.draft.change(Change::Clock(self.clock.now()));
+                self.draft.change(Change::Launch(claimed));
             }
             Body::Offer { cargo: Cargo::Letter(letter), .. } => {
                 // A timeout that it sets counts from now.

@@ -74,7 +74,14 @@ impl Leader {
         let boundary = Boundary { hops, trail, ..Boundary::new(woken.agent, woken.is_server) };
         // A step that would notice what is made up here is dropped.
         let resident = Resident {
-            terms: Arc::new(Terms { launch: key.clone(), program, limits, tables: None, tracing }),
+            terms: Arc::new(Terms {
+                launch: key.clone(),
+                home: *home,
+                program,
+                limits,
+                tables: None,
+                tracing,
+            }),
             boundaries: [boundary].into(),
             letters_sent: 0,
             last_reading: None,

@@ -6,19 +6,13 @@ use waypoint_machine::{Answer, TableOperation};
 
 use super::Leader;
 use super::draft::Held;
-use crate::command::{Command, NewLaunch, Once, Rejection, Reply, Ticket};
+use crate::command::{Command, Once, Rejection, Reply, Ticket};
 use crate::ids::{LaunchKey, Moment, Name, PlaceId, SessionId};
 use crate::place::{Context, Output};
 use crate::record::Change;
 use crate::state::{CensusOrder, Phase, Recalled, State};
 use crate::tables::{Transaction, answer_bytes, is_write, too_many_answers};
 
-/// A home with more launches than this waiting for room takes no more.
-const WAITING_LAUNCHES_MAX: usize = 16_384;
-/// While their nodes are saturated, all homes together keep about this many waiting. Clients keep
-/// the rest, where they cost the cluster nothing.
-const BACKLOG_LAUNCHES_MAX: usize = 65_536;
-const WAITING_BYTES_MAX: usize = 32 << 20;
 /// A client that waits for news is told that there is none after this long.
 const WATCH_TIME: Duration = Duration::from_secs(1);
 const WATCHERS_MAX: usize = 4096;
@@ -64,13 +58,19 @@ impl Leader {
                 let Some(obeyed) = self.read(ticket, name, operations) else { return };
                 obeyed
             }
+            Command::Launch(launch) if !self.draft.state().lifecycle.is_sealed() => {
+                let Some(obeyed) = self.claim(context, ticket, at, launch).transpose() else {
+                    return;
+                };
+                obeyed
+            }
             command => self.perform(context, at, command),
         };
         match obeyed.unwrap_or_else(Reply::Rejected) {
             // It says nothing about the state, and a flood of them must not cost a record each.
-            reply @ Reply::Rejected(Rejection::Busy | Rejection::ShortOfDisk) => {
-                self.outputs.push_back(Output::Reply { ticket, reply })
-            }
+            reply @ Reply::Rejected(
+                Rejection::Busy | Rejection::ShortOfDisk | Rejection::HomeBusy(_),
+            ) => self.outputs.push_back(Output::Reply { ticket, reply }),
             reply => self.draft.hold(Held::Reply(ticket, reply)),
         }
     }
@@ -131,7 +131,21 @@ impl Leader {
                 own(state, at)?;
                 return self.use_table(name, &operations, once);
             }
-            Command::Launch(launch) => return self.launch(context, at, launch),
+            Command::Launch(_) => unreachable!("a launch comes this way only at a sealed place"),
+            Command::Locate(launch) => {
+                let registrar = state.home_for(at, &launch.batch)?;
+                let claim = registrar.claims.get(&launch);
+                let claim = claim.ok_or_else(|| registrar.no_such_launch(&launch.batch))?;
+                return Ok(Reply::Home(claim.home));
+            }
+            Command::Salvage(launches) => {
+                // The claims that survive must be restored first, and the homes' stand-ins known.
+                state.counted_home(at)?;
+                if !launches.iter().all(|launch| state.census.is_lost(launch.home)) {
+                    return Err(Rejection::Busy);
+                }
+                Change::Salvage { registrar: at, launches }
+            }
             Command::Results { batch, from, .. } => {
                 return Ok(Reply::Results(state.home_for(at, &batch)?.results(&batch, from)));
             }
@@ -185,33 +199,6 @@ impl Leader {
         if session > state.capacity_session {
             self.draft.change(Change::SetCapacity { capacity, session });
         }
-        Ok(Reply::Done)
-    }
-
-    fn launch(&mut self, context: Context<'_>, at: PlaceId, launch: NewLaunch) -> Obeyed {
-        let (state, key) = (self.draft.state(), &launch.terms.launch);
-        if context.directory.home_of(key) != at {
-            return Err(Rejection::Invalid("the launch was sent to the wrong home".to_owned()));
-        }
-        if state.home_for(at, &key.batch)?.has_record_of(key) {
-            return Ok(Reply::Done);
-        }
-        if context.is_short_of_disk {
-            return Err(Rejection::ShortOfDisk);
-        }
-        let has_its_share = context.is_saturated
-            && state.queue.len() * context.directory.homes().count() >= BACKLOG_LAUNCHES_MAX;
-        let is_full = has_its_share
-            || state.queue.len() >= WAITING_LAUNCHES_MAX
-            || state.queue.size_bytes() >= WAITING_BYTES_MAX;
-        if is_full
-            || context.is_short_of_room
-            || !context.programs.contains_key(&launch.terms.program)
-        {
-            return Err(Rejection::Busy);
-        }
-        self.draft.change(Change::Clock(self.clock.now()));
-        self.draft.change(Change::Launch { home: at, launch });
         Ok(Reply::Done)
     }
 
@@ -280,10 +267,8 @@ fn own(state: &State, at: PlaceId) -> Result<(), Rejection> {
 }
 
 fn progress(state: &State, at: PlaceId, launch: &LaunchKey, from: u64, notes_from: u64) -> Obeyed {
-    state
-        .home_for(at, &launch.batch)?
-        .progress(launch, from, notes_from)
-        .ok_or(Rejection::NoSuchLaunch)
+    let home = state.home_for(at, &launch.batch)?;
+    home.progress(launch, from, notes_from).ok_or_else(|| home.no_such_launch(&launch.batch))
 }
 
 /// For a command that may wait: its reply as things stand, and whether that is worth sending. Any
@@ -295,6 +280,11 @@ fn watch(committed: &State, at: PlaceId, command: &Command) -> Option<(Reply, bo
         }
         Command::Follow { launch, from, notes_from } => {
             progress(committed, at, launch, *from, *notes_from).ok()?
+        }
+        // A confirmed claim never changes, so this too needs no proof that it is current.
+        Command::Locate(launch) => {
+            let claim = committed.home_for(at, &launch.batch).ok()?.claims.get(launch)?;
+            claim.is_confirmed.then_some(Reply::Home(claim.home))?
         }
         _ => return None,
     };

@@ -5,13 +5,14 @@
 //! always exactly what the committed one will be.
 
 mod amnesia;
+mod announce;
 mod arrive;
 mod borrow;
 mod clock;
 mod command;
 mod confirm;
-mod dispatch;
 mod draft;
+mod launch;
 mod look;
 mod retire;
 mod scan;
@@ -25,18 +26,21 @@ use std::collections::{BTreeSet, VecDeque};
 use bytes::Bytes;
 use waypoint_machine::ProgramHash;
 
+use self::announce::{Announcer, Hints};
 use self::arrive::Admission;
 use self::clock::Clock;
 pub use self::clock::SteadyClock;
 use self::command::Watcher;
 use self::confirm::Unconfirmed;
-use self::dispatch::Dispatcher;
 use self::draft::{Draft, Held};
+use self::launch::WaitingClients;
 use self::look::Looks;
 use self::schedule::Scheduler;
+use self::throttle::Throttle;
 use self::transmit::Transmitter;
 use crate::command::{Command, Rejection, Reply, Ticket};
 use crate::ids::{Moment, PlaceId, Sequence};
+use crate::letter::Target;
 use crate::message::{Body, Message};
 use crate::place::{Context, Counters, Output, Proposal};
 use crate::record::Change;
@@ -63,7 +67,10 @@ pub struct Leader {
     admission: Admission,
     scheduler: Scheduler,
     unconfirmed: Unconfirmed,
-    dispatcher: Dispatcher,
+    waiting_clients: WaitingClients,
+    throttle: Throttle,
+    announcer: Announcer,
+    hints: Hints,
     transmitter: Transmitter,
     watchers: Vec<Watcher>,
     looks: Looks,
@@ -108,7 +115,10 @@ impl Leader {
             admission: Admission::default(),
             scheduler: Scheduler::new(committed, seed),
             unconfirmed: Unconfirmed::default(),
-            dispatcher: Dispatcher::new(committed),
+            waiting_clients: WaitingClients::default(),
+            throttle: Throttle::new(),
+            announcer: Announcer::default(),
+            hints: Hints::default(),
             transmitter: Transmitter::new(committed, context.now),
             watchers: Vec::new(),
             looks: Looks::default(),
@@ -131,7 +141,7 @@ impl Leader {
         self.queued_offers = self.queued_offers.clone();
         self.admission = self.admission.clone();
         self.scheduler = self.scheduler.clone();
-        self.dispatcher = self.dispatcher.clone();
+        self.waiting_clients = self.waiting_clients.clone();
         self.transmitter = self.transmitter.clone();
         self.inputs.shrink_to_fit();
         self.watchers.shrink_to_fit();
@@ -165,6 +175,7 @@ impl Leader {
                 self.outputs.extend(amnesia::reminder(committed, &message));
                 self.handle_offer(committed, context, message)
             }
+            Body::DoomHint(dooms) => self.handle_doom_hint(context.now, dooms),
             // It answers an offer of a retired place, whose numbers mean nothing in this outbox.
             _ if message.to != committed.id => {}
             Body::Want { attempt } => {
@@ -207,18 +218,19 @@ impl Leader {
     }
 
     pub fn advance(&mut self, committed: &State, context: Context<'_>) {
+        self.waiting_clients.advance(context.now, &mut self.outputs);
         if self.is_halted() {
             self.answer_watchers(committed, context.now, false);
             return self.turn_all_away();
         }
         if self.draft.state().census.era() < context.directory.era() {
             self.draft.change(Change::Fence(context.directory.losses().collect()));
-            self.dispatcher.look_again();
         }
         self.clock.observe(context);
         if let Some(change) = self.clock.poll_offset(self.draft.state()) {
             self.draft.change(change);
         }
+        self.hints.expire(context.now);
         self.take_look(committed, context);
         if self.can_work()
             && self.draft.state().next_alarm().is_some_and(|due| due <= self.clock.now())
@@ -232,16 +244,18 @@ impl Leader {
         for _ in 0..WORK_PER_TURN_MAX / 2 {
             let did_input = self.can_work() && self.take_input(committed, context);
             let did_step = self.can_work() && self.run_next(context);
+            let did_start = self.can_work() && self.start_launch(context);
             self.take_events();
-            if !did_input && !did_step {
+            if !did_input && !did_step && !did_start {
                 break;
             }
         }
         if self.draft.state().is_ready_to_bequeath() {
             // The time left of its timeouts counts from now, however long it has been idle.
             self.draft.change(Change::Clock(self.clock.now()));
+            self.draft.change(Change::Bequeath);
         }
-        self.dispatcher.advance(&mut self.draft, context);
+        self.announcer.advance(&mut self.draft, context, &mut self.outputs);
         self.transmitter.retry(committed, context.now, &mut self.outputs);
         self.answer_watchers(committed, context.now, false);
     }
@@ -267,9 +281,8 @@ impl Leader {
         for event in self.draft.drain_events() {
             match event {
                 Event::Runnable(id) => self.scheduler.wake(id),
-                Event::Queued { start } => self.dispatcher.notice(start),
                 Event::Outbound { .. } | Event::News | Event::Sealed { .. } => {}
-                Event::Ended { .. } => {}
+                Event::Ended { .. } | Event::Doomed(..) => {}
             }
         }
     }
@@ -299,8 +312,14 @@ impl Leader {
             });
         }
         for event in &events {
-            if let Event::Outbound { to, sequence } = *event {
-                self.outputs.extend(self.transmitter.offer(committed, context, to, sequence));
+            match event {
+                Event::Outbound { to, sequence } => {
+                    self.outputs.extend(self.transmitter.offer(committed, context, *to, *sequence))
+                }
+                Event::Doomed(target, doom) => {
+                    self.announcer.handle_committed_doom(Target::clone(target), *doom)
+                }
+                _ => {}
             }
         }
         if events.contains(&Event::News) {
@@ -318,7 +337,9 @@ impl Leader {
         let has_work = !self.inputs.is_empty() || self.scheduler.can_start(self.draft.state());
         let alarm = self.draft.state().next_alarm().map(|due| self.clock.next_deadline(due));
         let work = if has_work { Some(now) } else { alarm };
-        let watcher = self.watchers.iter().map(|watcher| watcher.due).min();
+        let watchers = self.watchers.iter().map(|watcher| watcher.due);
+        let watcher = watchers.chain(self.waiting_clients.next_deadline()).min();
+        let start = self.draft.state().queue.oldest().map(|_| self.throttle.next_try(now));
         if self.is_halted() {
             return self.draft.next_deadline(now).into_iter().chain(watcher).min();
         }
@@ -326,7 +347,8 @@ impl Leader {
             work.filter(|_| self.can_work()),
             self.draft.next_deadline(now),
             self.unconfirmed.next_deadline(),
-            self.dispatcher.next_deadline(),
+            start.filter(|_| self.can_work()),
+            self.announcer.next_deadline(),
             self.transmitter.next_deadline(),
             watcher,
             self.looks.has_work().then_some(now),

@@ -13,7 +13,7 @@ use crate::command::{Rejection, Reply, Ticket};
 use crate::ids::{Name, PlaceId};
 use crate::letter::Letter;
 use crate::long::{RemoteScan, Work};
-use crate::message::{Body, Cargo, Claim, Message, Verdict};
+use crate::message::{Body, Cargo, CargoKind, Message, Verdict};
 use crate::record::Change;
 use crate::resident::Wakeup;
 use crate::tables::{QUICK_SCAN_BYTES_MAX, Transaction, is_write};
@@ -86,7 +86,7 @@ impl Leader {
         if let Body::Offer { floor, .. } = offer.body
             && self.is_undecided(&offer)
         {
-            self.pronounce(&offer, floor, Claim::Letter, Verdict::Accepted);
+            self.pronounce(&offer, floor, CargoKind::Letter, Verdict::Accepted);
             let letter =
                 Letter::Wakeup { resident: reply_to.resident, wakeup: Wakeup::Answer(answer) };
             self.draft.change(Change::Mail { to: reply_to.place, letter: Box::new(letter) });

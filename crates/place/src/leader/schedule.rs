@@ -194,7 +194,7 @@ impl Leader {
             let resident = self.draft.state().residents.get(id);
             resident.is_some_and(|it| context.backstop.is_isolated(&it.terms.launch))
         }) {
-            match self.backed_up_home(context, &self.runnable(id)) {
+            match self.backed_up_home(&self.runnable(id)) {
                 Some(home) => self.scheduler.hold(home, id),
                 None => self.start_long(context, id, is_isolated),
             }
@@ -234,7 +234,7 @@ impl Leader {
             clock: self.clock.now(),
             time_of_day: self.clock.time_of_day(),
             seed: self.scheduler.seed_for(id),
-            doom: state.doom_of(&resident),
+            doom: state.doom_of(&resident).or_else(|| self.hints.doom_of(&resident)),
             resident,
             is_at_home: false,
             host_memory_bytes: context.backstop.memory_bytes_max(),
@@ -242,8 +242,8 @@ impl Leader {
         }
     }
 
-    fn backed_up_home(&self, context: Context<'_>, resident: &Resident) -> Option<PlaceId> {
-        let home = context.directory.home_of(&resident.terms.launch);
+    fn backed_up_home(&self, resident: &Resident) -> Option<PlaceId> {
+        let home = resident.terms.home;
         // Letters to a lost home drain only after the census, which waits for the stranded.
         let is_stranded = resident.wait == Wait::Over(Wakeup::Stranded);
         (!is_stranded && self.draft.state().outbox.is_backed_up(home)).then_some(home)
@@ -269,14 +269,14 @@ impl Leader {
         drop(step);
         let (effects, _) = attempt.ok_or(Deferred::TooLong)?;
         if !effects.posts.is_empty()
-            && let Some(home) = self.backed_up_home(context, &effects.resident)
+            && let Some(home) = self.backed_up_home(&effects.resident)
         {
             return Err(Deferred::BackedUp { home });
         }
         if self.must_confirm_map(context, id, &effects) {
             return Err(Deferred::MapUnconfirmed);
         }
-        self.record_step(context.directory, id, effects);
+        self.record_step(id, effects);
         Ok(())
     }
 
@@ -332,10 +332,10 @@ impl Leader {
             return;
         }
         self.draft.counters().long_steps += 1;
-        self.record_step(context.directory, stepped.id, stepped.effects);
+        self.record_step(stepped.id, stepped.effects);
     }
 
-    fn record_step(&mut self, directory: &crate::Directory, id: ResidentId, effects: Effects) {
+    fn record_step(&mut self, id: ResidentId, effects: Effects) {
         let Effects {
             writes,
             posts,
@@ -358,7 +358,7 @@ impl Leader {
         writes.into_iter().for_each(|write| self.draft.change(Change::Write(write)));
         if !posts.is_empty() {
             let launch = resident.terms.launch.clone();
-            let to = directory.home_of(&launch);
+            let to = resident.terms.home;
             let letter = Letter::Posts(Posts {
                 launch,
                 machine,
@@ -374,10 +374,7 @@ impl Leader {
             self.draft.change(Change::Mail { to: place, letter: Box::new(letter) });
         }
         if let Some(letter) = stranded {
-            self.draft.change(Change::Mail {
-                to: directory.home_of(&resident.terms.launch),
-                letter: Box::new(letter),
-            });
+            self.draft.change(Change::Mail { to: resident.terms.home, letter: Box::new(letter) });
         }
         let has_ended = resident.boundaries.is_empty();
         self.draft.change(if has_ended {

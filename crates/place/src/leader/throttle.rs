@@ -1,7 +1,6 @@
-//! How fast a home lets its waiting launches go.
+//! How fast a home starts its waiting launches.
 //!
-//! Overload is met at the home, where waiting costs nothing: a launch that its first place refuses
-//! has cost a record at each end, and will again. A node's count of agents under way includes those
+//! Overload is met at the home, where waiting costs nothing. A node's count of agents under way includes those
 //! that it has offered to others, so a bottleneck anywhere is soon felt by every home.
 //!
 //! A launch takes some commits to show in any count. So after saturation the allowance starts small,
@@ -23,15 +22,23 @@ pub struct Throttle {
     renewal: Moment,
     next_growth: Moment,
     next_trickle: Moment,
+    paused_until: Moment,
 }
 
 impl Throttle {
     pub fn new() -> Throttle {
         let (allowance, now) = (FIRST_ALLOWANCE, Moment(0));
-        Throttle { allowance, left: allowance, renewal: now, next_growth: now, next_trickle: now }
+        Throttle {
+            allowance,
+            left: allowance,
+            renewal: now,
+            next_growth: now,
+            next_trickle: now,
+            paused_until: now,
+        }
     }
 
-    pub fn renew(&mut self, context: Context<'_>) {
+    fn renew(&mut self, context: Context<'_>) {
         if context.now < self.renewal {
             return;
         }
@@ -50,12 +57,18 @@ impl Throttle {
     }
 
     /// Says whether one more launch may go.
-    pub fn take(&mut self) -> bool {
+    pub fn take(&mut self, context: Context<'_>) -> bool {
+        self.renew(context);
         self.left.checked_sub(1).map(|left| self.left = left).is_some()
     }
 
-    pub fn renewal(&self) -> Moment {
-        self.renewal
+    /// A launch could not start. Unless something else happens first, it is tried a period later.
+    pub fn pause(&mut self, now: Moment) {
+        self.paused_until = if now < self.renewal { self.renewal } else { now + PERIOD };
+    }
+
+    pub fn next_try(&self, now: Moment) -> Moment {
+        self.paused_until.max(now)
     }
 
     /// All homes together still send one launch a period, so a small job gets in beside a large one.
@@ -70,5 +83,5 @@ impl Throttle {
 
 /// If each home lets one launch through so often, one goes in each period.
 pub fn trickle_gap(context: Context<'_>) -> Duration {
-    PERIOD * context.directory.homes().count() as u32
+    PERIOD * context.directory.places().len() as u32
 }

@@ -14,11 +14,11 @@ use waypoint_machine::RefusalReason;
 use super::Leader;
 use super::throng::{Share, Throng};
 use crate::glance::OldestDoubt;
-use crate::ids::{AgentId, Moment, PlaceId, Sequence};
-use crate::message::{Advice, Body, Cargo, Claim, Message, Verdict};
+use crate::ids::{Moment, PlaceId, Sequence};
+use crate::message::{Advice, Body, Cargo, CargoKind, Message, Verdict};
 use crate::place::{Context, Output};
 use crate::record::Change;
-use crate::resident::{Boundary, Form, Traveller, Wait};
+use crate::resident::Wait;
 use crate::state::{Item, State};
 
 /// A larger cargo is announced first, so that a full place can refuse it unseen.
@@ -61,9 +61,9 @@ struct Attempts {
 }
 
 fn weight(cargo: &Cargo) -> u8 {
-    match cargo.claim() {
-        Claim::Hop => (1 + cargo.size_bytes() / WEIGHT_STEP_BYTES).min(WEIGHT_MAX) as u8,
-        Claim::Launch | Claim::Letter => 0,
+    match cargo.kind() {
+        CargoKind::Hop => (1 + cargo.size_bytes() / WEIGHT_STEP_BYTES).min(WEIGHT_MAX) as u8,
+        CargoKind::Launch | CargoKind::Letter => 0,
     }
 }
 
@@ -119,7 +119,7 @@ impl Transmitter {
     ) -> Option<Output> {
         let key = (to, sequence);
         let cargo = cargo(committed, key)?;
-        let is_unwelcome = cargo.claim() != Claim::Letter && self.full.contains(&to);
+        let is_unwelcome = cargo.kind() == CargoKind::Hop && self.full.contains(&to);
         let unannounced_max =
             if is_unwelcome { UNANNOUNCED_TO_FULL_BYTES_MAX } else { UNANNOUNCED_BYTES_MAX };
         let is_large = cargo.size_bytes() > unannounced_max;
@@ -204,13 +204,7 @@ impl Transmitter {
 fn cargo(committed: &State, (to, sequence): Key) -> Option<Cargo> {
     Some(match committed.outbox.get(to, sequence)? {
         Item::Letter(letter) => Cargo::Letter(letter.clone()),
-        Item::Launch(queued) => Cargo::Agent(Box::new(Traveller {
-            terms: queued.launch.terms.clone(),
-            boundary: Boundary::new(AgentId::FIRST, false),
-            letters_sent: 0,
-            last_reading: None,
-            form: Form::Arguments(queued.launch.arguments.clone()),
-        })),
+        Item::Launch(claimed) => Cargo::Launch(claimed.clone()),
         Item::Hop(id) => {
             let resident = committed.residents.get(*id)?;
             let Wait::Hop { traveller, .. } = &resident.wait else { return None };
@@ -234,7 +228,7 @@ fn probe(committed: &State, (to, sequence): Key, cargo: &Cargo, attempt: u32) ->
         from: committed.id,
         to,
         sequence,
-        body: Body::Probe { floor, claim: cargo.claim(), cargo_bytes, attempt },
+        body: Body::Probe { floor, kind: cargo.kind(), cargo_bytes, attempt },
     }
 }
 
@@ -257,22 +251,23 @@ impl Leader {
         let Some(attempts) = self.transmitter.untrack((to, sequence)) else { return };
         self.transmitter.throng.remove(attempts.share);
         self.transmitter.throng.hear_verdict(now, to, attempts.probes, advice.is_impaired);
-        let was_full = verdict == Verdict::Refused(RefusalReason::Full);
-        let item = self.draft.state().outbox.get(to, sequence);
-        if was_full {
-            self.transmitter.full.insert(to);
-        } else if !matches!(item, Some(Item::Letter(_))) {
-            self.transmitter.full.remove(&to);
-        }
-        match item {
+        match self.draft.state().outbox.get(to, sequence) {
             Some(Item::Hop(_)) => {
+                let was_full = verdict == Verdict::Refused(RefusalReason::Full);
+                match was_full {
+                    true => self.transmitter.full.insert(to),
+                    false => self.transmitter.full.remove(&to),
+                };
                 if verdict == Verdict::Accepted {
                     let held = Duration::from_micros(advice.held_micros.into());
                     self.outputs.push_back(Output::Hopped(now.since(attempts.since + held)));
                 }
                 self.admission.hear_of_neighbour(now, was_full, advice.is_crowded)
             }
-            Some(Item::Launch(_)) => self.dispatcher.hear_verdict(now, to, was_full),
+            Some(Item::Launch(claimed)) => {
+                let key = &claimed.launch.terms.launch;
+                self.waiting_clients.handle_verdict(key, verdict, &mut self.outputs)
+            }
             _ => {}
         }
         // Whoever waits for this is woken, and then its own step makes the record urgent.

@@ -9,14 +9,12 @@ use waypoint_machine::{Program, ProgramHash};
 
 use super::walk::Stop;
 use super::{
-    Bookmark, Cause, Example, Failed, Look, Offered, Seen, Sitting, Undelivered, View, WaitGroup,
-    Waited,
+    Bookmark, Cause, Example, Failed, Look, Seen, Sitting, Undelivered, View, WaitGroup, Waited,
 };
 use crate::command::{Rejection, Report};
 use crate::ids::{AgentId, LaunchKey, Name, PlaceId, Sequence, Timestamp};
-use crate::message::Verdict;
 use crate::resident::{Form, Resident};
-use crate::state::{Home, Known, State};
+use crate::state::{Home, State};
 
 /// For one look. It comes to a millisecond or two.
 const STOPS_MAX: usize = 8192;
@@ -44,7 +42,6 @@ impl<'a> Looker<'a> {
             Look::Waits { prefix, older_than, from } => self.waits(&prefix, older_than, &from),
             Look::Agents { launch, only, from } => return Ok(self.agents(&launch, only, &from)),
             Look::Addressees { prefix, answers } => self.addressees(&prefix, answers),
-            Look::Accepted(offers) => self.accepted(at, &offers)?,
             Look::Sources(program) => self.sources(program),
             Look::Launch { launch, agents } => return self.launch(at, &launch, agents),
             Look::Batches { prefix, after } => {
@@ -61,7 +58,7 @@ impl<'a> Looker<'a> {
 
     fn waits(self, prefix: &str, older_than: Duration, from: &Bookmark) -> View {
         let (mut groups, mut writers) = (Groups::new(), BTreeSet::new());
-        let (mut undelivered, mut offered) = (Vec::new(), Vec::new());
+        let mut undelivered = Vec::new();
         let stops = self.walk_agents(from).chain(self.walk_mailboxes(from));
         let stops = stops.inspect(|(bookmark, _)| {
             undelivered.extend(self.undelivered(bookmark).filter(|(_, it)| it.length >= older_than))
@@ -76,9 +73,6 @@ impl<'a> Looker<'a> {
             }
             let example = Example { launch, place, wait };
             match bookmark {
-                Bookmark::Outbox(to, sequence) if wait.cause == Cause::NotStarted => {
-                    offered.push(Offered { to, sequence, example })
-                }
                 // An agent's oldest letter stands for all of them.
                 Bookmark::Outbox(..) if !writers.insert((example.launch.clone(), agent)) => {}
                 _ => count_in(&mut groups, example),
@@ -88,7 +82,7 @@ impl<'a> Looker<'a> {
         let failed_children =
             if *from == Bookmark::Start { self.failed_children(prefix) } else { Vec::new() };
         let groups = groups.into_values().collect();
-        View::Waits { groups, undelivered, offered, is_full, failed_children, next }
+        View::Waits { groups, undelivered, is_full, failed_children, next }
     }
 
     fn failed_children(self, prefix: &str) -> Vec<(Name, Arc<Failed>)> {
@@ -126,22 +120,10 @@ impl<'a> Looker<'a> {
         View::Waits {
             groups,
             undelivered: Vec::new(),
-            offered: Vec::new(),
             is_full: false,
             failed_children: Vec::new(),
             next: None,
         }
-    }
-
-    fn accepted(self, at: PlaceId, offers: &[(PlaceId, Sequence)]) -> Result<View, Rejection> {
-        let inbound = &self.state.homes.get(&at).ok_or(Rejection::Busy)?.inbound;
-        let is_accepted = |&(from, sequence): &_| {
-            matches!(
-                inbound.known(from, sequence),
-                Known::Decided(Verdict::Accepted) | Known::Settled
-            )
-        };
-        Ok(View::Accepted(offers.iter().take(Offered::COUNT_MAX).map(is_accepted).collect()))
     }
 
     fn agents(self, key: &LaunchKey, only: Option<u32>, from: &Bookmark) -> Sitting {
@@ -185,7 +167,7 @@ impl<'a> Looker<'a> {
     ) -> Result<Sitting, Rejection> {
         let home: &Home = self.state.home_for(at, &key.batch)?;
         let Some(launch) = home.launch(key) else {
-            let outcome = home.outcome(key).ok_or(Rejection::NoSuchLaunch)?;
+            let outcome = home.outcome(key).ok_or_else(|| home.no_such_launch(&key.batch))?;
             return Ok(Sitting::new(View::Ended(outcome)));
         };
         agents.truncate(STOPS_MAX);

@@ -22,7 +22,7 @@ pub use self::portrait::Portrait;
 pub(crate) use self::portrait::Sitting;
 pub use self::walk::Bookmark;
 use crate::command::{Outcome, Report};
-use crate::ids::{AgentId, LaunchKey, Name, PlaceId, ResidentId, Sequence, Timestamp};
+use crate::ids::{AgentId, LaunchKey, Name, PlaceId, ResidentId, Timestamp};
 use crate::resident::Boundary;
 use crate::trail::Trail;
 
@@ -49,8 +49,6 @@ pub enum Look {
 
     /// `Waits`, of the agents at this place that still wait for these answers.
     Addressees { prefix: Name, answers: Vec<Undelivered> },
-    /// `Accepted`, for offers to this place, each by its source and its number.
-    Accepted(Vec<(PlaceId, Sequence)>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -59,8 +57,6 @@ pub enum View {
         groups: Vec<WaitGroup>,
         /// With the place that each is for, which is to be asked for its `Addressees`.
         undelivered: Vec<(PlaceId, Undelivered)>,
-        /// They are in no group, since each may have started.
-        offered: Vec<Offered>,
         is_full: bool,
         /// Some failed children of launches that still run, each with its batch. Only in the first part.
         failed_children: Vec<(Name, Arc<Failed>)>,
@@ -96,11 +92,11 @@ pub enum View {
         failed_children: u64,
         children_of_running: Vec<Arc<Failed>>,
         children_of_ended: Vec<Arc<Failed>>,
+        /// The home was lost while the batch existed, so some launches may have left no trace.
+        may_be_incomplete: bool,
     },
     /// A part of the state's bytes, and how many more come after it. `None` if no state was kept.
     SavedState(Option<(SavedState, u64)>),
-    /// In the order asked. One that its source has settled meanwhile counts as accepted.
-    Accepted(Vec<bool>),
 }
 
 /// An agent, as one place knows it.
@@ -173,20 +169,6 @@ pub struct Undelivered {
 }
 
 impl Undelivered {
-    /// In one look.
-    pub const COUNT_MAX: usize = 8192;
-}
-
-/// A launch that its home has offered, and has committed no verdict on. A home is in no hurry to, and
-/// cannot once it has lost its quorum, so only the first place knows whether the launch has started.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Offered {
-    pub to: PlaceId,
-    pub sequence: Sequence,
-    pub example: Example,
-}
-
-impl Offered {
     /// In one look.
     pub const COUNT_MAX: usize = 8192;
 }

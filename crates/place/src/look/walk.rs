@@ -20,7 +20,7 @@ pub enum Bookmark {
     Start,
     Resident(ResidentId),
     Outbox(PlaceId, Sequence),
-    Queue(PlaceId, u64),
+    Queue(u64),
     Mailbox(PlaceId, LaunchKey, AgentId),
 }
 
@@ -34,17 +34,19 @@ impl<'a> Looker<'a> {
             Bookmark::Start => Default::default(),
             Bookmark::Resident(id) => (id, Default::default(), Default::default()),
             Bookmark::Outbox(to, sequence) => (PAST_RESIDENTS, (to, sequence), Default::default()),
-            Bookmark::Queue(start, order) => (PAST_RESIDENTS, PAST_OUTBOX, (start, order)),
-            Bookmark::Mailbox(..) => (PAST_RESIDENTS, PAST_OUTBOX, (PAST_PLACES, 0)),
+            Bookmark::Queue(order) => (PAST_RESIDENTS, PAST_OUTBOX, order),
+            Bookmark::Mailbox(..) => (PAST_RESIDENTS, PAST_OUTBOX, u64::MAX),
         };
         let residents = self.state.residents.starting_at(resident);
         let residents = residents.map(move |(id, it)| (Bookmark::Resident(id), self.resident(it)));
         let items = self.state.outbox.starting_at(item).map(move |(&(to, sequence), item)| {
             (Bookmark::Outbox(to, sequence), self.item(to, sequence, item))
         });
-        let queue = self.state.queue.starting_at(queued).map(move |(&(start, order), queued)| {
-            (Bookmark::Queue(start, order), Some(self.queued(queued)))
-        });
+        let queue = self
+            .state
+            .queue
+            .starting_at(queued)
+            .map(move |(&order, queued)| (Bookmark::Queue(order), Some(self.queued(queued))));
         residents.chain(items).chain(queue)
     }
 
@@ -103,8 +105,8 @@ impl<'a> Looker<'a> {
 
     fn item(self, to: PlaceId, sequence: Sequence, item: &Item) -> Option<(LaunchKey, Seen)> {
         match item {
-            Item::Hop(_) => None,
-            Item::Launch(queued) => Some(self.queued(queued)),
+            // Such a launch is not acknowledged yet, and its client says what it waits for.
+            Item::Hop(_) | Item::Launch(_) => None,
             Item::Letter(letter) => match &**letter {
                 Letter::Posts(letter) => self.letter(to, sequence, letter),
                 _ => None,
@@ -147,7 +149,7 @@ impl<'a> Looker<'a> {
 
     fn queued(self, queued: &Queued) -> (LaunchKey, Seen) {
         let wait = Waited::new(Cause::NotStarted, Some(queued.since), self.now);
-        let seen = Seen::new(AgentId::FIRST, self.state.id, wait.towards(queued.launch.start));
+        let seen = Seen::new(AgentId::FIRST, self.state.id, wait.towards(self.state.id));
         (queued.launch.terms.launch.clone(), seen)
     }
 }

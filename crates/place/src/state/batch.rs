@@ -97,8 +97,9 @@ impl Batch {
         }
     }
 
-    pub fn failures(&self) -> View {
+    pub fn failures(&self, may_be_incomplete: bool) -> View {
         View::Failures {
+            may_be_incomplete,
             count: self.failed,
             first: self.first_failures.clone(),
             failed_children: self.failed_children,

@@ -9,18 +9,20 @@
 //! So it is told only how many each machine had sent before `List`. By `Judge` all of those have
 //! arrived, unless they never will, and so has the post that announces each of those machines.
 //!
-//! A lost home's stand-in cannot tell a new launch from the repeat of one that has already run, so it
-//! refuses every batch that may have had one. That run may have ended long before the census. So
-//! each place keeps the name of every batch that has taken a step there, until it is forgotten.
+//! The place that answers for a lost one is its *stand-in*. Every survivor tells it which launches
+//! had their records or their claims at the lost place, and it rebuilds those. A launch whose home and
+//! registrar were both lost may have run and left no trace, so for the batches that existed then, the
+//! stand-in refuses ids that it does not know. That is why each place keeps the name of every batch
+//! that has taken a step there, until it is forgotten.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Event, Home, Item, State};
+use super::{Event, Home, Item, KnownLaunch, State};
 use crate::ids::{AgentId, Era, LaunchKey, Name, PlaceId, Sequence};
 use crate::letter::Letter;
-use crate::resident::{Resident, Wait, Wakeup};
+use crate::resident::{Limits, Resident, Wait, Wakeup};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Phase {
@@ -48,8 +50,8 @@ pub struct CensusOrder {
     /// The places that have been lost since the last census ended, and those that they answered for,
     /// each with the place that now takes its launches.
     pub lost: Vec<(PlaceId, PlaceId)>,
-    /// How many places can be homes.
-    pub homes: u32,
+    /// How many places are registrars.
+    pub registrars: u32,
     /// For `Judge`: the batches that any place named in its reply to `Report`.
     pub batches: Vec<Name>,
 }
@@ -60,6 +62,8 @@ pub struct Sighting {
     pub agents: BTreeSet<AgentId>,
     /// `None` if it was first seen too late for its letters to be waited for.
     pub letters_sent: Option<u64>,
+    /// For a stand-in, which has no other record of them. A letter does not show them.
+    pub limits: Option<Limits>,
 }
 
 /// By the machine's outermost agent.
@@ -72,7 +76,8 @@ pub struct Census {
     reached: (Era, Phase),
     /// Where each channel stood when the phase began.
     marks: BTreeMap<PlaceId, Sequence>,
-    seen: Option<BTreeMap<LaunchKey, Sightings>>,
+    /// By launch and its home.
+    seen: Option<BTreeMap<(LaunchKey, PlaceId), Sightings>>,
     /// Those that were leaving their callers when `Part` began.
     parting: BTreeSet<(LaunchKey, AgentId)>,
     /// Those that have taken a step here, and those that had a record here at a `Report`.
@@ -121,33 +126,39 @@ impl Census {
     /// A copy in doubt proves nothing, but a step that ends in doubt does.
     pub fn notice(&mut self, resident: &Resident) {
         self.note_batch(&resident.terms.launch.batch);
-        if self.seen.is_some() {
-            let agents = resident.boundaries.iter().map(|boundary| boundary.agent);
-            self.sight(&resident.terms.launch, resident.outermost(), agents, resident.letters_sent);
-        }
+        self.sight_agents(resident, resident.boundaries.len());
     }
 
     /// A machine that ends as it arrives is seen in no other way.
-    pub fn notice_letter(&mut self, letter: &Letter) {
+    pub fn notice_letter(&mut self, to: PlaceId, letter: &Letter) {
         if let Letter::Posts(posts) = letter {
             self.note_batch(&posts.launch.batch);
-            self.sight(&posts.launch, posts.machine, std::iter::empty(), posts.number + 1);
+            self.sight(&posts.launch, to, posts.machine, posts.number + 1);
         }
     }
 
-    pub fn sight(
+    /// Notes the machine, and so many of its agents from the outermost on.
+    fn sight_agents(&mut self, resident: &Resident, count: usize) {
+        let (terms, machine) = (&resident.terms, resident.outermost());
+        if let Some(seen) = self.sight(&terms.launch, terms.home, machine, resident.letters_sent) {
+            seen.agents.extend(resident.boundaries[..count].iter().map(|boundary| boundary.agent));
+            seen.limits = Some(terms.limits);
+        }
+    }
+
+    fn sight(
         &mut self,
         launch: &LaunchKey,
+        home: PlaceId,
         machine: AgentId,
-        agents: impl Iterator<Item = AgentId>,
         letters_sent: u64,
-    ) {
-        let Some(seen) = &mut self.seen else { return };
-        let sighting = seen.entry(launch.clone()).or_default().entry(machine).or_default();
-        sighting.agents.extend(agents);
+    ) -> Option<&mut Sighting> {
+        let sightings = self.seen.as_mut()?.entry((launch.clone(), home)).or_default();
+        let sighting = sightings.entry(machine).or_default();
         if self.reached.1 == Phase::Watch {
             sighting.letters_sent = Some(letters_sent);
         }
+        Some(sighting)
     }
 }
 
@@ -195,23 +206,15 @@ impl State {
         for (_, resident) in self.residents.iter() {
             // The callers of an agent in doubt are here whatever its verdict.
             let is_in_doubt = matches!(resident.wait, Wait::Hop { .. });
-            let certain =
-                &resident.boundaries[..resident.boundaries.len() - usize::from(is_in_doubt)];
-            if !certain.is_empty() {
-                let agents = certain.iter().map(|boundary| boundary.agent);
-                self.census.sight(
-                    &resident.terms.launch,
-                    resident.outermost(),
-                    agents,
-                    resident.letters_sent,
-                );
+            let certain = resident.boundaries.len() - usize::from(is_in_doubt);
+            if certain > 0 {
+                self.census.sight_agents(resident, certain);
             }
         }
     }
 
     fn list_the_living(&mut self) {
-        let unstarted: BTreeSet<&LaunchKey> =
-            self.queue.launches().chain(self.outbox.launches()).collect();
+        let unstarted: BTreeSet<&LaunchKey> = self.queue.launches().collect();
         for home in self.homes.values_mut() {
             home.for_each_running(|key, launch| launch.list_the_living(unstarted.contains(key)));
         }
@@ -232,14 +235,33 @@ impl State {
     fn report_sightings(&mut self, order: &CensusOrder, events: &mut Vec<Event>) {
         self.census.parting.clear();
         let seen = self.census.seen.take().unwrap_or_default();
-        self.census.batches.extend(seen.keys().map(|launch| launch.batch.clone()));
+        self.census.batches.extend(seen.keys().map(|(launch, _)| launch.batch.clone()));
         self.census.batches.extend(self.homes.values().flat_map(Home::batch_names));
-        let mut by_home: BTreeMap<PlaceId, Vec<(LaunchKey, Sightings)>> = BTreeMap::new();
-        for (launch, sightings) in seen {
-            by_home.entry(launch.home(order.homes)).or_default().push((launch, sightings));
+        let lost: BTreeSet<PlaceId> = order.lost.iter().map(|(lost, _)| *lost).collect();
+        let (mut claims, mut records) = (BTreeMap::new(), BTreeMap::new());
+        let seen_launches =
+            seen.keys().map(|(key, home)| KnownLaunch::new(key.clone(), *home, &[]));
+        for launch in self.known_launches().chain(seen_launches) {
+            let registrar = launch.key.registrar(order.registrars);
+            for (to, all) in [(registrar, &mut claims), (launch.home, &mut records)] {
+                if lost.contains(&to) {
+                    all.entry(to).or_insert_with(Vec::new).push(launch.clone());
+                }
+            }
         }
-        for (home, sightings) in by_home {
-            self.outbox.push(home, Item::letter(Letter::Sightings(sightings)), events);
+        let mut by_home: BTreeMap<PlaceId, Vec<(LaunchKey, Sightings)>> = BTreeMap::new();
+        for ((launch, home), sightings) in seen {
+            by_home.entry(home).or_default().push((launch, sightings));
+        }
+        let is_added = |place: &PlaceId| place.0 >= order.registrars;
+        let added = order.lost.iter().filter(|(lost, by)| !is_added(lost) && is_added(by));
+        let mut letters: Vec<_> =
+            added.map(|(_, by)| (*by, Letter::ClosedBatches(self.closed_batches()))).collect();
+        letters.extend(claims.into_iter().map(|(to, claims)| (to, Letter::Claims(claims))));
+        letters.extend(records.into_iter().map(|(to, all)| (to, Letter::LostRecords(all))));
+        letters.extend(by_home.into_iter().map(|(to, seen)| (to, Letter::Sightings(seen))));
+        for (to, letter) in letters {
+            self.outbox.push(to, Item::letter(letter), events);
         }
     }
 
@@ -249,8 +271,9 @@ impl State {
             home.learn_of_lost_batches(&order.batches);
             home.for_each_running(|key, _| running.push((*id, key.clone())));
         }
-        let place = order.lost.last().map_or(self.id, |(lost, _)| *lost);
+        let latest = order.lost.last().map_or(self.id, |(lost, _)| *lost);
         for (home, key) in running {
+            let place = if self.census.is_lost(home) { home } else { latest };
             self.with_launch(home, &key, events, |launch, effects| launch.judge(place, effects));
         }
     }

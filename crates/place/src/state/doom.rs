@@ -18,7 +18,7 @@ pub struct Dooms {
     pub cancelled_batches: BTreeSet<Name>,
     issued: BTreeMap<Target, Doom>,
     version: u64,
-    /// The version that each place was last sent.
+    /// The version that each place was last sent, unless that list was empty.
     announced: BTreeMap<PlaceId, u64>,
     heard_versions: BTreeMap<PlaceId, u64>,
     /// Each with the place that it came from.
@@ -64,6 +64,7 @@ impl Dooms {
     /// Takes over a retired place's. The next announcement replaces whatever that place last sent.
     pub fn absorb(&mut self, other: Dooms) {
         self.issued.extend(other.issued);
+        self.announced.extend(other.announced.into_keys().map(|place| (place, 0)));
         self.version += u64::from(other.version > 0);
     }
 
@@ -72,7 +73,7 @@ impl Dooms {
     }
 
     pub fn is_behind(&self, place: PlaceId) -> bool {
-        self.announced.get(&place).copied().unwrap_or(0) < self.version
+        self.announced.get(&place).map_or(!self.issued.is_empty(), |sent| *sent < self.version)
     }
 }
 
@@ -87,12 +88,7 @@ impl State {
         if self.census.has_losses() && self.forgotten.contains(&launch.batch) {
             return Some(Doom::Cancelled);
         }
-        if self.dooms.heard.is_empty() {
-            return None;
-        }
-        let heard = |agent| self.dooms.heard.get(&Target { launch: launch.clone(), agent });
-        let innermost = resident.boundaries.last().map(|boundary| boundary.agent);
-        heard(None).or_else(|| heard(innermost)).map(|(doom, _)| *doom)
+        Target::find(&self.dooms.heard, resident).map(|(doom, _)| *doom)
     }
 
     /// Cuts their sleep short. Every other wait ends by itself, and the next step sees the doom.
@@ -114,7 +110,10 @@ impl State {
         let predecessors: Vec<PlaceId> =
             self.homes.keys().copied().filter(|home| *home != self.id).collect();
         for place in places {
-            self.dooms.announced.insert(*place, version);
+            match dooms.is_empty() {
+                true => self.dooms.announced.remove(place),
+                false => self.dooms.announced.insert(*place, version),
+            };
             self.outbox.push(
                 *place,
                 Item::letter(Letter::Dooms {

@@ -8,7 +8,8 @@ use waypoint_machine::{Answer, Problem};
 
 use super::{Event, Item, State};
 use crate::ids::{Era, PlaceId};
-use crate::letter::Doom;
+use crate::letter::{Doom, Letter, Post};
+use crate::message::Verdict;
 use crate::resident::{Wait, Wakeup};
 
 impl State {
@@ -22,11 +23,18 @@ impl State {
 
     fn shut_out(&mut self, lost: PlaceId, era: Era, events: &mut Vec<Event>) {
         // It was lost while it retired, and its estate had come. The letters to it have not.
-        self.disown(lost);
+        self.homes.remove(&lost);
         self.dooms.hear(lost, u64::MAX, &[], Vec::new());
         for item in self.outbox.begin_again(lost, era) {
-            if let Item::Hop(id) = item {
-                self.wake(id, Wakeup::Stranded, events);
+            match item {
+                Item::Hop(id) => self.wake(id, Wakeup::Stranded, events),
+                // It may have started. The census tells the stand-in of the claim.
+                Item::Launch(claimed) => self.settle_claim(&claimed, Verdict::Accepted),
+                // The stand-in has read nothing, so this may save the launch's result.
+                Item::Letter(letter) if is_news_for_home(&letter) => {
+                    self.outbox.push(lost, Item::Letter(letter), events)
+                }
+                Item::Letter(_) => {}
             }
         }
         let orphaned = self.residents.iter().filter_map(|(id, resident)| match resident.wait {
@@ -40,5 +48,14 @@ impl State {
         for (id, wakeup) in orphaned.collect::<Vec<_>>() {
             self.wake(id, wakeup, events);
         }
+    }
+}
+
+/// Whether it tells a home something, and needs no answer. Those who wait for one are stopped.
+fn is_news_for_home(letter: &Letter) -> bool {
+    match letter {
+        Letter::Posts(letter) => !matches!(letter.posts.last(), Some(Post::Await { .. })),
+        Letter::Stranded { .. } => true,
+        _ => false,
     }
 }

@@ -1,21 +1,21 @@
-//! A place as the home of launches: it records each one, holds it until its first place has room,
-//! and keeps its outcome until the batch is forgotten.
+//! A place as the home of the launches that start there: it records each one, holds it until there
+//! is room for it to start, and keeps its outcome until the batch is forgotten.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use waypoint_machine::{ProgramHash, RefusalReason};
+use waypoint_machine::ProgramHash;
 
 use super::batch::Batch;
+use super::claims::{ClaimedLaunch, Claims, KnownLaunch};
 use super::launch::{Effects, Launch};
 use super::outcomes::outcome_bytes;
-use super::{Alarm, Event, Inbound, Item, Queued, State};
+use super::{Alarm, Event, Inbound, Lifecycle, State};
 use crate::command::{NewLaunch, Outcome, Rejection, Reply, Report, Results};
 use crate::ids::{Era, LaunchKey, Name, PlaceId};
-use crate::letter::{Doom, Post, Posts, Target};
+use crate::letter::{ClosedBatches, Doom, Letter, Post, Posts, Target};
 use crate::look::{Tally, View};
-use crate::message::Verdict;
 use crate::resident::Wakeup;
 use crate::trace::Trace;
 
@@ -23,15 +23,16 @@ use crate::trace::Trace;
 const RESULTS_BYTES_MAX: usize = 1 << 20;
 const BATCHES_LISTED_MAX: usize = 256;
 
-/// A launch leaves its batch's name at its first place, so the only repeat of one that has run which
-/// a stand-in lets in is one whose first place is gone too. `Refused` would say that it never began.
-const MAY_HAVE_RUN: &str = "the launch's home and its first place were both declared lost, so it \
-                            was not run; if it had been launched before, it may have run then";
+/// The launch is new to the survivors, but `Refused` would say that it never began.
+const MAY_HAVE_RUN: &str = "the launch's first place was declared lost, so it was not run; if it \
+                            had been launched before, it may have run then";
+const RETIRED: (&str, &str) = ("Refused", "the launch's first place refused it: retired");
 
 /// All that other places and clients may want of a place even after it has retired.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Home {
     pub inbound: Inbound,
+    pub claims: Claims,
     batches: BTreeMap<Name, Batch>,
     loss: Loss,
     /// It answers only to the numbers of this era.
@@ -60,17 +61,32 @@ impl Home {
         }
     }
 
-    /// Fails unless this home has every record that it was ever given for the batch.
-    pub fn vouch_for(&self, batch: &Name) -> Result<(), Rejection> {
-        match &self.loss {
-            Loss::Uncounted => Err(Rejection::Busy),
-            Loss::Of(batches) if batches.contains(batch) => Err(Rejection::Lost),
-            Loss::None | Loss::Of(_) => Ok(()),
-        }
+    /// Whether the batch existed when this place was lost. The census has then rebuilt the records
+    /// and claims of the launches that left a trace elsewhere, but there may have been others.
+    pub fn may_lack_launches_of(&self, batch: &Name) -> bool {
+        matches!(&self.loss, Loss::Of(batches) if batches.contains(batch))
+    }
+
+    /// The answer for a launch of which there is no record or claim here.
+    pub fn no_such_launch(&self, batch: &Name) -> Rejection {
+        if self.may_lack_launches_of(batch) { Rejection::Lost } else { Rejection::NoSuchLaunch }
     }
 
     pub fn batch_names(&self) -> impl Iterator<Item = Name> {
-        self.batches.keys().cloned()
+        self.batches.keys().cloned().chain(self.claims.batch_names())
+    }
+
+    /// Those that have a record or a claim here, given that this is the place `id`.
+    pub fn known_launches(&self, id: PlaceId) -> impl Iterator<Item = KnownLaunch> {
+        let recorded = self.batches.iter().flat_map(move |(name, batch)| {
+            let running = batch.running.iter().map(|(id, launch)| (id, launch.arguments()));
+            let all = running.chain(batch.outcomes.ids().map(|id| (id, &[][..])));
+            all.map(move |(launch, arguments)| {
+                let key = LaunchKey { batch: name.clone(), id: launch.clone() };
+                KnownLaunch::new(key, id, arguments)
+            })
+        });
+        recorded.chain(self.claims.iter())
     }
 
     pub fn programs(&self) -> impl Iterator<Item = ProgramHash> {
@@ -145,8 +161,11 @@ impl Home {
         self.batches.get(name)
     }
 
-    pub fn failures(&self, batch: &str) -> View {
-        self.batches.get(batch).unwrap_or(&Batch::default()).failures()
+    pub fn failures(&self, batch: &Name) -> View {
+        self.batches
+            .get(batch)
+            .unwrap_or(&Batch::default())
+            .failures(self.may_lack_launches_of(batch))
     }
 
     pub fn outcome(&self, key: &LaunchKey) -> Option<Arc<Outcome>> {
@@ -190,9 +209,10 @@ impl Home {
         Some(reply(&outcome.output, outcome.trace.as_deref(), Some(outcome.clone())))
     }
 
-    pub fn results(&self, batch: &str, from: u64) -> Results {
+    pub fn results(&self, batch: &Name, from: u64) -> Results {
+        let may_be_incomplete = self.may_lack_launches_of(batch);
         let Some(batch) = self.batches.get(batch) else {
-            return Results { outcomes: Vec::new(), ended: 0, running: 0 };
+            return Results { outcomes: Vec::new(), ended: 0, running: 0, may_be_incomplete };
         };
         let mut bytes = 0;
         let page = batch.outcomes.starting_at(from).take_while(|outcome| {
@@ -204,6 +224,7 @@ impl Home {
             outcomes: page.collect(),
             ended: batch.outcomes.len(),
             running: batch.running.len() as u64,
+            may_be_incomplete,
         }
     }
 }
@@ -214,75 +235,111 @@ impl State {
         if self.forgotten.contains(batch) {
             return Err(Rejection::Forgotten(batch.clone()));
         }
-        let home = self.homes.get(&at).ok_or(Rejection::Busy)?;
-        home.vouch_for(batch).map(|()| home)
+        self.counted_home(at)
     }
 
-    pub(super) fn launch(&mut self, home: PlaceId, launch: NewLaunch, events: &mut Vec<Event>) {
-        let time_of_day = self.time_of_day();
-        let key = &launch.terms.launch;
-        let batch =
-            self.homes.entry(home).or_default().batches.entry(key.batch.clone()).or_default();
-        let earlier = batch.running.insert(key.id.clone(), Launch::new(&launch));
-        assert!(earlier.is_none() && !batch.outcomes.contains(&key.id), "a launch is made twice");
-        batch.programs.insert(launch.terms.program);
-        batch.began.get_or_insert(time_of_day);
-        self.queue.admitted += 1;
-        let (order, since) = (self.queue.admitted, self.clock);
-        self.enqueue(Queued { home, order, since, launch }, events);
+    /// A stand-in can answer for nothing until the census has told it what survives.
+    pub(crate) fn counted_home(&self, at: PlaceId) -> Result<&Home, Rejection> {
+        self.homes.get(&at).filter(|home| home.loss != Loss::Uncounted).ok_or(Rejection::Busy)
     }
 
-    fn enqueue(&mut self, queued: Queued, events: &mut Vec<Event>) {
-        let key = &queued.launch.terms.launch;
-        let launch = self.homes.get(&queued.home).and_then(|home| home.launch(key));
-        if self.dooms.cancelled_batches.contains(&key.batch)
-            || launch.is_some_and(Launch::is_doomed)
-        {
-            return self.abandon(&queued, Doom::Cancelled.describe(), events);
+    pub(super) fn launch(&mut self, claimed: ClaimedLaunch, events: &mut Vec<Event>) {
+        let ClaimedLaunch { registrar, launch, is_batch_cancelled } = claimed;
+        let (key, home) = (&launch.terms.launch, launch.terms.home);
+        if is_batch_cancelled && !self.is_closed(&key.batch) {
+            self.cancel_batch(key.batch.clone(), events);
         }
-        self.queue.push(queued, events);
+        let record = Launch::new(&launch);
+        // If the home is lost, the census may have found this launch's claim before the offer came.
+        let Some(batch) = self.add_record(home, key, record) else { return };
+        batch.programs.insert(launch.terms.program);
+        if self.census.is_lost(home) && self.census.is_lost(registrar) {
+            self.abandon(&launch, ("PlaceLost", MAY_HAVE_RUN), events);
+        } else if self.dooms.cancelled_batches.contains(&key.batch) {
+            self.abandon(&launch, Doom::Cancelled.describe(), events);
+        } else if home != self.id || self.lifecycle != Lifecycle::Open {
+            self.abandon(&launch, RETIRED, events);
+        } else {
+            self.queue.push(launch, self.clock);
+        }
+    }
+
+    /// Returns the launch's batch, or `None` if the launch has a record already.
+    fn add_record(&mut self, home: PlaceId, key: &LaunchKey, record: Launch) -> Option<&mut Batch> {
+        let time_of_day = self.time_of_day();
+        let home = Some(self.homes.entry(home).or_default()).filter(|it| !it.has_record_of(key))?;
+        let batch = home.batches.entry(key.batch.clone()).or_default();
+        batch.running.insert(key.id.clone(), record);
+        batch.began.get_or_insert(time_of_day);
+        Some(batch)
     }
 
     /// Ends a launch that never began.
-    fn abandon(&mut self, queued: &Queued, (kind, message): (&str, &str), events: &mut Vec<Event>) {
-        let report = Report::bare(kind, message, queued.launch.start);
-        self.with_launch(queued.home, &queued.launch.terms.launch, events, |launch, effects| {
+    fn abandon(
+        &mut self,
+        launch: &NewLaunch,
+        (kind, message): (&str, &str),
+        events: &mut Vec<Event>,
+    ) {
+        let report = Report::bare(kind, message, launch.terms.home);
+        self.with_launch(launch.terms.home, &launch.terms.launch, events, |launch, effects| {
             launch.abandon(report, effects);
         });
     }
 
-    pub(super) fn dispatch(&mut self, to: PlaceId, events: &mut Vec<Event>) {
-        match self.queue.pop(to) {
-            Some(queued) if self.census.is_lost(to) && self.census.is_lost(queued.home) => {
-                self.abandon(&queued, ("PlaceLost", MAY_HAVE_RUN), events)
-            }
-            Some(queued) if self.census.is_lost(to) => {
-                self.settle_launch(queued, Verdict::Refused(RefusalReason::Retired), events)
-            }
-            Some(queued) => self.outbox.push(to, Item::Launch(Box::new(queued)), events),
-            None => {}
+    /// A place that has closed will never have room for the launches that wait.
+    pub(super) fn set_lifecycle(&mut self, lifecycle: Lifecycle, events: &mut Vec<Event>) {
+        self.lifecycle = lifecycle;
+        for launch in self.queue.remove_all(|_| true) {
+            self.abandon(&launch, RETIRED, events);
         }
     }
 
-    pub(super) fn settle_launch(
-        &mut self,
-        queued: Queued,
-        verdict: Verdict,
-        events: &mut Vec<Event>,
-    ) {
-        match verdict {
-            Verdict::Accepted => {}
-            Verdict::Refused(RefusalReason::Full) => self.enqueue(queued, events),
-            Verdict::Refused(reason) => {
-                let message = format!("the launch's first place refused it: {}", reason.name());
-                self.abandon(&queued, ("Refused", &message), events);
+    /// If `home` is lost, and its stand-in has no record of the launch, gives it a blank one. Says
+    /// whether it did. If none of the launch's letters were lost, the launch can then go on.
+    fn rebuild_record(&mut self, home: PlaceId, key: &LaunchKey) -> bool {
+        self.homes.get(&home).is_some_and(|home| home.loss != Loss::None)
+            && !self.forgotten.contains(&key.batch)
+            && self.add_record(home, key, Launch::rebuilt()).is_some()
+    }
+
+    /// Until the census is over, any letter can be the first sign of a launch whose home was lost.
+    pub(super) fn rebuild_records_for(&mut self, home: PlaceId, letter: &Letter) {
+        let Some(loss) = self.homes.get(&home).map(|home| &home.loss) else { return };
+        let is_uncounted = *loss == Loss::Uncounted;
+        let keys: Vec<&LaunchKey> = match letter {
+            _ if *loss == Loss::None => return,
+            Letter::Posts(Posts { launch, .. }) | Letter::Stranded { launch, .. } => vec![launch],
+            Letter::Sightings(all) => all.iter().map(|(launch, _)| launch).collect(),
+            _ => return,
+        };
+        for key in keys {
+            if is_uncounted {
+                self.rebuild_record(home, key);
+            }
+            if let Some(batch) =
+                self.homes.get_mut(&home).and_then(|it| it.batches.get_mut(&key.batch))
+            {
+                batch.programs.extend(letter.programs());
             }
         }
+    }
+
+    pub(super) fn read_lost_record(&mut self, known: KnownLaunch, events: &mut Vec<Event>) {
+        let KnownLaunch { key, home, arguments } = known;
+        // A census finds every living agent, so a launch that is first heard of after it has none.
+        let is_too_late = self.rebuild_record(home, &key) && self.counted_home(home).is_ok();
+        self.with_launch(home, &key, events, |launch, effects| {
+            launch.restore_arguments(arguments);
+            if is_too_late {
+                launch.judge(home, effects);
+            }
+        });
     }
 
     pub(super) fn cancel(&mut self, home: PlaceId, key: &LaunchKey, events: &mut Vec<Event>) {
-        for queued in self.queue.remove_all(|each| each == key) {
-            self.abandon(&queued, Doom::Cancelled.describe(), events);
+        for launch in self.queue.remove_all(|each| each == key) {
+            self.abandon(&launch, Doom::Cancelled.describe(), events);
         }
         self.with_launch(home, key, events, |launch, effects| {
             launch.doom(Doom::Cancelled, effects)
@@ -291,8 +348,8 @@ impl State {
 
     pub(super) fn cancel_batch(&mut self, name: Name, events: &mut Vec<Event>) {
         self.dooms.cancelled_batches.insert(name.clone());
-        for queued in self.queue.remove_all(|key| key.batch == name) {
-            self.abandon(&queued, Doom::Cancelled.describe(), events);
+        for launch in self.queue.remove_all(|key| key.batch == name) {
+            self.abandon(&launch, Doom::Cancelled.describe(), events);
         }
         let mut running = Vec::new();
         for (id, home) in &self.homes {
@@ -311,7 +368,10 @@ impl State {
     }
 
     pub(super) fn forget(&mut self, batch: Name, events: &mut Vec<Event>) {
-        self.homes.values_mut().for_each(|home| drop(home.batches.remove(&batch)));
+        for home in self.homes.values_mut() {
+            home.batches.remove(&batch);
+            home.claims.forget(&batch);
+        }
         self.dooms.forget(&batch);
         self.census.forget(&batch);
         self.forgotten.insert(batch);
@@ -320,18 +380,38 @@ impl State {
         }
     }
 
+    pub(super) fn closed_batches(&self) -> ClosedBatches {
+        ClosedBatches {
+            cancelled: self.dooms.cancelled_batches.iter().cloned().collect(),
+            forgotten: self.forgotten.iter().cloned().collect(),
+        }
+    }
+
+    /// Learns the names that another place knew, before answering in that place's stead.
+    pub(super) fn close_batches(&mut self, closed: ClosedBatches, events: &mut Vec<Event>) {
+        for batch in closed.cancelled {
+            if !self.is_closed(&batch) {
+                self.cancel_batch(batch, events);
+            }
+        }
+        // A launch can slip in while a batch is being forgotten, and must not lose its record.
+        for batch in closed.forgotten {
+            if self.homes.values().all(|home| home.running_in(&batch) == 0) {
+                self.forget(batch, events);
+            }
+        }
+    }
+
+    fn is_closed(&self, batch: &Name) -> bool {
+        self.dooms.cancelled_batches.contains(batch) || self.forgotten.contains(batch)
+    }
+
     /// So that a leader does not hold every outcome twice.
     pub(crate) fn share_outcomes_of(&mut self, committed: &State, home: PlaceId, batch: &Name) {
         let own = self.homes.get_mut(&home).and_then(|home| home.batches.get_mut(batch));
         let other = committed.homes.get(&home).and_then(|home| home.batches.get(batch));
         if let Some((own, other)) = own.zip(other) {
             own.outcomes.share_blocks_of(&other.outcomes);
-        }
-    }
-
-    pub(super) fn disown(&mut self, home: PlaceId) {
-        if let Some(home) = self.homes.remove(&home) {
-            self.queue.remove_all(|key| home.has_record_of(key));
         }
     }
 
@@ -404,7 +484,9 @@ impl State {
         // Every place hears of a cancelled batch from the client.
         if !self.dooms.cancelled_batches.contains(&key.batch) {
             for (agent, doom) in effects.dooms {
-                self.dooms.issue(Target { launch: key.clone(), agent }, doom);
+                let target = Target { launch: key.clone(), agent };
+                events.push(Event::Doomed(Box::new(target.clone()), doom));
+                self.dooms.issue(target, doom);
             }
         }
     }

@@ -44,6 +44,7 @@ impl Launch {
     pub fn hear_of_sightings(&mut self, sightings: Sightings) {
         let Some(inquest) = &mut self.inquest else { return };
         for (machine, sighting) in sightings {
+            self.limits = sighting.limits.unwrap_or(self.limits);
             sighting.agents.iter().for_each(|agent| _ = inquest.unseen.remove(agent));
             if let Some(sent) = sighting.letters_sent {
                 let letters_sent = inquest.letters_sent.entry(machine).or_default();
@@ -82,7 +83,11 @@ impl Launch {
     pub fn judge(&mut self, lost_place: PlaceId, effects: &mut Effects) {
         let Some(inquest) = &self.inquest else { return };
         let (has_gap, unseen) = (self.has_gap(inquest), inquest.unseen.clone());
-        let doom = if has_gap { Doom::LettersLost } else { Doom::PlaceLost };
+        let doom = match (std::mem::take(&mut self.is_rebuilt), has_gap) {
+            (true, _) => Doom::HomeLost,
+            (false, true) => Doom::LettersLost,
+            (false, false) => Doom::PlaceLost,
+        };
         if has_gap {
             self.has_lost_letters = true;
             self.doom(doom, effects);

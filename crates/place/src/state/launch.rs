@@ -41,7 +41,8 @@ const LENDERS_MAX: u64 = 4096;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Launch {
     pub(super) limits: Limits,
-    program: ProgramHash,
+    /// `None` if the record was rebuilt after its home was lost.
+    program: Option<ProgramHash>,
     /// For the report, if an agent is lost and nothing newer survives.
     arguments: Bytes,
     /// By their outermost agents.
@@ -56,6 +57,8 @@ pub struct Launch {
     pub(super) has_lost_letters: bool,
     /// How many agents wait here with no timeout. Each is in a different machine.
     pub(super) untimed_waiters: u64,
+    /// The record was lost with its home, and no census has judged the one that replaces it yet.
+    pub(super) is_rebuilt: bool,
     live_agents: u64,
     live_servers: u64,
     output: String,
@@ -116,11 +119,22 @@ impl Effects {
 }
 
 impl Launch {
-    pub fn new(launch: &NewLaunch) -> Launch {
+    pub fn new(NewLaunch { terms, arguments }: &NewLaunch) -> Launch {
+        let (program, arguments) = (Some(terms.program), arguments.clone());
         Launch {
-            limits: launch.terms.limits,
-            program: launch.terms.program,
-            arguments: launch.arguments.clone(),
+            limits: terms.limits,
+            program,
+            arguments,
+            trace: Trace::new(terms.tracing),
+            ..Launch::blank()
+        }
+    }
+
+    fn blank() -> Launch {
+        Launch {
+            limits: Limits::default(),
+            program: None,
+            arguments: Bytes::new(),
             machines: BTreeMap::new(),
             members: BTreeMap::new(),
             doom: None,
@@ -129,15 +143,33 @@ impl Launch {
             has_lost_an_agent: false,
             has_lost_letters: false,
             untimed_waiters: 0,
+            is_rebuilt: false,
             live_agents: 1,
             live_servers: 0,
             output: String::new(),
-            trace: Trace::new(launch.terms.tracing),
+            trace: None,
             result: None,
             failures: Vec::new(),
             failures_bytes: 0,
             saved_bytes: 0,
             kept_bytes: 0,
+        }
+    }
+
+    /// A blank record for a launch whose home was lost. A sighting of any agent corrects its limits.
+    pub fn rebuilt() -> Launch {
+        let mut launch = Launch { is_rebuilt: true, ..Launch::blank() };
+        launch.list_the_living(false);
+        launch
+    }
+
+    pub fn arguments(&self) -> &[u8] {
+        &self.arguments
+    }
+
+    pub fn restore_arguments(&mut self, arguments: Bytes) {
+        if self.arguments.is_empty() {
+            self.arguments = arguments;
         }
     }
 
@@ -363,7 +395,10 @@ impl Launch {
     fn complete(&self, agent: AgentId, report: Report) -> Report {
         let report = Report { agent, ..report };
         let lacks_state = report.failure.frames.is_empty() && report.failure.saved.is_none();
-        match lacks_state && (agent == AgentId::FIRST || report.may_be_stale()) {
+        match lacks_state
+            && !self.arguments.is_empty()
+            && (agent == AgentId::FIRST || report.may_be_stale())
+        {
             true => report.with_arguments(self.program, &self.arguments),
             false => report,
         }

@@ -9,7 +9,6 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::State;
-use crate::command::Rejection;
 use crate::ids::Name;
 
 /// Beyond this many, the lease that was written longest ago is dropped.
@@ -73,8 +72,7 @@ impl State {
             || self.leases.of(batch).any(|lease| lease.state != LeaseState::Abandoned)
             || self.census.batches().contains(batch)
             || self.homes.values().any(|home| {
-                home.batch_names().any(|name| name == *batch)
-                    || home.vouch_for(batch) == Err(Rejection::Lost)
+                home.batch_names().any(|name| name == *batch) || home.may_lack_launches_of(batch)
             })
     }
 }

@@ -7,6 +7,7 @@ mod backlog;
 mod batch;
 mod by_place;
 mod census;
+mod claims;
 mod doom;
 mod fence;
 mod home;
@@ -25,12 +26,14 @@ mod session;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::ProgramHash;
 
 use backlog::Backlogged;
 use census::Census;
 pub use census::{CensusOrder, Phase, Sightings};
+pub use claims::{ClaimedLaunch, KnownLaunch};
 use doom::Dooms;
 pub use home::Home;
 pub use inbound::{Inbound, Known};
@@ -45,8 +48,9 @@ pub use session::{Recalled, Sessions};
 
 use crate::command::Document;
 use crate::ids::{AgentId, LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId, Timestamp};
-use crate::letter::Letter;
+use crate::letter::{Doom, Letter, Target};
 use crate::record::Change;
+use crate::resident::Wakeup;
 
 /// The first byte of an encoded state or record.
 pub const FORMAT_VERSION: u8 = 3;
@@ -93,8 +97,8 @@ pub enum Event {
     Runnable(ResidentId),
     /// There is something new in the outbox.
     Outbound { to: PlaceId, sequence: Sequence },
-    /// A launch waits for room at this place.
-    Queued { start: PlaceId },
+    /// These agents are to be stopped, and may be at any place.
+    Doomed(Box<Target>, Doom),
     /// A launch has printed or ended.
     News,
     /// A launch has ended.
@@ -170,6 +174,23 @@ impl State {
         decode(bytes)
     }
 
+    /// The state after these records, as far as they can be read.
+    pub fn with_records<'a>(mut self, records: impl Iterator<Item = &'a Bytes>) -> State {
+        // An empty entry only begins a leader's term.
+        let _ = records
+            .filter(|record| !record.is_empty())
+            .try_for_each(|record| self.apply_record(record));
+        self
+    }
+
+    pub(crate) fn apply_record(&mut self, record: &Bytes) -> Result<(), Malformed> {
+        let mut events = Vec::new();
+        crate::stored::decode(record, |change| {
+            self.apply(change, &mut events);
+            events.clear();
+        })
+    }
+
     /// The code that a replica must have if it holds this state.
     pub fn programs(&self) -> BTreeSet<ProgramHash> {
         let of_residents = self.residents.iter().map(|(_, resident)| resident.terms.program);
@@ -191,6 +212,13 @@ impl State {
     pub fn hops_in_doubt(&self) -> impl Iterator<Item = (PlaceId, Sequence)> {
         let hops = self.outbox.iter().filter(|(_, _, item)| matches!(item, Item::Hop(_)));
         hops.map(|(to, sequence, _)| (to, sequence))
+    }
+
+    /// Every launch of which this place has a record, a claim or an agent. Some may come twice.
+    pub fn known_launches(&self) -> impl Iterator<Item = KnownLaunch> {
+        let of_homes = self.homes.iter().flat_map(|(id, home)| home.known_launches(*id));
+        let terms = self.residents.iter().map(|(_, resident)| &resident.terms);
+        of_homes.chain(terms.map(|terms| KnownLaunch::new(terms.launch.clone(), terms.home, &[])))
     }
 
     pub fn summary(&self) -> Summary {
@@ -224,7 +252,7 @@ impl State {
             }
             Change::Remove { id } => drop(self.take(id)),
             Change::Mail { to, letter } => {
-                self.census.notice_letter(&letter);
+                self.census.notice_letter(to, &letter);
                 self.outbox.push(to, Item::Letter(letter), events);
             }
             Change::StepAtHome(posts) => self.step_at_home(posts, events),
@@ -235,11 +263,13 @@ impl State {
             Change::Read { at, from, letter } => self.read(at, from, *letter, events),
             Change::Settle { to, sequence, verdict } => match self.outbox.remove(to, sequence) {
                 Some(Item::Hop(id)) => self.settle_hop(id, verdict, events),
-                Some(Item::Launch(queued)) => self.settle_launch(*queued, verdict, events),
+                Some(Item::Launch(claimed)) => self.settle_claim(&claimed, verdict),
                 Some(Item::Letter(_)) | None => {}
             },
-            Change::Launch { home, launch } => self.launch(home, launch, events),
-            Change::Dispatch { to } => self.dispatch(to, events),
+            Change::Claim { registrar, launch } => self.claim(registrar, launch, events),
+            Change::Salvage { registrar, launches } => self.salvage(registrar, launches, events),
+            Change::Launch(claimed) => self.launch(*claimed, events),
+            Change::Start => self.queue.remove_oldest(),
             Change::Cancel { home, launch } => self.cancel(home, &launch, events),
             Change::CancelBatch(batch) => self.cancel_batch(batch, events),
             Change::Forget(batch) => {
@@ -247,7 +277,8 @@ impl State {
                 self.forget(batch, events)
             }
             Change::Announce(places) => self.announce(&places, events),
-            Change::Retire(lifecycle) => self.lifecycle = lifecycle,
+            Change::StopSleeper { id, doom } => self.wake(id, Wakeup::Doomed(doom), events),
+            Change::Retire(lifecycle) => self.set_lifecycle(lifecycle, events),
             Change::Bequeath => self.bequeath(events),
             Change::Fence(losses) => self.fence(losses, events),
             Change::Halt => self.is_halted = true,
@@ -267,6 +298,7 @@ impl State {
     }
 
     fn read(&mut self, at: PlaceId, from: PlaceId, letter: Letter, events: &mut Vec<Event>) {
+        self.rebuild_records_for(at, &letter);
         match letter {
             Letter::Posts(posts) => self.read_posts(at, posts, events),
             Letter::Stranded { launch, agent, report } => {
@@ -281,6 +313,11 @@ impl State {
                     });
                 }
             }
+            Letter::Claims(launches) => drop(self.restore_claims(at, launches)),
+            Letter::LostRecords(launches) => {
+                launches.into_iter().for_each(|launch| self.read_lost_record(launch, events))
+            }
+            Letter::ClosedBatches(closed) => self.close_batches(closed, events),
             Letter::Wakeup { resident, wakeup } if at == self.id => {
                 self.wake_by_letter(resident, wakeup, events)
             }
@@ -296,7 +333,7 @@ impl State {
                     false => crate::tables::no_such_table(&table),
                 };
                 transaction.into_writes().into_iter().for_each(|write| tables.write(write));
-                self.outbox.answer(reply_to, crate::resident::Wakeup::Answer(answer), events);
+                self.outbox.answer(reply_to, Wakeup::Answer(answer), events);
             }
             Letter::Estate(estate) => self.inherit(*estate, events),
             Letter::Dooms { version, predecessors, dooms } => {

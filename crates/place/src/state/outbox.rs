@@ -8,12 +8,12 @@ use waypoint_machine::ProgramHash;
 
 use super::Event;
 use super::by_place::ByPlace;
-use super::queue::Queued;
-use crate::ids::{Era, LaunchKey, PlaceId, ResidentId, Sequence};
+use super::claims::ClaimedLaunch;
+use crate::ids::{Era, PlaceId, ResidentId, Sequence};
 use crate::letter::{Address, Letter};
 use crate::resident::Wakeup;
 
-/// Of the letters towards one place. The step that passes it is still taken whole.
+/// Of the letters and launches towards one place. The step that passes it is still taken whole.
 const BACKLOG_BYTES_MAX: usize = 2 << 20;
 
 /// What this place has committed to send, and has no verdict on.
@@ -21,15 +21,15 @@ const BACKLOG_BYTES_MAX: usize = 2 << 20;
 pub struct Outbox {
     next: ByPlace<Sequence>,
     items: BTreeMap<(PlaceId, Sequence), Item>,
-    /// Only for places that have letters on their way.
-    letter_bytes: BTreeMap<PlaceId, usize>,
+    /// Only for places that have letters or launches on their way.
+    backlog_bytes: BTreeMap<PlaceId, usize>,
 }
 
 /// Nearly all are hops, so the others are boxed to keep the tree of them small.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Item {
     Hop(ResidentId),
-    Launch(Box<Queued>),
+    Launch(Box<ClaimedLaunch>),
     Letter(Box<Letter>),
 }
 
@@ -37,14 +37,23 @@ impl Item {
     pub fn letter(letter: Letter) -> Item {
         Item::Letter(Box::new(letter))
     }
+
+    /// `None` for a hop, whose agent is counted among the residents.
+    fn size_bytes(&self) -> Option<usize> {
+        match self {
+            Item::Hop(_) => None,
+            Item::Launch(claimed) => Some(claimed.launch.size_bytes()),
+            Item::Letter(letter) => Some(letter.size_bytes()),
+        }
+    }
 }
 
 impl Outbox {
     pub fn push(&mut self, to: PlaceId, item: Item, events: &mut Vec<Event>) {
         let next = self.next.get_mut(to);
         let sequence = std::mem::replace(next, Sequence(next.0 + 1));
-        if let Item::Letter(letter) = &item {
-            *self.letter_bytes.entry(to).or_default() += letter.size_bytes();
+        if let Some(size) = item.size_bytes() {
+            *self.backlog_bytes.entry(to).or_default() += size;
         }
         self.items.insert((to, sequence), item);
         events.push(Event::Outbound { to, sequence });
@@ -58,20 +67,20 @@ impl Outbox {
 
     pub fn remove(&mut self, to: PlaceId, sequence: Sequence) -> Option<Item> {
         let item = self.items.remove(&(to, sequence))?;
-        if let Item::Letter(letter) = &item
-            && let Some(bytes) = self.letter_bytes.get_mut(&to)
+        if let Some(size) = item.size_bytes()
+            && let Some(bytes) = self.backlog_bytes.get_mut(&to)
         {
-            *bytes = bytes.saturating_sub(letter.size_bytes());
+            *bytes = bytes.saturating_sub(size);
             if *bytes == 0 {
-                self.letter_bytes.remove(&to);
+                self.backlog_bytes.remove(&to);
             }
         }
         Some(item)
     }
 
-    /// Whether agents must wait before they post more to this place.
+    /// Whether agents must wait before they post more to this place, and clients before they launch.
     pub fn is_backed_up(&self, to: PlaceId) -> bool {
-        self.letter_bytes.get(&to).is_some_and(|bytes| *bytes >= BACKLOG_BYTES_MAX)
+        self.backlog_bytes.get(&to).is_some_and(|bytes| *bytes >= BACKLOG_BYTES_MAX)
     }
 
     pub fn has_issued(&self, to: PlaceId, sequence: Sequence) -> bool {
@@ -82,7 +91,7 @@ impl Outbox {
     /// Gives what was unsettled.
     pub fn begin_again(&mut self, to: PlaceId, era: Era) -> Vec<Item> {
         *self.next.get_mut(to) = era.first_sequence();
-        self.letter_bytes.remove(&to);
+        self.backlog_bytes.remove(&to);
         let removed =
             self.items.extract_if((to, Sequence(0))..=(to, Sequence(u64::MAX)), |_, _| true);
         removed.map(|(_, item)| item).collect()
@@ -91,13 +100,6 @@ impl Outbox {
     /// For each channel with something unsettled, the floor that would show all of that settled.
     pub fn marks(&self) -> BTreeMap<PlaceId, Sequence> {
         self.items.keys().map(|(to, sequence)| (*to, Sequence(sequence.0 + 1))).collect()
-    }
-
-    pub fn launches(&self) -> impl Iterator<Item = &LaunchKey> {
-        self.items.values().filter_map(|item| match item {
-            Item::Launch(queued) => Some(&queued.launch.terms.launch),
-            _ => None,
-        })
     }
 
     pub fn get(&self, to: PlaceId, sequence: Sequence) -> Option<&Item> {
@@ -132,7 +134,7 @@ impl Outbox {
 
     pub fn programs(&self) -> impl Iterator<Item = ProgramHash> {
         self.items.values().flat_map(|item| match item {
-            Item::Launch(queued) => vec![queued.launch.terms.program],
+            Item::Launch(claimed) => vec![claimed.launch.terms.program],
             Item::Letter(letter) => letter.programs().collect(),
             Item::Hop(_) => Vec::new(),
         })

@@ -53,6 +53,10 @@ impl Outcomes {
         self.bytes
     }
 
+    pub fn ids(&self) -> impl Iterator<Item = &Name> {
+        self.positions.keys()
+    }
+
     pub fn contains(&self, id: &str) -> bool {
         self.positions.contains_key(id)
     }

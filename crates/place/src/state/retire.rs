@@ -12,9 +12,9 @@ use serde::{Deserialize, Serialize};
 use waypoint_machine::ProgramHash;
 
 use super::doom::Dooms;
-use super::{Alarm, Event, Home, Item, Queue, State};
+use super::{Alarm, Event, Home, Item, State};
 use crate::ids::{Name, PlaceId, Timestamp};
-use crate::letter::Letter;
+use crate::letter::{ClosedBatches, Letter};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Lifecycle {
@@ -34,13 +34,14 @@ pub enum Lifecycle {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Estate {
     homes: BTreeMap<PlaceId, Home>,
-    queue: Queue,
     /// The timeouts of those who wait for messages, by the clock below.
     alarms: Vec<(Timestamp, Alarm)>,
     clock: Timestamp,
     dooms: Dooms,
     /// Those that a later census must hear of.
     batches: Vec<Name>,
+    /// The successor may have been added after these were cancelled or forgotten.
+    closed: ClosedBatches,
 }
 
 impl Lifecycle {
@@ -51,12 +52,12 @@ impl Lifecycle {
 
 impl Estate {
     pub fn programs(&self) -> impl Iterator<Item = ProgramHash> {
-        self.queue.programs().chain(self.homes.values().flat_map(Home::programs))
+        self.homes.values().flat_map(Home::programs)
     }
 
     /// A guess, and large enough that it is announced before it is sent.
     pub fn size_bytes(&self) -> usize {
-        (1 << 20) + self.queue.size_bytes()
+        1 << 20
     }
 }
 
@@ -69,7 +70,7 @@ impl State {
 
     /// About what its estate would come to.
     pub(crate) fn estate_bytes(&self) -> u64 {
-        self.homes.values().map(Home::size_bytes).sum::<u64>() + self.queue.size_bytes() as u64
+        self.homes.values().map(Home::size_bytes).sum()
     }
 
     pub(crate) fn is_ready_to_bequeath(&self) -> bool {
@@ -81,7 +82,7 @@ impl State {
         self.lifecycle = Lifecycle::Bequeathed;
         let estate = Estate {
             homes: std::mem::take(&mut self.homes),
-            queue: std::mem::take(&mut self.queue),
+            closed: self.closed_batches(),
             alarms: std::mem::take(&mut self.alarms).into_iter().collect(),
             clock: self.clock,
             dooms: std::mem::take(&mut self.dooms),
@@ -99,9 +100,9 @@ impl State {
             home.for_each_running(|_, launch| launch.translate_timeouts(translate));
         }
         self.homes.extend(estate.homes);
-        self.queue.absorb(estate.queue, events);
         self.alarms.extend(estate.alarms.into_iter().map(|(due, alarm)| (translate(due), alarm)));
         self.dooms.absorb(estate.dooms);
         estate.batches.iter().for_each(|batch| self.census.note_batch(batch));
+        self.close_batches(estate.closed, events);
     }
 }

@@ -397,10 +397,7 @@ impl Run<'_> {
     fn ask_home(&mut self, awaited: Awaited) -> Result<Next, Dropped> {
         let agent = self.innermost()?.agent;
         self.post(Post::Await { agent, awaited, loan: None });
-        Ok(Next::Wait(Wait::Home {
-            home: self.step.directory.home_of(&self.step.resident.terms.launch),
-            is_lent: false,
-        }))
+        Ok(Next::Wait(Wait::Home { home: self.step.resident.terms.home, is_lent: false }))
     }
 
     fn join(&mut self, agent: AgentId) -> Result<Next, Dropped> {

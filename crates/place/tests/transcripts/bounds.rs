@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use serde_json::json;
-use waypoint_place::{Command, LaunchKey, Limits, NewLaunch, Reply, Terms};
+use waypoint_place::{LaunchKey, Limits, NewLaunch, Reply, Terms};
 
 use crate::world::{A, HOME, World, failures, result};
 
@@ -63,7 +63,9 @@ def main():
 fn a_first_step_that_exhausts_its_budget_reports_the_arguments() {
     let mut world = World::new();
     let source = "def main(order, count):\n    while True:\n        count += 1\n";
-    world.launch_with(Limits { fuel: 10_000, ..Limits::default() }, source, r#"["nails", 3]"#);
+    let limits = Limits { fuel: 10_000, ..Limits::default() };
+    let launch = world.new_launch(limits, source, r#"["nails", 3]"#);
+    assert_eq!(world.submit(launch), Reply::Done);
     let outcome = world.finish();
     let frames = &outcome.result.as_ref().unwrap_err().failure.frames;
     assert_eq!((&*frames[0].file, &*frames[0].function), ("test.py", "main"));
@@ -104,9 +106,8 @@ fn launch_500_sleepers(world: &mut World) {
     let first = world.new_launch(Limits::default(), "def main():\n    sleep(100)\n", "[]");
     for number in 0..500 {
         let launch = LaunchKey { batch: "batch".into(), id: number.to_string().as_str().into() };
-        let terms = Arc::new(Terms { launch, ..Terms::clone(&first.terms) });
-        let launch = Command::Launch(NewLaunch { terms, ..first.clone() });
-        assert_eq!(world.ask(HOME, launch), Reply::Done);
+        let terms = Arc::new(Terms { launch, home: A, ..Terms::clone(&first.terms) });
+        assert_eq!(world.submit(NewLaunch { terms, ..first.clone() }), Reply::Done);
     }
 }
 
@@ -116,7 +117,8 @@ fn a_saturated_home_records_launches_but_lets_them_go_only_at_a_trickle() {
     world.set_saturated(true);
     launch_500_sleepers(&mut world);
     world.pass(1.0);
-    assert!((45..=55).contains(&world.summary(A).agents), "{:?}", world.summary(A));
+    // The three places share a trickle of 50 a second.
+    assert!((15..=18).contains(&world.summary(A).agents), "{:?}", world.summary(A));
     world.set_saturated(false);
     world.pass(0.3);
     assert_eq!(world.summary(A).agents, 500);

@@ -228,7 +228,7 @@ pub fn lose(world: &mut World, lost: PlaceId, successor: PlaceId) {
     world.set_standing(lost, Standing::Lost { successor, era: Era(1) });
     for phase in [Fence, Watch, List, Part, Report, Judge] {
         let lost = vec![(lost, successor)];
-        let order = CensusOrder { era: Era(1), phase, lost, homes: 1, batches: Vec::new() };
+        let order = CensusOrder { era: Era(1), phase, lost, registrars: 1, batches: Vec::new() };
         for place in [HOME, successor] {
             world.work(place);
             world.ask(place, Command::Census(order.clone()));

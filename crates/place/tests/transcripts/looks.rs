@@ -175,20 +175,3 @@ def main():
     assert!((1..100).contains(&written_out), "{written_out} numbers of 4,000 digits were written");
     assert_eq!(frames.last().unwrap().variables[0], ("depth".into(), "0".into()));
 }
-
-#[test]
-fn only_its_first_place_can_tell_whether_a_launch_on_offer_has_started() {
-    let mut world = World::new();
-    world.launch(Limits::default(), "def main(): sleep(3600)");
-    let offer = world.intercept(HOME, A);
-    world.unreachable = Some(HOME);
-    for has_started in [false, true] {
-        let waits =
-            Look::Waits { prefix: "".into(), older_than: Duration::ZERO, from: Bookmark::Start };
-        let View::Waits { groups, offered, .. } = look(&mut world, HOME, waits) else { panic!() };
-        assert_eq!((groups.len(), offered.len()), (0, 1));
-        let accepted = Look::Accepted(vec![(HOME, offered[0].sequence)]);
-        assert_eq!(look(&mut world, A, accepted), View::Accepted(vec![has_started]));
-        world.deliver(&offer);
-    }
-}

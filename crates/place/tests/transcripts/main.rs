@@ -8,6 +8,7 @@ mod bounds;
 mod clients;
 mod clocks;
 mod handoff;
+mod launches;
 mod loans;
 mod looks;
 mod messages;

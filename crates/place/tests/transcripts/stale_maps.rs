@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use serde_json::json;
-use waypoint_place::{Command, Limits, MapFreshness, Moment, NewLaunch, Reply};
+use waypoint_place::{Command, Limits, MapFreshness, Moment, Reply};
 
 use crate::world::{B, HOME, World, failures, result, the_launch};
 
@@ -13,8 +13,8 @@ fn launch_at_an_ignorant_home(suspect_for: Duration, source: &str) -> World {
     world.set_home_ignorant_of_b(true);
     let suspect_until = Moment(0) + suspect_for;
     world.set_map_freshness(Some(MapFreshness { suspect_until, ..MapFreshness::default() }));
-    let launch = NewLaunch { start: HOME, ..world.new_launch(Limits::default(), source, "[]") };
-    assert_eq!(world.ask(HOME, Command::Launch(launch)), Reply::Done);
+    let launch = world.new_launch(Limits::default(), source, "[]");
+    assert_eq!(world.submit(launch), Reply::Done);
     world
 }
 

@@ -76,7 +76,7 @@ def main():
     world.unreachable = Some(B);
     world.pass(2.0);
     let (lost, batches) = (Vec::new(), Vec::new());
-    let order = CensusOrder { era: Era(0), phase: Phase::Part, lost, homes: 1, batches };
+    let order = CensusOrder { era: Era(0), phase: Phase::Part, lost, registrars: 1, batches };
     world.ask(A, Command::Census(order));
     world.unreachable = None;
     assert_eq!(result(&world.finish()), json!(CARGO_BYTES));

@@ -15,9 +15,9 @@ use waypoint_place::{
     Terms, Ticket, Timestamp,
 };
 
-/// The home of every launch.
+/// The registrar and the home of every launch.
 pub const HOME: PlaceId = PlaceId(0);
-/// Where every launch starts.
+/// Where `launch` sends `main` before its first line, so that its home is another place.
 pub const A: PlaceId = PlaceId(1);
 pub const B: PlaceId = PlaceId(2);
 
@@ -136,8 +136,28 @@ impl World {
     }
 
     pub fn launch_with(&mut self, limits: Limits, source: &str, arguments: &'static str) {
-        let launch = self.new_launch(limits, source, arguments);
-        assert_eq!(self.ask(HOME, Command::Launch(launch)), Reply::Done);
+        let (head, main) = source.split_once("def main(").expect("there is a `main`");
+        let (parameters, body) = main.split_once("):").expect("it has a body");
+        let first = if body.starts_with('\n') { "\n    travel('a')" } else { " travel('a');" };
+        let source = format!("{head}def main({parameters}):{first}{body}");
+        let launch = self.new_launch(limits, &source, arguments);
+        assert_eq!(self.submit(launch), Reply::Done);
+    }
+
+    /// Gives the launch to its registrar, and lets only that place and the launch's home talk.
+    pub fn submit(&mut self, launch: NewLaunch) -> Reply {
+        let places = [HOME, self.around.directory.resolve(HOME), launch.terms.home];
+        let ticket = self.tell(HOME, Command::Launch(launch));
+        self.work(self.around.directory.resolve(HOME));
+        loop {
+            if let Some(reply) = self.reply(ticket) {
+                return reply;
+            }
+            let is_theirs = |it: &Message| places.contains(&it.to);
+            let index = self.wire.iter().position(is_theirs).expect("the launch is under way");
+            let message = self.wire.remove(index).unwrap();
+            self.deliver(&message);
+        }
     }
 
     pub fn new_launch(
@@ -155,12 +175,13 @@ impl World {
         self.around.programs.insert(hash, program.into());
         let terms = Arc::new(Terms {
             launch: the_launch(),
+            home: HOME,
             program: hash,
             limits,
             tables: None,
             tracing: Default::default(),
         });
-        NewLaunch { terms, start: A, arguments: arguments.into() }
+        NewLaunch { terms, arguments: arguments.into() }
     }
 
     /// A new leader takes over, with the committed state alone, as it would read it from a disk.

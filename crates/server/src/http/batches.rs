@@ -44,14 +44,15 @@ pub async fn forget(call: Call, Path(batch): Path<String>) -> Answered {
 }
 
 async fn count_running(call: &Call, batch: &Name) -> Result<u64, Problem> {
-    let replies = call.ask_each(call.directory().homes().collect(), count_command(batch)).await?;
+    let (mut asked, mut replies) = (0, Vec::new());
+    while let Some(homes) = call.homes_not_asked(&mut asked) {
+        replies.extend(call.ask_each(homes.collect(), count_command(batch)).await?);
+    }
     let running = replies.into_iter().map(|reply| match reply {
         Ok(Reply::Results(results)) => Ok(results.running),
         Ok(_) => Err(unexpected()),
         // An earlier try got as far as this home.
         Err(problem) if problem.code == Code::Forgotten => Ok(0),
-        // What still runs of a lost home's launches is stopped by being forgotten.
-        Err(problem) if problem.code == Code::PlaceLost => Ok(0),
         Err(problem) => Err(problem),
     });
     running.sum()

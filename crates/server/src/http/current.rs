@@ -82,6 +82,16 @@ impl Call {
         (!places.is_empty()).then_some(places)
     }
 
+    /// The same for homes, which include the places that have ended. `asked` counts the first so many.
+    pub fn homes_not_asked(
+        &self,
+        asked: &mut usize,
+    ) -> Option<impl Iterator<Item = PlaceId> + use<>> {
+        let homes = self.directory().places();
+        let first = std::mem::replace(asked, homes.len());
+        (first < homes.len()).then(|| homes.skip(first))
+    }
+
     /// Brings the map that lists a new place to a quorum of each other place that answers in time.
     /// At least one older place must answer, or a node that asks them all might not learn of the new one.
     pub async fn announce_place(&self, added: PlaceId) -> Result<(), Problem> {

@@ -148,12 +148,6 @@ impl Call {
         timeout(self.timeout, asking).await.map_err(|_| self.unavailable(&[place]))?
     }
 
-    /// Passes `busy` on, so that the client slows down.
-    pub async fn ask_once(&self, place: PlaceId, command: Command) -> Result<Reply, Problem> {
-        let answered = timeout(self.timeout, self.send(place, command)).await;
-        answered.map_err(|_| self.unavailable(&[place]))?
-    }
-
     /// Asks all at once. If any is silent, the error names them together.
     pub async fn ask_each(
         &self,
@@ -176,13 +170,20 @@ impl Call {
     }
 
     async fn send(&self, place: PlaceId, command: Command) -> Result<Reply, Problem> {
+        match self.request(place, command).await? {
+            Reply::Rejected(rejection) => Err(rejected(self.directory().name(place), rejection)),
+            reply => Ok(reply),
+        }
+    }
+
+    /// Gives the place's reply, even if it is a rejection.
+    pub async fn request(&self, place: PlaceId, command: Command) -> Result<Reply, Problem> {
         let directory = self.directory();
         let name = directory.name(place);
         self.caller.check_not_revoked(&self.gateway.node.map())?;
         let response = self.gateway.node.request(Request::Command { place, command }).await;
         self.caller.check_not_revoked(&self.gateway.node.map())?;
         match response {
-            Response::Reply(Reply::Rejected(rejection)) => Err(rejected(name, rejection)),
             Response::Reply(reply) => Ok(reply),
             Response::UnknownPlace => Err(Problem::no_such_place(name)),
             Response::UnknownProgram(program) => {
@@ -196,7 +197,7 @@ impl Call {
         }
     }
 
-    fn unavailable(&self, places: &[PlaceId]) -> Problem {
+    pub fn unavailable(&self, places: &[PlaceId]) -> Problem {
         let directory = self.directory();
         let names: Vec<&str> = places.iter().map(|place| directory.name(*place)).collect();
         let names = name_some(&names);
@@ -212,10 +213,11 @@ pub fn disk_hung() -> Problem {
     Problem::new(Code::Unavailable, "this node's disk is hung, so another node must be asked")
 }
 
-fn rejected(place: &str, rejection: Rejection) -> Problem {
+pub fn rejected(place: &str, rejection: Rejection) -> Problem {
     let code = match rejection {
         Rejection::Busy => return Problem::new(Code::Busy, format!("{place} is busy")),
-        Rejection::ShortOfDisk => Code::Busy,
+        Rejection::ShortOfDisk | Rejection::HomeBusy(_) => Code::Busy,
+        Rejection::HomeSilent(_) => Code::Unavailable,
         Rejection::NoSuchTable(_) => Code::NoSuchTable,
         Rejection::NoSuchLaunch => return Problem::new(Code::NoSuchLaunch, rejection.to_string()),
         Rejection::Forgotten(_) => return Problem::new(Code::Forgotten, rejection.to_string()),

@@ -63,7 +63,7 @@ pub async fn follow(
     Query(Position { from, notes_from }): Query<Position>,
 ) -> Answered {
     let launch = call.launch_key(&batch, &id)?;
-    let home = call.directory().home_of(&launch);
+    let home = call.find_home(&launch).await?;
     let reply = call.watching().ask(home, Command::Follow { launch, from, notes_from }).await?;
     let Reply::Progress { output, trace, outcome } = reply else { return Err(unexpected().into()) };
     let outcome = outcome.map(|outcome| outcomes::publish(&call.directory(), &outcome));
@@ -81,7 +81,7 @@ pub async fn follow(
     operation_id = "cancel_launch", tag = "launches", responses((status = OK, body = Done)))]
 pub async fn cancel(call: Call, Path((batch, id)): Path<(String, String)>) -> Answered {
     let launch = call.launch_key(&batch, &id)?;
-    call.ask(call.directory().home_of(&launch), Command::Cancel(launch)).await?;
+    call.ask(call.find_home(&launch).await?, Command::Cancel(launch)).await?;
     Ok(done())
 }
 
@@ -96,15 +96,21 @@ fn prepare(call: &Call, batch: Name, request: Launches) -> Result<Vec<Distinct>,
     let directory = call.directory();
     let find = |name: &str| directory.find(name).ok_or_else(|| Problem::no_such_place(name));
     for (position, launch) in request.launches.into_iter().enumerate() {
-        let start = launch.check().and_then(|()| find(&launch.place)).map_err(|problem| {
+        let home = launch.check().and_then(|()| find(&launch.place)).map_err(|problem| {
             Problem { message: format!("launch {position}: {problem}"), ..problem }
         })?;
         let key = LaunchKey { batch: batch.clone(), id: launch.id.into() };
         let first = *by_id.entry(key.id.clone()).or_insert(distinct.len());
         if first == distinct.len() {
-            let terms =
-                Arc::new(Terms { launch: key, program, limits, tables: tables.cloned(), tracing });
-            let launch = NewLaunch { terms, start, arguments: launch.args.into_text().into() };
+            let terms = Arc::new(Terms {
+                launch: key,
+                home,
+                program,
+                limits,
+                tables: tables.cloned(),
+                tracing,
+            });
+            let launch = NewLaunch { terms, arguments: launch.args.into_text().into() };
             distinct.push(Distinct { launch, positions: Vec::new() });
         }
         distinct[first].positions.push(position);
@@ -115,8 +121,18 @@ fn prepare(call: &Call, batch: Name, request: Launches) -> Result<Vec<Distinct>,
 /// Returns the lines of its verdicts.
 async fn send(call: Call, Distinct { launch, positions }: Distinct) -> Vec<u8> {
     let id = launch.terms.launch.id.to_string();
-    let home = call.directory().home_of(&launch.terms.launch);
-    let error = call.ask_once(home, Command::Launch(launch)).await.err();
-    let verdict = |index| line(&Verdict { index, id: id.clone(), error: error.clone() });
+    let (error, home) = match call.launch(launch).await {
+        Ok(()) => (None, None),
+        Err((problem, home)) => (Some(problem), home),
+    };
+    let held_up_by = home.map(|home| call.directory().name(home).to_owned());
+    let verdict = |index| {
+        line(&Verdict {
+            index,
+            id: id.clone(),
+            error: error.clone(),
+            held_up_by: held_up_by.clone(),
+        })
+    };
     positions.into_iter().flat_map(verdict).collect()
 }

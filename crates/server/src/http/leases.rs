@@ -126,9 +126,9 @@ fn publish(Lease { id, renewal, state }: Lease) -> api::Lease {
 
 fn lease_places(call: &Call, batch: &Name) -> Vec<PlaceId> {
     let directory = call.directory();
-    let first = directory.home_of(&LaunchKey { batch: batch.clone(), id: Name::default() });
-    let homes: Vec<PlaceId> = directory.homes().collect();
-    homes.iter().cycle().skip(first.0 as usize).take(COPIES.min(homes.len())).copied().collect()
+    let first = directory.registrar_of(&LaunchKey { batch: batch.clone(), id: Name::default() });
+    let count = directory.registrars().len();
+    directory.registrars().cycle().skip(first.0 as usize).take(COPIES.min(count)).collect()
 }
 
 impl Call {

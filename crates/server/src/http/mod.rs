@@ -16,6 +16,7 @@ mod console;
 mod current;
 mod gateway;
 mod guard;
+mod homes;
 mod inspect;
 mod launches;
 mod leases;

@@ -48,6 +48,7 @@ struct Reader {
     /// How many outcomes the home is known to have.
     ended: u64,
     running: u64,
+    may_be_incomplete: bool,
     next: Next,
     silent_polls: u32,
 }
@@ -79,8 +80,7 @@ pub async fn pages(call: Call, Path(batch): Path<String>, mut payload: Payload) 
     check_count("cursors", cursors.len())?;
     let directory = call.directory_with(cursors.iter().map(|it| &*it.home).collect()).await?;
     let find = |Cursor { home, from }| match directory.find(&home) {
-        Some(place) if directory.homes().any(|home| home == place) => Ok((place, from)),
-        Some(_) => Err(Problem::new(api::Code::Invalid, format!("{home} is not a home"))),
+        Some(place) => Ok((place, from)),
         None => Err(Problem::no_such_place(&home)),
     };
     let cursors = cursors.into_iter().map(find).collect::<Result<_, _>>()?;
@@ -153,10 +153,23 @@ impl AllHomes {
 
     /// Dropping the future leaves the cursors right.
     async fn read(&mut self, until: Until) -> Result<(), Problem> {
+        // The homes' replies may tell this node of places that have been added.
+        let mut asked = 0;
+        while let Some(homes) = self.call.homes_not_asked(&mut asked) {
+            self.read_homes(homes, until).await?;
+        }
+        Ok(())
+    }
+
+    async fn read_homes(
+        &mut self,
+        homes: impl Iterator<Item = PlaceId>,
+        until: Until,
+    ) -> Result<(), Problem> {
         let directory = self.call.directory();
         let cursor = |home| (home, self.cursors.get(directory.name(home)).copied().unwrap_or(0));
-        let cursors = directory.homes().map(cursor).collect();
-        let mut pages = read(self.call.clone(), self.batch.clone(), cursors, until);
+        let mut pages =
+            read(self.call.clone(), self.batch.clone(), homes.map(cursor).collect(), until);
         while let Some(mut page) = pages.next().await {
             self.losses.note(&mut page);
             page.error.map_or(Ok(()), Err)?;
@@ -191,6 +204,7 @@ fn read(
             from,
             ended: 0,
             running: 0,
+            may_be_incomplete: false,
             next: Next::Count,
             silent_polls: 0,
         };
@@ -207,6 +221,11 @@ impl Reader {
             match reader.step().await {
                 Ok(outcomes) => (page.outcomes, page.finished) = (outcomes, reader.is_finished()),
                 Err(problem) => page.error = Some(problem),
+            }
+            if page.finished && reader.may_be_incomplete {
+                let message =
+                    format!("{} was lost, and some launches may have left no trace", page.home);
+                page.error = Some(Problem::new(api::Code::PlaceLost, message));
             }
             page.running = reader.running;
             let standing = reader.call.directory().standing(reader.home);
@@ -235,6 +254,7 @@ impl Reader {
     async fn count(&mut self) -> Result<(), Problem> {
         let counts = self.ask(&self.call, count_command(&self.batch)).await?;
         (self.ended, self.running, self.silent_polls) = (counts.ended, counts.running, 0);
+        self.may_be_incomplete = counts.may_be_incomplete;
         self.next = match self.until {
             Until::Now => Next::Finish,
             Until::Ended if counts.running == 0 => Next::Finish,

@@ -10,7 +10,17 @@ use super::{Checked, require};
 
 /// A launch that has lost letters is stopped as a whole, its living agents too.
 pub fn is_written_off(outcome: &Outcome) -> bool {
-    reports(outcome).any(|report| report.failure.message.contains("all of it was stopped"))
+    has_lost_its_home(outcome)
+        || reports(outcome).any(|report| report.failure.message.contains("all of it was stopped"))
+}
+
+/// Its record is gone, so any of its agents may have ended long ago.
+pub fn has_lost_its_home(outcome: &Outcome) -> bool {
+    let says_so = |message: &str| {
+        message.contains("where the launch started was declared lost")
+            || message.contains("it may have run then")
+    };
+    reports(outcome).any(|report| says_so(&report.failure.message))
 }
 
 pub fn reports(outcome: &Outcome) -> impl Iterator<Item = &Report> {

@@ -213,9 +213,8 @@ async fn check_marks(
     Ok(all)
 }
 
-/// Output is lost with a launch's record, and when a launch is written off.
+/// Output is lost when a launch is written off.
 fn may_be_unprinted(ledger: &Ledger, row: &str) -> bool {
     let id = row.split(' ').next().unwrap_or_default();
-    ledger.unrecorded.borrow().contains(id)
-        || ledger.outcomes.borrow().get(id).is_some_and(|outcome| losses::is_written_off(outcome))
+    ledger.outcomes.borrow().get(id).is_some_and(|outcome| losses::is_written_off(outcome))
 }

@@ -1,9 +1,11 @@
 //! What is done to whole batches: reading their results, and cancelling one of them.
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::time::Duration;
 
-use futures_util::future::{try_join, try_join_all};
+use futures_util::future::{select, try_join, try_join_all};
 use waypoint_place::{Command, Name, PlaceId, Reply};
 
 use super::owner::Order;
@@ -30,10 +32,29 @@ async fn read_results(
     ledger: &Ledger,
     batch: &Name,
     home: PlaceId,
-    mut awaited: BTreeSet<Name>,
+    awaited: BTreeSet<Name>,
+) -> Checked {
+    let awaited = RefCell::new(awaited);
+    // The rest may be refused while the reader is waiting for news.
+    let only_refused_are_left = async {
+        while !awaited.borrow().is_subset(&ledger.refused.borrow()) {
+            sim.sleep(Duration::from_secs(1)).await;
+        }
+        Ok(())
+    };
+    let reading = read_until_none_is_awaited(sim, ledger, batch, home, &awaited);
+    select(pin!(reading), pin!(only_refused_are_left)).await.factor_first().0
+}
+
+async fn read_until_none_is_awaited(
+    sim: &Sim,
+    ledger: &Ledger,
+    batch: &Name,
+    home: PlaceId,
+    awaited: &RefCell<BTreeSet<Name>>,
 ) -> Checked {
     let (mut client, mut from) = (Client::new(sim), 0);
-    while !awaited.is_empty() {
+    while !awaited.borrow().is_empty() {
         let wait = client.random.percent(80);
         let reply =
             client.command(home, Command::Results { batch: batch.clone(), from, wait }).await;
@@ -42,7 +63,8 @@ async fn read_results(
         };
         require!(wait || results.ended >= from, "`{batch}` has lost outcomes at {home:?}");
         for outcome in &results.outcomes {
-            require!(awaited.remove(&outcome.id), "{} is in the results again", outcome.id);
+            let is_new = awaited.borrow_mut().remove(&outcome.id);
+            require!(is_new, "{} is in the results again", outcome.id);
             ledger.note_outcome(outcome)?;
             from += 1;
         }

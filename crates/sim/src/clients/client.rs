@@ -47,7 +47,10 @@ impl<'a> Client<'a> {
             match (self.ask(Request::Command { place, command: command.clone() }).await, code) {
                 (
                     Some(Response::Reply(Reply::Rejected(
-                        Rejection::Busy | Rejection::ShortOfDisk,
+                        Rejection::Busy
+                        | Rejection::ShortOfDisk
+                        | Rejection::HomeBusy(_)
+                        | Rejection::HomeSilent(_),
                     ))),
                     _,
                 ) => {

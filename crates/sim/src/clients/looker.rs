@@ -6,9 +6,7 @@
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
-use waypoint_place::{
-    Bookmark, Command, Look, Name, Offered, PlaceId, Rejection, Reply, Seen, View,
-};
+use waypoint_place::{Bookmark, Command, Look, Name, PlaceId, Rejection, Reply, Seen, View};
 
 use super::batches::KEPT_BATCH;
 use super::owner::Order;
@@ -88,8 +86,7 @@ impl<'a> Looker<'a> {
         let mut looks = vec![(place, Look::Waits { prefix: prefix.clone(), older_than, from })];
         let mut count = 0;
         while let Some((place, look)) = looks.pop() {
-            let Some(View::Waits { groups, undelivered, offered, .. }) =
-                self.look(place, look).await?
+            let Some(View::Waits { groups, undelivered, .. }) = self.look(place, look).await?
             else {
                 continue;
             };
@@ -98,9 +95,6 @@ impl<'a> Looker<'a> {
                 require!(example.launch.batch.starts_with(&*prefix), "{prefix} shows {example:?}");
             }
             count += groups.iter().map(|group| group.count).sum::<u64>();
-            count += offered.len() as u64;
-            let ask = |it: &Offered| (it.to, Look::Accepted(vec![(place, it.sequence)]));
-            looks.extend(offered.first().map(ask));
             looks.extend(undelivered.first().map(|&(place, answer)| {
                 self.sim.reach("look: an answer that is undelivered");
                 (place, Look::Addressees { prefix: prefix.clone(), answers: vec![answer] })

@@ -38,8 +38,8 @@ pub struct Ledger {
     has_cancelled_batch: Cell<bool>,
     /// The launches whose agents may be lost, each with how many children it has.
     castaways: RefCell<BTreeMap<Name, usize>>,
-    /// Those whose home has said that their records are gone.
-    unrecorded: RefCell<BTreeSet<Name>>,
+    /// Those that were never acknowledged, because their registrars had been lost.
+    refused: RefCell<BTreeSet<Name>>,
 }
 
 impl Ledger {
@@ -49,7 +49,7 @@ impl Ledger {
             outcomes: RefCell::default(),
             has_cancelled_batch: Cell::new(false),
             castaways: RefCell::default(),
-            unrecorded: RefCell::default(),
+            refused: RefCell::default(),
         }
     }
 

@@ -25,14 +25,19 @@ const RELEASES: u64 = 3;
 
 pub struct Order {
     pub key: LaunchKey,
+    registrar: PlaceId,
+    /// Where it starts.
     pub home: PlaceId,
-    start: PlaceId,
     plan: Plan,
     due: Duration,
     version: u64,
 }
 
 impl Order {
+    fn may_lose_both_places(&self, sim: &Sim) -> bool {
+        sim.scenario.may_lose(self.home) && sim.scenario.may_lose(self.registrar)
+    }
+
     /// The same promises are asked of a traced launch as of any other.
     fn tracing(&self, sim: &Sim) -> Tracing {
         let all = [Tracing::Off, Tracing::Path, Tracing::Memory];
@@ -68,8 +73,9 @@ fn draw_order(
     let (lasting, retiring) = sim.scenario.place_names.split_at(sim.places().len());
     let (places, closed) = lasting.split_at(sim.open_places().len());
     let mut draw = Draw { random, places, closed: closed.first(), retiring, start };
-    let (plan, start) = (workload(&mut draw), draw.start);
-    Order { home: sim.scenario.map.directory().home_of(&key), key, start, plan, due, version }
+    let (plan, home) = (workload(&mut draw), draw.start);
+    let registrar = sim.scenario.map.directory().registrar_of(&key);
+    Order { registrar, home, key, plan, due, version }
 }
 
 pub async fn own(sim: &Sim, ledger: &Ledger, order: &Order) -> Checked {
@@ -77,35 +83,44 @@ pub async fn own(sim: &Sim, ledger: &Ledger, order: &Order) -> Checked {
     let name = plan.source.name;
     let owned = async {
         sim.sleep(order.due.saturating_sub(sim.now())).await;
-        let (home, start) = (order.home.0, order.start.0);
-        sim.tell(format_args!("{id}: {name} {}, home {home}, start {start}", plan.arguments));
+        let (registrar, home) = (order.registrar.0, order.home.0);
+        sim.tell(format_args!(
+            "{id}: {name} {}, registrar {registrar}, home {home}",
+            plan.arguments
+        ));
         if matches!(plan.ending, Ending::Castaway) {
             let children = plan.arguments[1].as_array().map_or(0, Vec::len);
             ledger.castaways.borrow_mut().insert(id.clone(), children);
         }
-        launch(sim, order, order.version).await?;
+        let reply = launch(sim, order, order.home, order.version).await;
+        if reply == Reply::Rejected(Rejection::Lost) && sim.scenario.may_lose(order.registrar) {
+            // The audit fails if it has left any mark.
+            sim.reach("loss: a launch was refused by its registrar's stand-in");
+            ledger.refused.borrow_mut().insert(id.clone());
+            return Ok(());
+        }
+        require!(reply == Reply::Done, "the launch was answered with {reply:?}");
         sim.tell(format_args!("{id} is acknowledged"));
         let has_cancelled = Cell::new(false);
         let judge = async {
-            let Some(outcome) = follow(sim, ledger, order).await? else {
-                sim.reach("loss: a launch's record is gone");
-                ledger.unrecorded.borrow_mut().insert(id.clone());
-                return Ok(());
-            };
+            let outcome = follow(sim, ledger, order).await?;
             let is_batch_cancelled =
                 &*order.key.batch == CANCELLED_BATCH && ledger.has_cancelled_batch.get();
             judge(sim, order, &outcome, has_cancelled.get() || is_batch_cancelled)
         };
-        try_join3(judge, cancel(sim, order, &has_cancelled), launch_again(sim, order)).await
+        try_join3(judge, cancel(sim, order, &has_cancelled), launch_again(sim, order))
+            .await
+            .map(drop)
     };
-    owned.await.map(drop).map_err(|violation| format!("{id} ({name}): {violation}"))
+    owned.await.map_err(|violation| format!("{id} ({name}): {violation}"))
 }
 
-async fn launch(sim: &Sim, order: &Order, version: u64) -> Checked {
-    let Order { key, plan, start, .. } = order;
+async fn launch(sim: &Sim, order: &Order, home: PlaceId, version: u64) -> Reply {
+    let Order { key, plan, .. } = order;
     let code = programs::release(plan.source, version);
     let terms = Terms {
         launch: key.clone(),
+        home,
         program: code.manifest.hash(),
         limits: plan.limits,
         tables: None,
@@ -113,33 +128,35 @@ async fn launch(sim: &Sim, order: &Order, version: u64) -> Checked {
     };
     let rest = plan.arguments.as_array().into_iter().flatten().cloned();
     let arguments: Value = std::iter::once(Value::from(&*key.id)).chain(rest).collect();
-    let launch = NewLaunch {
-        terms: Arc::new(terms),
-        start: *start,
-        arguments: arguments.to_string().into(),
-    };
-    let command = Command::Launch(launch);
-    let reply = Client::new(sim).command_with_code(order.home, command, Some(&code)).await;
-    let is_right = reply == Reply::Done || is_record_lost(sim, order, &reply);
-    require!(is_right, "the launch was answered with {reply:?}");
-    Ok(())
+    let launch = NewLaunch { terms: Arc::new(terms), arguments: arguments.to_string().into() };
+    Client::new(sim).command_with_code(order.registrar, Command::Launch(launch), Some(&code)).await
 }
 
-/// A stand-in knows nothing of a batch that has left no trace.
+/// If a launch's home and its registrar are both lost, the stand-in knows nothing of it until one of
+/// their old replicas has named it.
 fn is_record_lost(sim: &Sim, order: &Order, reply: &Reply) -> bool {
-    sim.scenario.may_lose(order.home)
+    order.may_lose_both_places(sim)
         && matches!(reply, Reply::Rejected(Rejection::Lost | Rejection::NoSuchLaunch))
 }
 
-/// A second launch under the same id must change nothing, even if it names a newer release.
+/// A second launch under the same id must change nothing, even if it names a newer release and
+/// another first place.
 async fn launch_again(sim: &Sim, order: &Order) -> Checked {
     let mut random = sim.random();
-    if !random.percent(20) || sim.scenario.may_lose(order.home) {
+    if !random.percent(20) {
         return Ok(());
     }
     sim.sleep(random.millis(1..=5000)).await;
     sim.reach("client: launched a duplicate");
-    launch(sim, order, (order.version + 1) % RELEASES).await
+    // A batch that has run only at lost places cannot be told from a new one.
+    let home =
+        if order.may_lose_both_places(sim) { order.home } else { random.pick(&sim.open_places()) };
+    let reply = launch(sim, order, home, (order.version + 1) % RELEASES).await;
+    require!(reply == Reply::Done, "its repeat was answered with {reply:?}");
+    let reply = Client::new(sim).command(order.registrar, Command::Locate(order.key.clone())).await;
+    let is_right = reply == Reply::Home(order.home) || is_record_lost(sim, order, &reply);
+    require!(is_right, "its registrar gives its home as {reply:?}");
+    Ok(())
 }
 
 async fn cancel(sim: &Sim, order: &Order, has_cancelled: &Cell<bool>) -> Checked {
@@ -156,22 +173,26 @@ async fn cancel(sim: &Sim, order: &Order, has_cancelled: &Cell<bool>) -> Checked
     Ok(())
 }
 
-/// Reads the output as it comes. What has been read can never be taken back.
-async fn follow(sim: &Sim, ledger: &Ledger, order: &Order) -> Result<Option<Arc<Outcome>>, String> {
+/// Reads the output as it comes. What has been read can never be taken back, unless the home is lost.
+/// An acknowledged launch must get an outcome in any case.
+async fn follow(sim: &Sim, ledger: &Ledger, order: &Order) -> Result<Arc<Outcome>, String> {
     let (mut client, mut read) = (Client::new(sim), String::new());
+    let is_lasting = !sim.scenario.may_lose(order.home);
     loop {
-        let command = Command::Follow {
-            launch: order.key.clone(),
-            from: read.len() as u64,
-            notes_from: u64::MAX,
-        };
+        let from = if is_lasting { read.len() as u64 } else { u64::MAX };
+        let command = Command::Follow { launch: order.key.clone(), from, notes_from: u64::MAX };
         let reply = client.command(order.home, command).await;
         if is_record_lost(sim, order, &reply) {
-            return Ok(None);
+            sim.reach("loss: only an old replica knows of a launch");
+            sim.sleep(client.random.millis(100..=1000)).await;
+            continue;
         }
-        let Reply::Progress { output, outcome, .. } = reply else {
+        let Reply::Progress { mut output, outcome, .. } = reply else {
             return Err(format!("it was acknowledged, and now the answer is {reply:?}"));
         };
+        if let Some(outcome) = outcome.as_ref().filter(|_| !is_lasting) {
+            output = outcome.output.clone();
+        }
         for line in output.lines() {
             let mark = Mark::parse(line)?;
             let place = sim.scenario.place_names.iter().position(|name| name == mark.place);
@@ -182,7 +203,7 @@ async fn follow(sim: &Sim, ledger: &Ledger, order: &Order) -> Result<Option<Arc<
         if let Some(outcome) = outcome {
             require!(read == outcome.output, "it printed\n{read}and then\n{}", outcome.output);
             ledger.note_outcome(&outcome)?;
-            return Ok(Some(outcome));
+            return Ok(outcome);
         }
     }
 }
@@ -196,7 +217,7 @@ fn judge(sim: &Sim, order: &Order, outcome: &Outcome, may_be_cancelled: bool) ->
         Err(_) => "launch: failed",
     });
     let is_unborn = |report: &Report| report.failure.message.ends_with("refused it: retired");
-    if sim.scenario.retiring.contains(&order.start)
+    if sim.scenario.retiring.contains(&order.home)
         && outcome.result.as_ref().is_err_and(|report| is_unborn(report))
     {
         sim.reach("launch: its first place had retired");
@@ -205,8 +226,11 @@ fn judge(sim: &Sim, order: &Order, outcome: &Outcome, may_be_cancelled: bool) ->
     }
     // The audit judges it, against the tables.
     if matches!(order.plan.ending, Ending::Castaway) {
+        let may_lose_home = sim.scenario.may_lose(order.home);
+        require!(may_lose_home || !losses::has_lost_its_home(outcome), "its home was not lost");
         for report in losses::reports(outcome).filter(|it| it.failure.kind == "PlaceLost") {
             sim.reach(match (losses::is_written_off(outcome), report.failure.frames.is_empty()) {
+                _ if losses::has_lost_its_home(outcome) => "loss: reported, for its home was lost",
                 (true, _) => "loss: stopped, for letters were lost",
                 (false, true) => "loss: an agent was reported",
                 (false, false) => "loss: an agent was reported with its state",

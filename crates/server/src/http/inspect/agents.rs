@@ -38,13 +38,12 @@ pub struct Only {
 struct Search {
     call: Call,
     launch: LaunchKey,
+    home: PlaceId,
     only: Option<u32>,
     found: BTreeMap<AgentId, Seen>,
     /// With a place that has it.
     program: Option<(PlaceId, ProgramHash)>,
     silent: Vec<PlaceId>,
-    /// The launch's record went with it. Its agents may well run on, and are still worth finding.
-    is_home_lost: bool,
 }
 
 /// Show where a launch's agents are, their frames and variables, and what each waits for.
@@ -56,15 +55,17 @@ pub async fn inspect(
     Query(Only { agent, full }): Query<Only>,
 ) -> Answered {
     let (launch, only) = (call.launch_key(&batch, &id)?, agent.as_deref().map(tag).transpose()?);
-    let mut search = Search {
-        call,
-        launch,
-        only,
-        found: BTreeMap::new(),
-        program: None,
-        silent: Vec::new(),
-        is_home_lost: false,
+    // If neither its registrar nor its home can tell, its agents are still worth finding.
+    let registrar = call.directory().registrar_of(&launch);
+    let (home, silent) = match call.briefly().find_home(&launch).await {
+        Ok(home) => (home, Vec::new()),
+        Err(problem) if matches!(problem.code, Code::Unavailable | Code::PlaceLost) => {
+            (registrar, vec![call.directory().resolve(registrar)])
+        }
+        Err(problem) => return Err(problem.into()),
     };
+    let mut search =
+        Search { call, launch, home, only, found: BTreeMap::new(), program: None, silent };
     // This fails for a launch that does not exist, and spares the places one that has ended.
     let mut standing = search.ask_home().await?;
     for _ in 0..SWEEPS_MAX {
@@ -96,9 +97,7 @@ fn tag(id: &str) -> Result<u32, Problem> {
 
 impl Search {
     fn home(&self) -> PlaceId {
-        let directory = self.call.directory();
-        let first = directory.home_of(&self.launch);
-        if self.is_home_lost { first } else { directory.resolve(first) }
+        self.call.directory().resolve(self.home)
     }
 
     async fn ask_places(&mut self) -> Result<(), Problem> {
@@ -124,9 +123,7 @@ impl Search {
         }
         let agents = self.found.keys().copied().collect();
         let look = Look::Launch { launch: self.launch.clone(), agents };
-        let view = self.call.look(self.call.directory().home_of(&self.launch), look).await;
-        self.is_home_lost = view.as_ref().is_err_and(|problem| problem.code == Code::PlaceLost);
-        let mut view = if self.is_home_lost { None } else { view? };
+        let mut view = self.call.look(self.home, look).await?;
         match &mut view {
             Some(View::Running { waiting, ended, .. }) => {
                 ended.iter().for_each(|agent| drop(self.found.remove(agent)));
@@ -203,7 +200,7 @@ impl Search {
             None => (main.first_mut().map(|report| &mut report.state), children),
         };
         let is_wanted = |id: &str| self.only.is_none() || tag(id).ok() == self.only;
-        let home = self.call.directory().home_of(&self.launch);
+        let home = self.home;
         let mut reader = full::Reader::new(&self.call, &self.launch, home);
         if let Some(state) = main.filter(|_| is_wanted(MAIN)) {
             reader.fill(state, None).await?;

@@ -78,6 +78,15 @@ impl Call {
         Ok(sweep)
     }
 
+    /// Looks at every home, including any that the first answers tell of.
+    async fn sweep_homes(&self, look: impl Fn(Bookmark) -> Look) -> Result<Sweep, Problem> {
+        let (mut sweep, mut asked) = (Sweep::default(), 0);
+        while let Some(homes) = self.homes_not_asked(&mut asked) {
+            sweep.absorb(self.sweep(homes, &look).await?);
+        }
+        Ok(sweep)
+    }
+
     async fn walk(
         &self,
         place: PlaceId,

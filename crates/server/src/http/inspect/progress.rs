@@ -31,7 +31,7 @@ pub struct After {
 pub async fn batches(call: Call, Query(After { after }): Query<After>) -> Answered {
     let after = after.map(|name| call.batch_name(&name)).transpose()?.unwrap_or_default();
     let look = |_| Look::Batches { prefix: call.prefix(), after: after.clone() };
-    let sweep = call.sweep(call.directory().homes(), look).await?;
+    let sweep = call.sweep_homes(look).await?;
     let (mut sums, mut cuts) = (BTreeMap::new(), Vec::new());
     for (_, view) in sweep.views {
         let View::Batches { batches, has_more } = view else { continue };
@@ -82,12 +82,14 @@ fn publish(name: String, sum: &Tally) -> BatchProgress {
 #[utoipa::path(get, path = "/v1/batches/{batch}/failures", operation_id = "list_failures",
     tag = "launches", responses((status = OK, body = Failures)))]
 pub async fn failures(call: Call, Path(batch): Path<String>) -> Answered {
-    let (batch, directory) = (call.batch_name(&batch)?, call.directory());
-    let sweep = call.sweep(directory.homes(), |_| Look::Failures(batch.clone())).await?;
+    let batch = call.batch_name(&batch)?;
+    let mut sweep = call.sweep_homes(|_| Look::Failures(batch.clone())).await?;
+    let directory = call.directory();
     let (mut failed, mut listed) = (0, Vec::new());
     let (mut all_failed_children, mut children) = (0, Vec::new());
-    for (_, view) in sweep.views {
+    for (home, view) in sweep.views {
         let View::Failures {
+            may_be_incomplete,
             count,
             first,
             failed_children,
@@ -97,6 +99,7 @@ pub async fn failures(call: Call, Path(batch): Path<String>) -> Answered {
         else {
             continue;
         };
+        sweep.silent.extend(may_be_incomplete.then_some(home));
         failed += count;
         listed.extend(first);
         all_failed_children += failed_children;

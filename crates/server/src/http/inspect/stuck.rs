@@ -6,13 +6,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use axum::extract::Query;
-use futures_util::future::{join, join_all};
+use futures_util::future::join_all;
 use serde::Deserialize;
 use utoipa::IntoParams;
 use waypoint_client::api::{self, Code, Problem, Stuck, Waiting};
-use waypoint_place::{
-    Cause, Example, Look, Offered, PlaceId, Undelivered, View, WaitGroup, Waited,
-};
+use waypoint_place::{Cause, Example, Look, PlaceId, Undelivered, View, WaitGroup, Waited};
 
 use super::{Sweep, waits};
 use crate::http::body::json;
@@ -49,17 +47,13 @@ pub async fn list(call: Call, Query(threshold): Query<Threshold>) -> Answered {
         .map_err(|_| Problem::new(Code::Invalid, "`older_than` must be seconds"))?;
     let look = |from| Look::Waits { prefix: call.prefix(), older_than, from };
     let mut sweep = call.sweep_everywhere(&[], look).await?;
-    let (unstarted, addressees) =
-        join(find_unstarted(&call, &sweep), find_addressees(&call, &sweep)).await;
-    sweep.absorb(addressees?);
+    let addressees = find_addressees(&call, &sweep).await?;
+    sweep.absorb(addressees);
     sweep.silent.sort_unstable();
     sweep.silent.dedup();
     let unreachable = call.place_names(&sweep.silent);
     let failed_children = list_failed_children(&call, &sweep);
-    let (mut groups, troubles) = merge(sweep);
-    for example in unstarted {
-        groups.entry((example.wait.cause, example.wait.towards)).or_default().add(example);
-    }
+    let (groups, troubles) = merge(sweep);
     let groups = rank(groups, &troubles).into_iter();
     let groups = groups.filter_map(|ranked| publish(&call, ranked, &troubles)).collect();
     Ok(json(&Stuck { older_than: seconds, groups, failed_children, unreachable }))
@@ -101,39 +95,6 @@ async fn find_addressees(call: &Call, sweep: &Sweep) -> Result<Sweep, Problem> {
         found.absorb(part?);
     }
     Ok(found)
-}
-
-/// The launches on offer, less those that their first places say they have accepted.
-async fn find_unstarted(call: &Call, sweep: &Sweep) -> Vec<Example> {
-    let mut by_place: BTreeMap<PlaceId, Vec<(PlaceId, &Offered)>> = BTreeMap::new();
-    for (home, view) in &sweep.views {
-        let View::Waits { offered, .. } = view else { continue };
-        offered.iter().for_each(|offer| by_place.entry(offer.to).or_default().push((*home, offer)));
-    }
-    let mut asks = Vec::new();
-    for (place, offers) in &by_place {
-        let is_silent = sweep.silent.contains(place);
-        for offers in offers.chunks(Offered::COUNT_MAX) {
-            asks.push(unaccepted(call, *place, is_silent, offers));
-        }
-    }
-    join_all(asks).await.concat()
-}
-
-/// All of them, if the place cannot tell.
-async fn unaccepted(
-    call: &Call,
-    place: PlaceId,
-    is_silent: bool,
-    offers: &[(PlaceId, &Offered)],
-) -> Vec<Example> {
-    let look = Look::Accepted(offers.iter().map(|(home, it)| (*home, it.sequence)).collect());
-    let view = if is_silent { Ok(None) } else { call.look(place, look).await };
-    let accepted =
-        if let Ok(Some(View::Accepted(accepted))) = view { accepted } else { Vec::new() };
-    let waiting =
-        offers.iter().enumerate().filter(|(index, _)| accepted.get(*index) != Some(&true));
-    waiting.map(|(_, (_, offer))| offer.example.clone()).collect()
 }
 
 type Key = (Cause, Option<PlaceId>);

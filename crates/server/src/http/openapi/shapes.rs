@@ -25,7 +25,7 @@ pub struct Map {
     version: u64,
     nodes: Vec<Node>,
     places: Vec<Place>,
-    /// Launches have their homes among this many of the first places.
+    /// Launches' ids are claimed at this many of the first places.
     homes: u32,
 }
 

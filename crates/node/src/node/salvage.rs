@@ -1,0 +1,92 @@
+//! Reporting the launches that a replica of a lost place knows of, before the replica is deleted.
+//!
+//! The operator may declare a place lost while some of its replicas still exist. If two of them
+//! are running, cut off from the rest of the cluster, they even go on acknowledging launches, and no
+//! other place has a trace of those. So when a node learns of the loss, it sends the name of each
+//! launch to that launch's registrar, which sees to it that the launch gets an outcome.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use waypoint_place::{Command, KnownLaunch, Moment, PlaceId, Reply, Standing, State};
+
+use super::Node;
+use super::remap::Chore;
+use crate::disk::{BlobKey, Entry, GroupId, Write};
+
+const LAUNCHES_PER_COMMAND_MAX: usize = 1024;
+
+/// The names that no registrar has confirmed yet. They are kept on disk until all are confirmed.
+#[derive(Default)]
+pub struct Salvage {
+    /// By registrar.
+    launches: BTreeMap<PlaceId, Vec<KnownLaunch>>,
+    /// How many of each registrar's first launches are in a command that has no reply yet.
+    sent: BTreeMap<PlaceId, usize>,
+    due: Moment,
+}
+
+impl Salvage {
+    pub fn recover(stored: Option<&Bytes>) -> Salvage {
+        let launches = stored.and_then(|bytes| postcard::from_bytes(bytes).ok());
+        Salvage { launches: launches.unwrap_or_default(), ..Salvage::default() }
+    }
+
+    pub fn next_deadline(&self) -> Option<Moment> {
+        (self.sent.len() < self.launches.len()).then_some(self.due)
+    }
+}
+
+impl Node {
+    /// Deletes a replica from the disk. The entries are those that `state` does not include.
+    pub(super) fn drop_group(&mut self, group: GroupId, state: Option<State>, entries: &[Entry]) {
+        let directory = self.shared.directory.clone();
+        let is_lost = |place| matches!(directory.standing(place), Standing::Lost { .. });
+        if let Some(state) = state.filter(|_| is_lost(group.place())) {
+            // This replica may not know that an entry was committed, so all of them count.
+            let state = state.with_records(entries.iter().map(|entry| &entry.data));
+            for launch in state.known_launches().filter(|launch| is_lost(launch.home)) {
+                let registrar = directory.registrar_of(&launch.key);
+                self.salvage.launches.entry(registrar).or_default().push(launch);
+            }
+            if !self.salvage.launches.is_empty() {
+                let data = postcard::to_stdvec(&self.salvage.launches).expect("names encode");
+                self.shared
+                    .writer
+                    .write(Write::PutBlob { key: BlobKey::Salvage, data: data.into() });
+            }
+        }
+        self.shared.writer.write(Write::DropGroup { group });
+    }
+
+    pub(super) fn send_salvage(&mut self) {
+        if self.salvage.next_deadline().is_none_or(|due| due > self.shared.now.moment) {
+            return;
+        }
+        let Salvage { launches, sent, .. } = &mut self.salvage;
+        let unsent = launches.iter().filter(|(registrar, _)| !sent.contains_key(registrar));
+        let first_part = |all: &[_]| all[..all.len().min(LAUNCHES_PER_COMMAND_MAX)].to_vec();
+        let parts: Vec<_> = unsent.map(|(registrar, all)| (*registrar, first_part(all))).collect();
+        for (registrar, part) in parts {
+            self.salvage.sent.insert(registrar, part.len());
+            self.start_chore(Chore::Salvage(registrar), registrar, Command::Salvage(part));
+        }
+    }
+
+    pub(super) fn handle_salvage_reply(&mut self, registrar: PlaceId, reply: Option<Reply>) {
+        let Salvage { launches, sent, due } = &mut self.salvage;
+        let (Some(count), Some(all)) = (sent.remove(&registrar), launches.get_mut(&registrar))
+        else {
+            return;
+        };
+        if reply != Some(Reply::Done) {
+            *due = self.shared.now.moment + self.shared.settings.ask_again_after;
+            return;
+        }
+        all.drain(..count);
+        launches.retain(|_, all| !all.is_empty());
+        if launches.is_empty() {
+            self.shared.writer.write(Write::DropBlob { key: BlobKey::Salvage });
+        }
+    }
+}

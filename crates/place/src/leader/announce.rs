@@ -1,0 +1,136 @@
+//! Telling every place which agents are to be stopped, since a home does not know where they are.
+//!
+//! The home first sends each place a *hint*, which its leader only keeps in memory for a few seconds.
+//! That costs no commit, and nearly always stops the agents. Only if a launch is still running a
+//! second later does the home send letters, which cost a commit at every place and cannot be lost.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use super::Leader;
+use super::draft::Draft;
+use crate::ids::{Moment, Sequence};
+use crate::letter::{Doom, Letter, Target};
+use crate::message::{Body, Message};
+use crate::place::{Context, Output};
+use crate::record::Change;
+use crate::resident::{Resident, Wait};
+use crate::state::{Item, State};
+
+/// A burst of failures shares one hint to each place.
+const HINT_INTERVAL: Duration = Duration::from_millis(100);
+/// How long the hints are given to work before letters are sent.
+const LETTERS_DELAY: Duration = Duration::from_secs(1);
+const HINT_LIFETIME: Duration = Duration::from_secs(5);
+const HINTS_MAX: usize = 4096;
+
+/// The home's side.
+#[derive(Clone, Default)]
+pub struct Announcer {
+    /// Committed dooms for which no hint has been sent yet.
+    unhinted: Vec<(Target, Doom)>,
+    next_hint: Moment,
+    /// The version of the dooms that every place has been sent.
+    announced_version: u64,
+    /// How many places there were then. One that has been added since must be sent them too.
+    announced_places: usize,
+    letters_due: Option<Moment>,
+}
+
+/// The hints that this leader has been sent. Dropping any of them costs only time.
+#[derive(Default)]
+pub struct Hints {
+    dooms: BTreeMap<Target, Doom>,
+    expiry: Moment,
+}
+
+impl Announcer {
+    pub fn handle_committed_doom(&mut self, target: Target, doom: Doom) {
+        if self.unhinted.len() < HINTS_MAX {
+            self.unhinted.push((target, doom));
+        }
+    }
+
+    pub fn next_deadline(&self) -> Option<Moment> {
+        let hints_due = (!self.unhinted.is_empty()).then_some(self.next_hint);
+        hints_due.into_iter().chain(self.letters_due).min()
+    }
+
+    pub fn advance(
+        &mut self,
+        draft: &mut Draft,
+        context: Context<'_>,
+        outputs: &mut VecDeque<Output>,
+    ) {
+        if !self.unhinted.is_empty() && self.next_hint <= context.now {
+            self.send_hints(draft.state(), context, outputs);
+        }
+        if self.announced_places != context.directory.places().len() {
+            (self.announced_places, self.announced_version) = (context.directory.places().len(), 0);
+        }
+        // What a sealed place has not sent, its successor will.
+        let is_sealed = draft.state().lifecycle.is_sealed();
+        if self.letters_due.take_if(|due| *due <= context.now).is_some() && !is_sealed {
+            self.send_letters(draft, context);
+        }
+        if draft.state().dooms.version() != self.announced_version && !is_sealed {
+            self.letters_due.get_or_insert(context.now + LETTERS_DELAY);
+        }
+    }
+
+    fn send_hints(&mut self, state: &State, context: Context<'_>, outputs: &mut VecDeque<Output>) {
+        let dooms = std::mem::take(&mut self.unhinted);
+        self.next_hint = context.now + HINT_INTERVAL;
+        for to in context.directory.living() {
+            let body = Body::DoomHint(dooms.clone());
+            let message = Message { from: state.id, to, sequence: Sequence(0), body };
+            outputs.push_back(Output::Send { message, is_retry: false });
+        }
+    }
+
+    /// A place that has yet to accept one list is sent no other, so a silent place costs one letter.
+    fn send_letters(&mut self, draft: &mut Draft, context: Context<'_>) {
+        let state = draft.state();
+        let is_dooms = |(_, item): (_, &Item)| match item {
+            Item::Letter(letter) => matches!(**letter, Letter::Dooms { .. }),
+            Item::Hop(_) | Item::Launch(_) => false,
+        };
+        let behind = context.directory.living().filter(|place| state.dooms.is_behind(*place));
+        let (busy, free): (Vec<_>, Vec<_>) =
+            behind.partition(|place| state.outbox.towards(*place).any(is_dooms));
+        if busy.is_empty() {
+            self.announced_version = state.dooms.version();
+        }
+        if !free.is_empty() {
+            draft.change(Change::Announce(free));
+        }
+    }
+}
+
+impl Hints {
+    pub fn doom_of(&self, resident: &Resident) -> Option<Doom> {
+        Target::find(&self.dooms, resident).copied()
+    }
+
+    pub fn expire(&mut self, now: Moment) {
+        if !self.dooms.is_empty() && (self.expiry <= now || self.dooms.len() >= HINTS_MAX) {
+            self.dooms.clear();
+        }
+    }
+}
+
+impl Leader {
+    /// Sleepers are stopped at once. Every other wait ends by itself, and the next step sees the hint.
+    pub(super) fn handle_doom_hint(&mut self, now: Moment, dooms: Vec<(Target, Doom)>) {
+        self.hints.expire(now);
+        self.hints.dooms.extend(dooms);
+        self.hints.expiry = now + HINT_LIFETIME;
+        let residents = self.draft.state().residents.iter();
+        let sleepers = residents.filter(|(_, it)| matches!(it.wait, Wait::Sleep { .. }));
+        let doomed = sleepers.filter_map(|(id, it)| Some((id, self.hints.doom_of(it)?)));
+        for (id, doom) in doomed.collect::<Vec<_>>() {
+            self.draft.change(Change::StopSleeper { id, doom });
+        }
+        self.take_events();
+    }
+}

@@ -1,0 +1,166 @@
+//! The way of a launch: its registrar claims the id, and its home accepts it and then starts it.
+//! `state/claims.rs` explains why there are two places.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use waypoint_machine::RefusalReason;
+
+use super::Leader;
+use crate::command::{NewLaunch, Rejection, Reply, Ticket};
+use crate::ids::{LaunchKey, Moment, PlaceId};
+use crate::message::Verdict;
+use crate::place::{Context, Output};
+use crate::record::Change;
+use crate::resident::Resident;
+use crate::state::{Lifecycle, State};
+
+/// A home with more launches than this waiting to start takes no more.
+const WAITING_LAUNCHES_MAX: usize = 16_384;
+const WAITING_BYTES_MAX: usize = 32 << 20;
+/// While their nodes are saturated, all homes together keep about this many waiting. Clients keep
+/// the rest, where they cost the cluster nothing.
+const BACKLOG_LAUNCHES_MAX: usize = 65_536;
+/// After this long without a verdict, the client is told which place its launch is waiting for.
+const VERDICT_TIMEOUT: Duration = Duration::from_secs(1);
+const TIMEOUT_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The clients of a registrar whose launches have been offered to their homes.
+#[derive(Clone, Default)]
+pub struct WaitingClients {
+    /// Each with the launch's home, and when to stop waiting for it.
+    clients: BTreeMap<(LaunchKey, Ticket), (PlaceId, Moment)>,
+    next_check: Option<Moment>,
+}
+
+impl WaitingClients {
+    pub fn next_deadline(&self) -> Option<Moment> {
+        self.next_check
+    }
+
+    fn add(&mut self, key: LaunchKey, ticket: Ticket, home: PlaceId, now: Moment) {
+        self.clients.insert((key, ticket), (home, now + VERDICT_TIMEOUT));
+        self.next_check.get_or_insert(now + VERDICT_TIMEOUT);
+    }
+
+    /// The home committed its verdict before it sent it, so the replies wait for no record here.
+    pub fn handle_verdict(
+        &mut self,
+        key: &LaunchKey,
+        verdict: Verdict,
+        outputs: &mut VecDeque<Output>,
+    ) {
+        let of_launch = (key.clone(), Ticket(0))..=(key.clone(), Ticket(u64::MAX));
+        for ((_, ticket), (home, _)) in self.clients.extract_if(of_launch, |_, _| true) {
+            let reply = match verdict {
+                Verdict::Accepted => Reply::Done,
+                Verdict::Refused(RefusalReason::Full) => Reply::Rejected(Rejection::HomeBusy(home)),
+                Verdict::Refused(_) => Reply::Rejected(Rejection::Forgotten(key.batch.clone())),
+            };
+            outputs.push_back(Output::Reply { ticket, reply });
+        }
+        self.next_check.take_if(|_| self.clients.is_empty());
+    }
+
+    pub fn advance(&mut self, now: Moment, outputs: &mut VecDeque<Output>) {
+        if self.next_check.take_if(|due| *due <= now).is_none() {
+            return;
+        }
+        for ((_, ticket), (home, _)) in self.clients.extract_if(.., |_, (_, due)| *due <= now) {
+            let reply = Reply::Rejected(Rejection::HomeSilent(home));
+            outputs.push_back(Output::Reply { ticket, reply });
+        }
+        self.next_check = (!self.clients.is_empty()).then_some(now + TIMEOUT_CHECK_INTERVAL);
+    }
+}
+
+impl Leader {
+    /// At the registrar. Returns `None` if the reply has to wait for the home's verdict.
+    pub(super) fn claim(
+        &mut self,
+        context: Context<'_>,
+        ticket: Ticket,
+        at: PlaceId,
+        launch: NewLaunch,
+    ) -> Result<Option<Reply>, Rejection> {
+        let (state, key) = (self.draft.state(), launch.terms.launch.clone());
+        if context.directory.registrar_of(&key) != at {
+            return Err(Rejection::Invalid("the launch was sent to the wrong place".to_owned()));
+        }
+        let home = match state.home_for(at, &key.batch)?.claims.get(&key) {
+            Some(claim) if claim.is_confirmed => return Ok(Some(Reply::Done)),
+            Some(claim) => claim.home,
+            None => {
+                let home = launch.terms.home;
+                check_new_claim(state, context, at, &launch)?;
+                self.draft.change(Change::Claim { registrar: at, launch });
+                home
+            }
+        };
+        self.waiting_clients.add(key, ticket, home, context.now);
+        Ok(None)
+    }
+
+    /// At the home. A launch that can never start here is accepted, so that it gets an outcome.
+    /// The key is missing if the registrar has only asked whether there is room.
+    pub(super) fn judge_launch(
+        &self,
+        context: Context<'_>,
+        at: PlaceId,
+        key: Option<&LaunchKey>,
+    ) -> Verdict {
+        let state = self.draft.state();
+        let has_its_share = context.is_saturated
+            && state.queue.len() * context.directory.places().len() >= BACKLOG_LAUNCHES_MAX;
+        let is_queue_full = has_its_share
+            || state.queue.len() >= WAITING_LAUNCHES_MAX
+            || state.queue.size_bytes() >= WAITING_BYTES_MAX;
+        if key.is_some_and(|key| state.forgotten.contains(&key.batch)) {
+            Verdict::Refused(RefusalReason::Retired)
+        } else if context.is_short_of_room || (is_queue_full && at == state.id) {
+            Verdict::Refused(RefusalReason::Full)
+        } else {
+            Verdict::Accepted
+        }
+    }
+
+    /// At the home. Starts the launch that has waited longest, and says whether it could.
+    pub(super) fn start_launch(&mut self, context: Context<'_>) -> bool {
+        let state = self.draft.state();
+        let Some(launch) = state.queue.oldest() else { return false };
+        debug_assert_eq!(state.lifecycle, Lifecycle::Open, "closing a place empties its queue");
+        if !(self.admission.admits_launch(state, context) && self.throttle.take(context)) {
+            self.throttle.pause(context.now);
+            return false;
+        }
+        let resident = Resident::first_of(launch.clone());
+        self.admission.count_launch(state, context);
+        self.draft.change(Change::Start);
+        self.receive_agent(context, resident);
+        true
+    }
+}
+
+fn check_new_claim(
+    state: &State,
+    context: Context<'_>,
+    at: PlaceId,
+    launch: &NewLaunch,
+) -> Result<(), Rejection> {
+    let (batch, home) = (&launch.terms.launch.batch, launch.terms.home);
+    // If this registrar and a launch's home were both lost, the launch may have run and left no
+    // trace. It is safe to let a repeat in only if that cannot start either.
+    if state.home_for(at, batch)?.may_lack_launches_of(batch) && !state.census.is_lost(home) {
+        return Err(Rejection::Lost);
+    }
+    if context.is_short_of_disk {
+        return Err(Rejection::ShortOfDisk);
+    }
+    if context.is_short_of_room || !context.programs.contains_key(&launch.terms.program) {
+        return Err(Rejection::Busy);
+    }
+    if state.outbox.is_backed_up(home) {
+        return Err(Rejection::HomeBusy(home));
+    }
+    Ok(())
+}

@@ -1,0 +1,229 @@
+//! A launch is claimed at its registrar, which is `HOME` here, and lives at the place where it starts.
+
+use std::sync::Arc;
+
+use serde_json::json;
+use waypoint_place::{
+    CensusOrder, Command, Era, LaunchKey, Limits, NewLaunch, Outcome, Phase, PlaceId, Rejection,
+    Reply, Standing, Terms,
+};
+
+use crate::world::{A, B, HOME as REGISTRAR, World, failures, result, the_launch};
+
+const COUNT_A_RUN: &str = "def main(*_): return stock.add('runs', 1)";
+
+fn starting_at(world: &mut World, home: PlaceId, id: &str, source: &str) -> NewLaunch {
+    let launch = world.new_launch(Limits::default(), source, r#"["order 17"]"#);
+    let key = LaunchKey { id: id.into(), ..the_launch() };
+    let terms = Arc::new(Terms { launch: key, home, ..Terms::clone(&launch.terms) });
+    NewLaunch { terms, ..launch }
+}
+
+fn launch(world: &mut World, home: PlaceId, id: &str, source: &str) -> Reply {
+    let launch = starting_at(world, home, id, source);
+    world.submit(launch)
+}
+
+fn outcomes(world: &mut World, home: PlaceId) -> Vec<Arc<Outcome>> {
+    world.pass(30.0);
+    match world.ask(home, Command::Results { batch: "batch".into(), from: 0, wait: false }) {
+        Reply::Results(results) => results.outcomes,
+        other => panic!("{other:?}"),
+    }
+}
+
+/// Declares places lost, and holds the census. `B` answers for them from then on.
+fn lose(world: &mut World, lost: &[PlaceId]) {
+    use Phase::{Fence, Judge, List, Part, Report, Watch};
+    for place in lost {
+        world.set_standing(*place, Standing::Lost { successor: B, era: Era(1) });
+    }
+    world.unreachable = None;
+    let survivors = [REGISTRAR, A, B].into_iter().filter(|place| !lost.contains(place));
+    let mut batches = Vec::new();
+    for phase in [Fence, Watch, List, Part, Report, Judge] {
+        let lost = lost.iter().map(|place| (*place, B)).collect();
+        let order =
+            CensusOrder { era: Era(1), phase, lost, registrars: 1, batches: batches.clone() };
+        for place in survivors.clone() {
+            world.work(place);
+            world.ask(place, Command::Census(order.clone()));
+        }
+        world.pass(3.0);
+        for place in survivors.clone() {
+            let Reply::Batches(known) = world.ask(place, Command::Census(order.clone())) else {
+                panic!("{place:?} has not finished {phase:?}")
+            };
+            batches.extend(known);
+        }
+    }
+}
+
+#[test]
+fn a_launch_is_acknowledged_only_once_its_first_place_has_it() {
+    let mut world = World::new();
+    world.unreachable = Some(A);
+    let first = starting_at(&mut world, A, "a", COUNT_A_RUN);
+    let ticket = world.tell(REGISTRAR, Command::Launch(first));
+    world.pass(2.0);
+    assert_eq!(world.reply(ticket), Some(Reply::Rejected(Rejection::HomeSilent(A))));
+
+    // A repeat that names another place waits for the first, also under a new leader.
+    world.fail_over(REGISTRAR);
+    let repeat = starting_at(&mut world, B, "a", COUNT_A_RUN);
+    let ticket = world.tell(REGISTRAR, Command::Launch(repeat));
+    world.unreachable = None;
+    world.pass(0.9);
+    assert_eq!(world.reply(ticket), Some(Reply::Done));
+    assert_eq!([world.row(A, "runs"), world.row(B, "runs")], [Some(json!(1)), None]);
+}
+
+#[test]
+fn a_launch_that_a_full_home_refuses_leaves_its_id_free() {
+    let mut world = World::new();
+    world.set_saturated(true);
+    world.set_capacity(A, 0);
+    let large = NewLaunch {
+        arguments: format!("[\"{}\"]", "x".repeat(32 << 20)).into(),
+        ..starting_at(&mut world, A, "large", COUNT_A_RUN)
+    };
+    assert_eq!(world.submit(large), Reply::Done);
+    assert_eq!(launch(&mut world, A, "a", COUNT_A_RUN), Reply::Rejected(Rejection::HomeBusy(A)));
+    assert_eq!(launch(&mut world, B, "a", COUNT_A_RUN), Reply::Done);
+    assert_eq!(result(&outcomes(&mut world, B)[0]), json!(1));
+}
+
+#[test]
+fn a_launch_outlives_its_registrar_and_is_not_run_again_from_another_place() {
+    let mut world = World::new();
+    let source = "def main(_):\n    sleep(5)\n    print('hi')\n    return stock.add('runs', 1)\n";
+    assert_eq!(launch(&mut world, A, "a", source), Reply::Done);
+    world.unreachable = Some(REGISTRAR);
+    assert_eq!(result(&outcomes(&mut world, A)[0]), json!(1));
+
+    lose(&mut world, &[REGISTRAR]);
+    assert_eq!(launch(&mut world, B, "a", source), Reply::Done);
+    assert_eq!(
+        world.ask(REGISTRAR, Command::Locate(LaunchKey { id: "a".into(), ..the_launch() })),
+        Reply::Home(A)
+    );
+    assert_eq!(outcomes(&mut world, B), []);
+}
+
+#[test]
+fn each_launch_whose_first_place_is_lost_gets_its_result_or_is_named() {
+    let mut world = World::new();
+    let leaves = |seconds| {
+        format!("def main(_):\n    travel('b')\n    sleep({seconds})\n    return here()\n")
+    };
+    let talks = "def main(_):\n    print('lost')\n    travel('b')\n    findings = [17]\n    sleep(3600)\n    return findings\n";
+    launch(&mut world, A, "ended", COUNT_A_RUN);
+    launch(&mut world, A, "ends while it is down", &leaves(2));
+    launch(&mut world, A, "goes on", &leaves(40));
+    launch(&mut world, A, "has talked", talks);
+    world.pass(1.0);
+    world.unreachable = Some(A);
+    world.pass(5.0);
+
+    lose(&mut world, &[A]);
+    let mut outcomes = outcomes(&mut world, A);
+    outcomes.sort_by(|a, b| a.id.cmp(&b.id));
+    let [ended, ends_meanwhile, goes_on, has_talked] = &outcomes[..] else {
+        panic!("{outcomes:?}")
+    };
+    assert_eq!([result(ends_meanwhile), result(goes_on)], [json!("b"), json!("b")]);
+    for (outcome, variable) in
+        [(ended, ("arguments", r#"["order 17"]"#)), (has_talked, ("findings", "[17]"))]
+    {
+        assert_eq!(failures(outcome), ["PlaceLost"]);
+        let variables = &outcome.result.as_ref().unwrap_err().failure.frames[0].variables;
+        assert!(
+            variables.iter().any(|(name, value)| (&**name, &**value) == variable),
+            "{variables:?}"
+        );
+    }
+    assert_eq!(world.summary(B).agents, 0);
+}
+
+#[test]
+fn a_launch_whose_registrar_and_first_place_are_both_lost_does_not_run_again() {
+    let mut world = World::new();
+    let source = "def main(_):\n    travel('b')\n    return stock.add('runs', 1)\n";
+    launch(&mut world, A, "a", source);
+    world.pass(5.0);
+    lose(&mut world, &[REGISTRAR, A]);
+    assert_eq!(outcomes(&mut world, A), []);
+
+    assert_eq!(launch(&mut world, B, "a", source), Reply::Rejected(Rejection::Lost));
+    assert_eq!(launch(&mut world, A, "a", source), Reply::Done);
+    assert_eq!(failures(&outcomes(&mut world, A)[0]), ["PlaceLost"]);
+    assert_eq!(world.row(B, "runs"), Some(json!(1)));
+}
+
+#[test]
+fn a_launch_that_only_the_replicas_of_lost_places_acknowledged_gets_an_outcome() {
+    let mut world = World::new();
+    launch(&mut world, A, "a", "def main(_): sleep(3600)");
+    let known: Vec<_> = world.state(A).known_launches().collect();
+    lose(&mut world, &[REGISTRAR, A]);
+    for _ in 0..2 {
+        assert_eq!(world.ask(REGISTRAR, Command::Salvage(known.clone())), Reply::Done);
+        let [outcome] = &outcomes(&mut world, A)[..] else { panic!("there is one launch") };
+        assert_eq!(failures(outcome), ["PlaceLost"]);
+    }
+}
+
+/// `A` and `B` count as added places, which were not told of the batch.
+#[test]
+fn a_forgotten_or_cancelled_name_stays_closed_when_an_added_place_takes_over() {
+    for is_lost in [false, true] {
+        for (command, is_forgotten) in
+            [(Command::Forget as fn(_) -> _, true), (Command::CancelBatch, false)]
+        {
+            let mut world = World::new();
+            assert_eq!(world.ask(REGISTRAR, command("batch".into())), Reply::Done);
+            if is_lost {
+                // Some survivor was told too, or nothing could be known.
+                assert_eq!(world.ask(A, command("batch".into())), Reply::Done);
+                lose(&mut world, &[REGISTRAR]);
+            } else {
+                world.retire(REGISTRAR, B);
+            }
+            let reply = launch(&mut world, B, "a", COUNT_A_RUN);
+            if is_forgotten {
+                assert_eq!(reply, Reply::Rejected(Rejection::Forgotten("batch".into())));
+            } else {
+                assert_eq!(failures(&outcomes(&mut world, B)[0]), ["Cancelled"]);
+            }
+            assert_eq!(world.row(B, "runs"), None);
+        }
+    }
+}
+
+#[test]
+fn a_launch_under_a_cancelled_name_does_not_run_at_a_place_that_was_added_since() {
+    let mut world = World::new();
+    assert_eq!(world.ask(REGISTRAR, Command::CancelBatch("batch".into())), Reply::Done);
+    assert_eq!(launch(&mut world, A, "a", COUNT_A_RUN), Reply::Done);
+    assert_eq!(failures(&outcomes(&mut world, A)[0]), ["Cancelled"]);
+}
+
+#[test]
+fn cancelling_one_launch_commits_nothing_at_other_places_unless_the_hints_are_lost() {
+    for wait in ["sleep(3600)", "travel('a'); travel('b'); sleep(0.01)"] {
+        for are_hints_lost in [false, true] {
+            let mut world = World::new();
+            let source =
+                format!("def main(_):\n    travel('b')\n    while True:\n        {wait}\n");
+            launch(&mut world, A, "launch", &source);
+            world.pass(1.0);
+            let records = world.thinned(REGISTRAR).len();
+            assert_eq!(world.ask(A, Command::Cancel(the_launch())), Reply::Done);
+            if are_hints_lost {
+                world.wire.clear();
+            }
+            assert_eq!(failures(&outcomes(&mut world, A)[0]), ["Cancelled"]);
+            assert_eq!(world.thinned(REGISTRAR).len() > records, are_hints_lost);
+        }
+    }
+}
