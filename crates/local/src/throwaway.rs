@@ -5,8 +5,9 @@
 
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
 
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, kill_process, waitid};
 
 use crate::error::{Error, cannot};
 use crate::ports::Ports;
@@ -131,8 +132,19 @@ impl Throwaway {
         self.start_node(node)
     }
 
+    /// On a busy machine a node's threads take a moment to stop, so this waits for them. It gives up
+    /// after a second, because a thread that waits for a hung disk cannot stop.
     pub fn pause(&mut self, node: usize) -> Result<(), Error> {
-        self.signal(node, Signal::STOP)
+        self.signal(node, Signal::STOP)?;
+        let Some(serve) = &self.nodes[node] else { return Ok(()) };
+        let options = WaitIdOptions::STOPPED | WaitIdOptions::NOWAIT | WaitIdOptions::NOHANG;
+        let is_running =
+            || matches!(waitid(WaitId::Pid(Pid::from_child(&serve.child)), options), Ok(None));
+        let deadline = Instant::now() + Duration::from_secs(1);
+        while is_running() && Instant::now() < deadline {
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        Ok(())
     }
 
     pub fn resume(&mut self, node: usize) -> Result<(), Error> {
