@@ -143,6 +143,8 @@ pub struct Timings {
     pub far_hops: Vec<Duration>,
     /// From a launch to its first step.
     pub starts: Vec<Duration>,
+    /// From its last step until its client has the outcome.
+    pub endings: Vec<Duration>,
     pub unfinished: usize,
     /// If a node stops, couriers that visit its place count too. Their hops there and on are only here.
     pub victim_hops: Vec<Duration>,
@@ -180,8 +182,8 @@ impl Trial {
         let timings = RefCell::new(Timings { unfinished, ..Timings::default() });
         sim.drive(self.tell(&sim, &couriers, &timings))?;
         let mut timings = timings.into_inner();
-        let Timings { near_hops, far_hops, starts, victim_hops, .. } = &mut timings;
-        for times in [near_hops, far_hops, starts, victim_hops] {
+        let Timings { near_hops, far_hops, starts, endings, victim_hops, .. } = &mut timings;
+        for times in [near_hops, far_hops, starts, endings, victim_hops] {
             times.sort();
         }
         Ok(timings)
@@ -228,7 +230,9 @@ impl Trial {
         self.make_trouble(sim);
         let all = try_join_all(couriers.iter().map(|it| self.send(sim, &code, it, timings)));
         let all = try_join(all, self.stop_victim(sim));
-        match select(pin!(all), pin!(sim.sleep(self.length + MARGIN))).await {
+        // Over broken links, the launch, each hop and the outcome may all have to find a detour.
+        let legs = if self.trouble.is_partial() { self.hops as u32 + 2 } else { 1 };
+        match select(pin!(all), pin!(sim.sleep(self.length + MARGIN * legs))).await {
             Either::Left((sent, _)) => sent.map(drop),
             Either::Right(_) => Ok(()),
         }
@@ -298,6 +302,9 @@ impl Trial {
                 let result = outcome.result.as_ref().map_err(|report| format!("{report:?}"))?;
                 let times: Vec<f64> = serde_json::from_str(result).map_err(|it| it.to_string())?;
                 timings.borrow_mut().note(&map, courier, launched_at, &times);
+                let last_step = Duration::from_secs_f64(times[times.len() - 1]);
+                let ending = sim.world().wall_clock().saturating_sub(last_step);
+                timings.borrow_mut().endings.push(ending);
                 return Ok(());
             }
         }

@@ -11,6 +11,7 @@ const SMALL_BYTES: usize = 4 << 10;
 /// Too large for a relay, and announced before it is sent.
 const LARGE_BYTES: usize = 300 << 10;
 const HOP_TIME_MAX: Duration = Duration::from_secs(5);
+const START_OR_OUTCOME_TIME_MAX: Duration = Duration::from_secs(3);
 
 const BOTH_WAYS: Trouble = Trouble::HalfCutOff { nodes: 2, is_mute: true, is_deaf: true };
 const MUTE: Trouble = Trouble::HalfCutOff { nodes: 2, is_mute: true, is_deaf: false };
@@ -30,6 +31,10 @@ fn require_every_hop_to_end(nodes: u32, trouble: Trouble, cargo_bytes: usize) {
     );
     assert_eq!(unfinished, 0);
     assert!(ranks[2] <= HOP_TIME_MAX);
+    for (what, times) in [("start", &timings.starts), ("outcome", &timings.endings)] {
+        let longest = times[times.len() - 1];
+        assert!(longest <= START_OR_OUTCOME_TIME_MAX, "a launch waited {longest:?} for its {what}");
+    }
 }
 
 fn require_of_both_sizes(nodes: u32, troubles: &[Trouble]) {
