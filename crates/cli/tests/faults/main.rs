@@ -53,6 +53,8 @@ async fn every_promise_is_kept_while_an_operator_changes_the_cluster() {
         Kind::AddNode,
         Kind::RemoveNode,
         Kind::AddPlace,
+        Kind::RetirePlace,
+        Kind::LosePlace,
         Kind::Mistype,
     ];
     let binary = env!("CARGO_BIN_EXE_waypoint").into();
