@@ -58,3 +58,8 @@ each node held 434 to 454 MiB while they slept, 438 to 449 MiB after they had be
 
 Saved states count towards the 256 MiB that a retiring place can hand over, so a batch with many large failures must be forgotten before its home can retire.
 What it costs the night to keep each running launch's arguments was not measured.
+
+## What a review changed
+
+A step may store at most 256 MiB, but the state that an exception saved had no bound except the memory budget. With a large budget, one failure made a record
+of any size, and the length of a packet has only 32 bits. A state of over 256 MiB is now replaced by the one from the agent's last wait.

@@ -88,7 +88,7 @@ impl AgentStep {
     }
 
     /// The whole state of the machine's innermost boundary. Usually the stored image is just that.
-    fn save_innermost(&self, machine: &mut Machine) -> Option<SavedState> {
+    pub(super) fn save_innermost(&self, machine: &mut Machine) -> Option<SavedState> {
         let has_lost_a_boundary = matches!(
             self.resident.wait,
             Wait::Over(Wakeup::Parted(_) | Wakeup::Answer(Answer::Ended))

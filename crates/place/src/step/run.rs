@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use waypoint_machine::{
     Answer, BUDGET_EXCEEDED, Budget, Ending, Failure, ImageError, Machine, Output, Problem,
-    RefusalReason, Request, Stop, TableOperation,
+    RefusalReason, Request, SavedState, Stop, TableOperation,
 };
 
 use super::clock::AgentClock;
@@ -208,11 +208,24 @@ impl Run<'_> {
             return Err(Dropped::Unfinished);
         }
         if self.saved_bytes <= SAVED_BYTES_MAX || !self.machine.has_caller() {
-            failure.saved = self.machine.save_frames().map(Box::new);
+            failure.saved = self.save_failed_agent().map(Box::new);
         }
         let report = Report::new(failure, self.step.place, self.innermost()?);
         self.saved_bytes += report.saved_bytes();
         self.end(End::Failed(Box::new(report)))
+    }
+
+    /// The state at the failure. If that is too large to store, the state before this step.
+    fn save_failed_agent(&mut self) -> Option<SavedState> {
+        let saved = self.machine.save_frames()?;
+        if saved.bytes.len() as u64 <= EFFECT_BYTES_MAX {
+            return Some(saved);
+        }
+        let was_made_in_this_step = self.effects.resident.boundaries.len() > self.first_depth;
+        if was_made_in_this_step {
+            return None;
+        }
+        self.step.save_innermost(&mut self.step.machine_before()?)
     }
 
     fn end(&mut self, end: End) -> Result<Next, Dropped> {

@@ -320,3 +320,14 @@ def main(order):
         assert_has_all_findings(&whole_frames(&mut world, None));
     }
 }
+
+#[test]
+fn a_state_that_is_too_large_to_store_is_replaced_by_that_of_the_last_wait() {
+    let source = format!(
+        "def main(order):\n    {FINDINGS}\n    sleep(1)\n    hoard = bytes(257 << 20)\n    1 / 0\n"
+    );
+    let mut world = launched(Limits { memory_bytes: 1 << 30, ..Limits::default() }, &source);
+    assert_eq!(failures(&world.finish()), ["ZeroDivisionError"]);
+    assert!(world.state(HOME).encode().len() < 16 << 20);
+    assert_has_all_findings(&whole_frames(&mut world, None));
+}
