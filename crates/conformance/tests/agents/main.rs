@@ -32,6 +32,15 @@ fn each_agent_prints_what_the_reference_says() {
     }
 }
 
+/// The program prints the same whatever its children fail with.
+#[test]
+fn each_change_to_a_frozen_value_fails_as_unsupported() {
+    let path = repository_path("tests/agents/top_level_is_frozen.py");
+    let world = run(&Sources::at(&path), Mode::Plain);
+    let kinds: Vec<_> = world.failures.iter().map(|failure| failure.kind.as_str()).collect();
+    assert_eq!(kinds, ["Unsupported"; 4]);
+}
+
 #[test]
 fn an_agent_with_one_small_list_is_under_300_bytes() {
     let world = run_text(

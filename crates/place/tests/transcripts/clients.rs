@@ -127,7 +127,7 @@ fn a_sleeper_at_an_idle_place_wakes_though_the_clock_went_back_and_the_lead_keep
             world.think(A);
             world.pass(tenure_seconds);
             passed_seconds += tenure_seconds;
-            assert!(passed_seconds >= 99.0 || world.summary(A).agents == 1, "it woke early");
+            assert!(passed_seconds >= 99.9 || world.summary(A).agents == 1, "it woke early");
         }
         assert_eq!(world.summary(A).agents, 0, "with tenures of {tenure_seconds} s");
     }
