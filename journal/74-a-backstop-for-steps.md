@@ -75,3 +75,12 @@ All of it was on a shared 32-core machine with a load average between 90 and 250
 - A step that escapes its *memory* budget may get its node killed by the kernel before the CPU limit is reached. That is a SIGKILL, so nobody is suspected.
 - Under `ulimit -v`, the child inherits the node's address space. If other steps have nearly filled it, an innocent suspect could crash twice.
 - An isolated step that loses a race for a table runs again with its place held still, and may wait for the isolation thread meanwhile.
+
+## What a review changed
+
+- The design assumed that a child which waits for an inherited lock uses no CPU time. That is true of a mutex, but `mimalloc` waits for another thread by
+  spinning (`bitmap.c`), which looks like a hang. So a hang must now recur in a second child, as a crash already had to. The first child gets 3 s, so a verdict
+  takes 9 s of CPU time instead of 6. I found this by reading, and the test imitates the spin.
+- Checking an owner's upload waited for the same turn as compiling, so one owner's slow top levels held up every other owner's `launch` at that node.
+- A node that got SIGTERM while a step hung restarted itself and forgot the signal. It now exits.
+- `cluster up` and `cluster down` took a child process for a second node, since it has the same command line.

@@ -38,6 +38,7 @@ impl Detached {
         let details = details.with_cmd(UpdateKind::Always).with_cwd(UpdateKind::Always);
         system.refresh_processes_specifics(ProcessesToUpdate::All, true, details);
         let found = (system.processes().iter())
+            .filter(|(_, process)| !is_fork_of_parent(process, &system))
             .filter_map(|(pid, process)| Some((*pid, node_served_by(process, &directory)?)))
             .collect();
         Ok(Detached { directory, system, found, started: Vec::new() })
@@ -177,6 +178,12 @@ impl Detached {
 fn has_ended(process: &Process) -> bool {
     let is_dead = matches!(process.status(), ProcessStatus::Zombie | ProcessStatus::Dead);
     is_dead && process.tasks().is_none_or(|tasks| tasks.iter().all(|task| *task == process.pid()))
+}
+
+/// A node forks to try work in isolation. The child has the node's command line, but is no node.
+fn is_fork_of_parent(process: &Process, system: &System) -> bool {
+    let parent = process.parent().and_then(|pid| system.process(pid));
+    parent.is_some_and(|parent| parent.cmd() == process.cmd())
 }
 
 fn node_served_by(process: &Process, directory: &Path) -> Option<String> {

@@ -3,6 +3,7 @@
 use std::fmt::Display;
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread::{self, JoinHandle};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -68,6 +69,13 @@ pub fn lower_thread_priority(niceness: i32) {
     }
 }
 
+static IS_TOLD_TO_STOP: AtomicBool = AtomicBool::new(false);
+
+/// Whether [`StopSignals::wait`] has returned.
+pub fn is_told_to_stop() -> bool {
+    IS_TOLD_TO_STOP.load(Relaxed)
+}
+
 /// SIGTERM and SIGINT, which are caught from the moment that this is made.
 pub struct StopSignals {
     terminate: Signal,
@@ -87,5 +95,6 @@ impl StopSignals {
             _ = self.terminate.recv() => {}
             _ = self.interrupt.recv() => {}
         }
+        IS_TOLD_TO_STOP.store(true, Relaxed);
     }
 }

@@ -112,3 +112,22 @@ async fn a_top_level_that_hangs_or_crashes_is_refused_and_the_node_carries_on() 
     let log = std::fs::read_to_string(cluster.directory().join("n0.log")).unwrap();
     assert_eq!(log.matches("program_blamed").count(), 2, "{log}");
 }
+
+#[cfg(debug_assertions)]
+#[tokio::test]
+async fn a_top_level_that_hangs_holds_up_no_upload_and_is_not_taken_for_a_node() {
+    let (cluster, operator) = start(1, 1).await;
+    let eve = admit(&cluster, &operator, "eve", &[]).await;
+    let ann = admit(&cluster, &operator, "ann", &[]).await;
+    let (mut socket, source) =
+        (TcpStream::connect(&eve.address).unwrap(), "print('debug build: hang')");
+    let head = format!("Authorization: Bearer {}\r\nContent-Length: {}", eve.token, source.len());
+    write!(socket, "POST /v1/sources/a.py HTTP/1.0\r\n{head}\r\n\r\n{source}").unwrap();
+    std::thread::sleep(std::time::Duration::from_secs(1));
+
+    let nodes = waypoint_local::Detached::find(cluster.directory()).unwrap().found_names();
+    assert_eq!(ann.refused("POST", "programs", r#"{"modules": []}"#), "400 invalid");
+    let log = std::fs::read_to_string(cluster.directory().join("n0.log")).unwrap();
+    assert!(!log.contains("program_blamed"), "the upload waited for the top level");
+    assert_eq!(nodes, ["n0"]);
+}

@@ -66,6 +66,19 @@ fn a_step_that_crashes_a_worker_fails_only_its_agent() {
     only_the_guilty_agent_fails("crash", 500_000, "MachineFault");
 }
 
+#[cfg(debug_assertions)]
+#[test]
+fn a_node_that_is_told_to_stop_while_a_step_hangs_does_not_restart_itself() {
+    let cluster = Cluster::stopped(1, 1);
+    let directory = cluster.directory();
+    let node = Running::start(&mut cluster.command(&["serve", text(&directory), "n0"]));
+    let source = "import gates\ndef main(n):\n    gates.sleep(1)\n    print('debug build: hang')\n";
+    cluster.launch(source, "b", &launches(1, "depot-0"));
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    node.signal("TERM");
+    node.finish();
+}
+
 #[test]
 fn pauses_kills_and_signals_during_a_long_step_fail_no_agent() {
     let cluster = Cluster::stopped(1, 1);

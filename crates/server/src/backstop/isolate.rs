@@ -2,8 +2,9 @@
 //!
 //! The child is a `fork` of the node, so it has all that the work needs without any of it being encoded.
 //! It reports nothing but its exit status. It has only the thread that forked, so a lock that another
-//! thread held at that moment is never released there. A child that waits for one uses no CPU time, and
-//! an alarm ends it without a verdict.
+//! thread held at that moment is never released there. If the child sleeps on such a lock, it uses no
+//! CPU time, and an alarm ends it without a verdict. If it spins on one, as the allocator can, it looks
+//! hung. That is one reason why work is blamed only when it fails in two children in a row.
 
 #![allow(unsafe_code)]
 
@@ -15,11 +16,8 @@ use rustix::io::retry_on_intr;
 use rustix::process::{self, Pid, Resource, Signal, WaitOptions};
 use waypoint_place::Fault;
 
-use super::watch::watch_in_child;
+use super::watch::{UNPAID_TIME_MAX, watch_in_child};
 
-/// The CPU time that no fuel pays for, after which the work is blamed. It is twice what restarts a
-/// node, so that a step which is only just over that limit fails no agent.
-const UNPAID_TIME_MAX: Duration = Duration::from_secs(6);
 /// A child that gets no tick of CPU time in this long is taken to be waiting for a lock.
 const DEADLOCK_SECONDS: u32 = 10;
 
@@ -31,21 +29,23 @@ const NO_VERDICT: i32 = VERDICTS.len() as i32;
 /// An error says nothing about the work: the child could not start, or something else stopped it.
 pub fn isolate<T>(unmetered: Duration, work: impl FnOnce() -> T) -> io::Result<Option<Fault>> {
     let mut work = Some(work);
-    let mut work = || std::mem::forget(work.take().map(|work| work()));
-    match run_child(unmetered, &mut work)? {
-        // The host may have been short of memory for a moment.
-        Some(Fault::Crash) => run_child(unmetered, &mut work),
-        verdict => Ok(verdict),
+    // Without `black_box`, the compiler could leave out work whose result is not used.
+    let mut work = || std::mem::forget(std::hint::black_box(work.take().map(|work| work())));
+    if run_child(UNPAID_TIME_MAX + unmetered, &mut work)?.is_none() {
+        return Ok(None);
     }
+    // The first child may have inherited a held lock, or the host may have been short of memory. The
+    // second gets more time, so that work which is only just over the limit is not blamed.
+    run_child(2 * UNPAID_TIME_MAX + unmetered, &mut work)
 }
 
-fn run_child(unmetered: Duration, work: &mut dyn FnMut()) -> io::Result<Option<Fault>> {
+fn run_child(unpaid_time_max: Duration, work: &mut dyn FnMut()) -> io::Result<Option<Fault>> {
     let parent = process::getpid();
     // SAFETY: the child never returns from here, and shares no memory that it could harm. To it, the
-    // other threads are paused for ever, and neither the allocator nor safe code relies on their speed.
+    // other threads are paused for ever. That can make it wait, but cannot corrupt its memory.
     let child = match unsafe { libc::fork() } {
         -1 => return Err(io::Error::last_os_error()),
-        0 => be_child(parent, unmetered, work),
+        0 => be_child(parent, unpaid_time_max, work),
         child => Pid::from_raw(child),
     };
     let status = retry_on_intr(|| process::waitpid(child, WaitOptions::empty()))?;
@@ -56,7 +56,7 @@ fn run_child(unmetered: Duration, work: &mut dyn FnMut()) -> io::Result<Option<F
         .ok_or_else(|| io::Error::other(format!("the child process ended early: {status:?}")))
 }
 
-fn be_child(parent: Pid, unmetered: Duration, work: &mut dyn FnMut()) -> ! {
+fn be_child(parent: Pid, unpaid_time_max: Duration, work: &mut dyn FnMut()) -> ! {
     close_all_files();
     let _ = process::set_parent_process_death_signal(Some(Signal::KILL));
     // If memory runs out, the kernel should kill this process and not the node.
@@ -65,7 +65,7 @@ fn be_child(parent: Pid, unmetered: Duration, work: &mut dyn FnMut()) -> ! {
     // A panic is no fault: the node catches it too, when it does the same work.
     let mut work = || drop(catch_unwind(AssertUnwindSafe(&mut *work)));
     let is_orphan = process::getppid() != Some(parent);
-    if is_orphan || watch_in_child(UNPAID_TIME_MAX + unmetered, &mut work).is_err() {
+    if is_orphan || watch_in_child(unpaid_time_max, &mut work).is_err() {
         // SAFETY: it only ends the process.
         unsafe { libc::_exit(NO_VERDICT) }
     }
@@ -94,4 +94,22 @@ pub fn exit_child(verdict: Option<Fault>) -> ! {
     let status = VERDICTS.iter().position(|each| *each == verdict);
     // SAFETY: it only ends the process, without the node's exit handlers.
     unsafe { libc::_exit(status.map_or(NO_VERDICT, |status| status as i32)) }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn work_that_spins_on_a_lock_in_only_the_first_child_is_not_blamed() {
+        crate::backstop::watch::start(|_, _| unreachable!("no step is watched")).unwrap();
+        let directory = tempfile::tempdir().unwrap();
+        let verdict = isolate(Duration::ZERO, || {
+            let is_first = std::fs::create_dir(directory.path().join("tried")).is_ok();
+            while std::hint::black_box(is_first) {
+                std::hint::spin_loop();
+            }
+        });
+        assert_eq!(verdict.unwrap(), None);
+    }
 }

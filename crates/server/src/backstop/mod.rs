@@ -8,7 +8,7 @@
 //!    the step's owner, or of its batch if the operator launched it.
 //! 2. The node *isolates* a suspect's steps (`isolate.rs`): it tries each in a child process first.
 //!    A step is a pure function, so if it ends there, the node can safely run it again for its result.
-//! 3. A step that hangs in the child, or crashes there twice, is *blamed*, and its agent fails.
+//! 3. A step that hangs or crashes in two children in a row is *blamed*, and its agent fails.
 //!
 //! Programs are rare enough to skip the first stage: they are compiled, and an owner's are linked, in
 //! a child process before the node does so itself.
@@ -63,9 +63,9 @@ impl Supervisor {
             has_suspects: AtomicBool::new(false),
             memory_bytes_max: memory::agent_bytes_max(),
         }));
-        for suspect in inherited.unwrap_or_default() {
-            supervisor.suspect(&suspect);
-            restore_process_name();
+        if let Some(suspects) = inherited {
+            suspects.iter().for_each(|suspect| supervisor.suspect(suspect));
+            tidy_after_restart();
         }
         #[cfg(target_os = "linux")]
         watch::start(|launch, fault| supervisor.restart(launch, fault))?;
@@ -95,6 +95,9 @@ impl Supervisor {
              steps in a separate process first, and fail only an agent that does it again there"
         );
         logging::write_last_lines();
+        if process::is_told_to_stop() {
+            process::halt("it has been told to stop, so it does not restart after all");
+        }
         self.suspect(suspect_of(launch));
         let names: Vec<String> = self.suspects.lock().iter().map(|it| it.0.clone()).collect();
         let mut arguments = env::args_os();
@@ -182,8 +185,10 @@ fn owner_name(launch: &LaunchKey) -> &str {
 /// For log lines. No owner's name has a space.
 pub const OPERATOR: &str = "the operator";
 
-/// After a restart, `ps` and `pgrep` would otherwise call this process `exe`.
-fn restore_process_name() {
+fn tidy_after_restart() {
+    // The restart killed any child process that was trying some work, and left it as a zombie.
+    while let Ok(Some(_)) = rustix::process::wait(rustix::process::WaitOptions::NOHANG) {}
+    // `ps` and `pgrep` would otherwise call this process `exe`.
     let path = env::args_os().next().map(std::path::PathBuf::from).unwrap_or_default();
     let name = CString::new(path.file_name().unwrap_or_default().as_encoded_bytes());
     #[cfg(target_os = "linux")]

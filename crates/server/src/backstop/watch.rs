@@ -26,7 +26,7 @@ const TICK: Duration = Duration::from_millis(100);
 /// A unit of fuel usually takes 3 ns, so a step has to be hundreds of times slower than that to count.
 const TIME_PER_FUEL: Duration = Duration::from_micros(1);
 /// The CPU time that no fuel pays for, after which the node restarts.
-const UNPAID_TIME_MAX: Duration = Duration::from_secs(3);
+pub const UNPAID_TIME_MAX: Duration = Duration::from_secs(3);
 /// If the restart has not happened by then, the stopped thread holds a lock that it needs.
 const RESTART_TIMEOUT: Duration = Duration::from_secs(10);
 

@@ -40,6 +40,8 @@ pub struct Gateway {
     pub compiler: Arc<Semaphore>,
     /// The same goes for writing out the whole state of a failed agent.
     pub renderer: Arc<Semaphore>,
+    /// Owners' uploads are checked one at a time too, and must not wait for anybody's top level.
+    pub linker: Arc<Semaphore>,
     pub overviews: Overviews,
     /// Why the node is not ready, or `None` if it does not answer.
     pub readiness: Recent<Option<Option<&'static str>>>,
@@ -59,6 +61,7 @@ impl Gateway {
             body_room: Arc::new(Semaphore::new(BODIES_BYTES_MAX)),
             compiler: Arc::new(Semaphore::new(1)),
             renderer: Arc::new(Semaphore::new(1)),
+            linker: Arc::new(Semaphore::new(1)),
             overviews: Overviews::default(),
             readiness: Recent::default(),
             disk: Recent::default(),

@@ -28,7 +28,7 @@ pub async fn upload(call: Call, mut payload: Payload) -> Answered {
     // Linking runs no top level, and the operator is trusted not to forge a module.
     if call.caller.owner().is_some() {
         let modules = modules.clone();
-        let turn = call.gateway.compiler.clone().acquire_owned().await;
+        let turn = call.gateway.linker.clone().acquire_owned().await;
         let caller = call.caller.clone();
         on_a_thread(move || {
             let _turn = turn;
