@@ -84,3 +84,5 @@ All of it was on a shared 32-core machine with a load average between 90 and 250
 - Checking an owner's upload waited for the same turn as compiling, so one owner's slow top levels held up every other owner's `launch` at that node.
 - A node that got SIGTERM while a step hung restarted itself and forgot the signal. It now exits.
 - `cluster up` and `cluster down` took a child process for a second node, since it has the same command line.
+- The report on a failed child costs no fuel. With large integers in its variables, each child of a loop of `agent(f)` took 0.7 to 1.3 ms of the node's CPU time for under
+  500 units of fuel. None of my attempts made a debug build restart, but the margin was far too thin for a slower host. That work now counts as progress.

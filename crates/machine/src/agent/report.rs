@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{MemoryReport, SavedState};
 use crate::error::{Cause, Interrupt, Resource, Result, fault};
-use crate::heap::{Position, View};
+use crate::heap::{Position, View, count_as_spent};
 use crate::library::{Args, text};
 use crate::machine::{Machine, Stop};
 use crate::stack::{Frame, Role};
@@ -260,6 +260,7 @@ impl Machine {
         let work_max = VARIABLE_WORK_MAX.min(*work_left);
         let (text, work) = text::describe_within(self, value, VARIABLE_BYTES_MAX, work_max);
         *work_left -= work;
+        count_as_spent(work);
         Some(text)
     }
 

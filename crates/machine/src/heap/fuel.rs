@@ -20,6 +20,11 @@ pub fn fuel_spent_on_this_thread() -> u64 {
     SPENT.with(|spent| spent.load(Relaxed))
 }
 
+/// Bounded work that no agent pays for is counted too, so that the host does not take it for a hang.
+pub fn count_as_spent(fuel: u64) {
+    SPENT.with(|spent| spent.fetch_add(fuel, Relaxed));
+}
+
 /// Its fields are cells, because code that only reads the heap pays too.
 #[derive(Clone, Default)]
 pub struct Fuel {
@@ -63,7 +68,7 @@ impl Fuel {
         let (left, rest) = (self.left().checked_sub(fuel), self.rest.get());
         self.swap(&Fuel::new(left.unwrap_or(0)));
         if left.is_some() {
-            SPENT.with(|spent| spent.fetch_add(rest - self.rest.get(), Relaxed));
+            count_as_spent(rest - self.rest.get());
         }
         left.is_some()
     }

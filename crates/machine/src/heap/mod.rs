@@ -21,7 +21,7 @@ use std::sync::Arc;
 
 pub use attributes::Access;
 pub use dict::Dict;
-pub use fuel::{Fuel, fuel_spent_on_this_thread};
+pub use fuel::{Fuel, count_as_spent, fuel_spent_on_this_thread};
 pub use key::{check_identity, is_simple};
 pub use object::*;
 pub use restored::{Restored, Stored};

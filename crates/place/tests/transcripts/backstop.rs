@@ -96,3 +96,21 @@ fn a_budget_that_is_larger_than_the_host_cannot_abort_it() {
         assert!(help.as_ref().is_some_and(|help| help.contains("only 8 MiB")), "{help:?}");
     }
 }
+
+/// Each report takes about a millisecond and costs no fuel, so thousands in one step would look like a hang.
+#[test]
+fn reporting_on_failed_children_counts_as_progress() {
+    let source = "
+BIG = 7**2000
+def child(a, b, c, d):
+    1 / 0
+def main():
+    for _ in range(100):
+        agent(child, BIG, BIG, BIG, BIG)
+";
+    let mut world = World::new();
+    let before = waypoint_machine::fuel_spent_on_this_thread();
+    world.launch(Limits::default(), source);
+    assert_eq!(world.finish().failures.len(), 100);
+    assert!(waypoint_machine::fuel_spent_on_this_thread() - before > 100 * 1000);
+}
