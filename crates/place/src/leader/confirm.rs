@@ -4,15 +4,20 @@
 //! a peer before it has that peer's map. But an agent can also learn a name from its owner, or have it in
 //! its source. So two kinds of step are dropped and run again later:
 //!
-//! - One that would be told that a place is `unknown` waits until the metadata group has confirmed the map.
+//! - One that would be told that a place is `unknown` waits until the metadata group has confirmed the map,
+//!   or until its agent is cancelled.
 //! - One that calls `places()` waits only if the node has just started or been paused, and only briefly.
 //!   Ordinary tours call it, and they must go on while the metadata group is down.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use crate::ids::{Moment, ResidentId};
 use crate::place::MapFreshness;
 use crate::step::MapUse;
+
+/// How often it is checked whether an agent that waits has been cancelled.
+const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Default)]
 pub struct Unconfirmed {
@@ -21,7 +26,7 @@ pub struct Unconfirmed {
     released: BTreeMap<ResidentId, MapUse>,
     /// The confirmation that the waiting steps were last compared with.
     confirmed_at: Option<Moment>,
-    /// When the first of them goes on without one.
+    /// When they are next looked through, if no confirmation comes first.
     next_deadline: Option<Moment>,
 }
 
@@ -38,6 +43,11 @@ struct Waiting {
 impl Waiting {
     fn is_over(&self, now: Moment, map: MapFreshness) -> bool {
         map.confirmed_at >= Some(self.since) || self.deadline.is_some_and(|due| due <= now)
+    }
+
+    fn review_at(&self, now: Moment) -> Moment {
+        let regular = now + REVIEW_INTERVAL;
+        self.deadline.map_or(regular, |due| due.min(regular))
     }
 }
 
@@ -56,22 +66,28 @@ impl Unconfirmed {
         if waiting.is_over(now, map) {
             return false;
         }
-        self.next_deadline = self.next_deadline.into_iter().chain(waiting.deadline).min();
+        self.next_deadline = self.next_deadline.into_iter().chain([waiting.review_at(now)]).min();
         self.waiting.push(waiting);
         true
     }
 
-    /// The agents whose wait is over.
-    pub fn release(&mut self, now: Moment, map: MapFreshness) -> Vec<ResidentId> {
+    /// The agents whose wait is over, and those that must stop. The latter fail without running.
+    pub fn release(
+        &mut self,
+        now: Moment,
+        map: MapFreshness,
+        must_stop: impl Fn(ResidentId) -> bool,
+    ) -> Vec<ResidentId> {
         if self.confirmed_at == map.confirmed_at && self.next_deadline.is_none_or(|due| now < due) {
             return Vec::new();
         }
         let over = self.waiting.extract_if(.., |waiting| waiting.is_over(now, map));
         let over: Vec<Waiting> = over.collect();
         self.released.extend(over.iter().map(|waiting| (waiting.id, waiting.used)));
+        let stopping: Vec<Waiting> = self.waiting.extract_if(.., |it| must_stop(it.id)).collect();
         self.confirmed_at = map.confirmed_at;
-        self.next_deadline = self.waiting.iter().filter_map(|waiting| waiting.deadline).min();
-        over.iter().map(|waiting| waiting.id).collect()
+        self.next_deadline = self.waiting.iter().map(|waiting| waiting.review_at(now)).min();
+        over.iter().chain(&stopping).map(|waiting| waiting.id).collect()
     }
 
     pub fn next_deadline(&self) -> Option<Moment> {

@@ -238,7 +238,9 @@ impl Leader {
             self.draft.change(Change::Clock(self.clock.now()));
         }
         self.take_events();
-        for id in self.unconfirmed.release(context.now, context.map_freshness) {
+        let state = self.draft.state();
+        let must_stop = |id| state.residents.get(id).is_some_and(|it| state.doom_of(it).is_some());
+        for id in self.unconfirmed.release(context.now, context.map_freshness, must_stop) {
             self.scheduler.wake(id);
         }
         for _ in 0..WORK_PER_TURN_MAX / 2 {

@@ -42,6 +42,15 @@ fn a_place_is_called_unknown_only_once_the_map_has_been_confirmed() {
     }
 }
 
+#[test]
+fn an_agent_that_waits_for_the_map_can_be_cancelled() {
+    let mut world =
+        launch_at_an_ignorant_home(Duration::ZERO, "def main():\n    return go('moon').reason");
+    world.pass(5.0);
+    assert_eq!(world.ask(HOME, Command::Cancel(the_launch())), Reply::Done);
+    assert_eq!(failures(&world.finish()), ["Cancelled"]);
+}
+
 const LISTER: &str = "from waypoint import places\ndef main():\n    return places()";
 
 #[test]
