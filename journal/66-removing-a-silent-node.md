@@ -59,6 +59,14 @@ new rule, 2,000 seeds passed: 400 each of the ordinary, frenzied, regional, full
 It found one flaw in the new design. At first only the map's replicas were told directly that a node was presumed dead, and all others read it
 from the map. If the map was stalled too, they began their 10 s only after its 10 s. Now all of the node's peers are told.
 
+## What a review found
+
+- **A node with a hung disk could not be removed once one of its peers had restarted.** It still sends packets, and each packet started the
+  10 s again, although it could never answer the restarted replica. Now only a packet from a node whose disk works does that.
+- **`declare-lost` could lose a second place whose disks were intact.** A retiring place began its handover even if its successor had long been
+  down, and a place that is handing over is lost with its successor. Now the successor must answer a ping first. We did not try to send the records
+  to another place instead, because the lost successor may already have acted on them. So a successor that fails during the handover still costs both.
+
 ## What is left
 
 - A replica that has never stored anything looks like one that was emptied. If a node dies while one of its peers is in that state, its

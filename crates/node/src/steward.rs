@@ -13,14 +13,28 @@ use crate::map::{ClusterMap, Edit};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Errand {
     Close(PlaceId),
-    Seal { attempt: u64 },
-    Census { era: Era, phase: Phase, place: PlaceId },
+    /// A handover cannot be taken back, so a place that is handing over is lost if its successor is.
+    /// None is therefore begun until the successor has answered.
+    PingSuccessor {
+        place: PlaceId,
+        successor: PlaceId,
+    },
+    Seal {
+        attempt: u64,
+    },
+    Census {
+        era: Era,
+        phase: Phase,
+        place: PlaceId,
+    },
 }
 
 #[derive(Default)]
 pub struct Steward {
     pub due: Moment,
     census: Progress,
+    /// The retiring places that were ready to hand over when they last answered.
+    ready: BTreeSet<PlaceId>,
 }
 
 #[derive(Default)]
@@ -46,8 +60,17 @@ impl Steward {
                 let seal = Command::Seal { attempt, successor, drops_tables };
                 errands.insert(Errand::Seal { attempt }, (handover.place, seal));
             }
-            None => errands
-                .extend(retiring(map).map(|place| (Errand::Close(place), (place, Command::Close)))),
+            None => {
+                for place in retiring(map) {
+                    errands.insert(Errand::Close(place), (place, Command::Close));
+                    if self.ready.contains(&place)
+                        && let Ok(successor) = map.successor_for(place)
+                    {
+                        let errand = Errand::PingSuccessor { place, successor };
+                        errands.insert(errand, (successor, Command::Ping));
+                    }
+                }
+            }
         }
         errands
     }
@@ -88,7 +111,14 @@ impl Steward {
         match (errand, reply) {
             (Errand::Close(place), Reply::Occupancy(occupancy)) => {
                 let drops_tables = map.places[place.0 as usize].drops_tables;
-                occupancy.allows_sealing(drops_tables).then_some(Edit::BeginHandover(place))
+                match occupancy.allows_sealing(drops_tables) {
+                    true => self.ready.insert(place),
+                    false => self.ready.remove(&place),
+                };
+                None
+            }
+            (Errand::PingSuccessor { place, .. }, Reply::Done) => {
+                self.ready.take(&place).map(Edit::BeginHandover)
             }
             (Errand::Seal { attempt }, Reply::Done) => Some(Edit::FinishHandover { attempt }),
             (Errand::Seal { attempt }, Reply::Occupancy(_)) => {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures_util::future::join;
 use waypoint_node::{ClusterMap, Edit, EditError, KEEPER, Membership, NodeId, Stored};
-use waypoint_place::{Command, PlaceId, Reply};
+use waypoint_place::{Command, PlaceId, Reply, Standing};
 
 use crate::Detail;
 use crate::check::{Checked, require};
@@ -119,6 +119,18 @@ fn a_dead_keeper_is_removed_without_force_although_another_has_restarted() {
 }
 
 #[test]
+fn a_node_whose_disk_has_hung_is_removed_without_force_although_another_has_restarted() {
+    run(4, async |sim, client| {
+        sim.world().hang_disk(N0);
+        sim.sleep(5 * SECOND).await;
+        restart(sim, N1, Stop::Killed, SECOND).await?;
+        client.edit_map(Edit::PresumeDead(N0)).await?;
+        wait_until_removed(sim, client, &[N0]).await;
+        Ok(())
+    });
+}
+
+#[test]
 fn a_node_that_is_presumed_dead_is_waited_for_by_a_replica_with_an_empty_disk() {
     run(9, async |sim, client| {
         let session = leave_a_write_on_n0_alone(sim, Stored::default()).await?;
@@ -146,6 +158,25 @@ fn of_two_forced_removals_that_together_lose_a_place_the_second_is_refused() {
             join(client.try_edit(&force(N1)), Client::new(sim).try_edit(&force(N2))).await;
         let errors: Vec<EditError> = [first, second].into_iter().filter_map(Result::err).collect();
         require!(errors == [EditError::UnannouncedLoss], "they gave {errors:?}");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_retiring_place_is_not_lost_with_a_successor_that_was_already_down() {
+    run(9, async |sim, client| {
+        // The replicas of the next place are at n1, n2 and n3.
+        let next = PlaceId(1);
+        [N2, NodeId(3)].into_iter().try_for_each(|node| sim.world().stop(node, Stop::PowerLost))?;
+        client.edit_map(Edit::Retire { place: PLACE, drops_tables: true }).await?;
+        sim.sleep(10 * SECOND).await;
+        client.edit_map(Edit::DeclareLost(next)).await?;
+        [N2, NodeId(3)].into_iter().try_for_each(|node| sim.world().start(node))?;
+        while !sim.map().replicas(PLACE).is_empty() {
+            sim.sleep(SECOND).await;
+        }
+        let standing = sim.map().standing(PLACE);
+        require!(matches!(standing, Some(Standing::Retired { .. })), "it is {standing:?}");
         Ok(())
     });
 }

@@ -238,7 +238,7 @@ impl ClusterMap {
     }
 
     /// The next open place, so that retirements spread their load.
-    fn successor_for(&self, place: PlaceId) -> Result<PlaceId, EditError> {
+    pub fn successor_for(&self, place: PlaceId) -> Result<PlaceId, EditError> {
         let count = self.places.len() as u32;
         let mut others = (1..count).map(|step| PlaceId((place.0 + step) % count));
         others

@@ -21,7 +21,7 @@ use waypoint_place::{Moment, PlaceId};
 use super::Node;
 use crate::disk::{BlobKey, GroupId, Write};
 use crate::interface::{Output, RequestId, Response};
-use crate::map::{Edit, KEEPER, Membership, NodeId, Report, Survey};
+use crate::map::{ClusterMap, Edit, KEEPER, Membership, NodeId, Report, Survey};
 use crate::packet::{Item, Packet};
 
 /// A larger cluster is surveyed less often, so that the steward's work does not grow with it.
@@ -52,6 +52,12 @@ impl Members {
 
     pub fn note_alive(&mut self, node: NodeId) {
         self.presumed_dead.remove(&node);
+    }
+
+    /// Only a node's neighbours hear directly that it has returned. The others learn it from the map.
+    pub fn note_new_map(&mut self, old: &ClusterMap, new: &ClusterMap) {
+        let is_dead_in = |map: &ClusterMap, node| map.membership(node) == Membership::PresumedDead;
+        self.presumed_dead.retain(|node, _| !is_dead_in(old, *node) || is_dead_in(new, *node));
     }
 }
 

@@ -26,7 +26,10 @@ impl Node {
         if self.shared.map.node(from).is_none() {
             return self.handle_introduction(packet);
         }
-        self.members.note_alive(from);
+        // A node whose disk has hung still sends packets, but cannot answer a replica that rejoins.
+        if packet.envelope.is_some_and(|envelope| !envelope.is_disk_hung) {
+            self.members.note_alive(from);
+        }
         if self.shared.room == Room::Full {
             return;
         }

@@ -190,6 +190,7 @@ impl Node {
         }
         shared.writer.write(Write::PutBlob { key: BlobKey::Map, data: bytes.clone() });
         let (earlier, removed_earlier) = (shared.directory.clone(), shared.removed.clone());
+        self.members.note_new_map(&shared.map, &map);
         shared.adopt(map);
         shared.outputs.push_back(Output::Map(shared.map.clone()));
         let ended = earlier.living().map(|place| (place, shared.directory.resolve(place)));

@@ -47,8 +47,14 @@ async fn progress(call: &Call, map: &ClusterMap, place: PlaceId) -> Result<Retir
     // The steward closes it too, but may be busy with another place's handover.
     let occupancy = occupancy(call, place, Command::Close).await?;
     check_estate(directory.name(place), &occupancy, "it refuses arrivals, but cannot end yet")?;
+    let drops_tables = map.places[place.0 as usize].drops_tables;
+    if occupancy.allows_sealing(drops_tables)
+        && let Ok(successor) = map.successor_for(place)
+    {
+        return Ok(Retirement::HandingOver { successor: directory.name(successor).to_owned() });
+    }
     let Occupancy { agents, servers, rows, launches, .. } = occupancy;
-    if agents + servers == 0 && rows > 0 && !map.places[place.0 as usize].drops_tables {
+    if agents + servers == 0 && rows > 0 && !drops_tables {
         let name = directory.name(place);
         let message = format!("{name} refuses arrivals, but its tables have gained rows ({rows})");
         return Err(Problem::new(Code::HoldsRows, message));
