@@ -55,6 +55,7 @@ nothing to do does not fail. `forget` also refuses while a lease is being renewe
   Added to 8 s, that would have broken the promise of 10 s. The Rust client now hedges its polls too, and took at most 2.75 s in four tries. The Python client does not, so a node
   that freezes can add a few seconds to its wait.
 - `run` cancels its batch on Ctrl-C, perhaps while its launch is still on the way. That had relied on being able to cancel a name that did not exist yet. It now writes a lease first.
+- A place kept 1,024 leases in all. A review found that one owner could displace another's live lease by writing many, and a reader that started then would end early. The limit is now for each owner.
 
 ## Left as it is
 

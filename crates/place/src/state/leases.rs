@@ -11,8 +11,9 @@ use serde::{Deserialize, Serialize};
 use super::State;
 use crate::ids::Name;
 
-/// Beyond this many, the lease that was written longest ago is dropped.
-const LEASES_MAX: usize = 1024;
+/// Beyond this many, an owner's lease that was written longest ago is dropped. If owners shared the
+/// limit, one could displace another's live lease, and so make its `results --wait` end early.
+const LEASES_PER_OWNER_MAX: usize = 1024;
 
 /// Of two copies of one lease, the greater is the newer.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -42,14 +43,21 @@ pub struct Leases {
 
 impl Leases {
     pub fn write(&mut self, batch: Name, lease: Lease) {
-        let key = (batch, lease.id.clone());
+        let key = (batch.clone(), lease.id.clone());
         if self.all.get(&key).is_some_and(|(stored, _)| *stored >= lease) {
             return;
         }
         self.writes += 1;
-        self.all.insert(key, (lease, self.writes));
-        if self.all.len() > LEASES_MAX {
-            let oldest = self.all.values().map(|(_, write)| *write).min();
+        if self.all.insert(key, (lease, self.writes)).is_none() {
+            self.keep_to_limit(owner_of(&batch));
+        }
+    }
+
+    fn keep_to_limit(&mut self, owner: Option<&str>) {
+        let own = self.all.iter().filter(|((batch, _), _)| owner_of(batch) == owner);
+        let writes: Vec<u64> = own.map(|(_, (_, write))| *write).collect();
+        if writes.len() > LEASES_PER_OWNER_MAX {
+            let oldest = writes.into_iter().min();
             self.all.retain(|_, (_, write)| Some(*write) != oldest);
         }
     }
@@ -62,6 +70,11 @@ impl Leases {
     pub fn forget(&mut self, batch: &Name) {
         self.all.retain(|(name, _), _| name != batch);
     }
+}
+
+/// An owner's batch is named `@OWNER/BATCH`. Any other is the operator's.
+fn owner_of(batch: &str) -> Option<&str> {
+    Some(batch.strip_prefix('@')?.split_once('/')?.0)
 }
 
 impl State {

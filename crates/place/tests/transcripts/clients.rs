@@ -165,3 +165,21 @@ fn a_lease_outlasts_its_leader_and_a_late_renewal_cannot_undo_its_end() {
     assert_eq!(world.ask(A, list()), Reply::Leases(Vec::new()));
     assert_eq!(world.ask(A, Command::KnowsBatch("new".into())), Reply::KnowsBatch(true));
 }
+
+#[test]
+fn an_owners_flood_of_leases_displaces_only_its_own() {
+    let mut world = World::new();
+    let mut write = |batch: &str, id: u32| {
+        let lease = Lease { id: id.to_string().into(), renewal: 0, state: LeaseState::Sending };
+        world.ask(A, Command::WriteLease { batch: batch.into(), lease });
+    };
+    write("@ann/b", 0);
+    write("b", 0);
+    (0..1100).for_each(|id| write("@eve/b", id));
+    for (batch, count) in [("@ann/b", 1), ("b", 1), ("@eve/b", 1024)] {
+        let Reply::Leases(leases) = world.ask(A, Command::ListLeases(batch.into())) else {
+            panic!()
+        };
+        assert_eq!(leases.len(), count, "{batch}");
+    }
+}
