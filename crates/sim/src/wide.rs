@@ -145,6 +145,8 @@ pub struct Timings {
     pub starts: Vec<Duration>,
     /// From its last step until its client has the outcome.
     pub endings: Vec<Duration>,
+    /// The longest that any client waited, from its launch to its outcome.
+    pub longest_whole: Duration,
     pub unfinished: usize,
     /// If a node stops, couriers that visit its place count too. Their hops there and on are only here.
     pub victim_hops: Vec<Duration>,
@@ -304,7 +306,9 @@ impl Trial {
                 timings.borrow_mut().note(&map, courier, launched_at, &times);
                 let last_step = Duration::from_secs_f64(times[times.len() - 1]);
                 let ending = sim.world().wall_clock().saturating_sub(last_step);
-                timings.borrow_mut().endings.push(ending);
+                let mut timings = timings.borrow_mut();
+                timings.endings.push(ending);
+                timings.longest_whole = timings.longest_whole.max(sim.now() - courier.due);
                 return Ok(());
             }
         }

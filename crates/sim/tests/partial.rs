@@ -12,6 +12,8 @@ const SMALL_BYTES: usize = 4 << 10;
 const LARGE_BYTES: usize = 300 << 10;
 const HOP_TIME_MAX: Duration = Duration::from_secs(5);
 const START_OR_OUTCOME_TIME_MAX: Duration = Duration::from_secs(3);
+/// For the start, the three hops and the outcome together.
+const LAUNCH_TIME_MAX: Duration = Duration::from_secs(7);
 
 const BOTH_WAYS: Trouble = Trouble::HalfCutOff { nodes: 2, is_mute: true, is_deaf: true };
 const MUTE: Trouble = Trouble::HalfCutOff { nodes: 2, is_mute: true, is_deaf: false };
@@ -27,10 +29,12 @@ fn require_every_hop_to_end(nodes: u32, trouble: Trouble, cargo_bytes: usize) {
     let ranks = [500, 990, 1000].map(|rank| hops[(hops.len() - 1) * rank / 1000]);
     println!(
         "{nodes} nodes, {cargo_bytes} B, {trouble:?}: {unfinished} unfinished, \
-         p50, p99, most {ranks:.1?}"
+         p50, p99, most {ranks:.1?}, longest launch {:.1?}",
+        timings.longest_whole
     );
     assert_eq!(unfinished, 0);
     assert!(ranks[2] <= HOP_TIME_MAX);
+    assert!(timings.longest_whole <= LAUNCH_TIME_MAX);
     for (what, times) in [("start", &timings.starts), ("outcome", &timings.endings)] {
         let longest = times[times.len() - 1];
         assert!(longest <= START_OR_OUTCOME_TIME_MAX, "a launch waited {longest:?} for its {what}");

@@ -177,9 +177,8 @@ async fn cancel(sim: &Sim, order: &Order, has_cancelled: &Cell<bool>) -> Checked
 /// An acknowledged launch must get an outcome in any case.
 async fn follow(sim: &Sim, ledger: &Ledger, order: &Order) -> Result<Arc<Outcome>, String> {
     let (mut client, mut read) = (Client::new(sim), String::new());
-    let is_lasting = !sim.scenario.may_lose(order.home);
     loop {
-        let from = if is_lasting { read.len() as u64 } else { u64::MAX };
+        let from = read.len() as u64;
         let command = Command::Follow { launch: order.key.clone(), from, notes_from: u64::MAX };
         let reply = client.command(order.home, command).await;
         if is_record_lost(sim, order, &reply) {
@@ -187,12 +186,9 @@ async fn follow(sim: &Sim, ledger: &Ledger, order: &Order) -> Result<Arc<Outcome
             sim.sleep(client.random.millis(100..=1000)).await;
             continue;
         }
-        let Reply::Progress { mut output, outcome, .. } = reply else {
+        let Reply::Progress { output, outcome, .. } = reply else {
             return Err(format!("it was acknowledged, and now the answer is {reply:?}"));
         };
-        if let Some(outcome) = outcome.as_ref().filter(|_| !is_lasting) {
-            output = outcome.output.clone();
-        }
         for line in output.lines() {
             let mark = Mark::parse(line)?;
             let place = sim.scenario.place_names.iter().position(|name| name == mark.place);
@@ -201,7 +197,9 @@ async fn follow(sim: &Sim, ledger: &Ledger, order: &Order) -> Result<Arc<Outcome
         }
         read += &output;
         if let Some(outcome) = outcome {
-            require!(read == outcome.output, "it printed\n{read}and then\n{}", outcome.output);
+            let is_lost = sim.scenario.may_lose(order.home) && losses::is_written_off(&outcome);
+            let is_same = read == outcome.output || (is_lost && read.starts_with(&outcome.output));
+            require!(is_same, "it printed\n{read}and then\n{}", outcome.output);
             ledger.note_outcome(&outcome)?;
             return Ok(outcome);
         }
