@@ -257,7 +257,7 @@ def test_a_lost_home_is_reported_after_the_results_that_survive(cluster):
     with pytest.raises(PlaceLost, match="depot-1"):
         for outcome in cluster.client.results("b"):
             survivors.append(outcome.id)
-    assert 0 < len(survivors) == len(set(survivors)) < 50
+    assert len(survivors) == len(set(survivors)) == 50
 
 
 def test_a_timeout_says_what_was_awaited(cluster, caplog):
@@ -268,3 +268,17 @@ def test_a_timeout_says_what_was_awaited(cluster, caplog):
     assert "waiting for depot-0" in caplog.text
     with pytest.raises(Unavailable, match="depot-0"):
         list(client.results("b"))
+
+
+@pytest.mark.waypoint(nodes=3, timeout=120)
+def test_a_reader_gives_each_launch_one_outcome_when_its_home_is_lost_meanwhile(cluster):
+    source = "from waypoint import sleep\ndef main(number): sleep(number % 2 * 3600)"
+    stream = [Launch(str(number), "depot-1", [number]) for number in range(40)]
+    cluster.client.launch(Program.from_source(source), "b", stream)
+    outcomes = cluster.client.results("b")
+    ids = [outcome.id for outcome in itertools.islice(outcomes, 20)]
+    command(cluster, "place", "declare-lost", "depot-1")
+    with pytest.raises(PlaceLost, match="depot-1"):
+        for outcome in outcomes:
+            ids.append(outcome.id)
+    assert len(ids) == len(set(ids)) > 20

@@ -4,7 +4,7 @@
 //! homes that are there. A cursor moves only as its outcomes are handed to the caller. So whatever
 //! is lost with a request is read again by the next, and nothing else is.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures_util::stream::BoxStream;
@@ -17,7 +17,7 @@ use waypoint_place::PlaceId;
 
 use crate::agenda::{Agenda, Outlet, Party, produce};
 use crate::api::{
-    Code, Cursor, ITEMS_MAX, LeaseWatch, Losses, Outcome, Page, Problem, Read, Until, check_name,
+    Code, Cursors, ITEMS_MAX, LeaseWatch, Losses, Outcome, Page, Problem, Read, Until, check_name,
 };
 use crate::lease::BatchLeases;
 use crate::request::{Request, Setback};
@@ -38,8 +38,7 @@ enum News {
 struct Reader {
     client: Client,
     batch: String,
-    /// By home, for those that have given any outcome.
-    cursors: BTreeMap<PlaceId, u64>,
+    cursors: Cursors,
     has_launches: bool,
     losses: Losses,
     outlet: Outlet<Outcome>,
@@ -85,11 +84,10 @@ impl Client {
 
 impl Reader {
     fn new(client: &Client, batch: &str, outlet: Outlet<Outcome>) -> Reader {
-        let cursors = BTreeMap::new();
         Reader {
             client: client.clone(),
             batch: batch.to_owned(),
-            cursors,
+            cursors: Cursors::default(),
             has_launches: false,
             losses: Losses::default(),
             outlet,
@@ -175,7 +173,7 @@ impl Reader {
                         self.losses.note(&mut page);
                         agenda.succeed(home);
                         unfinished -= usize::from(page.finished);
-                        self.deliver(home, page.outcomes).await;
+                        self.deliver(page).await;
                     }
                 },
             }
@@ -195,10 +193,7 @@ impl Reader {
         news: &mpsc::Sender<News>,
         visits: &mut JoinSet<()>,
     ) {
-        let cursor = |home: &PlaceId| Cursor {
-            home: self.client.directory().name(*home).to_owned(),
-            from: self.cursors.get(home).copied().unwrap_or(0),
-        };
+        let cursor = |home: &PlaceId| self.cursors.of(self.client.directory().name(*home));
         for homes in party.homes.chunks(ITEMS_MAX) {
             let request = Request::new(Method::POST, &["batches", &self.batch, "pages"])
                 .with(&Read { cursors: homes.iter().map(cursor).collect(), until });
@@ -208,13 +203,12 @@ impl Reader {
         }
     }
 
-    async fn deliver(&mut self, home: PlaceId, outcomes: Vec<Outcome>) {
+    async fn deliver(&mut self, page: Page) {
         // There must be no wait between moving the cursor and handing over what it passed.
-        if !outcomes.is_empty()
+        if !page.outcomes.is_empty()
             && let Ok(room) = self.outlet.reserve().await
         {
-            *self.cursors.entry(home).or_default() += outcomes.len() as u64;
-            room.send(Ok(outcomes));
+            room.send(Ok(self.cursors.advance(page)));
         }
     }
 }

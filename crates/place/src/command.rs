@@ -9,7 +9,7 @@ use waypoint_machine::{
     TableOperation,
 };
 
-use crate::ids::{AgentId, LaunchKey, Name, PlaceId, SessionId};
+use crate::ids::{AgentId, Era, LaunchKey, Name, PlaceId, SessionId};
 use crate::letter::Doom;
 use crate::look::{Look, View};
 use crate::resident::{Boundary, Terms};
@@ -165,6 +165,8 @@ pub struct Results {
     pub running: u64,
     /// The home was lost while the batch existed, so some launches may have left no trace.
     pub may_be_incomplete: bool,
+    /// It rises each time the home is lost. The stand-in then lists the outcomes in a new order.
+    pub era: Era,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -44,7 +44,7 @@ pub struct LaunchKey {
 }
 
 impl LaunchKey {
-    pub(crate) fn registrar(&self, registrars: u32) -> PlaceId {
+    pub fn registrar(&self, registrars: u32) -> PlaceId {
         let mut hasher = blake3::Hasher::new();
         hasher.update(self.batch.as_bytes()).update(&[0xff]).update(self.id.as_bytes());
         let bits = u64::from_le_bytes(

@@ -5,10 +5,13 @@ whatever is lost with a request is read again by the next, and nothing else is.
 
 One request at one node reads all the homes, on the caller's own thread. When a home fails there,
 the others get a little longer, and then those that are unfinished are asked for again, elsewhere.
+
+When a home is lost, its stand-in lists the outcomes again from the start, in a new era. The reader
+then skips the launches whose outcomes it has given already.
 """
 
 import time
-from collections import Counter
+from array import array
 from collections.abc import Callable, Generator, Iterator
 from contextlib import closing
 from typing import Any
@@ -34,7 +37,10 @@ class Reader:
         self._path = batch_path(batch, "pages")
         self._wait = wait
         self._watch = LeaseWatch(nodes, batch, deadline)
-        self._cursors: Counter[str] = Counter()
+        self._cursors: dict[str, dict[str, int]] = {}
+        # Hashes of the ids that have been given. They move to the set only if a home is lost.
+        self._recently_given = array("q")
+        self._given: set[int] = set()
         self._unfinished: set[str] = set()
         self._lost_homes: set[str] = set()
         self._stand_ins: set[str] = set()
@@ -96,7 +102,8 @@ class Reader:
     ) -> Generator[Outcome, None, Problem | None]:
         """Makes one request, and returns why any of its homes did not finish."""
         asked = sorted(self._unfinished)[:CURSORS_MAX]
-        cursors = [{"home": home, "from": self._cursors[home]} for home in asked]
+        start = {"from": 0, "era": 0}
+        cursors = [{"home": home, **self._cursors.get(home, start)} for home in asked]
         request = Request("POST", self._path, dump({"cursors": cursors, "until": until}))
         route, problem, leave_at = self._route, None, float("inf")
         patience = route.patience(request)
@@ -121,8 +128,14 @@ class Reader:
         return None
 
     def _deliver(self, page: dict[str, Any]) -> Iterator[Outcome]:
-        self._cursors[page["home"]] += len(page["outcomes"])
-        yield from map(parse_outcome, page["outcomes"])
+        outcomes = page["outcomes"]
+        self._cursors[page["home"]] = {"from": page["from"] + len(outcomes), "era": page["era"]}
+        if page["era"] > 0:
+            self._given.update(self._recently_given)
+            del self._recently_given[:]
+            outcomes = [each for each in outcomes if hash(each["id"]) not in self._given]
+        self._recently_given.extend(hash(each["id"]) for each in outcomes)
+        yield from map(parse_outcome, outcomes)
         if page["finished"]:
             self._unfinished.remove(page["home"])
         # The empty pages of the homes that are up must not hide for ever that one is down.

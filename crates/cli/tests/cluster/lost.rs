@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use std::fs::File;
 
 use serde_json::{Value, json};
+use waypoint_place::{LaunchKey, PlaceId};
 
 use crate::harness::{Cluster, Running, launches, wait_until};
 
@@ -104,8 +105,11 @@ fn launches_that_started_at_a_lost_place_are_named_and_no_repeat_runs_again() {
     let mut after = results("far").lines();
     after.sort_by_key(|line| before.iter().position(|it| it["id"] == line["id"]));
     assert_eq!(after, before);
+    // One replica each of depot-0 and depot-2 is left, and names the ids that were claimed there.
+    let key = |number| LaunchKey { batch: "near".into(), id: format!("a{number}").into() };
+    let traceable = (0..COUNT).filter(|number| key(*number).registrar(7) != PlaceId(1)).count();
+    wait_until("every launch with a trace is named", || results("near").lines().len() == traceable);
     let named = results("near").lines();
-    assert!((COUNT / 2..COUNT).contains(&named.len()), "{named:?}");
     for outcome in &named {
         assert_eq!(outcome["error"]["type"], "PlaceLost", "{outcome}");
     }
@@ -120,6 +124,23 @@ fn launches_that_started_at_a_lost_place_are_named_and_no_repeat_runs_again() {
     assert_eq!((all.len(), ids(&all).len()), (COUNT, COUNT));
     assert!(all.iter().all(|outcome| outcome["error"]["type"] == "PlaceLost"), "{all:?}");
     assert_eq!(cluster.stock("depot-5", "runs"), 2 * COUNT);
+}
+
+#[test]
+fn a_reader_that_waits_while_a_home_is_lost_gets_one_outcome_for_each_launch() {
+    const SLEEPER: &str = "from waypoint import sleep\ndef main(number): sleep(number % 2 * 3600)";
+    let cluster = Cluster::start(3, 3);
+    cluster.launch(SLEEPER, "b", &launches(COUNT, "depot-1"));
+    let reader = Running::start(&mut cluster.command(&["results", "b", "--wait"]));
+    wait_until("half have ended", || reader.stdout().lines().count() == COUNT / 2);
+    cluster.run(&["place", "declare-lost", "depot-1"], "").succeeds();
+    let outcomes = reader.finish().fails(1, "may be missing").lines();
+    assert_eq!(ids(&outcomes).len(), outcomes.len(), "{outcomes:?}");
+    // Those whose ids were claimed at depot-1 too are named a moment later, by its old replicas.
+    let key = |id: &String| LaunchKey { batch: "b".into(), id: id.as_str().into() };
+    let all = (0..COUNT).map(|number| format!("a{number}"));
+    let claimed_elsewhere = all.filter(|id| key(id).registrar(3) != PlaceId(1)).collect();
+    assert!(ids(&outcomes).is_superset(&claimed_elsewhere), "{outcomes:?}");
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! What goes over HTTP, as `docs/api.md` describes it. The server and the client share these types
 //! and their checks, so the client can refuse bad input before it sends any.
 
+mod cursors;
 mod inspect;
 mod json;
 mod launch;
@@ -18,6 +19,7 @@ mod trace;
 
 use std::borrow::Borrow;
 
+pub use cursors::Cursors;
 pub use inspect::{
     Agent, BatchProgress, Batches, Cause, FailedChild, FailedLaunch, Failures, Inspection,
     LaunchStatus, SourceFile, Stuck, Wait, WaitGroup, Waiting, describe_seconds,

@@ -138,6 +138,9 @@ pub struct Cursor {
     pub home: String,
     /// How many of this home's outcomes the reader has had.
     pub from: u64,
+    /// The `era` of the pages that `from` counts. Without it, `from` counts those of the current era.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub era: Option<u16>,
 }
 
 /// When the reading of a home is finished.
@@ -158,6 +161,10 @@ pub enum Until {
 pub struct Page {
     pub home: String,
     pub from: u64,
+    /// It rises each time the home is lost, and the pages then begin again at 0. They may name
+    /// launches whose outcomes the reader has had already.
+    #[serde(default)]
+    pub era: u16,
     pub outcomes: Vec<Outcome>,
     pub finished: bool,
     /// How many of the batch's launches were running here when they were last counted.

@@ -55,7 +55,7 @@ impl Node {
             self.steward_deadline(),
             self.survey_deadline(),
             shared.freshness.next_deadline(),
-            self.salvage.next_deadline(),
+            self.salvage_deadline(),
             self.stop_deadline(),
             self.has_questions().then_some(self.ask_at),
             shared.peers.next_deadline(),

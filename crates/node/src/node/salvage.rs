@@ -4,17 +4,18 @@
 //! are running, cut off from the rest of the cluster, they even go on acknowledging launches, and no
 //! other place has a trace of those. So when a node learns of the loss, it sends the name of each
 //! launch to that launch's registrar, which sees to it that the launch gets an outcome.
+//!
+//! Places that fail together are declared lost one at a time. So the node keeps every name until the
+//! census is over, and only then drops those whose homes have survived and have told the census.
 
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use waypoint_place::{Command, KnownLaunch, Moment, PlaceId, Reply, Standing, State};
+use waypoint_place::{Command, Directory, KnownLaunch, Moment, PlaceId, Reply, Standing, State};
 
 use super::Node;
 use super::remap::Chore;
 use crate::disk::{BlobKey, Entry, GroupId, Write};
-
-const LAUNCHES_PER_COMMAND_MAX: usize = 1024;
 
 /// The names that no registrar has confirmed yet. They are kept on disk until all are confirmed.
 #[derive(Default)]
@@ -31,21 +32,21 @@ impl Salvage {
         let launches = stored.and_then(|bytes| postcard::from_bytes(bytes).ok());
         Salvage { launches: launches.unwrap_or_default(), ..Salvage::default() }
     }
-
-    pub fn next_deadline(&self) -> Option<Moment> {
-        (self.sent.len() < self.launches.len()).then_some(self.due)
-    }
 }
 
 impl Node {
+    pub(super) fn salvage_deadline(&self) -> Option<Moment> {
+        let Salvage { launches, sent, due } = &self.salvage;
+        (sent.len() < launches.len() && self.shared.map.census.is_none()).then_some(*due)
+    }
+
     /// Deletes a replica from the disk. The entries are those that `state` does not include.
     pub(super) fn drop_group(&mut self, group: GroupId, state: Option<State>, entries: &[Entry]) {
         let directory = self.shared.directory.clone();
-        let is_lost = |place| matches!(directory.standing(place), Standing::Lost { .. });
-        if let Some(state) = state.filter(|_| is_lost(group.place())) {
+        if let Some(state) = state.filter(|_| is_lost(&directory, group.place())) {
             // This replica may not know that an entry was committed, so all of them count.
             let state = state.with_records(entries.iter().map(|entry| &entry.data));
-            for launch in state.known_launches().filter(|launch| is_lost(launch.home)) {
+            for launch in state.known_launches() {
                 let registrar = directory.registrar_of(&launch.key);
                 self.salvage.launches.entry(registrar).or_default().push(launch);
             }
@@ -60,13 +61,21 @@ impl Node {
     }
 
     pub(super) fn send_salvage(&mut self) {
-        if self.salvage.next_deadline().is_none_or(|due| due > self.shared.now.moment) {
+        if self.salvage_deadline().is_none_or(|due| due > self.shared.now.moment) {
             return;
         }
         let Salvage { launches, sent, .. } = &mut self.salvage;
-        let unsent = launches.iter().filter(|(registrar, _)| !sent.contains_key(registrar));
-        let first_part = |all: &[_]| all[..all.len().min(LAUNCHES_PER_COMMAND_MAX)].to_vec();
-        let parts: Vec<_> = unsent.map(|(registrar, all)| (*registrar, first_part(all))).collect();
+        let mut parts = Vec::new();
+        for (registrar, all) in launches.iter_mut().filter(|(it, _)| !sent.contains_key(it)) {
+            all.retain(|launch| is_lost(&self.shared.directory, launch.home));
+            if !all.is_empty() {
+                parts.push((
+                    *registrar,
+                    all[..all.len().min(KnownLaunch::PER_MESSAGE_MAX)].to_vec(),
+                ));
+            }
+        }
+        self.drop_finished_salvage();
         for (registrar, part) in parts {
             self.salvage.sent.insert(registrar, part.len());
             self.start_chore(Chore::Salvage(registrar), registrar, Command::Salvage(part));
@@ -84,9 +93,18 @@ impl Node {
             return;
         }
         all.drain(..count);
+        self.drop_finished_salvage();
+    }
+
+    fn drop_finished_salvage(&mut self) {
+        let launches = &mut self.salvage.launches;
         launches.retain(|_, all| !all.is_empty());
         if launches.is_empty() {
             self.shared.writer.write(Write::DropBlob { key: BlobKey::Salvage });
         }
     }
+}
+
+fn is_lost(directory: &Directory, place: PlaceId) -> bool {
+    matches!(directory.standing(place), Standing::Lost { .. })
 }

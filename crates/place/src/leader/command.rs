@@ -160,12 +160,10 @@ impl Leader {
                 return Ok(Reply::Done);
             }
             Command::CancelBatch(batch) => Change::CancelBatch(batch),
-            Command::Forget(batch) => {
-                match state.homes.values().map(|home| home.running_in(&batch)).sum() {
-                    0 => Change::Forget(batch),
-                    running => return Err(Rejection::StillRunning(running)),
-                }
-            }
+            Command::Forget(batch) => match state.running_in(&batch) {
+                0 => Change::Forget(batch),
+                running => return Err(Rejection::StillRunning(running)),
+            },
         };
         self.draft.change(change);
         Ok(Reply::Done)

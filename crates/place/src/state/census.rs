@@ -237,32 +237,39 @@ impl State {
         let seen = self.census.seen.take().unwrap_or_default();
         self.census.batches.extend(seen.keys().map(|(launch, _)| launch.batch.clone()));
         self.census.batches.extend(self.homes.values().flat_map(Home::batch_names));
-        let lost: BTreeSet<PlaceId> = order.lost.iter().map(|(lost, _)| *lost).collect();
-        let (mut claims, mut records) = (BTreeMap::new(), BTreeMap::new());
         let seen_launches =
             seen.keys().map(|(key, home)| KnownLaunch::new(key.clone(), *home, &[]));
-        for launch in self.known_launches().chain(seen_launches) {
-            let registrar = launch.key.registrar(order.registrars);
-            for (to, all) in [(registrar, &mut claims), (launch.home, &mut records)] {
-                if lost.contains(&to) {
-                    all.entry(to).or_insert_with(Vec::new).push(launch.clone());
-                }
-            }
-        }
+        let mut letters = self.letters_to_stand_ins(order, seen_launches);
         let mut by_home: BTreeMap<PlaceId, Vec<(LaunchKey, Sightings)>> = BTreeMap::new();
         for ((launch, home), sightings) in seen {
             by_home.entry(home).or_default().push((launch, sightings));
         }
-        let is_added = |place: &PlaceId| place.0 >= order.registrars;
-        let added = order.lost.iter().filter(|(lost, by)| !is_added(lost) && is_added(by));
-        let mut letters: Vec<_> =
-            added.map(|(_, by)| (*by, Letter::ClosedBatches(self.closed_batches()))).collect();
-        letters.extend(claims.into_iter().map(|(to, claims)| (to, Letter::Claims(claims))));
-        letters.extend(records.into_iter().map(|(to, all)| (to, Letter::LostRecords(all))));
         letters.extend(by_home.into_iter().map(|(to, seen)| (to, Letter::Sightings(seen))));
         for (to, letter) in letters {
             self.outbox.push(to, Item::letter(letter), events);
         }
+    }
+
+    /// What the stand-ins need from this place to rebuild the lost records and claims.
+    fn letters_to_stand_ins(
+        &self,
+        order: &CensusOrder,
+        seen: impl Iterator<Item = KnownLaunch>,
+    ) -> Vec<(PlaceId, Letter)> {
+        // An unconfirmed claim is left out. Its home may yet refuse it, and the id is then free again.
+        let known: Vec<KnownLaunch> = self.accepted_launches().chain(seen).collect();
+        let is_added = |place: PlaceId| place.0 >= order.registrars;
+        let mut letters = Vec::new();
+        for &(lost, stand_in) in &order.lost {
+            if !is_added(lost) && is_added(stand_in) {
+                letters.push((stand_in, Letter::ClosedBatches(self.closed_batches())));
+            }
+            let claims = known.iter().filter(|it| it.key.registrar(order.registrars) == lost);
+            letters.extend(in_parts(claims).map(|part| (lost, Letter::Claims(part))));
+            let records = known.iter().filter(|it| it.home == lost);
+            letters.extend(in_parts(records).map(|part| (lost, Letter::LostRecords(part))));
+        }
+        letters
     }
 
     fn judge(&mut self, order: &CensusOrder, events: &mut Vec<Event>) {
@@ -277,4 +284,11 @@ impl State {
             self.with_launch(home, &key, events, |launch, effects| launch.judge(place, effects));
         }
     }
+}
+
+fn in_parts<'a>(
+    mut launches: impl Iterator<Item = &'a KnownLaunch>,
+) -> impl Iterator<Item = Vec<KnownLaunch>> {
+    let next = move || launches.by_ref().take(KnownLaunch::PER_MESSAGE_MAX).cloned().collect();
+    std::iter::repeat_with(next).take_while(|part: &Vec<_>| !part.is_empty())
 }

@@ -52,12 +52,16 @@ pub struct KnownLaunch {
 }
 
 impl KnownLaunch {
+    /// The most that one letter or command carries, which comes to 1.5 MiB at most.
+    pub const PER_MESSAGE_MAX: usize = 1024;
+
     pub(super) fn new(key: LaunchKey, home: PlaceId, arguments: &[u8]) -> KnownLaunch {
         KnownLaunch { key, home, arguments: shown_part(arguments) }
     }
 
     pub(crate) fn size_bytes(all: &[KnownLaunch]) -> usize {
-        size_of_val(all) + all.iter().map(|launch| launch.arguments.len()).sum::<usize>()
+        let contents = |it: &KnownLaunch| it.key.batch.len() + it.key.id.len() + it.arguments.len();
+        size_of_val(all) + all.iter().map(contents).sum::<usize>()
     }
 }
 
@@ -80,14 +84,18 @@ impl Claims {
         self.0.get(&key.batch)?.0.get(&key.id)
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = KnownLaunch> {
-        self.0.iter().flat_map(|(batch, claims)| {
+    /// The launches whose claims are confirmed, or else those whose claims are not.
+    pub fn launches(&self, is_confirmed: bool) -> impl Iterator<Item = KnownLaunch> {
+        self.0.iter().flat_map(move |(batch, claims)| {
             let key = |id: &Name| LaunchKey { batch: batch.clone(), id: id.clone() };
-            claims
-                .0
-                .iter()
-                .map(move |(id, claim)| KnownLaunch::new(key(id), claim.home, &claim.arguments))
+            let wanted = claims.0.iter().filter(move |(_, it)| it.is_confirmed == is_confirmed);
+            wanted.map(move |(id, claim)| KnownLaunch::new(key(id), claim.home, &claim.arguments))
         })
+    }
+
+    /// About what they come to when they are encoded. It takes time for each claim.
+    pub fn size_bytes(&self) -> u64 {
+        postcard::experimental::serialized_size(self).expect("claims can be encoded") as u64
     }
 
     pub fn batch_names(&self) -> impl Iterator<Item = Name> {

@@ -35,6 +35,8 @@ pub struct Home {
     pub claims: Claims,
     batches: BTreeMap<Name, Batch>,
     loss: Loss,
+    /// Batches that it forgot before it retired, and that its successor could not forget then.
+    pub forgotten: BTreeSet<Name>,
     /// It answers only to the numbers of this era.
     pub era: Era,
 }
@@ -76,7 +78,7 @@ impl Home {
         self.batches.keys().cloned().chain(self.claims.batch_names())
     }
 
-    /// Those that have a record or a claim here, given that this is the place `id`.
+    /// Those that have a record or a confirmed claim here, given that this is the place `id`.
     pub fn known_launches(&self, id: PlaceId) -> impl Iterator<Item = KnownLaunch> {
         let recorded = self.batches.iter().flat_map(move |(name, batch)| {
             let running = batch.running.iter().map(|(id, launch)| (id, launch.arguments()));
@@ -86,7 +88,7 @@ impl Home {
                 KnownLaunch::new(key, id, arguments)
             })
         });
-        recorded.chain(self.claims.iter())
+        recorded.chain(self.claims.launches(true))
     }
 
     pub fn programs(&self) -> impl Iterator<Item = ProgramHash> {
@@ -178,7 +180,7 @@ impl Home {
             let running = postcard::experimental::serialized_size(&batch.running);
             batch.outcomes.size_bytes() + running.expect("a launch can be encoded") as u64
         };
-        self.batches.values().map(of_batch).sum()
+        self.batches.values().map(of_batch).sum::<u64>() + self.claims.size_bytes()
     }
 
     pub fn running_in(&self, batch: &str) -> u64 {
@@ -210,9 +212,9 @@ impl Home {
     }
 
     pub fn results(&self, batch: &Name, from: u64) -> Results {
-        let may_be_incomplete = self.may_lack_launches_of(batch);
+        let (may_be_incomplete, era) = (self.may_lack_launches_of(batch), self.era);
         let Some(batch) = self.batches.get(batch) else {
-            return Results { outcomes: Vec::new(), ended: 0, running: 0, may_be_incomplete };
+            return Results { outcomes: Vec::new(), ended: 0, running: 0, may_be_incomplete, era };
         };
         let mut bytes = 0;
         let page = batch.outcomes.starting_at(from).take_while(|outcome| {
@@ -225,6 +227,7 @@ impl Home {
             ended: batch.outcomes.len(),
             running: batch.running.len() as u64,
             may_be_incomplete,
+            era,
         }
     }
 }
@@ -232,7 +235,7 @@ impl Home {
 impl State {
     /// The home `at`, if it can answer for the batch.
     pub(crate) fn home_for(&self, at: PlaceId, batch: &Name) -> Result<&Home, Rejection> {
-        if self.forgotten.contains(batch) {
+        if self.forgotten.contains(batch) || self.counted_home(at)?.forgotten.contains(batch) {
             return Err(Rejection::Forgotten(batch.clone()));
         }
         self.counted_home(at)
@@ -371,6 +374,7 @@ impl State {
         for home in self.homes.values_mut() {
             home.batches.remove(&batch);
             home.claims.forget(&batch);
+            home.forgotten.remove(&batch);
         }
         self.dooms.forget(&batch);
         self.census.forget(&batch);
@@ -396,10 +400,15 @@ impl State {
         }
         // A launch can slip in while a batch is being forgotten, and must not lose its record.
         for batch in closed.forgotten {
-            if self.homes.values().all(|home| home.running_in(&batch) == 0) {
+            if self.running_in(&batch) == 0 {
                 self.forget(batch, events);
             }
         }
+    }
+
+    /// How many of the batch's launches run at all the homes here.
+    pub(crate) fn running_in(&self, batch: &Name) -> u64 {
+        self.homes.values().map(|home| home.running_in(batch)).sum()
     }
 
     fn is_closed(&self, batch: &Name) -> bool {

@@ -216,6 +216,12 @@ impl State {
 
     /// Every launch of which this place has a record, a claim or an agent. Some may come twice.
     pub fn known_launches(&self) -> impl Iterator<Item = KnownLaunch> {
+        let unconfirmed = self.homes.values().flat_map(|home| home.claims.launches(false));
+        self.accepted_launches().chain(unconfirmed)
+    }
+
+    /// The same, without those that their homes may yet refuse.
+    fn accepted_launches(&self) -> impl Iterator<Item = KnownLaunch> {
         let of_homes = self.homes.iter().flat_map(|(id, home)| home.known_launches(*id));
         let terms = self.residents.iter().map(|(_, resident)| &resident.terms);
         of_homes.chain(terms.map(|terms| KnownLaunch::new(terms.launch.clone(), terms.home, &[])))

@@ -96,8 +96,10 @@ impl State {
         let now = self.clock;
         let translate =
             |due: Timestamp| Timestamp(now.0.saturating_add(due.0.saturating_sub(estate.clock.0)));
+        let is_running_here = |batch: &&Name| self.running_in(batch) > 0;
         for home in estate.homes.values_mut() {
             home.for_each_running(|_, launch| launch.translate_timeouts(translate));
+            home.forgotten.extend(estate.closed.forgotten.iter().filter(is_running_here).cloned());
         }
         self.homes.extend(estate.homes);
         self.alarms.extend(estate.alarms.into_iter().map(|(due, alarm)| (translate(due), alarm)));

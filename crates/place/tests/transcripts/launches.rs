@@ -34,6 +34,11 @@ fn outcomes(world: &mut World, home: PlaceId) -> Vec<Arc<Outcome>> {
 
 /// Declares places lost, and holds the census. `B` answers for them from then on.
 fn lose(world: &mut World, lost: &[PlaceId]) {
+    lose_with(world, lost, |_, _| {});
+}
+
+/// The same, with something to do before each phase.
+fn lose_with(world: &mut World, lost: &[PlaceId], mut before: impl FnMut(&mut World, Phase)) {
     use Phase::{Fence, Judge, List, Part, Report, Watch};
     for place in lost {
         world.set_standing(*place, Standing::Lost { successor: B, era: Era(1) });
@@ -42,6 +47,7 @@ fn lose(world: &mut World, lost: &[PlaceId]) {
     let survivors = [REGISTRAR, A, B].into_iter().filter(|place| !lost.contains(place));
     let mut batches = Vec::new();
     for phase in [Fence, Watch, List, Part, Report, Judge] {
+        before(world, phase);
         let lost = lost.iter().map(|place| (*place, B)).collect();
         let order =
             CensusOrder { era: Era(1), phase, lost, registrars: 1, batches: batches.clone() };
@@ -158,6 +164,61 @@ fn a_launch_whose_registrar_and_first_place_are_both_lost_does_not_run_again() {
     assert_eq!(launch(&mut world, A, "a", source), Reply::Done);
     assert_eq!(failures(&outcomes(&mut world, A)[0]), ["PlaceLost"]);
     assert_eq!(world.row(B, "runs"), Some(json!(1)));
+}
+
+#[test]
+fn a_batch_that_left_no_trace_does_not_run_again_if_its_input_is_repeated() {
+    let mut world = World::new();
+    launch(&mut world, A, "a", COUNT_A_RUN);
+    world.pass(5.0);
+    lose(&mut world, &[REGISTRAR, A]);
+    assert_eq!(launch(&mut world, A, "a", COUNT_A_RUN), Reply::Done);
+    let [outcome] = &outcomes(&mut world, A)[..] else { panic!("there is one launch") };
+    assert_eq!(failures(outcome), ["PlaceLost"]);
+    assert!(outcome.result.as_ref().unwrap_err().failure.message.contains("may have run"));
+    assert_eq!(world.row(B, "runs"), None);
+}
+
+#[test]
+fn a_launch_that_a_stand_in_refuses_during_the_census_gets_one_outcome() {
+    let mut world = World::new();
+    lose_with(&mut world, &[A], |world, phase| {
+        if phase == Phase::Report {
+            // The offer is on its way when the registrar reports its claims.
+            world.set_short_of_room(Some(B));
+            let first = starting_at(world, A, "a", COUNT_A_RUN);
+            world.tell(REGISTRAR, Command::Launch(first));
+        }
+    });
+    world.set_short_of_room(None);
+    assert_eq!(launch(&mut world, B, "a", COUNT_A_RUN), Reply::Done);
+    assert_eq!([outcomes(&mut world, A).len(), outcomes(&mut world, B).len()], [0, 1]);
+}
+
+#[test]
+fn a_name_stays_forgotten_at_a_registrar_whose_successor_still_runs_a_launch_of_it() {
+    let mut world = World::new();
+    launch(&mut world, A, "a", COUNT_A_RUN);
+    launch(&mut world, B, "slipped in", "def main(_): sleep(3600)");
+    world.pass(1.0);
+    let replies = [REGISTRAR, A, B].map(|at| world.ask(at, Command::Forget("batch".into())));
+    assert_eq!(replies[2], Reply::Rejected(Rejection::StillRunning(1)));
+    world.retire(REGISTRAR, B);
+    let reply = launch(&mut world, B, "a", COUNT_A_RUN);
+    assert_eq!(reply, Reply::Rejected(Rejection::Forgotten("batch".into())));
+    assert_eq!(world.summary(B).launches_running, 1);
+}
+
+#[test]
+fn claims_count_towards_the_size_of_what_a_retiring_place_hands_over() {
+    let mut world = World::new();
+    for id in 0..10 {
+        let arguments = format!("[\"{}\"]", "x".repeat(1000)).into();
+        let launch = starting_at(&mut world, A, &id.to_string(), COUNT_A_RUN);
+        assert_eq!(world.submit(NewLaunch { arguments, ..launch }), Reply::Done);
+    }
+    let Reply::Occupancy(occupancy) = world.ask(REGISTRAR, Command::Inspect) else { panic!() };
+    assert!(occupancy.estate_bytes >= 10_000, "{occupancy:?}");
 }
 
 #[test]

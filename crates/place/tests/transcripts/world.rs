@@ -52,6 +52,7 @@ struct Surroundings {
     now: Moment,
     is_saturated: bool,
     is_congested: bool,
+    short_of_room: Option<PlaceId>,
     /// How far ahead the wall clock of each place is.
     skews: [Duration; 3],
     directory: Arc<Directory>,
@@ -82,7 +83,7 @@ impl Surroundings {
             is_impaired: false,
             transit: Duration::ZERO,
             backstop: self.backstop,
-            is_short_of_room: false,
+            is_short_of_room: self.short_of_room == Some(at),
             is_short_of_disk: false,
         }
     }
@@ -110,6 +111,7 @@ impl World {
                 now: Moment(0),
                 is_saturated: false,
                 is_congested: false,
+                short_of_room: None,
                 skews: Default::default(),
                 directory,
                 old_directory: None,
@@ -303,6 +305,10 @@ impl World {
 
     pub fn set_congested(&mut self, is_congested: bool) {
         self.around.is_congested = is_congested;
+    }
+
+    pub fn set_short_of_room(&mut self, at: Option<PlaceId>) {
+        self.around.short_of_room = at;
     }
 
     pub fn set_saturated(&mut self, is_saturated: bool) {

@@ -4,8 +4,10 @@
 //! cursor that is good at any node, and reading outcomes needs no quorum. Only "there are no more"
 //! must be current. A home that is followed therefore costs one quorum read at the start, one at
 //! the end, and one now and then while it is silent.
+//!
+//! The exception is a home that is lost. Its stand-in begins a new list, in a new *era*, so a position
+//! is good only in the era in which it was counted.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
 use axum::extract::{Path, Query};
@@ -13,8 +15,10 @@ use futures_util::{Stream, StreamExt, stream};
 use serde::Deserialize;
 use tokio::sync::{Semaphore, mpsc};
 use utoipa::IntoParams;
-use waypoint_client::api::{self, Cursor, LeaseWatch, Losses, Page, Problem, Read, Refusal, Until};
-use waypoint_place::{Command, Name, PlaceId, Reply, Results, Standing};
+use waypoint_client::api::{
+    self, Cursor, Cursors, LeaseWatch, Losses, Page, Problem, Read, Refusal, Until,
+};
+use waypoint_place::{Command, Era, Name, PlaceId, Reply, Results, Standing};
 
 use super::body::{JSON_LINES, Payload, check_count, line, lines};
 use super::gateway::{Call, unexpected};
@@ -45,6 +49,8 @@ struct Reader {
     home: PlaceId,
     until: Until,
     from: u64,
+    /// The era in which `from` was counted, once that is known.
+    era: Option<Era>,
     /// How many outcomes the home is known to have.
     ended: u64,
     running: u64,
@@ -57,8 +63,7 @@ struct Reader {
 struct AllHomes {
     call: Call,
     batch: Name,
-    /// By the name of the home.
-    cursors: HashMap<String, u64>,
+    cursors: Cursors,
     losses: Losses,
     sender: mpsc::Sender<Vec<u8>>,
 }
@@ -79,9 +84,9 @@ pub async fn pages(call: Call, Path(batch): Path<String>, mut payload: Payload) 
     let Read { cursors, until } = payload.parse().await?;
     check_count("cursors", cursors.len())?;
     let directory = call.directory_with(cursors.iter().map(|it| &*it.home).collect()).await?;
-    let find = |Cursor { home, from }| match directory.find(&home) {
-        Some(place) => Ok((place, from)),
-        None => Err(Problem::no_such_place(&home)),
+    let find = |cursor: Cursor| match directory.find(&cursor.home) {
+        Some(place) => Ok((place, cursor)),
+        None => Err(Problem::no_such_place(&cursor.home)),
     };
     let cursors = cursors.into_iter().map(find).collect::<Result<_, _>>()?;
     let batch = call.batch_name(&batch)?;
@@ -167,15 +172,16 @@ impl AllHomes {
         until: Until,
     ) -> Result<(), Problem> {
         let directory = self.call.directory();
-        let cursor = |home| (home, self.cursors.get(directory.name(home)).copied().unwrap_or(0));
+        let cursor = |home| (home, self.cursors.of(directory.name(home)));
         let mut pages =
             read(self.call.clone(), self.batch.clone(), homes.map(cursor).collect(), until);
         while let Some(mut page) = pages.next().await {
             self.losses.note(&mut page);
-            page.error.map_or(Ok(()), Err)?;
-            if !page.outcomes.is_empty() {
-                let _ = self.sender.send(page.outcomes.iter().flat_map(line).collect()).await;
-                *self.cursors.entry(page.home).or_default() += page.outcomes.len() as u64;
+            page.error.take().map_or(Ok(()), Err)?;
+            if !page.outcomes.is_empty()
+                && let Ok(room) = self.sender.reserve().await
+            {
+                room.send(self.cursors.advance(page).iter().flat_map(line).collect());
             }
         }
         Ok(())
@@ -190,18 +196,19 @@ pub fn count_command(batch: &Name) -> Command {
 fn read(
     call: Call,
     batch: Name,
-    cursors: Vec<(PlaceId, u64)>,
+    cursors: Vec<(PlaceId, Cursor)>,
     until: Until,
 ) -> impl Stream<Item = Page> + Unpin + Send {
     let backlog_pages = Arc::new(Semaphore::new(BACKLOG_PAGES_MAX));
-    stream::select_all(cursors.into_iter().map(|(home, from)| {
+    stream::select_all(cursors.into_iter().map(|(home, cursor)| {
         let reader = Reader {
             call: call.clone(),
             backlog_pages: backlog_pages.clone(),
             batch: batch.clone(),
             home,
             until,
-            from,
+            from: cursor.from,
+            era: cursor.era.map(Era),
             ended: 0,
             running: 0,
             may_be_incomplete: false,
@@ -217,11 +224,13 @@ impl Reader {
         stream::unfold(Some(self), |reader| async {
             let mut reader = reader?;
             let home = reader.call.directory().name(reader.home).to_owned();
-            let mut page = Page { home, from: reader.from, ..Page::default() };
+            let mut page = Page { home, ..Page::default() };
             match reader.step().await {
                 Ok(outcomes) => (page.outcomes, page.finished) = (outcomes, reader.is_finished()),
                 Err(problem) => page.error = Some(problem),
             }
+            page.from = reader.from - page.outcomes.len() as u64;
+            page.era = reader.era.unwrap_or_default().0;
             if page.finished && reader.may_be_incomplete {
                 let message =
                     format!("{} was lost, and some launches may have left no trace", page.home);
@@ -253,6 +262,7 @@ impl Reader {
 
     async fn count(&mut self) -> Result<(), Problem> {
         let counts = self.ask(&self.call, count_command(&self.batch)).await?;
+        self.enter_era(counts.era)?;
         (self.ended, self.running, self.silent_polls) = (counts.ended, counts.running, 0);
         self.may_be_incomplete = counts.may_be_incomplete;
         self.next = match self.until {
@@ -268,6 +278,9 @@ impl Reader {
         let wait = self.silent_polls == 0 || self.from >= self.ended;
         let command = Command::Results { batch: self.batch.clone(), from: self.from, wait };
         let results = self.ask(&self.call.watching(), command).await?;
+        if self.enter_era(results.era)? {
+            return Ok(Vec::new());
+        }
         self.from += results.outcomes.len() as u64;
         self.silent_polls = if results.outcomes.is_empty() { self.silent_polls + 1 } else { 0 };
         if self.next != Next::Finish {
@@ -282,6 +295,19 @@ impl Reader {
             .iter()
             .map(|each| outcomes::publish(&self.call.directory(), each))
             .collect()
+    }
+
+    /// Begins the home again if it has been lost since `from` was counted, and says whether it has.
+    fn enter_era(&mut self, era: Era) -> Result<bool, Problem> {
+        let known = *self.era.get_or_insert(era);
+        if era < known {
+            // An old replica of the lost place has answered.
+            return Err(self.call.unavailable(&[self.home]));
+        }
+        if era > known {
+            (self.era, self.from, self.ended, self.next) = (Some(era), 0, 0, Next::Count);
+        }
+        Ok(era > known)
     }
 
     async fn ask(&self, call: &Call, command: Command) -> Result<Results, Problem> {

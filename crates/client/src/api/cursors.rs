@@ -1,0 +1,43 @@
+//! How far a reader has got with each home of a batch, so that it gives each launch one outcome.
+//!
+//! When a home is lost, its stand-in rebuilds the list of outcomes in another order, and reports even
+//! the launches that had ended as lost. The reader then begins that home again, and skips the
+//! launches whose outcomes it has given already.
+
+use std::collections::{HashMap, HashSet};
+use std::hash::BuildHasher;
+
+use super::{Cursor, Outcome, Page};
+
+#[derive(Default)]
+pub struct Cursors {
+    /// By the name of the home.
+    positions: HashMap<String, Position>,
+    /// A hash of each id that has been given, which takes far less memory than the id.
+    given: HashSet<u64>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Position {
+    era: u16,
+    from: u64,
+}
+
+impl Cursors {
+    pub fn of(&self, home: &str) -> Cursor {
+        let Position { era, from } = self.positions.get(home).copied().unwrap_or_default();
+        Cursor { home: home.to_owned(), from, era: Some(era) }
+    }
+
+    /// Moves past the page, and returns those of its outcomes that are new to the reader.
+    pub fn advance(&mut self, page: Page) -> Vec<Outcome> {
+        let Page { home, era, from, mut outcomes, .. } = page;
+        self.positions.insert(home, Position { era, from: from + outcomes.len() as u64 });
+        outcomes.retain(|outcome| {
+            let is_new = self.given.insert(self.given.hasher().hash_one(&outcome.id));
+            // Only a stand-in can repeat a launch.
+            is_new || era == 0
+        });
+        outcomes
+    }
+}
