@@ -18,7 +18,6 @@ pub fn forbidden_in_class(name: &str) -> Option<&'static str> {
     match name {
         "__hash__" => Some("use a tuple, a string or a frozen dataclass as the key"),
         "__del__" => Some("release it explicitly, or in a `with` block"),
-        "__getattribute__" => Some("use `__getattr__` or a property"),
         _ => None,
     }
 }
@@ -28,20 +27,6 @@ struct Subset<'r, 'a> {
 }
 
 impl Subset<'_, '_> {
-    fn class(&mut self, arguments: &ast::Arguments) {
-        let keep_one = "keep one base class, and hold the others as attributes";
-        if let Some(second) = arguments.args.get(1) {
-            self.reporter.unsupported(second, "multiple inheritance", keep_one);
-        }
-        if let Some(starred) = arguments.args.iter().find(|base| base.is_starred_expr()) {
-            self.reporter.unsupported(starred, "`*` among base classes", keep_one);
-        }
-        if let Some(keyword) = arguments.find_keyword("metaclass") {
-            let remedy = "use a class decorator or `__init_subclass__`";
-            self.reporter.unsupported(keyword, "a metaclass", remedy);
-        }
-    }
-
     /// The parser turns an escaped surrogate into U+FFFD, so only the source can tell.
     fn text(&mut self, value: &str, at: TextRange) {
         if !value.contains(char::REPLACEMENT_CHARACTER) {
@@ -79,9 +64,6 @@ impl<'t> Visitor<'t> for Subset<'_, '_> {
             Stmt::Try(ast::StmtTry { is_star: true, handlers, .. }) => {
                 let at = handlers.first().map_or(statement.range(), Ranged::range);
                 self.reporter.unsupported(at, "`except*`", "use a plain `except`");
-            }
-            Stmt::ClassDef(ast::StmtClassDef { arguments: Some(arguments), .. }) => {
-                self.class(arguments);
             }
             _ => {}
         }

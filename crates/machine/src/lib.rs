@@ -7,6 +7,7 @@
 
 mod agent;
 pub mod bytecode;
+mod cpython;
 mod error;
 mod heap;
 mod image;
@@ -23,9 +24,9 @@ pub use agent::{
     Answer, BUDGET_EXCEEDED, Encoding, Ending, Extent, Failure, FrameReport, Holder, MemoryReport,
     Problem, RefusalReason, Request, SavedState, Site, TableOperation, add_json,
 };
+pub use cpython::cpython_module_lacks;
 pub use heap::fuel_spent_on_this_thread;
 pub use image::ImageError;
-pub use interpreter::cpython_module_lacks;
 pub use library::{PRELUDE, is_builtin, library_source, native_names};
 pub use machine::{Budget, Machine, Output, Stop};
 pub use module::{Manifest, Module, ModuleError, ModuleHash, ProgramHash};

@@ -44,7 +44,7 @@ impl<'a> Generator<'a, '_> {
         });
     }
 
-    /// `_build_class(body, name, qualified_name, base, **keywords)`
+    /// `_build_class(body, name, *bases, **keywords)`
     pub fn class(&mut self, class: &'a ast::StmtClassDef) {
         self.decorated(&class.decorator_list, &class.name, |this| {
             let scope = this.scopes.of(class);
@@ -53,10 +53,9 @@ impl<'a> Generator<'a, '_> {
             this.no_defaults();
             this.make_function(scope, parameters, None, |this| this.class_body(&class.body));
             this.push_str(&class.name);
-            this.push_str(&this.scopes[scope].qualified_name);
             match &class.arguments {
-                Some(arguments) => this.arguments(3, &arguments.args, &arguments.keywords),
-                None => this.emit(Op::Call(3)),
+                Some(arguments) => this.arguments(2, &arguments.args, &arguments.keywords),
+                None => this.emit(Op::Call(2)),
             }
         });
     }
@@ -65,14 +64,16 @@ impl<'a> Generator<'a, '_> {
     fn class_body(&mut self, body: &'a [Stmt]) {
         self.push_str(self.file.module);
         self.store("__module__");
-        if let Some(doc) = docstring(body) {
-            self.push(Constant::Str(doc));
-            self.store("__doc__");
-        }
+        self.push_str(&self.scope().qualified_name);
+        self.store("__qualname__");
         if self.scope().has_annotations {
             self.builtin("_Annotations");
             self.emit(Op::Call(0));
             self.store("__annotations__");
+        }
+        if let Some(doc) = docstring(body) {
+            self.push(Constant::Str(doc));
+            self.store("__doc__");
         }
         self.body(body);
         let cell = Variable { scope: self.frame.scope, name: CLASS_CELL.to_owned() };

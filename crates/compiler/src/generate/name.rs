@@ -14,25 +14,28 @@ const NAMESPACE: u32 = 0;
 impl Generator<'_, '_> {
     pub fn load(&mut self, node: &ExprName) {
         let name = self.scope().mangle(&node.id);
-        match self.scopes.home(self.frame.scope, &name) {
+        let home = self.scopes.home(self.frame.scope, &name);
+        // A metaclass may have put any name into the namespace, so a class body always looks there first.
+        let is_in_class = self.scope().kind == ScopeKind::Class;
+        let done = is_in_class.then(|| {
+            let (absent, done) = (self.label(), self.label());
+            self.is_in_namespace(&name);
+            self.jump(Op::JumpIfFalse, absent);
+            self.namespace_item(&name, Op::GetItem);
+            self.jump(Op::Jump, done);
+            self.bind(absent);
+            done
+        });
+        match home {
             Home::Variable(variable) => self.variable(&variable, Op::LoadLocal, Op::LoadCell),
-            Home::Namespace => {
-                let (absent, done) = (self.label(), self.label());
-                self.is_in_namespace(&name);
-                self.jump(Op::JumpIfFalse, absent);
-                self.namespace_item(&name, Op::GetItem);
-                self.jump(Op::Jump, done);
-                self.bind(absent);
-                self.load_global(&name);
-                self.bind(done);
-            }
-            Home::Global if name == "__qualname__" && self.scope().kind == ScopeKind::Class => {
-                self.push_str(&self.scope().qualified_name);
-            }
+            Home::Namespace => self.load_global(&name),
             Home::Global => {
                 self.refuse_missing_builtin(node);
                 self.load_global(&name);
             }
+        }
+        if let Some(done) = done {
+            self.bind(done);
         }
     }
 
@@ -54,14 +57,10 @@ impl Generator<'_, '_> {
                 self.variable(&variable, Op::ClearLocal, Op::ClearCell);
             }
             Home::Namespace => {
-                let present = self.label();
-                self.is_in_namespace(&name);
-                self.jump(Op::JumpIfTrue, present);
-                self.builtin("_name_error");
+                self.builtin("_delete_class_variable");
+                self.emit(Op::LoadLocal(NAMESPACE));
                 self.push_str(&name);
-                self.emit_all([Op::Call(1), Op::Pop]);
-                self.bind(present);
-                self.namespace_item(&name, Op::DeleteItem);
+                self.emit_all([Op::Call(2), Op::Pop]);
             }
             Home::Global => self.global(&name, Op::DeleteGlobal),
         }

@@ -157,6 +157,7 @@ impl Collector<'_, '_> {
             // It holds the namespace. No pattern can capture a keyword, and so take its slot.
             this.hidden("class");
             this.bind("__module__", class.range());
+            this.bind("__qualname__", class.range());
             this.bind("__doc__", class.range());
             this.visit_body(&class.body);
         });

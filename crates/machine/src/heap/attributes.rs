@@ -9,8 +9,8 @@
 
 use std::cell::{Cell, OnceCell};
 
-use super::{Heap, INHERITANCE_DEPTH_MAX, Id, Region};
-use crate::error::{Result, fault};
+use super::{Heap, Id, Region};
+use crate::error::Result;
 use crate::program::{ModuleId, Program, Serial};
 use crate::types::Type;
 use crate::value::Value;
@@ -44,8 +44,10 @@ struct Entry {
 }
 
 /// What an instance can do with an attribute of some name by its own dict alone, at no cost in fuel.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Access {
+    /// The class defines `__getattribute__`.
+    Intercepted,
     Special,
     Read,
     Write,
@@ -153,6 +155,15 @@ impl Heap {
         }
     }
 
+    /// The same, unless the class defines `__getattribute__` or the lookup fails.
+    #[inline(always)]
+    pub fn inherited_directly(&self, class: Value, name: Value) -> Option<Option<Value>> {
+        let Some(id) = class.as_object() else { return Some(None) };
+        let entry = self.class_cache.get(id, name).or_else(|| self.remember(id, name))?;
+        (entry.access != Access::Intercepted)
+            .then(|| (!entry.found.is_unbound()).then_some(entry.found))
+    }
+
     /// Whether a class that the program defined surely has no such attribute.
     #[inline(always)]
     pub fn lacks(&self, class: Value, name: Value) -> bool {
@@ -168,7 +179,7 @@ impl Heap {
         let Some(id) = class.as_object() else { return Access::Special };
         match self.class_cache.get(id, name) {
             Some(entry) => entry.access,
-            None => self.remember_access(id, name),
+            None => self.remember(id, name).map_or(Access::Special, |entry| entry.access),
         }
     }
 
@@ -187,12 +198,15 @@ impl Heap {
     }
 
     #[cold]
-    fn remember_access(&self, class: Id, name: Value) -> Access {
+    fn remember(&self, class: Id, name: Value) -> Option<Entry> {
         _ = self.search_and_remember(class, name);
-        self.class_cache.get(class, name).map_or(Access::Special, |entry| entry.access)
+        self.class_cache.get(class, name)
     }
 
     fn find_access(&self, class: Value, name: Value, found: Option<Value>) -> Result<Access> {
+        if self.search_bases(class, "__getattribute__")?.is_some() {
+            return Ok(Access::Intercepted);
+        }
         if !self.is_free_key(name) || found.is_some_and(|found| !found.is_immediate_data()) {
             return Ok(Access::Special);
         }
@@ -216,22 +230,15 @@ impl Heap {
         Ok(found)
     }
 
-    fn search_bases(&self, mut class: Value, name: &str) -> Result<Option<Value>> {
-        for _ in 0..=INHERITANCE_DEPTH_MAX {
-            let Some(defined) = self.class(class)? else { return Ok(None) };
-            if let Some(found) = self.lookup_str(&defined.attributes, name)? {
-                return Ok(Some(found));
-            }
-            class = defined.base;
-        }
-        Err(fault("a class inherits from itself"))
+    fn search_bases(&self, class: Value, name: &str) -> Result<Option<Value>> {
+        self.search_ancestors(self.ancestors(class), name)
     }
 
     /// A special method such as `__len__`, if the program defined one for this value's class.
     #[inline(always)]
     pub fn special(&self, value: Value, name: &str) -> Result<Option<Value>> {
-        match self.instance(value)? {
-            Some(instance) => self.class_attribute(instance.class, name),
+        match self.overriding_class(value)? {
+            Some(class) => self.class_attribute(class, name),
             None => Ok(None),
         }
     }

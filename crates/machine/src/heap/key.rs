@@ -11,8 +11,8 @@ use num_bigint::BigInt;
 use num_traits::{FromPrimitive, ToPrimitive};
 use smallvec::{SmallVec, smallvec};
 
-use super::{BYTES_PER_FUEL, Dict, Heap, INHERITANCE_DEPTH_MAX, Instance, Object, View};
-use crate::error::{Interrupt, Result, fault, raise, type_error, unsupported};
+use super::{Access, BYTES_PER_FUEL, Dict, Heap, Instance, Object, View};
+use crate::error::{Interrupt, Result, raise, type_error, unsupported};
 use crate::types::Type;
 use crate::value::Value;
 
@@ -362,6 +362,9 @@ impl Heap {
     fn as_key<'a>(&'a self, value: &'a Value) -> Result<Key<'a>> {
         match self.peek(*value) {
             Some(Object::Instance(instance)) => self.instance_as_key(*value, instance),
+            Some(Object::Class(_)) if self.special(*value, "__eq__")?.is_some() => {
+                Err(self.unhashable(*value))
+            }
             _ => self.as_plain_key(value),
         }
     }
@@ -417,10 +420,11 @@ impl Heap {
     }
 
     fn instance_as_key<'a>(&'a self, value: Value, instance: &'a Instance) -> Result<Key<'a>> {
-        let mut class = instance.class;
-        for _ in 0..=INHERITANCE_DEPTH_MAX {
-            let Some(defined) = self.class(class)? else {
-                return self.plain_as_key(self.plain(value)?, self.plain_view_of(instance)?);
+        for ancestor in self.ancestors(instance.class) {
+            let defined = match ancestor? {
+                (_, Some(defined)) => defined,
+                (class, None) if class.as_type().is_some_and(Type::is_exception) => continue,
+                _ => break,
             };
             if let Some(names) = self.lookup_str(&defined.attributes, "__hash_fields__")? {
                 if names.is_none() {
@@ -431,9 +435,8 @@ impl Heap {
             if self.lookup_str(&defined.attributes, "__eq__")?.is_some() {
                 return Err(self.unhashable(value));
             }
-            class = defined.base;
         }
-        Err(fault("a class inherits from itself"))
+        self.plain_as_key(self.plain(value)?, self.plain_view_of(instance)?)
     }
 
     fn plain_view_of<'a>(&'a self, instance: &'a Instance) -> Result<View<'a>> {
@@ -446,6 +449,9 @@ impl Heap {
     /// A plain scan, for a hashed lookup could come back here to build its index.
     fn fields(&self, instance: &Instance, names: Value) -> Result<Parts> {
         let attributes = self.dict(instance.attributes)?;
+        if self.access(instance.class, const { Value::name("__class__") }) == Access::Intercepted {
+            return Err(unsupported("a dataclass with `__getattribute__` as a key"));
+        }
         let mut fields = Parts::new();
         for name in self.items(names)? {
             let name = self.str(name)?;

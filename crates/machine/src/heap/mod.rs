@@ -7,6 +7,7 @@
 //!
 //! Nothing is collected during an instruction, so library code holds values without rooting them.
 
+mod ancestry;
 mod attributes;
 mod collect;
 mod dict;
@@ -19,13 +20,14 @@ mod view;
 
 use std::sync::Arc;
 
+pub use ancestry::ANCESTORS_MAX;
 pub use attributes::Access;
 pub use dict::Dict;
 pub use fuel::{Fuel, count_as_spent, fuel_spent_on_this_thread};
 pub use key::{check_identity, is_simple};
 pub use object::*;
 pub use restored::{Restored, Stored};
-pub use view::{INHERITANCE_DEPTH_MAX, View};
+pub use view::View;
 
 use crate::error::{Cause, Interrupt, Resource, Result, fault, raise, unsupported};
 use crate::program::Program;

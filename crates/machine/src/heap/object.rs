@@ -142,11 +142,29 @@ pub enum GeneratorState {
 pub struct Class {
     pub name: Value,
     pub qualified_name: Value,
-    /// Another class, or a built-in one.
+    /// Its `__base__`: another class, or a built-in one.
     pub base: Value,
     /// The nearest built-in class among its ancestors.
     pub builtin: Type,
+    /// `None` if its metaclass is `type`, and it and each of its ancestors has one base.
+    pub lineage: Option<Box<Lineage>>,
     pub attributes: Dict,
+}
+
+#[derive(Clone, Debug)]
+pub struct Lineage {
+    pub metaclass: Value,
+    pub bases: Box<[Value]>,
+    /// Its method resolution order, without itself. It is shorter than [`super::ANCESTORS_MAX`].
+    pub order: Box<[Value]>,
+}
+
+impl Class {
+    /// `None` if it is `type`.
+    #[inline(always)]
+    pub fn metaclass(&self) -> Option<Value> {
+        self.lineage.as_ref().map(|it| it.metaclass).filter(|it| it.as_object().is_some())
+    }
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -192,7 +210,11 @@ impl Object {
             Object::Dict(dict) | Object::Set(dict) | Object::FrozenSet(dict) => dict.size_bytes(),
             Object::Function(function) => (5 + function.cells.len()) * VALUE_BYTES,
             Object::Generator(generator) => (3 + generator.slots.len()) * VALUE_BYTES,
-            Object::Class(class) => 7 * VALUE_BYTES + class.attributes.size_bytes(),
+            Object::Class(class) => {
+                let listed =
+                    class.lineage.as_ref().map_or(0, |it| 3 + it.bases.len() + it.order.len());
+                (7 + listed) * VALUE_BYTES + class.attributes.size_bytes()
+            }
             Object::Exception(exception) => (5 + exception.traceback.len()) * VALUE_BYTES,
             _ => 0,
         };
@@ -228,6 +250,11 @@ impl Object {
             Object::Generator(generator) => all(&generator.slots),
             Object::Class(class) => {
                 all(&[class.name, class.qualified_name, class.base]);
+                if let Some(lineage) = &class.lineage {
+                    all(&[lineage.metaclass]);
+                    all(&lineage.bases);
+                    all(&lineage.order);
+                }
                 class.attributes.iter().for_each(|(name, value)| all(&[name, value]));
                 all(class.attributes.snapshots());
             }

@@ -9,9 +9,6 @@ use crate::program::ModuleId;
 use crate::types::Type;
 use crate::value::{Unpacked, Value};
 
-/// No honest chain of base classes is longer, so a cycle in a hostile image cannot hang a lookup.
-pub const INHERITANCE_DEPTH_MAX: usize = 200;
-
 /// A value with its storage hidden. The data types have variants of their own.
 #[derive(Clone, Copy, Debug)]
 pub enum View<'a> {
@@ -214,8 +211,8 @@ impl Heap {
 
     /// `type(value)`.
     pub fn class_of(&self, value: Value) -> Result<Value> {
-        match self.instance(value)? {
-            Some(instance) => Ok(instance.class),
+        match self.overriding_class(value)? {
+            Some(class) => Ok(class),
             None => Ok(Value::builtin_type(self.builtin_type_of(value)?)),
         }
     }
@@ -279,20 +276,6 @@ impl Heap {
             Ok(View::Str(name)) => name,
             _ => "object",
         }
-    }
-
-    pub fn is_subclass(&self, mut class: Value, ancestor: Value) -> Result<bool> {
-        if let Some(builtin) = ancestor.as_type() {
-            return Ok(self.builtin_ancestor(class)?.is_subtype_of(builtin));
-        }
-        for _ in 0..=INHERITANCE_DEPTH_MAX {
-            match self.class(class)? {
-                _ if class == ancestor => return Ok(true),
-                Some(defined) => class = defined.base,
-                None => return Ok(false),
-            }
-        }
-        Err(fault("a class inherits from itself"))
     }
 
     #[cold]

@@ -2,7 +2,7 @@
 //! object's own structure. Throughout, a value of `None` means deleting.
 
 use crate::error::{Interrupt, Result, raise, type_error, unsupported};
-use crate::heap::{Instance, Object, View, frozen};
+use crate::heap::{Class, Instance, Object, View, frozen};
 use crate::library::{Args, Native};
 use crate::machine::Machine;
 use crate::types::Type;
@@ -16,7 +16,7 @@ pub const NATIVES: &[Native] = &[
 ];
 
 /// Special methods that would change what a program means, and that we would not call.
-pub(super) const UNSUPPORTED_METHODS: [&str; 3] = ["__hash__", "__del__", "__getattribute__"];
+pub(super) const UNSUPPORTED_METHODS: [&str; 2] = ["__hash__", "__del__"];
 
 impl Machine {
     /// Sets an attribute, or with `None` deletes it. May delegate.
@@ -42,6 +42,12 @@ impl Machine {
         value: Option<Value>,
     ) -> Result<()> {
         let text = self.heap.str(&name)?;
+        if let Some(metaclass) = self.heap.class(object)?.and_then(Class::metaclass)
+            && let Some(attribute) = self.heap.class_attribute(metaclass, text)?
+            && let Some((function, arguments)) = self.descriptor_change(attribute, object, value)?
+        {
+            return self.delegate("_call_for_effect", &[&[function], &arguments[..]].concat());
+        }
         self.check_assignable(object, text, value)?;
         let table = match self.heap.view(&object)? {
             View::Instance(&instance) => {
@@ -178,6 +184,11 @@ impl Machine {
     fn check_assignable(&self, object: Value, name: &str, value: Option<Value>) -> Result<()> {
         match (self.heap.view(&object)?, name) {
             (View::Other(Object::Class(_)), "__bases__" | "__class__") => Err(unassignable(name)),
+            (View::Other(Object::Class(class)), "__abstractmethods__")
+                if class.metaclass().is_none() =>
+            {
+                Err(unsupported("`__abstractmethods__` in a class without a metaclass"))
+            }
             (View::Other(Object::Class(_)), "__mro__" | "__base__" | "__dict__") => {
                 Err(raise(Type::AttributeError, format!("attribute '{name}' is not writable")))
             }

@@ -1,8 +1,9 @@
 //! Reading attributes, by Python's rules for descriptors. `assign` sets and deletes them.
 
-use super::members::{exists_in_cpython, native_member};
+use super::members::native_member;
+use crate::cpython::exists_in_cpython;
 use crate::error::{Interrupt, Result, raise, unsupported};
-use crate::heap::{Instance, Object, View};
+use crate::heap::{Access, Instance, Object, View};
 use crate::library::{Args, Native, NativeKind, slot};
 use crate::machine::Machine;
 use crate::types::Type;
@@ -15,6 +16,8 @@ pub const NATIVES: &[Native] = &[
     Native::function("_bind", bind),
     Native::method("object.__getattribute__", object_getattribute),
 ];
+
+const ABSTRACT_MARK: &str = "__isabstractmethod__";
 
 pub(super) enum Found {
     Value(Value),
@@ -61,6 +64,19 @@ impl Machine {
     }
 
     pub(super) fn find_attribute(&mut self, object: Value, name: Value) -> Result<Found> {
+        if let Some(class) = self.heap.overriding_class(object)?
+            && self.heap.access(class, const { Value::name("__class__") }) == Access::Intercepted
+            && let Some(method) = self.heap.class_attribute(class, "__getattribute__")?
+        {
+            self.heap.str(&name)?;
+            let (function, arguments) = self.method_call(method, object, &[name])?;
+            return Ok(Found::Computed { function, arguments });
+        }
+        self.find_without_hook(object, name)
+    }
+
+    /// What `object.__getattribute__` finds, or `type.__getattribute__` for a class.
+    fn find_without_hook(&mut self, object: Value, name: Value) -> Result<Found> {
         let long;
         let key = self.heap.plain(name)?;
         let name = match name.as_short_str() {
@@ -77,11 +93,23 @@ impl Machine {
             View::Other(&Object::Super { class, receiver }) => {
                 self.super_attribute(class, receiver, name)
             }
+            View::Other(&(Object::StaticMethod(inner) | Object::ClassMethod(inner)))
+                if name == ABSTRACT_MARK =>
+            {
+                self.wraps_abstract_method(vec![inner])
+            }
+            View::Other(&Object::Property { get, set, delete }) if name == ABSTRACT_MARK => {
+                self.wraps_abstract_method(vec![get, set, delete])
+            }
             _ => match self.intrinsic_attribute(object, name)? {
                 Some(value) => Ok(Found::Value(value)),
                 None => self.builtin_attribute(object, name),
             },
         }
+    }
+
+    fn wraps_abstract_method(&self, arguments: Vec<Value>) -> Result<Found> {
+        Ok(Found::Computed { function: self.helper("_wraps_abstract_method")?, arguments })
     }
 
     fn instance_attribute(
@@ -110,6 +138,17 @@ impl Machine {
     }
 
     fn attribute_of_class(&mut self, class: Value, name: &str) -> Result<Found> {
+        let metaclass = self.heap.class_of(class)?;
+        let of_metaclass = self.heap.class_attribute(metaclass, name)?;
+        if let Some(attribute) = of_metaclass
+            && self.is_data_descriptor(attribute)?
+        {
+            return self.bind(attribute, Some(class), metaclass);
+        }
+        if name == "__abstractmethods__" {
+            let own = self.heap.class(class)?.map(|it| self.heap.lookup_str(&it.attributes, name));
+            return Ok(own.transpose()?.flatten().map_or(Found::Missing, Found::Value));
+        }
         if name == "__dict__" && self.heap.class(class)?.is_some() {
             let function = self.helper("_class_dict")?;
             return Ok(Found::Computed { function, arguments: vec![class] });
@@ -124,18 +163,19 @@ impl Machine {
         if let Some(value) = self.class_intrinsic(class, name)? {
             return Ok(Found::Value(value));
         }
-        match self.inherited_by_class(class, class, name)? {
-            Found::Missing => self.builtin_attribute(class, name),
-            found => Ok(found),
+        if let Some(attribute) = self.heap.class_attribute(class, name)? {
+            return self.bind(attribute, None, class);
+        }
+        match (self.native_of_class(class, self.heap.builtin_ancestor(class)?, name)?, of_metaclass)
+        {
+            (Found::Missing, Some(attribute)) => self.bind(attribute, Some(class), metaclass),
+            (Found::Missing, None) => self.builtin_attribute(class, name),
+            (found, _) => Ok(found),
         }
     }
 
-    /// What `class` gets from `start`, which is itself or one of its bases.
-    fn inherited_by_class(&mut self, class: Value, start: Value, name: &str) -> Result<Found> {
-        if let Some(attribute) = self.heap.class_attribute(start, name)? {
-            return self.bind(attribute, None, class);
-        }
-        let builtin = self.heap.builtin_ancestor(start)?;
+    /// What `class` gets from one of its built-in ancestors.
+    fn native_of_class(&mut self, class: Value, builtin: Type, name: &str) -> Result<Found> {
         let Some(native) = native_member(builtin, name)? else { return Ok(Found::Missing) };
         match super::slots::of_object_itself(builtin, name).or_else(|| slot(builtin, native)) {
             Some(own) => Ok(Found::Value(Value::native(own))),
@@ -144,21 +184,39 @@ impl Machine {
     }
 
     fn super_attribute(&mut self, class: Value, receiver: Value, name: &str) -> Result<Found> {
+        let owner = self.class_for_super(class, receiver)?;
         match name {
             "__thisclass__" => return Ok(Found::Value(class)),
             "__self__" => return Ok(Found::Value(receiver)),
-            "__self_class__" if self.is_class(receiver)? => return Ok(Found::Value(receiver)),
-            "__self_class__" => return self.heap.class_of(receiver).map(Found::Value),
+            "__self_class__" => return Ok(Found::Value(owner)),
+            "__class__" => return Ok(Found::Value(Value::builtin_type(Type::Super))),
             _ => {}
         }
-        let Some(base) = self.base_of(class)? else { return Ok(Found::Missing) };
-        if self.is_class(receiver)? {
-            return self.inherited_by_class(receiver, base, name);
+        // Once the search has passed the receiver's built-in class, only `object` is left to fall back on.
+        let mut builtin = self.heap.builtin_ancestor(owner)?;
+        let mut rest = self.heap.ancestors(owner);
+        for ancestor in rest.by_ref() {
+            let (passed, _) = ancestor?;
+            if passed.as_type().is_some_and(|it| it.base() == Some(Type::Object)) {
+                builtin = Type::Object;
+            }
+            if passed == class {
+                break;
+            }
         }
-        match self.heap.class_attribute(base, name)? {
-            Some(attribute) => self.bind(attribute, Some(receiver), self.heap.class_of(receiver)?),
-            None if name == "__class__" => Ok(Found::Value(Value::builtin_type(Type::Super))),
-            None => self.builtin_attribute(receiver, name),
+        let instance = Some(receiver).filter(|_| owner != receiver);
+        if let Some(attribute) = self.heap.search_ancestors(rest, name)? {
+            return self.bind(attribute, instance, owner);
+        }
+        if class.as_type() == Some(Type::Object) {
+            return Ok(Found::Missing);
+        }
+        if instance.is_some() && builtin == self.heap.builtin_ancestor(owner)? {
+            return self.builtin_attribute(receiver, name);
+        }
+        match self.native_of_class(owner, builtin, name)? {
+            Found::Value(native) => self.bind(native, instance, owner),
+            found => Ok(found),
         }
     }
 
@@ -268,7 +326,7 @@ fn hasattr(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 /// Like `getattr`, but it does not fall back on `__getattr__`.
 fn object_getattribute(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [object, name] = args.exactly()?;
-    match machine.find_attribute(object, name)? {
+    match machine.find_without_hook(object, name)? {
         Found::Missing => Err(machine.no_attribute(object, name)),
         found => machine.resolve(found, Value::NONE, name),
     }

@@ -42,7 +42,10 @@ impl Machine {
                     Some(native) => call.callee = Value::native(native),
                     None => return self.instantiate(call),
                 },
-                View::Other(Object::Class(_)) => return self.instantiate(call),
+                View::Other(Object::Class(_)) => match self.heap.special(callee, "__call__")? {
+                    Some(method) => call.callee = self.bound(method, callee)?,
+                    None => return self.instantiate(call),
+                },
                 View::Other(&Object::Method { function, receiver }) => {
                     call.callee = function;
                     call.positional.insert(0, receiver);
@@ -136,6 +139,7 @@ impl Machine {
         if !is_simple
             || !has_plain_initializer
             || self.heap.class_attribute(class, "__new__")?.is_some()
+            || self.is_abstract(class)?
         {
             let positional = self.heap.new_tuple(call.positional.as_slice())?;
             let keywords = self.dict_of(&call.keywords)?;

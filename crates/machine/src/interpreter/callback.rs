@@ -151,7 +151,7 @@ impl Machine {
     }
 
     /// Only a plain function can be entered directly. The prelude binds and calls anything else.
-    fn method_call(
+    pub(super) fn method_call(
         &self,
         method: Value,
         receiver: Value,

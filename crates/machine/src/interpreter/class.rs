@@ -1,19 +1,35 @@
 //! Making classes and instances, and the builtins that are about them.
 
-use super::assign::UNSUPPORTED_METHODS;
 use super::dispatch::name_error;
+use super::inheritance::is_data;
 use super::price::FRAMES_PER_FUEL;
-use crate::error::{Result, fault, raise, type_error, unsupported};
-use crate::heap::{Class, INHERITANCE_DEPTH_MAX, Object, View, is_frozen};
+use crate::error::{Result, raise, type_error, unsupported};
+use crate::heap::{Class, Heap, Object, View, is_frozen};
 use crate::library::{self, Args, Native, NativeId};
 use crate::machine::Machine;
+use crate::program::ModuleId;
+use crate::stack::Frame;
 use crate::types::Type;
 use crate::value::Value;
+
+/// The prelude never puts more frames than this between a program and `type.__new__`.
+const PRELUDE_FRAMES_MAX: usize = 16;
 
 pub const NATIVES: &[Native] = &[
     Native::constructor("type()", type_of),
     Native::constructor("super()", new_super),
     Native::method("type.mro", mro),
+    Native::static_method("type.__new__", type_new),
+    Native::static_method("type.__prepare__", |machine, _| machine.heap.new_dict()),
+    Native::method("type.__init__", type_init),
+    Native::method("type.__call__", type_call),
+    Native::method("type.__instancecheck__", |machine, args| {
+        machine.delegate("_type_instancecheck", &args.exactly::<2>()?)
+    }),
+    Native::method("type.__subclasscheck__", |machine, args| {
+        machine.delegate("_type_subclasscheck", &args.exactly::<2>()?)
+    }),
+    Native::static_method("object.__subclasshook__", |_, _| Ok(Value::NOT_IMPLEMENTED)),
     Native::static_method("object.__new__", object_new),
     Native::static_method("BaseException.__new__", object_new),
     Native::static_method("int.__new__", object_new),
@@ -34,9 +50,37 @@ pub const NATIVES: &[Native] = &[
     Native::function("issubclass", issubclass),
     Native::function("callable", callable),
     Native::function("_cpython_members", super::members::cpython_members),
-    Native::function("_new_class", new_class),
+    // These three are `type`, `issubclass` and `__mro__`, where no metaclass has a say.
+    Native::function("_class_of", |machine, args| machine.heap.class_of(args.exactly::<1>()?[0])),
+    Native::function("_inherits", |machine, args| {
+        let [class, ancestor] = args.exactly()?;
+        machine.heap.is_subclass(class, ancestor).map(Value::bool)
+    }),
+    Native::function("_mro", |machine, args| {
+        machine.heap.new_tuple(machine.mro(args.exactly::<1>()?[0])?)
+    }),
+    Native::function("_class_attribute", |machine, args| {
+        let [class, name] = args.exactly()?;
+        let name = machine.heap.str(&name)?;
+        machine.heap.charge_bytes(name.len())?;
+        Ok(machine.heap.class_attribute(class, name)?.unwrap_or(Value::NONE))
+    }),
+    Native::function("_class_defines", |machine, args| {
+        let [class, name] = args.exactly()?;
+        let Some(class) = machine.heap.class(class)? else { return Ok(Value::FALSE) };
+        Ok(Value::bool(machine.heap.find(&class.attributes, name)?.is_some()))
+    }),
+    Native::function("_cell_contents", |machine, args| {
+        match machine.heap.object(args.exactly::<1>()?[0])? {
+            Some(Object::Cell(value)) if !value.is_unbound() => Ok(*value),
+            _ => Ok(Value::NONE),
+        }
+    }),
     Native::function("_class_table", |machine, args| {
-        let table = machine.heap.dict(args.exactly::<1>()?[0])?.clone();
+        let table = match args.exactly()? {
+            [class] if class.as_type().is_some() => Default::default(),
+            [class] => machine.heap.dict(class)?.clone(),
+        };
         machine.heap.allocate(Object::Dict(table))
     }),
     Native::function("_plain", |machine, args| machine.heap.plain(args.exactly::<1>()?[0])),
@@ -55,44 +99,22 @@ impl Machine {
         Ok(value.as_type().is_some() || self.heap.class(value)?.is_some())
     }
 
-    pub(super) fn base_of(&self, class: Value) -> Result<Option<Value>> {
-        Ok(match self.heap.class(class)? {
-            Some(defined) => Some(defined.base),
-            None => self.heap.builtin_ancestor(class)?.base().map(Value::builtin_type),
-        })
-    }
-
-    /// The class and all its bases, nearest first.
-    pub(super) fn ancestors(&self, class: Value) -> Result<Vec<Value>> {
-        let mut ancestors = vec![class];
-        while let Some(base) = self.base_of(ancestors[ancestors.len() - 1])? {
-            if ancestors.len() > 2 * INHERITANCE_DEPTH_MAX {
-                return Err(fault("a class inherits from itself"));
-            }
-            ancestors.push(base);
-        }
-        self.heap.charge(ancestors.len())?;
-        Ok(ancestors)
+    /// The class and all its ancestors, in its method resolution order.
+    pub(super) fn mro(&self, class: Value) -> Result<Vec<Value>> {
+        self.heap.builtin_ancestor(class)?;
+        let order: Vec<_> =
+            self.heap.ancestors(class).map(|it| Ok(it?.0)).collect::<Result<_>>()?;
+        self.heap.charge(order.len())?;
+        Ok(order)
     }
 
     /// The `__slots__` of a class and its bases, or `None` if its instances take any attribute.
-    fn declared_slots(&self, mut class: Value) -> Result<Option<Vec<Value>>> {
+    fn declared_slots(&self, class: Value) -> Result<Option<Vec<Value>>> {
         let mut names = Vec::new();
-        for _ in 0..=INHERITANCE_DEPTH_MAX {
-            let Some(defined) = self.heap.class(class)? else { break };
-            let Some(slots) = self.heap.lookup_str(&defined.attributes, "__slots__")? else {
-                return Ok(None);
-            };
-            match self.heap.view(&slots)? {
-                View::Str(_) => names.push(slots),
-                View::List(items) | View::Tuple(items) => names.extend(items),
-                View::Dict(keys) | View::Set(keys) | View::FrozenSet(keys) => {
-                    names.extend(keys.keys())
-                }
-                _ => return Err(unsupported("`__slots__` that is not a collection of names")),
-            }
-            self.heap.charge(names.len())?;
-            class = defined.base;
+        for ancestor in self.heap.ancestors(class) {
+            let (_, Some(defined)) = ancestor? else { continue };
+            let Some(own) = own_slots(&self.heap, defined)? else { return Ok(None) };
+            names.extend(own);
         }
         let has_dict = names.iter().any(|name| name.as_short_str() == Some("__dict__"));
         Ok((!has_dict && !self.heap.builtin_ancestor(class)?.is_exception()).then_some(names))
@@ -142,56 +164,62 @@ impl Machine {
         Ok(Some(false))
     }
 
-    /// Whether a class decides for itself what its instances are, as a protocol does. In CPython
-    /// its metaclass would.
+    /// Whether a class may decide for itself what its instances are: by a metaclass, or as a protocol does.
     fn has_membership_test(&self, class: Value) -> Result<bool> {
         let Some(class) = self.heap.class(class)? else { return Ok(false) };
-        Ok(self.heap.lookup_str(&class.attributes, "__membership__")?.is_some())
+        Ok(match class.metaclass() {
+            Some(metaclass) => {
+                self.heap.class_attribute(metaclass, "__instancecheck__")?.is_some()
+                    || self.heap.class_attribute(metaclass, "__subclasscheck__")?.is_some()
+            }
+            None => self.heap.lookup_str(&class.attributes, "__membership__")?.is_some(),
+        })
+    }
+
+    /// Whether `value.__class__` may be other than `type(value)`, as it is for a proxy.
+    fn may_pose(&self, value: Value) -> Result<bool> {
+        let name = const { Value::name("__class__") };
+        let class = self.heap.overriding_class(value)?;
+        Ok(class.is_some_and(|class| self.heap.inherited_directly(class, name) != Some(None)))
+    }
+
+    /// The class whose ancestors `super(class, receiver)` searches.
+    pub(super) fn class_for_super(&self, class: Value, receiver: Value) -> Result<Value> {
+        let is_subclass = self.is_class(receiver)? && self.heap.is_subclass(receiver, class)?;
+        if is_subclass { Ok(receiver) } else { self.heap.class_of(receiver) }
+    }
+
+    /// Whether its metaclass has left abstract methods in a class, so that it can have no instances.
+    pub(super) fn is_abstract(&mut self, class: Value) -> Result<bool> {
+        let Some(defined) = self.heap.class(class)?.filter(|it| it.metaclass().is_some()) else {
+            return Ok(false);
+        };
+        let names = self.heap.lookup_str(&defined.attributes, "__abstractmethods__")?;
+        names.map_or(Ok(false), |names| self.truth(names))
+    }
+
+    /// The name of the module whose code is running, or has called the prelude.
+    fn current_module_name(&mut self) -> Result<Value> {
+        let program = self.heap.program();
+        let is_outside =
+            |frame: &&Frame| program.routine(frame.routine).module != ModuleId::PRELUDE;
+        let frame = self.frames.iter().rev().take(PRELUDE_FRAMES_MAX).find(is_outside);
+        let name = program.module_of(frame.copied().unwrap_or(self.frame()).routine).name.clone();
+        self.heap.new_str(name)
     }
 }
 
-/// The built-in classes whose instances can be the payload of a subclass's.
-fn is_data(class: Type) -> bool {
-    use crate::types::Type::*;
-    matches!(class, Int | Float | Str | Bytes | List | Tuple | Dict | Set | FrozenSet)
-}
-
-fn check_base(machine: &Machine, base: Value) -> Result<Type> {
-    use crate::types::Type::*;
-    if machine.ancestors(base)?.len() >= INHERITANCE_DEPTH_MAX {
-        return Err(unsupported(format!("inheritance {INHERITANCE_DEPTH_MAX} classes deep")));
-    }
-    match machine.heap.builtin_ancestor(base)? {
-        builtin if builtin == Object || builtin.is_exception() || is_data(builtin) => Ok(builtin),
-        Type => Err(unsupported("a metaclass")),
-        builtin @ (Property | StaticMethod | ClassMethod | Super | Module | Enumerate | Zip
-        | Map | Filter | Reversed) => {
-            Err(unsupported(format!("a subclass of `{}`", builtin.name())))
-        }
-        builtin => {
-            Err(type_error(format!("type '{}' is not an acceptable base type", builtin.name())))
-        }
-    }
-}
-
-/// `_new_class(name, qualified_name, base, namespace, cell)`
-fn new_class(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
-    let [name, qualified_name, base, namespace, cell] = args.exactly()?;
-    let (name, qualified_name) = (machine.heap.plain(name)?, machine.heap.plain(qualified_name)?);
-    machine.heap.str(&name).and(machine.heap.str(&qualified_name))?;
-    let builtin = check_base(machine, base)?;
-    let attributes = machine.heap.dict(namespace)?.clone();
-    for method in UNSUPPORTED_METHODS {
-        if machine.heap.lookup_str(&attributes, method)?.is_some() {
-            return Err(unsupported(format!("defining `{method}`")));
-        }
-    }
-    let class = Class { name, qualified_name, base, builtin, attributes };
-    let class = machine.heap.allocate(Object::Class(Box::new(class)))?;
-    if !cell.is_none() {
-        machine.set_cell(cell, class)?;
-    }
-    Ok(class)
+/// The names in a class's own `__slots__`, if it has any.
+pub(super) fn own_slots(heap: &Heap, class: &Class) -> Result<Option<Vec<Value>>> {
+    let Some(slots) = heap.lookup_str(&class.attributes, "__slots__")? else { return Ok(None) };
+    let names = match heap.view(&slots)? {
+        View::Str(_) => vec![slots],
+        View::List(items) | View::Tuple(items) => items.to_vec(),
+        View::Dict(keys) | View::Set(keys) | View::FrozenSet(keys) => keys.keys().collect(),
+        _ => return Err(unsupported("`__slots__` that is not a collection of names")),
+    };
+    heap.charge(names.len())?;
+    Ok(Some(names))
 }
 
 /// `__new__` of every built-in class that has subclasses.
@@ -202,7 +230,8 @@ fn object_new(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let owner = if builtin.is_exception() { Type::BaseException } else { builtin };
     let is_own = args.name.strip_suffix(".__new__") == Some(owner.name());
     // The other built-in classes have no `__new__` of their own here, so they all find `object`'s.
-    let has_own = is_data(builtin) || builtin.is_exception() || builtin == Type::Bool;
+    let has_own =
+        is_data(builtin) || builtin.is_exception() || matches!(builtin, Type::Bool | Type::Type);
     if !is_own && (has_own || args.name != "object.__new__") {
         return Err(args.error(&format!("cannot make a '{}'", machine.heap.class_name(class)?)));
     }
@@ -218,6 +247,9 @@ fn object_new(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
                 "{}() takes no arguments",
                 machine.heap.class_name(class)?
             )));
+        }
+        if machine.is_abstract(class)? {
+            return machine.delegate("_refuse_abstract_class", &[class]);
         }
         return machine.heap.new_instance(class, Value::UNBOUND);
     }
@@ -268,13 +300,39 @@ fn object_init(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 }
 
 fn type_of(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
-    match *args.any_number()? {
-        [value] => machine.visible_class(value),
-        [name, bases, namespace] => {
-            let module = machine.heap.program().module_of(machine.frame().routine).name.clone();
-            let module = machine.heap.new_str(module)?;
-            machine.delegate("_type", &[name, bases, namespace, module])
+    match args.positional.len() {
+        1 => machine.visible_class(args.exactly::<1>()?[0]),
+        3 => {
+            let arguments = machine.heap.new_tuple(args.positional)?;
+            let (keywords, module) =
+                (machine.dict_of(args.keywords)?, machine.current_module_name()?);
+            machine.delegate("_type_call", &[arguments, keywords, module])
         }
+        _ => Err(args.error("takes 1 or 3 arguments")),
+    }
+}
+
+fn type_new(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [metaclass, name, bases, namespace] = Args { keywords: &[], ..args }.exactly()?;
+    if machine.heap.builtin_ancestor(metaclass)? != Type::Type {
+        return Err(args.error("needs a subclass of 'type'"));
+    }
+    let (keywords, module) = (machine.dict_of(args.keywords)?, machine.current_module_name()?);
+    machine.delegate("_type_new", &[metaclass, name, bases, namespace, keywords, module])
+}
+
+/// Calls a class without asking its metaclass.
+fn type_call(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let class = args.positional[0];
+    let positional = machine.heap.new_tuple(&args.positional[1..])?;
+    let keywords = machine.dict_of(args.keywords)?;
+    let helper = if class.as_type().is_some() { "_apply" } else { "_instantiate" };
+    machine.delegate(helper, &[class, positional, keywords])
+}
+
+fn type_init(_: &mut Machine, args: Args<'_>) -> Result<Value> {
+    match (args.positional.len() - 1, args.keywords) {
+        (1, []) | (3, _) => Ok(Value::NONE),
         _ => Err(args.error("takes 1 or 3 arguments")),
     }
 }
@@ -282,7 +340,7 @@ fn type_of(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 fn mro(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [class] = args.exactly()?;
     machine.check_bases_are_faithful(class)?;
-    machine.heap.new_list(machine.ancestors(class)?)
+    machine.heap.new_list(machine.mro(class)?)
 }
 
 fn new_super(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
@@ -291,9 +349,12 @@ fn new_super(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
         [_] => return Err(unsupported("`super` with one argument")),
         _ => args.exactly()?,
     };
-    let receiver_class =
-        if machine.is_class(receiver)? { receiver } else { machine.heap.class_of(receiver)? };
-    if !machine.is_class(class)? || !machine.heap.is_subclass(receiver_class, class)? {
+    if !machine.is_class(class)?
+        || !machine.heap.is_subclass(machine.class_for_super(class, receiver)?, class)?
+    {
+        if machine.may_pose(receiver)? {
+            return Err(unsupported("`super` for an object that poses as another by `__class__`"));
+        }
         return Err(type_error("super(type, obj): obj must be an instance or subtype of type"));
     }
     machine.heap.allocate(Object::Super { class, receiver })
@@ -302,18 +363,16 @@ fn new_super(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 fn isinstance(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [value, classes] = args.exactly()?;
     match machine.descends_from(machine.heap.class_of(value)?, classes)? {
-        Some(answer) => Ok(Value::bool(answer)),
-        None => machine.delegate("_isinstance", &[value, classes]),
+        Some(true) => Ok(Value::TRUE),
+        Some(false) if !machine.may_pose(value)? => Ok(Value::FALSE),
+        _ => machine.delegate("_isinstance", &[value, classes]),
     }
 }
 
 fn issubclass(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [class, classes] = args.exactly()?;
     if !machine.is_class(class)? {
-        if machine.heap.instance(class)?.is_some() {
-            machine.ask("_refuse_posing_class", &[class])?;
-        }
-        return Err(args.error("arg 1 must be a class"));
+        return machine.delegate("_issubclass", &[class, classes]);
     }
     match machine.descends_from(class, classes)? {
         Some(answer) => Ok(Value::bool(answer)),

@@ -16,7 +16,7 @@ def _class_entries(cls):
     for name, value in table.items():
         if name == "<implicit>":
             entries.update(dict.fromkeys(_implicit_names(cls, table), _ImplicitEntry()))
-        elif name != "__hash_fields__":
+        elif name not in ("__hash_fields__", "__implements__", "__required__"):
             entries[name] = value
     if "__eq__" in table:
         entries["__hash__"] = _ImplicitEntry() if "__hash_fields__" in table else None
@@ -31,8 +31,8 @@ def _listed_entries(cls):
 
 def _implicit_names(cls, table):
     both = ("__dict__", "__weakref__")
-    inherited = {"__dict__"} if issubclass(cls, BaseException) else set()
-    if issubclass(cls, (int, bytes, tuple, set, frozenset)):
+    inherited = {"__dict__"} if issubclass(cls, (BaseException, type)) else set()
+    if issubclass(cls, (type, int, bytes, tuple, set, frozenset)):
         inherited.add("__weakref__")
     for base in cls.__mro__[1:]:
         if base.__module__ != "builtins":

@@ -3,50 +3,22 @@
 //! A missing attribute is an `AttributeError` only if CPython lacks it too. Otherwise it is
 //! `Unsupported`, so that a gap in our library can never be caught and mistaken for an answer.
 
-use std::sync::LazyLock;
-
-use foldhash::HashSet;
-
 use super::attribute::Found;
 use super::price::MEMBER_SEARCH_FUEL;
+use crate::cpython::{self, cpython_module_lacks, exists_in_cpython};
 use crate::error::{Result, unsupported};
-use crate::heap::{Function, Object, View};
+use crate::heap::{Class, Function, Object, View};
 use crate::library::{self, Args, NativeId, NativeKind};
 use crate::machine::Machine;
 use crate::program::ModuleId;
 use crate::types::Type;
 use crate::value::Value;
 
-/// A line for each class: its name, then what `dir` lists for it and not for its base. Then a
-/// line for each module: `import`, its name, and what `dir` lists for it.
-const CPYTHON_MEMBERS: &str = include_str!("cpython_members.txt");
-
-fn is_listed(owner: &str, name: &str) -> bool {
-    static MEMBERS: LazyLock<HashSet<(&str, &str)>> = LazyLock::new(|| {
-        let lines = CPYTHON_MEMBERS.lines().filter_map(|line| line.split_once(": "));
-        lines.flat_map(|(class, names)| names.split(' ').map(move |name| (class, name))).collect()
-    });
-    MEMBERS.contains(&(owner, name))
-}
-
-/// Whether CPython has a module of this name, and it lacks the attribute.
-pub fn cpython_module_lacks(module: &str, name: &str) -> bool {
-    let owner = format!("import {module}");
-    is_listed(&owner, "__name__") && !is_listed(&owner, name)
-}
-
-pub(super) fn exists_in_cpython(class: Type, name: &str) -> bool {
-    std::iter::successors(Some(class), |class| class.base())
-        .any(|class| is_listed(class.name(), name))
-}
-
 /// `_cpython_members(class)`: the names that a built-in class has and its base has not.
 pub(super) fn cpython_members(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [class] = args.exactly()?;
     let class = machine.heap.builtin_ancestor(class)?;
-    let mut lines = CPYTHON_MEMBERS.lines().filter_map(|line| line.split_once(": "));
-    let names = lines.find(|(name, _)| *name == class.name()).map_or("", |(_, names)| names);
-    machine.heap.new_str(names)
+    machine.heap.new_str(cpython::new_members(class))
 }
 
 /// A native method or getter of a built-in class.
@@ -70,7 +42,7 @@ impl Machine {
         if native.is_none_or(|native| native.owner() == Some(Type::Object)) {
             self.heap.charge(MEMBER_SEARCH_FUEL)?;
         }
-        let Some(native) = native else { return Ok(Found::Missing) };
+        let Some(native) = native else { return self.missing_from_builtin(object, class, name) };
         Ok(match native.get().kind {
             NativeKind::Getter => Found::Value(self.call_native(native, &mut [object], &[])?),
             NativeKind::Method => {
@@ -78,6 +50,22 @@ impl Machine {
             }
             _ => self.unbound_member(native, self.heap.class_of(object)?)?,
         })
+    }
+
+    /// An exception may have several built-in ancestors, and only one of them lends it natives.
+    fn missing_from_builtin(&self, object: Value, builtin: Type, name: &str) -> Result<Found> {
+        if builtin.is_exception()
+            && let Some(Class { lineage: Some(lineage), .. }) =
+                self.heap.class(self.heap.class_of(object)?)?
+            && let Some(other) = lineage
+                .order
+                .iter()
+                .filter_map(|it| it.as_type())
+                .find(|it| exists_in_cpython(*it, name))
+        {
+            return Err(unsupported(format!("the attribute `{}.{name}`", other.name())));
+        }
+        Ok(Found::Missing)
     }
 
     /// A native as `class` has it. An alternative constructor must make an instance of that class.
@@ -199,7 +187,10 @@ impl Machine {
     /// An attribute that every class has.
     pub(super) fn class_intrinsic(&mut self, class: Value, name: &str) -> Result<Option<Value>> {
         let defined = self.heap.class(class)?;
-        let base = self.base_of(class)?;
+        let base = match defined {
+            Some(defined) => Some(defined.base),
+            None => self.heap.builtin_ancestor(class)?.base().map(Value::builtin_type),
+        };
         if matches!(name, "__base__" | "__bases__" | "__mro__") {
             self.check_bases_are_faithful(class)?;
         }
@@ -218,10 +209,13 @@ impl Machine {
                 self.heap.new_str("_collections")?
             }
             ("__module__", None) => self.heap.new_str("builtins")?,
-            ("__class__", _) => Value::builtin_type(Type::Type),
+            ("__class__", _) => self.heap.class_of(class)?,
             ("__base__", _) => base.unwrap_or(Value::NONE),
+            ("__bases__", Some(Class { lineage: Some(lineage), .. })) => {
+                self.heap.new_tuple(lineage.bases.to_vec())?
+            }
             ("__bases__", _) => self.heap.new_tuple(base.as_slice())?,
-            ("__mro__", _) => self.heap.new_tuple(self.ancestors(class)?)?,
+            ("__mro__", _) => self.heap.new_tuple(self.mro(class)?)?,
             _ => return Ok(None),
         }))
     }

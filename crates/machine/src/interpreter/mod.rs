@@ -15,6 +15,7 @@ mod dispatch;
 mod exception;
 mod fast;
 mod generator;
+mod inheritance;
 mod members;
 mod operator;
 mod parameters;
@@ -27,7 +28,6 @@ use std::sync::Arc;
 
 pub use fast::{Fused, fuse, plain_arity};
 pub use generator::Resumption;
-pub use members::cpython_module_lacks;
 pub use unwind::Unwound;
 
 use self::callback::{ANSWER_SLOTS, QUESTION_SLOTS};
@@ -46,6 +46,7 @@ pub const NATIVES: &[&[Native]] = &[
     descriptor::NATIVES,
     exception::NATIVES,
     generator::NATIVES,
+    inheritance::NATIVES,
     slots::OBJECT_NATIVES,
     slots::NATIVES,
     slots::INT,

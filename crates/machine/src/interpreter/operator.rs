@@ -92,8 +92,7 @@ impl Machine {
 
     /// `left + right` and the rest, with reflection and `NotImplemented`. May ask.
     pub(crate) fn binary(&mut self, op: BinaryOp, left: Value, right: Value) -> Result<Value> {
-        let has_instance =
-            self.heap.instance(left)?.is_some() || self.heap.instance(right)?.is_some();
+        let has_instance = self.heap.may_override(left)? || self.heap.may_override(right)?;
         let value = match has_instance {
             true => self.overloaded_binary(op, left, right)?,
             false => self.plain_binary(op, left, right)?,
@@ -216,7 +215,7 @@ impl Machine {
         if plain == left {
             return container::in_place(self, op, left, right);
         }
-        if !super::members::exists_in_cpython(self.heap.builtin_type_of(left)?, name) {
+        if !crate::cpython::exists_in_cpython(self.heap.builtin_type_of(left)?, name) {
             return Ok(None);
         }
         // The plain operator would give back the plain value, where the instance is wanted.
@@ -227,11 +226,10 @@ impl Machine {
 
     /// `left < right` and the rest, with reflection and `NotImplemented`. May ask.
     pub(crate) fn compare(&mut self, op: Comparison, left: Value, right: Value) -> Result<Value> {
-        let value =
-            match self.heap.instance(left)?.is_some() || self.heap.instance(right)?.is_some() {
-                true => self.overloaded_compare(op, left, right)?,
-                false => container::compare(self, op, left, right)?,
-            };
+        let value = match self.heap.may_override(left)? || self.heap.may_override(right)? {
+            true => self.overloaded_compare(op, left, right)?,
+            false => container::compare(self, op, left, right)?,
+        };
         match (value, op) {
             (Some(value), _) => Ok(value),
             (None, Comparison::Equal) => Ok(Value::bool(is_same_object(&self.heap, left, right)?)),
@@ -274,7 +272,7 @@ impl Machine {
         other: Value,
     ) -> Result<Option<Value>> {
         let (left, right) = (self.heap.plain(receiver)?, self.heap.plain(other)?);
-        if self.heap.instance(left)?.is_none() {
+        if !self.heap.may_override(left)? {
             let accepts = super::slots::accepts(&self.heap, left, right)?;
             return if accepts { container::compare(self, op, left, right) } else { Ok(None) };
         }

@@ -81,148 +81,6 @@ def _in_place_within(instance, name, other):
     return result if result is NotImplemented else instance
 
 
-# Classes
-
-
-def _build_class(body, name, qualified_name, /, *bases, **keywords):
-    if len(bases) > 1:
-        _unsupported("multiple inheritance")
-    if "metaclass" in keywords:
-        _unsupported("a metaclass")
-    base = bases[0] if bases else object
-    if not isinstance(base, type):
-        if not hasattr(base, "__mro_entries__"):
-            raise TypeError("a base must be a class")
-        base = base.__mro_entries__(bases)[0]
-    namespace = {}
-    cell = body(namespace)
-    if hasattr(base, "__build_subclass__"):
-        return base.__build_subclass__(name, qualified_name, namespace, **keywords)
-    return _make_class(name, qualified_name, base, namespace, cell, keywords)
-
-
-def _type(name, bases, namespace, module):
-    if not (isinstance(bases, tuple) and isinstance(namespace, dict)):
-        raise TypeError("type() takes a name, a tuple of bases and a dict")
-    if len(bases) > 1:
-        _unsupported("multiple inheritance")
-    if bases and hasattr(type(bases[0]), "_is_abstract_class"):
-        bases = bases[0].__mro_entries__(bases)
-    namespace = dict(namespace)
-    namespace.setdefault("__module__", module)
-    return _make_class(name, name, bases[0] if bases else object, namespace, None, {})
-
-
-def _slot_names(namespace):
-    slots = namespace.get("__slots__", ())
-    if not isinstance(slots, (str, bytes, tuple, list, dict, set, frozenset)):
-        _unsupported("`__slots__` that is not a collection of names")
-    return [slots] if isinstance(slots, str) else list(slots)
-
-
-def _check_slots(base, namespace):
-    names = _slot_names(namespace)
-    if names and issubclass(base, (int, bytes, tuple)):
-        raise TypeError(f"nonempty __slots__ not supported for subtype of '{base.__name__}'")
-    for name in names:
-        if not (isinstance(name, str) and name.isidentifier()):
-            raise TypeError("__slots__ must be identifiers")
-        if name in ("__dict__", "__weakref__"):
-            inherited = [_class_table(each) for each in base.__mro__ if each.__module__ != "builtins"]
-            if names.count(name) > 1 or any("__slots__" not in it or name in _slot_names(it) for it in inherited):
-                raise TypeError(f"{name} slot disallowed: we already got one")
-        elif name in namespace:
-            raise ValueError(f"{name!r} in __slots__ conflicts with class variable")
-
-
-def _make_class(name, qualified_name, base, namespace, cell, keywords):
-    qualified_name = namespace.pop("__qualname__", qualified_name)
-    if "__slots__" in namespace:
-        _check_slots(base, namespace)
-    if "__class__" in namespace and isinstance(namespace["__class__"], (type, property)):
-        _unsupported("a class that poses as another by `__class__`")
-    # It marks where CPython adds entries of its own. See `_class_entries`.
-    namespace["<implicit>"] = None
-    namespace.setdefault("__doc__", None)
-    function = type(_make_class)
-    if type(namespace.get("__new__")) is function:
-        namespace["__new__"] = staticmethod(namespace["__new__"])
-    for implicit in ("__init_subclass__", "__class_getitem__"):
-        if type(namespace.get(implicit)) is function:
-            namespace[implicit] = classmethod(namespace[implicit])
-    cls = _new_class(name, qualified_name, base, namespace, cell)
-    for key, value in namespace.items():
-        if type(value) is not property and (set_name := _special(value, "__set_name__")):
-            try:
-                set_name(cls, key)
-            except Exception as error:
-                problem = RuntimeError(f"Error calling __set_name__ for '{key}' in '{name}'")
-                problem.__context__ = error
-                raise problem from error
-    super(cls, cls).__init_subclass__(**keywords)
-    return cls
-
-
-def _instantiate(cls, positional, keywords):
-    instance = cls.__new__(cls, *positional, **keywords)
-    if type(instance) is cls or cls in type(instance).__mro__:
-        if keywords and isinstance(instance, list) and cls.__init__ is list.__init__:
-            # The keywords were for the class's own `__new__`, if it has one.
-            keywords = keywords if cls.__new__ is list.__new__ else {}
-        if _special(instance, "__init__")(*positional, **keywords) is not None:
-            raise TypeError("__init__() should return None")
-    return instance
-
-
-def _subclass_fromkeys(cls, keys, value=None, /):
-    made = cls()
-    for key in keys:
-        made[key] = value
-    return made
-
-
-def _subclass_fromhex(cls, text, /):
-    return cls(bytes.fromhex(text))
-
-
-def _subscript_class(cls, key):
-    for each in cls.__mro__:
-        if each in (list, tuple, dict, set, frozenset, enumerate) or cls is type:
-            return _generic_alias(cls, key)
-        if each.__module__ != "builtins" and "__class_getitem__" in _class_table(each):
-            return cls.__class_getitem__(key)
-    raise TypeError(f"type '{cls.__name__}' is not subscriptable")
-
-
-def _refuse_posing_class(value):
-    if not isinstance(value, _GenericAlias) and isinstance(getattr(value, "__bases__", None), tuple):
-        _unsupported("an object that poses as a class by `__bases__`")
-
-
-def _isinstance(value, classes):
-    if isinstance(classes, tuple):
-        return any(isinstance(value, each) for each in classes)
-    if isinstance(classes, type):
-        return classes.__membership__(value)
-    check = _special(classes, "__instancecheck__")
-    if check is None:
-        _refuse_posing_class(classes)
-        raise TypeError("isinstance() arg 2 must be a type, a tuple of types, or a union")
-    return bool(check(value))
-
-
-def _issubclass(cls, classes):
-    if isinstance(classes, tuple):
-        return any(issubclass(cls, each) for each in classes)
-    if isinstance(classes, type):
-        _unsupported("`issubclass` with a Protocol or a TypedDict")
-    check = _special(classes, "__subclasscheck__")
-    if check is None:
-        _refuse_posing_class(classes)
-        raise TypeError("issubclass() arg 2 must be a class, a tuple of classes, or a union")
-    return bool(check(cls))
-
-
 # Attributes
 
 
@@ -280,9 +138,8 @@ def dir(*value):
 def _defined_names(cls):
     names = set()
     for each in cls.__mro__:
-        if each.__module__ == "builtins":
-            break
-        names.update(_listed_entries(each))
+        if each.__module__ != "builtins":
+            names.update(_listed_entries(each))
     return names
 
 
@@ -413,5 +270,3 @@ def _uncaught(chain, state, frames):
     _native("agent.fail")(chain, messages, state)
 
 
-class _Forwarded(BaseException):
-    """Carries the arguments of `throw`, unchecked, through `yield from` to the program's own `throw`."""

@@ -94,7 +94,15 @@ impl Machine {
                 ));
             }
         }
-        Ok(self.descends_from(self.heap.class_of(exception)?, classes)? == Some(true))
+        self.heap.charge(candidates.len())?;
+        // A handler goes by inheritance alone, and never asks a metaclass.
+        let raised = self.heap.class_of(exception)?;
+        for class in candidates {
+            if self.heap.is_subclass(raised, *class)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Raises at the top frame's instruction.

@@ -19,6 +19,7 @@ pub use native::{
 /// The source of the prelude.
 pub const PRELUDE: &str = concat!(
     include_str!("../interpreter/prelude.py"),
+    include_str!("../interpreter/classes.py"),
     include_str!("../interpreter/class_dict.py"),
     include_str!("number/prelude.py"),
     include_str!("text/prelude.py"),

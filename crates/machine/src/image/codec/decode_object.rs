@@ -8,8 +8,8 @@ use super::{Decoder, kind};
 use crate::bytecode::Op;
 use crate::error::{Result, fault};
 use crate::heap::{
-    Class, Dict, DictPart, Exception, Function, Generator, GeneratorState, Instance, Iter, Object,
-    Position, Range,
+    ANCESTORS_MAX, Class, Dict, DictPart, Exception, Function, Generator, GeneratorState, Instance,
+    Iter, Lineage, Object, Position, Range,
 };
 use crate::types::Type;
 use crate::value::{SHORT_STR_BYTES_MAX, Value};
@@ -54,7 +54,9 @@ impl<'a> Decoder<'a> {
             kind::FUNCTION => Object::Function(Box::new(self.function()?)),
             kind::METHOD => Object::Method { function: self.value()?, receiver: self.value()? },
             kind::GENERATOR => Object::Generator(Box::new(self.generator()?)),
-            kind::CLASS => Object::Class(Box::new(self.class()?)),
+            kind @ (kind::CLASS | kind::CLASS_WITH_LINEAGE) => {
+                Object::Class(Box::new(self.class(kind)?))
+            }
             kind::INSTANCE => Object::Instance(self.instance()?),
             kind::EXCEPTION => Object::Exception(Box::new(self.exception()?)),
             kind::PROPERTY => {
@@ -84,8 +86,8 @@ impl<'a> Decoder<'a> {
             kind::DICT => Object::Dict(attach(self.dict()?)?),
             kind::SET => Object::Set(attach(self.set()?)?),
             kind::FROZEN_SET => Object::FrozenSet(attach(self.set()?)?),
-            kind::CLASS => {
-                let class = self.class()?;
+            kind @ (kind::CLASS | kind::CLASS_WITH_LINEAGE) => {
+                let class = self.class(kind)?;
                 Object::Class(Box::new(Class { attributes: attach(class.attributes)?, ..class }))
             }
             _ => return Err(fault("an object that has no keys has snapshots")),
@@ -204,14 +206,23 @@ impl<'a> Decoder<'a> {
         Ok(generator)
     }
 
-    fn class(&mut self) -> Result<Class> {
+    fn class(&mut self, kind: u8) -> Result<Class> {
         Ok(Class {
             name: self.value()?,
             qualified_name: self.value()?,
             base: self.value()?,
             builtin: self.input.choice(Type::ALL)?,
             attributes: self.dict()?,
+            lineage: (kind == kind::CLASS_WITH_LINEAGE).then(|| self.lineage()).transpose()?,
         })
+    }
+
+    fn lineage(&mut self) -> Result<Box<Lineage>> {
+        let (metaclass, bases, order) = (self.value()?, self.sequence()?, self.sequence()?);
+        if bases.len().max(order.len()) >= ANCESTORS_MAX {
+            return Err(fault("a class has too many ancestors"));
+        }
+        Ok(Box::new(Lineage { metaclass, bases: bases.into(), order: order.into() }))
     }
 
     fn instance(&mut self) -> Result<Instance> {

@@ -55,7 +55,7 @@ impl Encoder<'_> {
                 self.kind(kind::METHOD).values(&[*function, *receiver]);
             }
             Object::Generator(generator) => self.kind(kind::GENERATOR).generator(id, generator),
-            Object::Class(class) => self.kind(kind::CLASS).class(class),
+            Object::Class(class) => self.class(class),
             Object::Instance(it) => {
                 self.kind(kind::INSTANCE).values(&[it.class, it.attributes, it.payload]);
             }
@@ -152,9 +152,15 @@ impl Encoder<'_> {
     }
 
     fn class(&mut self, class: &Class) {
+        self.kind(if class.lineage.is_some() { kind::CLASS_WITH_LINEAGE } else { kind::CLASS });
         self.values(&[class.name, class.qualified_name, class.base]);
         self.output.count(class.builtin as usize);
         self.dict(&class.attributes);
+        if let Some(lineage) = &class.lineage {
+            self.value(lineage.metaclass);
+            self.sequence(&lineage.bases);
+            self.sequence(&lineage.order);
+        }
     }
 
     fn exception(&mut self, exception: &Exception) {

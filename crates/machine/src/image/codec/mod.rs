@@ -80,6 +80,8 @@ mod kind {
     pub const NAN: u8 = 26;
     /// The snapshots of its keys, and then a dict, set, frozenset or class.
     pub const WITH_SNAPSHOTS: u8 = 27;
+    /// A class, and then its metaclass, its bases and its method resolution order.
+    pub const CLASS_WITH_LINEAGE: u8 = 28;
 
     // A *flat* list or tuple is short, and holds only immediate data, so it is a leaf too. Its
     // count is added to its kind.

@@ -149,8 +149,17 @@ fn objects() -> Vec<Object> {
     let (routine, attributes) = (CALLER, c);
     let function =
         Function { routine, defaults: a, keyword_defaults: b, cells: [].into(), attributes };
-    let class =
-        Class { name: a, qualified_name: b, base: c, builtin: Type::Int, attributes: shaped() };
+    let class = Class {
+        name: a,
+        qualified_name: b,
+        base: c,
+        builtin: Type::Int,
+        lineage: None,
+        attributes: shaped(),
+    };
+    let lineage =
+        crate::heap::Lineage { metaclass: a, bases: [b, c].into(), order: [b, c, a].into() };
+    let with_lineage = Class { lineage: Some(Box::new(lineage)), ..class.clone() };
     let traceback = vec![Position { routine, pc: 2 }];
     let exception =
         Exception { arguments: a, cause: b, context: c, suppress_context: true, traceback };
@@ -176,6 +185,7 @@ fn objects() -> Vec<Object> {
         Object::Method { function: a, receiver: b },
         generator(GeneratorState::Suspended),
         Object::Class(Box::new(class)),
+        Object::Class(Box::new(with_lineage)),
         Object::Instance(Instance { class: a, attributes: b, payload: c }),
         Object::Exception(Box::new(exception)),
         Object::Property { get: a, set: b, delete: c },

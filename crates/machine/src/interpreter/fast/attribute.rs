@@ -56,7 +56,7 @@ fn of_instance(
         true => heap.lookup_bits(attributes, name),
         false => by_long_name(heap, attributes, name)?,
     };
-    let Some(inherited) = heap.inherited(instance.class, name).ok()? else {
+    let Some(inherited) = heap.inherited_directly(instance.class, name)? else {
         return match own {
             Some(own) => Some(Attribute::Value(own)),
             None => of_payload(heap, instance, name).map(Attribute::Method),
@@ -95,7 +95,7 @@ fn by_long_name(heap: &Heap, attributes: &Dict, name: Value) -> Option<Option<Va
 pub(super) fn own_attribute(heap: &Heap, object: Value, name: Value) -> Option<Value> {
     let Object::Instance(instance) = heap.peek(object)? else { return None };
     let Object::Dict(attributes) = heap.peek(instance.attributes)? else { return None };
-    require(heap.access(instance.class, name) != Access::Special)?;
+    require(heap.access(instance.class, name) >= Access::Read)?;
     heap.lookup_bits(attributes, name)
 }
 

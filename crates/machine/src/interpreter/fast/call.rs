@@ -54,7 +54,9 @@ impl<'a> Sprint<'a> {
             Object::Method { function, receiver } => {
                 self.enter(function, Entry { receiver: Some(receiver), ..entry }, Role::Call)
             }
-            Object::Class(ref class) if class.builtin == Type::Object => {
+            Object::Class(ref class)
+                if class.builtin == Type::Object && class.metaclass().is_none() =>
+            {
                 self.instantiate(callee, entry)
             }
             _ => None,

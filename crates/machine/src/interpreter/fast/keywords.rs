@@ -54,6 +54,7 @@ impl Sprint<'_> {
 fn function_of(heap: &Heap, callee: Value) -> Option<(&Function, usize)> {
     let (function, receivers) = match heap.peek(callee)? {
         Object::Method { function, .. } => (*function, 1),
+        Object::Class(class) if class.metaclass().is_some() => return None,
         Object::Class(_) => (heap.inherited(callee, const { Value::name("__init__") }).ok()??, 1),
         _ => (callee, 0),
     };

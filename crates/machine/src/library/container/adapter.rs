@@ -27,7 +27,7 @@ pub const NATIVES: &[Native] = &[
 pub fn next_by_program(machine: &mut Machine, iterator: Value) -> Result<Option<Value>> {
     let answer = match machine.heap.object(iterator)? {
         Some(Object::Generator(_)) => machine.ask("_next_or", &[iterator, Value::EXHAUSTED])?,
-        Some(Object::Instance(_)) => next_of_instance(machine, iterator)?,
+        Some(Object::Instance(_) | Object::Class(_)) => next_of_instance(machine, iterator)?,
         _ => next_of_builtin(machine, iterator)?,
     };
     Ok((answer != Value::EXHAUSTED).then_some(answer))
@@ -117,7 +117,7 @@ fn settle(heap: &mut Heap, iterator: Value, answer: Value, position: i64) -> Res
 /// An iterator that the prelude can advance with `for`. May ask.
 fn source_of(machine: &mut Machine, iterable: Value) -> Result<Value> {
     let iterator = machine.iterate(iterable)?;
-    if machine.heap.instance(iterator)?.is_none() {
+    if !machine.heap.may_override(iterator)? {
         return Ok(iterator);
     }
     new_iterator(&mut machine.heap, Type::SequenceIterator, iterator, Value::TRUE, 0)
@@ -167,7 +167,9 @@ fn reversed(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let plain = machine.heap.plain(sequence)?;
     // These have no `__reversed__` to inherit, so a subclass's own indexing counts.
     let is_by_index = match machine.heap.view(&plain)? {
-        View::Instance(_) => machine.heap.special(sequence, "__getitem__")?.is_some(),
+        View::Instance(_) | View::Other(Object::Class(_)) => {
+            machine.heap.special(sequence, "__getitem__")?.is_some()
+        }
         View::Tuple(_) | View::Str(_) | View::Bytes(_) => plain != sequence,
         _ => false,
     };

@@ -42,7 +42,7 @@ fn is_native_within(heap: &Heap, iterator: Value, nesting: u32) -> Result<bool> 
     let Some(Object::Iterator(state)) = heap.object(iterator)? else { return Ok(false) };
     match state.class {
         Type::Map | Type::Filter | Type::SequenceIterator | Type::CallableIterator => Ok(false),
-        Type::Reversed => Ok(heap.instance(state.source)?.is_none()),
+        Type::Reversed => Ok(!heap.may_override(state.source)?),
         Type::Enumerate | Type::Zip if nesting == 0 => Ok(false),
         Type::Enumerate => is_native_within(heap, state.source, nesting - 1),
         Type::Zip => {

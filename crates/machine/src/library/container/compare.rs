@@ -68,8 +68,10 @@ fn compare_by_twin(
     left: Value,
     right: Value,
 ) -> Result<Option<Value>> {
+    if machine.heap.may_override(left)? || machine.heap.may_override(right)? {
+        return Ok(None);
+    }
     let twin = match (machine.heap.view(&left)?, machine.heap.view(&right)?) {
-        (View::Instance(_), _) | (_, View::Instance(_)) => return Ok(None),
         (View::List(_) | View::Tuple(_), _) => "_compare_sequences",
         (View::Dict(_), _) => "_compare_dicts",
         (View::Other(Object::Slice { .. }), _) => "_compare_slices",
@@ -287,7 +289,7 @@ fn order_of_objects(heap: &Heap, mut left: Value, mut right: Value) -> Result<Or
 
 #[inline]
 fn orders_itself(heap: &Heap, value: Value) -> Result<bool> {
-    if heap.instance(value)?.is_some() {
+    if heap.may_override(value)? {
         for name in ORDERING_METHODS {
             if heap.special(value, name)?.is_some() {
                 return Ok(true);

@@ -96,7 +96,7 @@ fn update_natively(
     {
         return merge(&mut machine.heap, target, plain).map(|()| None);
     }
-    if machine.heap.instance(source)?.is_some() {
+    if machine.heap.may_override(source)? {
         return Ok(Some(("_dict_update_from_instance", source)));
     }
     let Some(iterator) = native_iterator(machine, source)? else {

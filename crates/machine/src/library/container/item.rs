@@ -67,7 +67,7 @@ pub fn delete_item(machine: &mut Machine, container: Value, key: Value) -> Resul
 /// it. May ask.
 fn refuse_change(machine: &mut Machine, container: Value, key: Value, problem: &str) -> Result<()> {
     let has_length = length(machine, container)?.is_some();
-    if (has_length || machine.heap.instance(container)?.is_some())
+    if (has_length || machine.heap.may_override(container)?)
         && is_index(&machine.heap, key)?
         && machine.index(key)?.as_int().is_none()
     {
@@ -173,7 +173,8 @@ pub fn contains(machine: &mut Machine, container: Value, item: Value) -> Result<
         View::Other(&Object::DictView { dict, part }) => {
             return view_contains(machine, container, dict, part, item);
         }
-        View::Instance(_) | View::Other(Object::Iterator(_) | Object::Generator(_)) => None,
+        View::Instance(_)
+        | View::Other(Object::Class(_) | Object::Iterator(_) | Object::Generator(_)) => None,
         _ => {
             let class = heap.type_name(container);
             return Err(type_error(format!("argument of type '{class}' is not iterable")));

@@ -89,7 +89,7 @@ fn table_iterator(heap: &mut Heap, class: Type, table: Value) -> Result<Option<V
 pub fn plain_iterable(heap: &Heap, value: Value) -> Result<Option<Value>> {
     match heap.object(value)? {
         Some(Object::Generator(_)) => Ok(None),
-        Some(Object::Instance(_)) => {
+        Some(Object::Instance(_) | Object::Class(_)) => {
             let plain = heap.plain(value)?;
             Ok((plain != value && heap.special(value, "__iter__")?.is_none()).then_some(plain))
         }
@@ -201,7 +201,7 @@ impl Machine {
     /// A list of what an instance of the program's iterates over, made as CPython makes one, which
     /// consults the iterator's length. Any other value is left as it is. May ask.
     pub(crate) fn as_sequence(&mut self, iterable: Value) -> Result<Value> {
-        let is_instance = self.heap.instance(iterable)?.is_some();
+        let is_instance = self.heap.may_override(iterable)?;
         if is_instance && plain_iterable(&self.heap, iterable)?.is_none() {
             return self.ask("_list_by_iterator", &[iterable]);
         }
@@ -246,7 +246,7 @@ fn next(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
         (Some(Object::Generator(_)), Some(default)) => {
             return machine.delegate("_next_or", &[iterator, default]);
         }
-        (Some(Object::Instance(_)), None) => {
+        (Some(Object::Instance(_) | Object::Class(_)), None) => {
             if let Some(method) = machine.heap.special(iterator, "__next__")? {
                 return machine.delegate_method(method, iterator, &[]);
             }

@@ -50,7 +50,9 @@ pub fn search(heap: &Heap, range: Range, wanted: Value) -> Result<Search> {
     let wanted = match heap.view(&wanted)? {
         View::Int(number) => number,
         View::Bool(truth) => i64::from(truth),
-        View::Float(_) | View::Instance(_) => return Ok(Search::NeedsProgram),
+        View::Float(_) | View::Instance(_) | View::Other(crate::heap::Object::Class(_)) => {
+            return Ok(Search::NeedsProgram);
+        }
         _ => return Ok(Search::Missing),
     };
     let (offset, step) = (i128::from(wanted) - i128::from(range.start), i128::from(range.step));

@@ -161,7 +161,7 @@ fn seek(machine: &mut Machine, args: Args<'_>, sought: bool, twins: [&str; 2]) -
         return machine.delegate(twin, &[iterable]);
     };
     while let Some(item) = next_native(&mut machine.heap, iterator)? {
-        if machine.heap.instance(item)?.is_some() {
+        if machine.heap.may_override(item)? {
             return machine.delegate(twin_to_resume, &[iterator, item]);
         }
         if machine.truth(item)? == sought {

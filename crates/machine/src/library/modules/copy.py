@@ -15,7 +15,7 @@ class Error(Exception):
 
 def copy(x):
     cls = type(x)
-    if cls in _IMMUTABLE or cls in (tuple, frozenset, slice):
+    if cls in _IMMUTABLE or issubclass(cls, type) or cls in (tuple, frozenset, slice):
         return x
     if cls in (list, dict, set):
         return x.copy()
@@ -26,7 +26,7 @@ def copy(x):
 
 def deepcopy(x, memo=None):
     cls = type(x)
-    if cls in _IMMUTABLE:
+    if cls in _IMMUTABLE or issubclass(cls, type):
         return x
     if memo is None:
         memo = {}

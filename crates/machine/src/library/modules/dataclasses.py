@@ -162,7 +162,9 @@ def _declare(cls, name, kind, kw_only):
 
 
 def _gather(cls, own, kw_only):
-    gathered = dict(getattr(cls, "__dataclass_fields__", {}))
+    gathered = {}
+    for base in cls.__mro__[:0:-1]:
+        gathered.update(getattr(base, "__dataclass_fields__", {}))
     annotations = _plain(own.get("__annotations__", {}))
     has_marker = False
     for name, annotation in annotations.items():
@@ -182,8 +184,8 @@ def _gather(cls, own, kw_only):
 def _complete(cls, options, match_args, kw_only, slots):
     own = _namespace(cls)
     gathered = _gather(cls, own, kw_only)
-    inherited = getattr(cls, "__dataclass_params__", options)
-    if bool(inherited.frozen) != bool(options.frozen):
+    inherited = [base.__dataclass_params__.frozen for base in cls.__mro__[1:] if is_dataclass(base)]
+    if inherited and any(inherited) != bool(options.frozen):
         raise TypeError("frozen and non-frozen dataclasses cannot inherit from each other")
     if options.order and not options.eq:
         raise ValueError("eq must be true if order is true")
@@ -220,6 +222,8 @@ def _complete(cls, options, match_args, kw_only, slots):
             setattr(cls, name, member)
         elif name in exclusive:
             raise TypeError(f"Cannot overwrite attribute {name} in class {cls.__name__}")
+    if abstract := getattr(cls, "__abstractmethods__", None):
+        cls.__abstractmethods__ = frozenset([name for name in abstract if _wraps_abstract_method(getattr(cls, name, None))])
 
 
 def _signature(cls, entries):
@@ -327,12 +331,11 @@ def _with_slots(cls):
     namespace = _namespace(cls)
     if "__slots__" in namespace:
         raise TypeError(f"{cls.__name__} already specifies __slots__")
-    base = cls.__bases__[0]
-    inherited = [name for ancestor in base.__mro__ for name in _slot_names(_namespace(ancestor))]
+    inherited = [name for ancestor in cls.__mro__[1:] for name in _slot_names(_namespace(ancestor))]
     names = [each.name for each in fields(cls)]
     namespace = {name: value for name, value in namespace.items() if name not in names}
     namespace["__slots__"] = tuple([name for name in names if name not in inherited])
-    slotted = type(cls.__name__, (base,), namespace)
+    slotted = type(cls)(cls.__name__, cls.__bases__, namespace)
     slotted.__qualname__ = cls.__qualname__
     return slotted
 
@@ -351,9 +354,10 @@ def make_dataclass(cls_name, fields, *, bases=(), namespace=None, **options):
             defaults[name] = default[0]
 
     def body(members):
-        members.update({"__module__": "types", **(namespace or {}), **defaults, "__annotations__": annotations})
+        for name, value in {"__module__": "types", **(namespace or {}), **defaults, "__annotations__": annotations}.items():
+            members[name] = value
 
-    return dataclass(_build_class(body, cls_name, cls_name, *bases), **options)
+    return dataclass(_build_class(body, cls_name, *bases), **options)
 
 
 def is_dataclass(obj):

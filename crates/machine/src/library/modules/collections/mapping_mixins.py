@@ -14,23 +14,27 @@ def _look_up(mapping, key, default):
         return default
 
 
-def _view(cls):
-    """Adds what every view has, which CPython keeps in a second base."""
+@_stands_in()
+class MappingView(Sized):
+    __slots__ = ("_mapping",)
 
     def __init__(self, mapping):
         self._mapping = mapping
 
-    cls.__init__ = __init__
-    cls.__len__ = lambda self: len(self._mapping)
-    cls.__repr__ = lambda self: f"{type(self).__name__}({self._mapping!r})"
-    if issubclass(cls, Set):
-        cls._from_iterable = classmethod(lambda _, items: set(items))
-    return _stands_in(also="MappingView")(cls)
+    def __len__(self):
+        return len(self._mapping)
+
+    def __repr__(self):
+        return f"{type(self).__name__}({self._mapping!r})"
 
 
-@_view
-class KeysView(Set):
-    __slots__ = ("_mapping",)
+@_stands_in()
+class KeysView(MappingView, Set):
+    __slots__ = ()
+
+    @classmethod
+    def _from_iterable(cls, items):
+        return set(items)
 
     def __contains__(self, key):
         return key in self._mapping
@@ -39,9 +43,13 @@ class KeysView(Set):
         yield from self._mapping
 
 
-@_view
-class ItemsView(Set):
-    __slots__ = ("_mapping",)
+@_stands_in()
+class ItemsView(MappingView, Set):
+    __slots__ = ()
+
+    @classmethod
+    def _from_iterable(cls, items):
+        return set(items)
 
     def __contains__(self, item):
         key, value = item
@@ -53,9 +61,9 @@ class ItemsView(Set):
             yield key, self._mapping[key]
 
 
-@_view
-class ValuesView(Collection):
-    __slots__ = ("_mapping",)
+@_stands_in()
+class ValuesView(MappingView, Collection):
+    __slots__ = ()
 
     def __contains__(self, value):
         return any(_same(self._mapping[key], value) for key in self._mapping)

@@ -1,6 +1,6 @@
 """What a class gets by inheriting from one of `collections.abc`.
 
-Each class here stands in for its namesake as a base. CPython's have several bases and a metaclass.
+Each class here stands in for its namesake as a base. CPython's have a metaclass, where ours have `_Base`.
 Ours list, in `__implements__`, the names that they answer to, and a program may not ask for their bases.
 """
 
@@ -19,10 +19,14 @@ class _Base:
     __required__ = ()
 
     def __new__(cls, /, *args, **kwargs):
+        if issubclass(cls, (int, float, str, bytes, list, tuple, dict, set, frozenset, type, BaseException)):
+            return super().__new__(cls, *args, **kwargs)
         missing = [name for name in cls.__required__ if getattr(cls, name) is _abstract]
         if missing:
             raise TypeError(f"Can't instantiate abstract class {cls.__name__} "
                             f"with abstract method{'s' * (len(missing) > 1)} {', '.join(missing)}")
+        if (new := super().__new__) is not object.__new__:
+            return new(cls, *args, **kwargs)
         if (args or kwargs) and cls.__init__ is object.__init__:
             raise TypeError(f"{cls.__name__}() takes no arguments")
         return object.__new__(cls)
@@ -34,10 +38,10 @@ class _Base:
 BY_NAME = {}
 
 
-def _stands_in(required="", also=""):
+def _stands_in(required=""):
     def register(cls):
         cls.__module__ = "collections.abc"
-        cls.__implements__ += (cls.__name__, *also.split())
+        cls.__implements__ += (cls.__name__,)
         cls.__required__ = tuple(sorted([*cls.__required__, *required.split()]))
         for name in required.split():
             setattr(cls, name, _abstract)
@@ -47,16 +51,16 @@ def _stands_in(required="", also=""):
     return register
 
 
-def _interface(name, required, also=""):
-    return _stands_in(required, also)(type(name, (_Base,), {"__slots__": ()}))
+def _interface(name, required, *bases):
+    return _stands_in(required)(type(name, bases or (_Base,), {"__slots__": ()}))
 
 
 Callable = _interface("Callable", "__call__")
 Container = _interface("Container", "__contains__")
 Sized = _interface("Sized", "__len__")
 Iterable = _interface("Iterable", "__iter__")
-Reversible = _interface("Reversible", "__iter__ __reversed__", "Iterable")
-Collection = _interface("Collection", "__contains__ __iter__ __len__", "Container Iterable Sized")
+Reversible = _interface("Reversible", "__reversed__", Iterable)
+Collection = _interface("Collection", "", Sized, Iterable, Container)
 
 
 @_stands_in("__next__")
@@ -70,8 +74,8 @@ class Iterator(Iterable):
 # Sequences
 
 
-@_stands_in("__getitem__", "Reversible")
-class Sequence(Collection):
+@_stands_in("__getitem__")
+class Sequence(Reversible, Collection):
     __slots__ = ()
 
     def __iter__(self):

@@ -13,16 +13,20 @@ class Generic:
 def _no_instances(self, /, *args, **kwargs):
     if Protocol in type(self).__bases__:
         raise TypeError("Protocols cannot be instantiated")
-    if args or kwargs:
-        raise TypeError(f"{type(self).__name__}() takes no arguments")
+    super(Protocol, self).__init__(*args, **kwargs)
 
 
 class Protocol(Generic):
     __slots__ = ()
     __init__ = _no_instances
 
-    def __init_subclass__(cls):
+    def __init_subclass__(cls, /, **keywords):
+        super().__init_subclass__(**keywords)
         if Protocol in cls.__bases__:
+            if not all([base in (object, Generic, Protocol) or Protocol in base.__bases__ for base in cls.__bases__]):
+                if any([hasattr(base, "__implements__") for base in cls.__bases__]):
+                    _unsupported("a protocol that inherits from a class of `collections.abc`")
+                raise TypeError("Protocols can only inherit from other protocols")
             cls.__membership__ = staticmethod(_refuse_check)
 
 
@@ -33,9 +37,13 @@ def _refuse_check(value):
 def runtime_checkable(cls):
     if Protocol not in cls.__bases__:
         raise TypeError("@runtime_checkable can be only applied to protocol classes")
-    own = _native("records.namespace")(cls)
-    members = [*own.get("__annotations__", ()), *own]
-    ignored = ("__module__", "__qualname__", "__doc__", "__annotations__", "__slots__", "__init__", "__membership__")
+    own, members = {}, []
+    for base in reversed(cls.__mro__):
+        if Protocol in base.__bases__:
+            own.update(_native("records.namespace")(base))
+            members += [*own.get("__annotations__", ()), *own]
+    ignored = ("__module__", "__qualname__", "__doc__", "__annotations__", "__slots__", "__init__", "__membership__",
+               "__orig_bases__")
     members = [name for name in members if name not in ignored]
 
     def has_members(value):

@@ -121,6 +121,10 @@ class _Alias(_Hint):
         return issubclass(cls, self.__args__) if self._form is Union else super().__subclasscheck__(cls)
 
     def __mro_entries__(self, bases):
+        # `Generic[T]` is left out where another base brings it in.
+        later = bases[[each is self for each in bases].index(True) + 1:]
+        if self._form is Generic and (Protocol in bases or any([isinstance(each, _Alias) for each in later])):
+            return ()
         return (self._form,) if isinstance(self._form, type) else self._form.__mro_entries__(bases)
 
 

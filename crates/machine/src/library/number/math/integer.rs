@@ -39,7 +39,7 @@ pub(super) fn converted<'a>(
 ) -> Result<Cow<'a, [Value]>> {
     machine.heap.charge(items.len() * ITEM_FUEL)?;
     for &item in items {
-        if machine.heap.instance(item)?.is_some() {
+        if machine.heap.may_override(item)? {
             let all = machine.heap.new_tuple(items)?;
             let converted = machine.ask(helper, &[all])?;
             let converted = machine.heap.items(converted)?;
