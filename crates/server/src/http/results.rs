@@ -29,6 +29,7 @@ use super::outcomes;
 
 /// Pages of a backlog that one request fetches at a time. Each has about 1 MiB.
 const BACKLOG_PAGES_MAX: usize = 16;
+const OUTCOMES_PER_LINE_MAX: usize = 256;
 /// After this many polls without news, the home must show that its leader has not been cut off.
 const SILENT_POLLS_MAX: u32 = 8;
 
@@ -90,7 +91,21 @@ pub async fn pages(call: Call, Path(batch): Path<String>, mut payload: Payload) 
     };
     let cursors = cursors.into_iter().map(find).collect::<Result<_, _>>()?;
     let batch = call.batch_name(&batch)?;
-    Ok(lines(read(call, batch, cursors, until).map(|page| line(&page))))
+    Ok(lines(read(call, batch, cursors, until).map(page_lines)))
+}
+
+/// A client can use only whole lines. Long pages are split, so that it gets on even if its
+/// connections keep breaking.
+fn page_lines(mut page: Page) -> Vec<u8> {
+    let (mut bytes, mut outcomes) = (Vec::new(), std::mem::take(&mut page.outcomes).into_iter());
+    while outcomes.len() > OUTCOMES_PER_LINE_MAX {
+        let outcomes = outcomes.by_ref().take(OUTCOMES_PER_LINE_MAX).collect();
+        let home = page.home.clone();
+        bytes.extend(line(&Page { home, outcomes, finished: false, error: None, ..page }));
+        page.from += OUTCOMES_PER_LINE_MAX as u64;
+    }
+    bytes.extend(line(&Page { outcomes: outcomes.collect(), ..page }));
+    bytes
 }
 
 /// Stream the outcomes of a batch's launches. An error is the last line.
