@@ -66,6 +66,9 @@ from the map. If the map was stalled too, they began their 10 s only after its 1
 - **`declare-lost` could lose a second place whose disks were intact.** A retiring place began its handover even if its successor had long been
   down, and a place that is handing over is lost with its successor. Now the successor must answer a ping first. We did not try to send the records
   to another place instead, because the lost successor may already have acted on them. So a successor that fails during the handover still costs both.
+- **A node that was up could be removed while it held the only trace of a launch.** It had a replica of a lost place, and was waiting for the census
+  before it could report that place's launches. Seed 7,000,034 showed it, with both `--overlapping-commands` and `--hung-disks`. A node that answers
+  is now removed only once it has reported them.
 
 ## What is left
 

@@ -132,6 +132,10 @@ impl Client {
                 "{node}, which has stopped answering ({left}); if it is dead and this count stops \
                  falling, give the command again"
             ));
+        } else if replicas == 0 && self.nodes.chart().map.census.is_some() {
+            self.report_waiting(&format!(
+                "the census of lost agents to end, so that {node} can report what it knows"
+            ));
         }
     }
 

@@ -33,6 +33,8 @@ pub struct Report {
     pub unsettled: BTreeSet<PlaceId>,
     /// For each group in which it has rejoined, and in which a seat is changing hands.
     pub logs: BTreeMap<PlaceId, LogEnds>,
+    /// Whether it has yet to report launches of a lost place, of which it may hold the only trace.
+    pub has_salvage: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -94,7 +96,7 @@ impl ClusterMap {
             self.seat(place, arrival);
             loads = self.loads();
         }
-        self.conclude_memberships(&loads);
+        self.conclude_memberships(survey, &loads);
     }
 
     /// A new keeper with one seat, which then grows. This must be the newest map that any node has.
@@ -311,17 +313,58 @@ impl ClusterMap {
         self.arrivals().all(|(_, it)| it.node != node && it.from != Some(node))
     }
 
-    fn conclude_memberships(&mut self, loads: &[Load]) {
+    /// A node that does not yet know of the latest loss cannot say whether it has launches to report.
+    fn may_have_salvage(&self, survey: &Survey, node: NodeId) -> bool {
+        let report = survey.reports.get(&node);
+        report.is_some_and(|it| it.has_salvage || it.map_version < self.directory_version)
+    }
+
+    fn conclude_memberships(&mut self, survey: &Survey, loads: &[Load]) {
         let is_growing = self.groups().any(|it| self.replicas(it).len() < self.seats_wanted());
         for node in self.node_ids() {
             let has_its_share =
                 || !is_growing && self.seat_to_take(node, self.groups(), loads).is_none();
             let next = match self.membership(node) {
                 Membership::Joining if self.is_still(node) && has_its_share() => Membership::Member,
-                _ if self.is_drained(node) => Membership::Removed,
+                _ if self.is_drained(node) && !self.may_have_salvage(survey, node) => {
+                    Membership::Removed
+                }
                 unchanged => unchanged,
             };
             self.nodes[node.0 as usize].membership = next;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::map::{Edit, NodeEntry};
+
+    #[test]
+    fn a_node_that_answers_is_removed_only_once_it_has_reported_the_launches_of_lost_places() {
+        let entry = |number| NodeEntry {
+            name: format!("n{number}"),
+            host: format!("host-{number}"),
+            peer_address: String::new(),
+            http_address: String::new(),
+            membership: Membership::Member,
+            region: None,
+        };
+        // This node has no replicas, so nothing else holds up its removal.
+        let node = NodeId(8);
+        let mut map = ClusterMap::new((0..9).map(entry).collect(), 2, 1);
+        for edit in [Edit::DrainNode(node), Edit::DeclareLost(PlaceId(0))] {
+            map = map.edited(&edit).unwrap().unwrap();
+        }
+        let is_removed = |map_version, has_salvage| {
+            let report = Report { map_version, has_salvage, ..Report::default() };
+            let mut next = map.clone();
+            next.arrange(&Survey { reports: [(node, report)].into(), ..Survey::default() });
+            next.membership(node) == Membership::Removed
+        };
+        assert!(!is_removed(map.version, true));
+        assert!(!is_removed(map.version - 1, false));
+        assert!(is_removed(map.version, false));
     }
 }

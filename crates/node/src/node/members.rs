@@ -177,6 +177,7 @@ impl Node {
             removed: self.shared.removed.clone(),
             unsettled: unsettled.map(|group| group.place()).collect(),
             logs,
+            has_salvage: !self.salvage.is_empty(),
         };
         self.shared.send_once_synced(self.shared.writer.latest(), from, Item::Report(report));
     }

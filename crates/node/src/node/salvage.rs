@@ -32,6 +32,10 @@ impl Salvage {
         let launches = stored.and_then(|bytes| postcard::from_bytes(bytes).ok());
         Salvage { launches: launches.unwrap_or_default(), ..Salvage::default() }
     }
+
+    pub fn is_empty(&self) -> bool {
+        self.launches.is_empty()
+    }
 }
 
 impl Node {

@@ -50,7 +50,11 @@ async fn change_one_after_another(sim: &Sim, changes: u64) -> Checked {
 pub async fn add_node(sim: &Sim, client: &mut Client<'_>) -> Checked {
     let node = NodeId(sim.map().nodes.len() as u32);
     let entry = draw_entry(&sim.map(), node, &mut client.random);
-    let map = client.edit_map(Edit::AddNode(entry)).await?;
+    let map = match client.edit_map(Edit::AddNode(entry)).await {
+        // The edit was repeated after another operator had already removed the new node.
+        Err(_) if sim.map().removed().contains(&node) => return Ok(()),
+        edited => edited?,
+    };
     sim.tell(format_args!("{node} is added"));
     sim.reach("members: node added");
     sim.sleep(client.random.millis(1..=500)).await;
