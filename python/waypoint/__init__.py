@@ -197,7 +197,7 @@ def move(v: _Value) -> _Value:
     """Marks `v` to leave with whoever captures it, and returns it.
 
     For those who stay, any use of it then raises `Moved`. What it contains follows its own rule.
-    Raises `TypeError` for an immutable or frozen value.
+    Raises `TypeError` for an immutable value, or one that a module's top level made.
     """
     raise _only_in_an_agent("move")
 

@@ -1,10 +1,10 @@
 //! Builds a program: runs the top level of each of its modules once, and freezes what it leaves.
 //!
-//! A module is built after those that it imports, and sees only those and the prelude, so its hash
-//! does not depend on the program that it is part of. That is not the order in which Python runs
-//! top levels, but frozen modules cannot affect each other: only the order of their output could
-//! show it, and that is put right afterwards. So is a failure: an empty module stands in for a
-//! sibling that failed, and the build fails where the output first imports it.
+//! A module is built after those that it imports, and sees the changes that earlier top levels have
+//! made to them. That is not the order in which Python runs top levels. The order of their output is
+//! put right afterwards, and `order` refuses a program in which anything else could differ. A failure
+//! is put right too: an empty module stands in for a sibling that failed, and the build fails where
+//! the output first imports it.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -15,7 +15,7 @@ use waypoint_machine::{Budget, Failure, Machine, Module, ModuleError, Output, St
 
 use crate::load::load;
 use crate::unit::Compiled;
-use crate::{Diagnostics, Sources};
+use crate::{Diagnostics, Sources, order};
 
 /// The library is the same for every program, so a process builds each of its modules once.
 static LIBRARY: Mutex<BTreeMap<String, Module>> = Mutex::new(BTreeMap::new());
@@ -67,7 +67,8 @@ pub fn build_with(
 ) -> Result<Built, BuildError> {
     let loaded = load(sources)?;
     let prelude = library(&loaded.prelude, &[])?;
-    let mut builder = Builder { prelude, built: BTreeMap::new(), unheard: Vec::new() };
+    let mut builder =
+        Builder { prelude, built: BTreeMap::new(), in_order: Vec::new(), unheard: Vec::new() };
     for compiled in dependencies(&loaded.main) {
         builder.add(compiled, budget)?;
     }
@@ -78,6 +79,10 @@ pub fn build_with(
         printed.extend(builder.unheard.iter().rev().map(|each| Output::Import(each.name.clone())));
     }
     let mut output = String::new();
+    let built: Vec<Module> = modules.iter().chain(&main).cloned().collect();
+    if let Err(failure) = order::check(&loaded.main, &built) {
+        return Err(BuildError::Failed { output, failure });
+    }
     match builder.splice(printed, &mut output).and(main) {
         Ok(main) => modules.push(main),
         Err(failure) => return Err(BuildError::Failed { output, failure }),
@@ -92,6 +97,8 @@ fn run(machine: &mut Machine, _: &mut Vec<Output>) -> Stop {
 struct Builder {
     prelude: Module,
     built: BTreeMap<String, Module>,
+    /// The same modules, in the order in which they were built.
+    in_order: Vec<Module>,
     /// The output of each sibling that no import has yet claimed.
     unheard: Vec<Sibling>,
 }
@@ -116,11 +123,16 @@ impl Builder {
             self.unheard.push(Sibling { name: name.clone(), printed, failure });
             module.or_else(|_| self.stand_in(&name))?
         };
+        self.in_order.push(module.clone());
         self.built.insert(name, module);
         Ok(())
     }
 
+    /// A module of the library is the same in every program, so it sees only what it imports.
     fn modules_before(&self, compiled: &Compiled) -> Vec<Module> {
+        if !compiled.unit.is_library {
+            return std::iter::once(&self.prelude).chain(&self.in_order).cloned().collect();
+        }
         let imported = dependencies(compiled).into_iter().map(|each| &self.built[&each.unit.name]);
         std::iter::once(&self.prelude).chain(imported).cloned().collect()
     }
@@ -205,7 +217,7 @@ fn failure(stop: Stop) -> Option<Box<Failure>> {
 }
 
 /// All that a module imports, directly or not, each after its own imports.
-fn dependencies(compiled: &Compiled) -> Vec<&Compiled> {
+pub(crate) fn dependencies(compiled: &Compiled) -> Vec<&Compiled> {
     fn visit<'a>(compiled: &'a Compiled, order: &mut Vec<&'a Compiled>) {
         for import in &compiled.imports {
             if !order.iter().any(|earlier| earlier.unit.name == import.unit.name) {

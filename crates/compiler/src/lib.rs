@@ -17,6 +17,7 @@ mod diagnostic;
 mod generate;
 mod load;
 mod markers;
+mod order;
 mod parse;
 mod scope;
 mod sources;

@@ -56,11 +56,6 @@ impl<'t> Visitor<'t> for Subset<'_, '_> {
             Stmt::With(ast::StmtWith { is_async: true, .. }) => {
                 self.reporter.unsupported(statement, "`async with`", INSTEAD_OF_ASYNC);
             }
-            Stmt::Global(_) => {
-                let remedy = "a module's values are frozen once it is built: \
-                              pass the state as an argument, or keep it in an object or a table";
-                self.reporter.unsupported(statement, "`global`", remedy);
-            }
             Stmt::Try(ast::StmtTry { is_star: true, handlers, .. }) => {
                 let at = handlers.first().map_or(statement.range(), Ranged::range);
                 self.reporter.unsupported(at, "`except*`", "use a plain `except`");

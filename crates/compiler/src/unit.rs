@@ -9,7 +9,7 @@ use ruff_text_size::{Ranged, TextRange};
 use waypoint_machine::bytecode::Unit;
 
 use crate::diagnostic::Reporter;
-use crate::{BuildError, generate, markers, parse, scope, subset};
+use crate::{BuildError, generate, markers, order, parse, scope, subset};
 
 /// The prelude's `__name__`.
 pub const PRELUDE_NAME: &str = "builtins";
@@ -24,6 +24,7 @@ pub struct Compiled {
     pub exports: Option<Vec<String>>,
     /// The modules of `unit.imports`.
     pub imports: Vec<Arc<Compiled>>,
+    pub leading_imports: Vec<order::LeadingImport>,
 }
 
 pub struct File<'a> {
@@ -69,7 +70,7 @@ pub fn compile(file: &File, import: Importer) -> Result<Compiled, BuildError> {
         false => Some(defines.iter().filter(|name| !name.starts_with('_')).cloned().collect()),
     };
     let imports = unit.imports.iter().map(|name| imports[name].clone()).collect();
-    Ok(Compiled { unit, defines, exports, imports })
+    Ok(Compiled { unit, defines, exports, imports, leading_imports: order::leading_imports(&body) })
 }
 
 fn resolve_imports(

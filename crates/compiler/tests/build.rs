@@ -70,7 +70,6 @@ fn a_sibling_fails_where_it_is_first_imported() {
 
 #[test]
 fn what_would_differ_from_cpython_is_unsupported() {
-    let cached = ("cached.py", "import functools\n@functools.cache\ndef f(n): return n\nf(1)");
     for (main, construct) in [
         ("from typing import ClassVar as Shared", "another name for `ClassVar`"),
         ("import dataclasses\nSeed = dataclasses.InitVar[int]", "another name for `InitVar`"),
@@ -84,10 +83,45 @@ fn what_would_differ_from_cpython_is_unsupported() {
         ("type(iter(range(10**20)))", "the class of this"),
         ("def f(): pass\nf.__name__ = 'g'\nvars(f)", "a function with a new `__name__`"),
         ("StopIteration(1).args = ()", "an exception that has fields"),
-        ("from cached import f\nf(1)\nf(2)", "adding to a cache that was frozen"),
+        ("import json\njson.dumps = None", "changing `json.dumps`"),
+        ("import empty\nempty.limit = 1", "adding the global `empty.limit`"),
     ] {
-        let error = built(&[("main.py", main), cached]).err().expect(main).to_string();
+        let error = built(&[("main.py", main), ("empty.py", "")]).err().expect(main).to_string();
         assert!(error.contains("Unsupported") && error.contains(construct), "{error}");
+    }
+}
+
+#[test]
+fn state_that_could_depend_on_the_order_of_top_levels_is_unsupported() {
+    let build = |main| {
+        built(&[
+            ("main.py", main),
+            ("shared.py", "ITEMS, count = [], 0"),
+            ("adds.py", "from shared import ITEMS\nITEMS.append(1)"),
+            ("counts.py", "import shared\nshared.count += 1"),
+            ("reads.py", "import shared\nprint(shared.ITEMS, shared.count)"),
+            ("wraps.py", "import adds"),
+            ("unrelated.py", ""),
+        ])
+    };
+    for (main, reason) in [
+        ("import shared\nprint(shared.ITEMS)\nimport adds", "it is imported after other code"),
+        ("def never():\n import wraps", "it is imported after other code"),
+        ("import shared\nshared.count = 5\nimport reads", "`reads` is imported after other code"),
+        ("from shared import count\nimport counts", "imported earlier with `from`"),
+        ("from shared import *\nimport counts", "imported earlier with `from`"),
+    ] {
+        let error = build(main).err().expect(main).to_string();
+        assert!(error.contains("Unsupported") && error.contains(reason), "{error}");
+    }
+    for (main, output) in [
+        ("'A docstring.'\nVERSION = 1\nimport wraps, counts, reads", "[1] 1\n"),
+        ("import reads, adds, counts", "[] 0\n"),
+        ("import adds\nprint(0)\nimport reads", "0\n[1] 0\n"),
+        ("import counts\nfrom shared import count\nprint(count)", "1\n"),
+        ("import shared\nshared.count = 5\nimport unrelated", ""),
+    ] {
+        assert_eq!(build(main).expect(main).output, output);
     }
 }
 

@@ -29,5 +29,5 @@ pub use heap::fuel_spent_on_this_thread;
 pub use image::ImageError;
 pub use library::{PRELUDE, is_builtin, library_source, native_names};
 pub use machine::{Budget, Machine, Output, Stop};
-pub use module::{Manifest, Module, ModuleError, ModuleHash, ProgramHash};
+pub use module::{Manifest, Module, ModuleChange, ModuleError, ModuleHash, ProgramHash};
 pub use program::Program;

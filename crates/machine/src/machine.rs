@@ -29,9 +29,6 @@ pub struct Machine {
     pub(crate) stack: Stack,
     /// Whether the top frame's instruction has popped its operands, and awaits the host's answer.
     pub(crate) is_waiting: bool,
-    /// The globals of the module that is being built, which come after the program's. An agent has
-    /// none.
-    pub(crate) unfrozen_globals: Vec<Value>,
     /// The answers of the instruction that is running, and how many it has used. Empty between
     /// instructions, so never saved.
     pub(crate) answers: Vec<Value>,
@@ -76,7 +73,6 @@ impl Machine {
             frames: Vec::new(),
             stack: Stack::default(),
             is_waiting: false,
-            unfrozen_globals: Vec::new(),
             answers: Vec::new(),
             answers_used: 0,
             undelivered: None,
@@ -88,10 +84,8 @@ impl Machine {
     /// A machine about to run the top level of the program's last module, which has no globals yet.
     pub(crate) fn for_top_level(program: Arc<Program>, budget: Budget) -> Machine {
         let routine = program.modules.last().expect("a program has a module").top_level;
-        let globals = program.global_names.len() - program.globals.len();
         let locals = program.routine(routine).code.locals.len();
         let mut machine = Machine::new(program, budget);
-        machine.unfrozen_globals = vec![Value::UNBOUND; globals];
         machine.stack.push(Value::NONE);
         machine.stack.resize(1 + locals, Value::UNBOUND);
         let role = crate::stack::Role::Boundary;

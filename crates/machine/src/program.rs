@@ -102,6 +102,13 @@ impl Program {
         self.globals.get(slot as usize).copied().filter(|value| !value.is_unbound())
     }
 
+    /// The module that has a global slot, and the global's name. The slot must exist.
+    pub(crate) fn owner_of_global(&self, slot: u32) -> (ModuleId, &str) {
+        let name = &self.global_names[slot as usize];
+        let owner = self.modules.iter().position(|module| module.globals.get(name) == Some(&slot));
+        (owner.map_or(self.main_module(), |owner| ModuleId(owner as u32)), name)
+    }
+
     /// The name and text of each of its own files, the main one first.
     pub fn sources(&self) -> impl Iterator<Item = (&str, &str)> {
         let own = self.modules.iter().rev().filter(|module| !module.is_library);

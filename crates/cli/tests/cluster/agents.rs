@@ -5,7 +5,7 @@ use std::path::Path;
 use crate::harness::{Cluster, Running, text, wait_until};
 
 /// Programs in which some agent fails on purpose.
-const FAILING: [&str; 3] = ["corners_of_capture", "failure_stays_inside", "top_level_is_frozen"];
+const FAILING: [&str; 2] = ["corners_of_capture", "failure_stays_inside"];
 
 #[test]
 fn each_agent_prints_what_the_reference_says() {

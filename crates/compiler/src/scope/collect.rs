@@ -38,6 +38,7 @@ impl Collector<'_, '_> {
         let parent = self.scopes.all.get(self.current.0).filter(|_| self.current != MODULE);
         let qualified_name = match parent {
             None => name.to_owned(),
+            Some(parent) if parent.global.contains(&*parent.mangle(name)) => name.to_owned(),
             Some(parent) if parent.kind == ScopeKind::Function => {
                 format!("{}.<locals>.{name}", parent.qualified_name)
             }
@@ -68,6 +69,7 @@ impl Collector<'_, '_> {
             class_name,
             used: Default::default(),
             nonlocal: Default::default(),
+            global: Default::default(),
         });
         self.current = id;
     }
@@ -84,8 +86,9 @@ impl Collector<'_, '_> {
     }
 
     fn bind_in(&mut self, scope: ScopeId, name: &str, at: TextRange, holds: Holds) {
-        let scope = &mut self.scopes[scope];
-        let name = scope.mangle(name).into_owned();
+        let name = self.scopes[scope].mangle(name).into_owned();
+        let is_global = self.scopes[scope].global.contains(&name);
+        let scope = &mut self.scopes[if is_global { MODULE } else { scope }];
         if scope.nonlocal.contains_key(&name) {
             return;
         }
@@ -212,11 +215,30 @@ impl Collector<'_, '_> {
         if scope.kind == ScopeKind::Module {
             let message = "nonlocal declaration not allowed at module level";
             self.reporter.syntax_error(identifier, message, "remove it");
+        } else if scope.global.contains(&name) {
+            let message = format!("name '{name}' is nonlocal and global");
+            self.reporter.syntax_error(identifier, message, "remove one of the declarations");
         } else if scope.bound.contains_key(&name) || scope.used.contains(&name) {
             let message = format!("name '{name}' is used or bound before its nonlocal declaration");
             self.reporter.syntax_error(identifier, message, "declare it first in the function");
         } else {
             scope.nonlocal.insert(name, identifier.range());
+        }
+    }
+
+    fn global(&mut self, identifier: &ast::Identifier) {
+        let scope = &mut self.scopes[self.current];
+        let name = scope.mangle(identifier.as_str()).into_owned();
+        if scope.kind == ScopeKind::Module {
+            // Every name here is global already.
+        } else if scope.nonlocal.contains_key(&name) {
+            let message = format!("name '{name}' is nonlocal and global");
+            self.reporter.syntax_error(identifier, message, "remove one of the declarations");
+        } else if scope.bound.contains_key(&name) || scope.used.contains(&name) {
+            let message = format!("name '{name}' is used or bound before its global declaration");
+            self.reporter.syntax_error(identifier, message, "declare it first in the function");
+        } else {
+            scope.global.insert(name);
         }
     }
 
@@ -227,6 +249,12 @@ impl Collector<'_, '_> {
         {
             let message = format!("annotated name '{}' can't be nonlocal", name.id);
             self.reporter.syntax_error(name, message, "annotate it where it is first bound");
+        }
+        if let Expr::Name(name) = &*assign.target
+            && scope.global.contains(&*scope.mangle(&name.id))
+        {
+            let message = format!("annotated name '{}' can't be global", name.id);
+            self.reporter.syntax_error(name, message, "annotate it at the top level");
         }
         if scope.kind == ScopeKind::Class {
             scope.has_annotations = true;
@@ -287,6 +315,7 @@ impl<'t> Visitor<'t> for Collector<'_, '_> {
                 self.bind_identifier(&def.name);
             }
             Stmt::ClassDef(class) => self.class(class),
+            Stmt::Global(global) => global.names.iter().for_each(|name| self.global(name)),
             Stmt::Nonlocal(nonlocal) => nonlocal.names.iter().for_each(|name| self.nonlocal(name)),
             Stmt::Assign(assign) => {
                 self.visit_expr(&assign.value);

@@ -76,6 +76,7 @@ pub struct Scope {
     class_name: Option<String>,
     used: BTreeSet<String>,
     nonlocal: BTreeMap<String, TextRange>,
+    global: BTreeSet<String>,
 }
 
 impl Scope {
@@ -163,6 +164,7 @@ impl Scopes {
                 ScopeKind::Class if id != from && name == CLASS_CELL => return variable(),
                 // The scopes inside a class do not see its namespace.
                 ScopeKind::Class if id != from => {}
+                _ if scope.global.contains(name) => break,
                 ScopeKind::Class if scope.bound.contains_key(name) => return Home::Namespace,
                 _ if scope.bound.contains_key(name) => return variable(),
                 _ => {}

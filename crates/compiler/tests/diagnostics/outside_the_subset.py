@@ -2,7 +2,7 @@ count = 0
 
 
 def bump():
-    global count
+    count = 0
     return id(count) + 2j, "\ud800"
 
 

@@ -1,5 +1,6 @@
 //! Boundaries, `go` and the binding rules, in the machine alone.
 
+mod module_state;
 mod world;
 
 use std::sync::Arc;
@@ -30,15 +31,6 @@ fn each_agent_prints_what_the_reference_says() {
             assert_eq!(world.output, expected, "{} {mode:?}\n{tracebacks}", path.display());
         }
     }
-}
-
-/// The program prints the same whatever its children fail with.
-#[test]
-fn each_change_to_a_frozen_value_fails_as_unsupported() {
-    let path = repository_path("tests/agents/top_level_is_frozen.py");
-    let world = run(&Sources::at(&path), Mode::Plain);
-    let kinds: Vec<_> = world.failures.iter().map(|failure| failure.kind.as_str()).collect();
-    assert_eq!(kinds, ["Unsupported"; 4]);
 }
 
 #[test]
@@ -113,19 +105,13 @@ class Fields(typing.TypedDict):
     count: int
 class MoreFields(Fields):
     name: str
-SEEN, NUMBERS, ERROR = set(), (n for n in range(3)), ValueError()
 def changed():
     members = {Record(1)}
     next(iter(members)).count = 2
     return members
 ";
     for expression in [
-        "SEEN.add(1)",
-        "next(NUMBERS)",
-        "setattr(Plain, 'count', 1)",
         "setattr(json, 'dumps', None)",
-        "ERROR.__context__",
-        "ERROR.__traceback__",
         "Plain.__annotations__['count']",
         "Plain().__annotations__.get('count')",
         "vars(Plain)['__annotations__'].values()",

@@ -2,8 +2,10 @@
 
 use bytes::Bytes;
 use fastrand::Rng;
+use waypoint_compiler::{Sources, build, build_with};
+use waypoint_conformance::repository_path;
 use waypoint_machine::bytecode::Unit;
-use waypoint_machine::{Machine, Module, Stop};
+use waypoint_machine::{Budget, Machine, Module, Stop};
 
 use crate::guard::{Guard, pick, seeded_cases};
 use crate::programs::{LIBRARY, SAMPLES, SMALL_BUDGET, compile, exercise, start};
@@ -75,6 +77,65 @@ fn a_mutated_image_is_refused_or_runs() {
     }
     guard.finish();
     assert!(restored > ORIGINALS * 5, "only {restored} images reached the interpreter");
+}
+
+/// A program whose top level changes globals and objects of every kind in a module that it imports.
+fn changer() -> Sources {
+    Sources::at(repository_path("tests/language/module_state/change_imported.py"))
+}
+
+#[test]
+fn a_mutated_image_with_module_state_is_refused_or_runs() {
+    let mut guard = Guard::new(SMALL_BUDGET);
+    let mut restored = 0;
+    for (case, mut rng) in seeded_cases(ORIGINALS / 10) {
+        let mut saved = None;
+        _ = build_with(&changer(), Budget::default(), |machine, _| {
+            saved = Some((machine.program().clone(), image_at_random_moment(&mut rng, machine)));
+            machine.run()
+        });
+        let (program, original) = saved.unwrap();
+        for mutant in 0..IMAGE_MUTANTS {
+            let image = reseal(mutate(&mut rng, &original));
+            guard.case(&format!("image {case}.{mutant}"), || {
+                if let Ok(machine) = Machine::restore(program.clone(), image, SMALL_BUDGET) {
+                    restored += 1;
+                    exercise(machine);
+                }
+                Ok(())
+            });
+        }
+    }
+    guard.finish();
+    assert!(restored > ORIGINALS / 2, "only {restored} images reached the interpreter");
+}
+
+#[test]
+fn a_mutated_module_that_changes_another_is_refused_or_runs() {
+    let mut earlier = build(&changer(), Budget::default()).unwrap().modules;
+    let original = earlier.pop().unwrap();
+    let source =
+        std::fs::read_to_string(repository_path("tests/language/module_state/registry.py"));
+    let user = user_of(&waypoint_compiler::compile("registry.py", &source.unwrap()).unwrap());
+    let mut guard = Guard::new(SMALL_BUDGET);
+    let mut linked = 0;
+    for (case, mut rng) in seeded_cases(ORIGINALS * 2) {
+        // The changes and the values are at the end, after the code.
+        let (code, values) = original.bytes().split_at(original.bytes().len() * 3 / 4);
+        let bytes = [code, &mutate(&mut rng, values)].concat();
+        guard.case(&format!("module {case}"), || {
+            let Ok(module) = Module::from_bytes(bytes.into()) else { return Ok(()) };
+            module.changes();
+            let modules = [earlier.as_slice(), &[module]].concat();
+            if let Ok(machine) = Machine::top_level(&modules, user.clone(), SMALL_BUDGET) {
+                linked += 1;
+                exercise(machine);
+            }
+            Ok(())
+        });
+    }
+    guard.finish();
+    assert!(linked > ORIGINALS / 10, "only {linked} modules reached the interpreter");
 }
 
 /// Every moment of the run is as likely as any other.

@@ -43,9 +43,9 @@ const ADVICE: &[(&str, &str, &str)] = &[
     ),
     (
         "Unsupported",
-        "changing a value that was made",
-        "a module's values are frozen once its top level has run: make the value, or a copy of it, \
-         inside a function, and change that",
+        "adding the global",
+        "only a name that the module's own file mentions can be assigned from outside: \
+         give it a first value in that file",
     ),
     (
         "RuntimeError",
@@ -109,11 +109,8 @@ impl Machine {
         if module.globals.len() > GLOBALS_MAX {
             return None;
         }
-        let is_bound = |index: usize| {
-            let unfrozen = || self.unfrozen_globals.get(index - program.globals.len());
-            program.globals.get(index).or_else(unfrozen).is_some_and(|value| !value.is_unbound())
-        };
-        let globals = module.globals.iter().filter(|(_, index)| is_bound(**index as usize));
+        let globals =
+            module.globals.iter().filter(|(_, slot)| !self.heap.global(**slot).is_unbound());
         let locals = frame.variables.iter().map(|(name, _)| name.as_str());
         let builtins = native_names().filter(|name| is_builtin(name, false));
         let known = locals.chain(globals.map(|(name, _)| name.as_str()));

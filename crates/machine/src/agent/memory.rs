@@ -3,7 +3,8 @@
 //! Sizes are those that the memory budget counts. An object counts once, for the first variable that
 //! reaches it: outer frames before inner ones, and named variables before the operands of unfinished
 //! expressions. So a list that `main` passes down is `main`'s. The frames of a recursion are summed.
-//! Frozen values belong to the code, and count for nothing.
+//! Frozen values belong to the code, and count for nothing. What the agent has changed of them counts
+//! for the global that holds it, after the frames' variables.
 //!
 //! The walk only reads. It runs none of the program, uses no fuel and keeps nothing decoded, so the
 //! agent cannot tell that it was measured.
@@ -13,6 +14,7 @@ use std::cmp::Reverse;
 use indexmap::IndexMap;
 use serde::{Deserialize, Serialize};
 
+use super::changes::{NamedChange, UNNAMED_MODULE_STATE};
 use super::report::{Site, cut};
 use crate::heap::{Heap, Id, Object, Position, Region, Stored};
 use crate::machine::Machine;
@@ -78,7 +80,8 @@ impl Machine {
             is_complete: true,
         };
         let mut sums = IndexMap::<_, _, foldhash::fast::FixedState>::default();
-        for root in self.roots(extent) {
+        let changes = self.named_changes();
+        for root in self.roots(extent, &changes) {
             let bytes = walk.measure(root.values);
             sums.entry((root.owner.routine.0, root.variable)).or_insert((root.owner, 0)).1 += bytes;
         }
@@ -93,7 +96,7 @@ impl Machine {
     }
 
     /// Named ones first. A frame of the library counts for the program's frame that called it.
-    fn roots(&self, extent: Extent) -> Vec<Root<'_>> {
+    fn roots<'a>(&'a self, extent: Extent, changes: &'a [NamedChange]) -> Vec<Root<'a>> {
         let first = if extent == Extent::Agent { self.innermost_boundary() } else { 0 };
         let frames = &self.frames[first..];
         let Some(outermost) = frames.first() else { return Vec::new() };
@@ -117,6 +120,11 @@ impl Machine {
             }
             unnamed.push(Root { owner, variable: None, values: slots });
         }
+        named.extend(changes.iter().map(|change| Root {
+            owner: change.top_level,
+            variable: Some(change.name.unwrap_or(UNNAMED_MODULE_STATE)),
+            values: std::slice::from_ref(&change.value),
+        }));
         named.append(&mut unnamed);
         named
     }

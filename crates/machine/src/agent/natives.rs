@@ -66,6 +66,14 @@ impl Machine {
         Ok(captured.bytes)
     }
 
+    /// The same for the task of a new agent or server, which starts with a copy of the module state.
+    fn pack_task(&mut self, task: Value) -> Result<Bytes> {
+        self.require_agent()?;
+        let captured = self.capture_task(task)?;
+        self.heap.entomb(&captured.moved);
+        Ok(captured.bytes)
+    }
+
     fn bytes(&self, value: Value) -> Result<Bytes> {
         match self.heap.object(value)? {
             Some(Object::Bytes(bytes)) => Ok(bytes.clone()),
@@ -112,7 +120,8 @@ impl Machine {
             return Ok(id);
         }
         let class = self.heap.type_name(value);
-        Err(type_error(format!("this '{class}' is immutable or frozen, so it can only be copied")))
+        let reason = if is_mutable { "was made by a module's top level" } else { "is immutable" };
+        Err(type_error(format!("this '{class}' {reason}, so it can only be copied")))
     }
 }
 
@@ -178,7 +187,7 @@ fn enclose(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 
 fn spawn(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [task] = args.exactly()?;
-    let task = machine.pack(task)?;
+    let task = machine.pack_task(task)?;
     machine.request(Request::Spawn { task, is_server: false })
 }
 
@@ -187,7 +196,7 @@ fn serve(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [task, target] = args.exactly()?;
     machine.require_agent()?;
     let target = machine.movable(target)?;
-    let task = machine.pack(task)?;
+    let task = machine.pack_task(task)?;
     machine.heap.entomb(&[target]);
     machine.request(Request::Spawn { task, is_server: true })
 }
@@ -264,7 +273,7 @@ fn scan(
 
 fn unpack(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [parcel] = args.exactly()?;
-    machine.unpack(&machine.bytes(parcel)?)
+    machine.unpack_task(&machine.bytes(parcel)?)
 }
 
 fn from_json(machine: &mut Machine, args: Args<'_>) -> Result<Value> {

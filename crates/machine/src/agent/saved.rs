@@ -9,6 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::FrameReport;
+use super::changes::{NamedChange, UNNAMED_MODULE_STATE};
 use super::report::{REPORT_WORK_MAX, VARIABLE_BYTES_MAX, cut};
 use crate::error::{Result, fault};
 use crate::heap::{Object, Position};
@@ -80,12 +81,13 @@ impl SavedState {
 
     fn unpack_task(&self, program: Arc<Program>) -> Result<(Machine, Vec<Value>)> {
         let mut machine = Machine::new(program, UNLIMITED);
-        let task = machine.unpack(&self.bytes)?;
+        let task = machine.unpack_task(&self.bytes)?;
         let parts = machine.heap.items(task)?.to_vec();
         Ok((machine, parts))
     }
 
-    /// Every frame, outermost first, with the whole of every variable. No code of the program runs.
+    /// Every frame, outermost first, with the whole of every variable. Before them comes a frame for
+    /// each module whose state the agent has changed. No code of the program runs.
     ///
     /// A value that is reached many times is written out each time, which can take far more room
     /// than the state does. If the text would pass `expanded_bytes_max`, such values are written only
@@ -165,6 +167,23 @@ impl Machine {
         (!value.is_unbound()).then_some(value)
     }
 
+    /// A frame for each module with changed state, whose variables have no text yet, and their values.
+    fn frames_of_module_state(&self) -> (Vec<FrameReport>, Vec<Value>) {
+        let mut changes = self.named_changes();
+        changes.retain(|change| !change.value.is_unbound());
+        let frames = changes.chunk_by(|one, next| one.top_level == next.top_level).map(|changes| {
+            let name = |change: &NamedChange| {
+                cut(change.name.unwrap_or(UNNAMED_MODULE_STATE), VARIABLE_BYTES_MAX).to_owned()
+            };
+            FrameReport {
+                source: String::new(),
+                variables: changes.iter().map(|change| (name(change), String::new())).collect(),
+                ..self.report_frame(changes[0].top_level, &[], &mut 0)
+            }
+        });
+        (frames.collect(), changes.iter().map(|change| change.shown).collect())
+    }
+
     fn describe_flat_frames(
         &self,
         mut flat: &[Value],
@@ -172,7 +191,7 @@ impl Machine {
     ) -> Result<Vec<FrameReport>> {
         let malformed = || fault("the saved frames are not those of this program");
         let number = |value: &Value| value.as_int().and_then(|it| u32::try_from(it).ok());
-        let (mut frames, mut values) = (Vec::new(), Vec::new());
+        let (mut frames, mut values) = self.frames_of_module_state();
         while let [routine, pc, rest @ ..] = flat {
             let (routine, pc) = number(routine).zip(number(pc)).ok_or_else(malformed)?;
             let code = self.heap.program().routines.get(routine as usize).map(|it| &it.code);

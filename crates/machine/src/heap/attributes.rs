@@ -5,7 +5,7 @@
 //! and is in no image, so a program cannot tell whether it is warm.
 //!
 //! A step is often too short to warm it. But what is known of frozen classes is true for every agent
-//! of the program, so a heap leaves its cache to the next one on its thread.
+//! of the program that has changed none of them, so a heap leaves its cache to the next one on its thread.
 
 use std::cell::{Cell, OnceCell};
 
@@ -27,6 +27,8 @@ pub(super) struct ClassCache {
     program: Serial,
     /// Whether an entry of this epoch names something that is not frozen.
     is_private: Cell<bool>,
+    /// Whether the agent has changed a frozen class, so that every entry is private.
+    has_own_classes: bool,
 }
 
 thread_local! {
@@ -69,6 +71,7 @@ impl ClassCache {
             epoch: 0,
             program: program.serial,
             is_private: Cell::new(false),
+            has_own_classes: false,
         };
         if let Ok(Some((entries, epoch, earlier))) = BEQUEST.try_with(Cell::take) {
             (cache.entries, cache.epoch) = (entries.into(), epoch);
@@ -85,6 +88,12 @@ impl ClassCache {
         if self.is_private.take() {
             self.begin_epoch();
         }
+    }
+
+    /// Call this when the agent gets its own copy of a frozen class.
+    pub(super) fn stop_sharing(&mut self) {
+        self.has_own_classes = true;
+        self.begin_epoch();
     }
 
     fn begin_epoch(&mut self) {
@@ -112,7 +121,10 @@ impl ClassCache {
     fn put(&self, class: Id, entry: Entry) {
         // All that a frozen class inherits is frozen too.
         let is_frozen = |id: Id| id.region() == Region::Frozen;
-        if !is_frozen(class) || !entry.name.as_object().is_none_or(is_frozen) {
+        if self.has_own_classes
+            || !is_frozen(class)
+            || !entry.name.as_object().is_none_or(is_frozen)
+        {
             self.is_private.set(true);
         }
         // Copies of a true entry are true wherever they lie, so it serves to fill a new cache.
@@ -183,18 +195,19 @@ impl Heap {
         }
     }
 
-    /// A global of a module that has been built, whose name is a short string.
+    /// A global whose name is a short string. The cache has its slot, which no assignment changes.
     #[inline(always)]
     pub fn module_global(&self, module: ModuleId, name: Value) -> Option<Value> {
         // No object has an address so near the top.
         let id = Id::from_bits(!module.0);
         if let Some(entry) = self.class_cache.get(id, name) {
-            return Some(entry.found);
+            return Some(self.global(entry.found.as_int()? as u32));
         }
-        let found = self.program.global(module, name.as_short_str()?)?;
+        let slot = *self.program.module(module).globals.get(name.as_short_str()?)?;
+        let found = Value::int(slot.into());
         let epoch_and_class = self.class_cache.key(id);
         self.class_cache.put(id, Entry { epoch_and_class, name, found, access: Access::Special });
-        Some(found)
+        Some(self.global(slot))
     }
 
     #[cold]

@@ -92,7 +92,7 @@ impl Heap {
         Ok(())
     }
 
-    /// Frees what the roots do not reach, and fails if the rest is over the budget.
+    /// Frees what neither the roots nor the module state reach, and fails if the rest is over the budget.
     pub fn collect(&mut self, roots: &[&[Value]]) -> Result<()> {
         let roots_bytes = roots.iter().map(|values| values.len() * VALUE_BYTES).sum::<usize>();
         let mut marks = self.mark_minor(roots)?;
@@ -134,6 +134,7 @@ impl Heap {
         let is_major = !marks.restored.is_empty();
         marks.young = vec![false; self.young.len()];
         roots.iter().copied().flatten().for_each(|root| marks.reach(*root));
+        self.module_state.roots().for_each(|root| marks.reach(root));
         while let Some(id) = marks.pending.pop() {
             let size_bytes = match self.stored(id)? {
                 Stored::Leaf(leaf) => leaf.size_bytes,

@@ -2,8 +2,8 @@
 //!
 //! An object is in one of three regions. *Frozen* ones belong to the program, and are shared by all
 //! its agents. *Restored* ones came in an image, and stay as its bytes until they are first touched.
-//! *Young* ones were made since. The rest of the machine sees no difference, except that changing a
-//! frozen object is `Unsupported`.
+//! *Young* ones were made since. The rest of the machine sees no difference: an agent that changes a
+//! frozen object gets its own copy (see `module_state`).
 //!
 //! Nothing is collected during an instruction, so library code holds values without rooting them.
 
@@ -14,6 +14,7 @@ mod dict;
 mod fuel;
 mod key;
 mod make;
+mod module_state;
 mod object;
 mod restored;
 mod view;
@@ -25,11 +26,12 @@ pub use attributes::Access;
 pub use dict::Dict;
 pub use fuel::{Fuel, count_as_spent, fuel_spent_on_this_thread};
 pub use key::{check_identity, is_simple};
+pub use module_state::Changed;
 pub use object::*;
 pub use restored::{Restored, Stored};
 pub use view::View;
 
-use crate::error::{Cause, Interrupt, Resource, Result, fault, raise, unsupported};
+use crate::error::{Cause, Interrupt, Resource, Result, fault, raise};
 use crate::program::Program;
 use crate::types::Type;
 use crate::value::Value;
@@ -104,6 +106,7 @@ pub struct Heap {
     /// The slots of `young` that the collector has emptied, the lowest last.
     free: Vec<Id>,
     restored: Restored,
+    module_state: module_state::ModuleState,
     class_cache: attributes::ClassCache,
     /// The objects that `move` has marked.
     pub marked_to_move: foldhash::HashSet<Id>,
@@ -128,6 +131,7 @@ impl Heap {
             young: Vec::with_capacity(YOUNG_OBJECTS_AT_FIRST),
             free: Vec::new(),
             restored: Restored::default(),
+            module_state: Default::default(),
             class_cache,
             marked_to_move: Default::default(),
             used_bytes: 0,
@@ -155,9 +159,17 @@ impl Heap {
         let object = match id.region() {
             Region::Young => self.young.get(id.index()),
             Region::Restored => return self.restored.get(id.index(), &self.program),
-            Region::Frozen => self.program.objects.get(id.index()),
+            Region::Frozen => match self.module_state.copy_of(id) {
+                None => self.program.objects.get(id.index()),
+                Some(copy) => return self.get_copy(copy),
+            },
         };
         object.ok_or_else(|| fault("a reference leads to no object"))
+    }
+
+    #[inline(never)]
+    fn get_copy(&self, copy: Id) -> Result<&Object> {
+        self.get_or_tombstone(copy)
     }
 
     /// Every use of an object comes through here, which is why any use of a tombstone raises.
@@ -177,7 +189,8 @@ impl Heap {
         }
     }
 
-    /// Ask for this only to change the object: it must then be encoded afresh at the next save.
+    /// Ask for this only to change the object: a restored one must then be encoded afresh at the
+    /// next save, and a frozen one is copied.
     #[inline(always)]
     pub fn get_mut(&mut self, id: Id) -> Result<&mut Object> {
         let index = id.to_bits() as usize;
@@ -192,7 +205,10 @@ impl Heap {
         let object = match id.region() {
             Region::Young => self.young.get_mut(id.index()),
             Region::Restored => Some(self.restored.get_mut(id.index(), &self.program)?),
-            Region::Frozen => return Err(frozen()),
+            Region::Frozen => {
+                let copy = self.copy_on_write(id)?;
+                return self.get_mut_in_any_region(copy);
+            }
         };
         match object {
             None => Err(fault("a reference leads to no object")),
@@ -209,7 +225,7 @@ impl Heap {
         // A young object's address is its index, and any other address is out of bounds.
         match self.young.get(id.to_bits() as usize) {
             Some(object) => Some(object),
-            None if id.region() == Region::Frozen => self.program.objects.get(id.index()),
+            None if id >= self.module_state.first_shared => self.program.objects.get(id.index()),
             None => self.peek_restored(id),
         }
     }
@@ -220,7 +236,7 @@ impl Heap {
         self.get_or_tombstone(id).ok()
     }
 
-    /// The same for [`Heap::get_mut`].
+    /// The same for [`Heap::get_mut`]. It never copies a frozen object, because that costs fuel.
     #[inline(always)]
     pub fn peek_mut(&mut self, value: Value) -> Option<&mut Object> {
         let id = value.as_object()?;
@@ -231,6 +247,7 @@ impl Heap {
     #[cold]
     #[inline(never)]
     fn peek_old_mut(&mut self, id: Id) -> Option<&mut Object> {
+        let id = if id.region() == Region::Frozen { self.module_state.copy_of(id)? } else { id };
         self.get_mut(id).ok()
     }
 
@@ -257,7 +274,7 @@ impl Heap {
         self.class_cache.forget();
         for id in moved {
             self.marked_to_move.remove(id);
-            // One that cannot be changed is a tombstone already, or is frozen and so never leaves.
+            // One that cannot be changed is a tombstone already.
             let Ok(object) = self.get_mut(*id) else { continue };
             // Iterators and views point straight at the list or table inside an instance.
             if let Object::Instance(instance) = std::mem::replace(object, Object::Moved)
@@ -328,13 +345,4 @@ fn exhausted(resource: Resource) -> Interrupt {
 #[cold]
 fn moved() -> Interrupt {
     raise(Type::Moved, "this object has moved away, and cannot be used here any more")
-}
-
-pub fn is_frozen(value: Value) -> bool {
-    value.as_object().is_some_and(|id| id.region() == Region::Frozen)
-}
-
-#[cold]
-pub fn frozen() -> Interrupt {
-    unsupported("changing a value that was made at a module's top level")
 }

@@ -3,6 +3,9 @@
 //! A capture is an exact save from fewer roots. It copies all that it reaches, and changes nothing
 //! but the fuel, because a hop can still be refused. It reports which objects go by move, and the
 //! caller entombs them once they have really left.
+//!
+//! An image and a task also hold the agent's module state. That is always copied: an object moves only
+//! if the frames or the task reach it without going through the module state.
 
 use bytes::Bytes;
 use foldhash::HashSet;
@@ -13,7 +16,7 @@ use super::restore::read_marks;
 use super::save::Continuation;
 use super::{Context, Encoder, Locals};
 use crate::error::{Result, fault, type_error};
-use crate::heap::{GeneratorState, Id, VALUE_BYTES};
+use crate::heap::{GeneratorState, Id, Region, VALUE_BYTES};
 use crate::machine::Machine;
 use crate::stack::Role;
 use crate::value::Value;
@@ -34,84 +37,128 @@ impl Machine {
         let bottom = frames.first().filter(|frame| frame.role == Role::Boundary);
         let stack_start = bottom.ok_or_else(|| fault("a capture starts at no boundary"))?.base - 1;
         let stack = &self.stack[stack_start as usize..];
-        let globals = &self.unfrozen_globals;
-        let roots = Continuation { frames, stack_start, stack, globals };
+        let roots = Continuation { frames, stack_start, stack };
         let mut encoder = self.encoder(Magic::Image);
-        self.write_image(&mut encoder, &roots, None)?;
+        let reached = self.write_image(&mut encoder, &roots, None)?;
         let generators = frames.iter().filter(|frame| frame.role == Role::Generator);
         let anchors = generators.map(|frame| self.stack[frame.base as usize - 1]);
-        self.finish_capture(encoder, &anchors.filter_map(Value::as_object).collect())
+        self.finish_capture(encoder, reached, &anchors.filter_map(Value::as_object).collect())
     }
 
-    /// A parcel that holds the value.
+    /// A parcel that holds a message, a call or a result. Its receiver has other module state, so it
+    /// holds copies of the top-level data that the value reaches.
     pub(crate) fn capture_value(&self, value: Value) -> Result<Captured> {
         let mut encoder = self.encoder(Magic::Parcel);
+        encoder.copies_frozen_data = true;
         encoder.value(value);
         encoder.trace()?;
         self.write_marks(&mut encoder);
-        self.finish_capture(encoder, &HashSet::default())
+        let reached = encoder.numbering.count();
+        self.finish_capture(encoder, reached, &HashSet::default())
     }
 
-    /// A parcel of several values, for a report. Nothing moves, and neither fuel nor the memory budget
-    /// can stop it.
+    /// A parcel that holds the task of a new agent, and the module state that it starts with.
+    pub(crate) fn capture_task(&self, task: Value) -> Result<Captured> {
+        let mut encoder = self.encoder(Magic::Parcel);
+        encoder.value(task);
+        let reached = self.trace_with_module_state(&mut encoder)?;
+        self.finish_capture(encoder, reached, &HashSet::default())
+    }
+
+    /// Completes a parcel whose roots have been written. Returns how many objects they reach without
+    /// going through the module state.
+    fn trace_with_module_state(&self, encoder: &mut Encoder) -> Result<u32> {
+        encoder.trace()?;
+        self.write_marks(encoder);
+        let (reached, changes) = (encoder.numbering.count(), self.heap.changes_as_values());
+        if !changes.is_empty() {
+            encoder.sequence(&changes);
+            encoder.trace()?;
+            self.write_marks(encoder);
+        }
+        Ok(reached)
+    }
+
+    /// A parcel of several values and the module state, for a report. Nothing moves, and neither fuel
+    /// nor the memory budget can stop it.
     pub(crate) fn capture_values_unmetered(&mut self, values: &[Value]) -> Result<Bytes> {
         let limit_bytes = std::mem::replace(&mut self.heap.limit_bytes, usize::MAX);
         let mut encoder = self.encoder(Magic::Parcel);
         encoder.sequence(values);
-        let parcel = encoder.trace().map(|()| {
-            self.write_marks(&mut encoder);
-            header::seal(encoder.finish().0)
-        });
+        let parcel =
+            self.trace_with_module_state(&mut encoder).map(|_| header::seal(encoder.finish().0));
         self.heap.limit_bytes = limit_bytes;
         parcel
     }
 
     /// A copy of the value in a parcel, paid for in memory and fuel.
     pub(crate) fn unpack(&mut self, parcel: &Bytes) -> Result<Value> {
-        self.unpack_with(parcel, 0, |roots| roots.value())
+        match self.unpack_with(parcel, |roots| roots.value())? {
+            (value, changes) if changes.is_empty() => Ok(value),
+            _ => Err(fault("a message holds module state")),
+        }
+    }
+
+    /// The same for what [`Machine::capture_task`] gave. This machine takes on its module state.
+    pub(crate) fn unpack_task(&mut self, parcel: &Bytes) -> Result<Value> {
+        let (task, changes) = self.unpack_with(parcel, |roots| roots.value())?;
+        self.heap.adopt_changes(&changes).map(|()| task)
     }
 
     /// The same for what [`Machine::capture_values_unmetered`] gave.
     pub(crate) fn unpack_values(&mut self, parcel: &Bytes) -> Result<Vec<Value>> {
-        // Each value takes at least one byte of the parcel.
-        self.unpack_with(parcel, parcel.len().saturating_mul(VALUE_BYTES), |roots| roots.sequence())
+        let (values, changes) = self.unpack_with(parcel, |roots| roots.sequence())?;
+        self.heap.adopt_changes(&changes).map(|()| values)
     }
 
+    /// Returns the parcel's roots and its module state.
     fn unpack_with<T>(
         &mut self,
         parcel: &Bytes,
-        roots_bytes_max: usize,
         read: impl FnOnce(&mut Decoder) -> Result<T>,
-    ) -> Result<T> {
+    ) -> Result<(T, Vec<Value>)> {
         let arena = header::open(Magic::Parcel, self.program(), parcel)
             .map_err(|error| fault(format!("a parcel cannot be opened: {error}")))?;
         let ids = self.heap.admit(&arena)?;
         let context = Context { locals: Locals::Listed(&ids), ..self.heap.restored_context() };
-        let mut roots = arena.roots(context, roots_bytes_max);
-        let (value, marks) = (read(&mut roots)?, read_marks(&mut roots)?);
+        // Each value takes at least one byte of the parcel.
+        let mut roots = arena.roots(context, parcel.len().saturating_mul(VALUE_BYTES));
+        let (value, mut marks) = (read(&mut roots)?, read_marks(&mut roots)?);
+        let mut changes = Vec::new();
+        if !roots.input.rest.is_empty() {
+            (changes, marks) = (roots.sequence()?, read_marks(&mut roots)?);
+        }
         roots.input.finish()?;
         self.heap.marked_to_move.extend(marks);
-        Ok(value)
+        Ok((value, changes))
     }
 
     fn encoder(&self, magic: Magic) -> Encoder<'_> {
         Encoder::exact(&self.heap, header::begin(magic, self.program(), ARENA_BYTES_GUESS))
     }
 
-    /// `running` has the generators whose frames were captured.
-    fn finish_capture(&self, encoder: Encoder, running: &HashSet<Id>) -> Result<Captured> {
+    /// Only the first `reached` objects can move. `running` has the generators whose frames were
+    /// captured, which move even if a top level made them.
+    fn finish_capture(
+        &self,
+        encoder: Encoder,
+        reached: u32,
+        running: &HashSet<Id>,
+    ) -> Result<Captured> {
         self.heap.charge_bytes(encoder.size_bytes())?;
-        let marked = self.heap.marked_to_move.iter().copied();
-        let mut moved: Vec<Id> = marked.filter(|id| encoder.numbering.get(*id).is_some()).collect();
-        for (id, state) in &encoder.generators {
+        let is_reached =
+            |id: &Id| encoder.numbering.get(*id).is_some_and(|number| number < reached);
+        let marked = self.heap.marked_to_move.iter().copied().filter(is_reached);
+        let mut moved: Vec<Id> = marked.chain(running.iter().copied()).collect();
+        for (id, state) in encoder.generators.iter().filter(|(id, _)| is_reached(id)) {
             match state {
                 GeneratorState::Running if !running.contains(id) => {
                     return Err(type_error(
                         "a generator that is running outside the boundary cannot be taken along",
                     ));
                 }
-                GeneratorState::Running | GeneratorState::Suspended => moved.push(*id),
-                GeneratorState::Created | GeneratorState::Finished => {}
+                GeneratorState::Suspended if id.region() != Region::Frozen => moved.push(*id),
+                _ => {}
             }
         }
         moved.sort_unstable();

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use super::codec::Decoder;
 use super::header::{self, Magic};
 use super::{History, ImageError, frames};
-use crate::error::{self, fault};
+use crate::error;
 use crate::heap::Id;
 use crate::machine::{Budget, Machine};
 
@@ -34,13 +34,15 @@ impl Machine {
         machine.is_waiting = roots.input.flag()?;
         machine.frames = frames::read(&mut roots)?;
         machine.stack = Stack::with_room(roots.sequence_with_room(SPARE_SLOTS_MIN)?);
-        machine.unfrozen_globals = roots.sequence()?;
+        let changes = roots.sequence()?;
         let marks = read_marks(&mut roots)?;
         let history = History { traced_bytes: roots.input.size()?, credit: roots.input.size()? };
         roots.input.finish()?;
         machine.heap.marked_to_move.extend(marks);
         machine.heap.restore(arena, history);
-        machine.check_globals()?;
+        if !changes.is_empty() {
+            machine.heap.adopt_changes(&changes)?;
+        }
         machine.check_frames()?;
         Ok(machine)
     }
@@ -53,14 +55,6 @@ impl Machine {
     ) -> Result<(), ImageError> {
         let heap = Machine::restore(program, image, budget)?.heap;
         Ok(heap.restored().arena().decode_all(heap.restored_context(), drop)?)
-    }
-
-    fn check_globals(&self) -> error::Result<()> {
-        let program = self.program();
-        if program.globals.len() + self.unfrozen_globals.len() != program.global_names.len() {
-            return Err(fault("there are not as many globals as the program has"));
-        }
-        Ok(())
     }
 }
 

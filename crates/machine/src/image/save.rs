@@ -40,7 +40,6 @@ pub(super) struct Continuation<'a> {
     /// Where `stack` begins in the machine's.
     pub stack_start: u32,
     pub stack: &'a [Value],
-    pub globals: &'a [Value],
 }
 
 impl Machine {
@@ -54,7 +53,7 @@ impl Machine {
         let header = header::begin(Magic::Image, self.program(), room_bytes);
         let mut encoder = Encoder::incremental(&self.heap, header)?;
         match self.write_image(&mut encoder, &self.whole(), Some(history)) {
-            Ok(()) => Ok(header::seal(encoder.finish().0)),
+            Ok(_) => Ok(header::seal(encoder.finish().0)),
             Err(error) if matches!(*error.0, Cause::Exhausted(_)) => self.save_exact(),
             Err(error) => Err(error.into()),
         }
@@ -91,32 +90,32 @@ impl Machine {
     }
 
     fn whole(&self) -> Continuation<'_> {
-        Continuation {
-            frames: &self.frames,
-            stack_start: 0,
-            stack: &self.stack,
-            globals: &self.unfrozen_globals,
-        }
+        Continuation { frames: &self.frames, stack_start: 0, stack: &self.stack }
     }
 
+    /// Returns how many objects the frames reach without going through the module state.
     pub(super) fn write_image(
         &self,
         encoder: &mut Encoder,
         roots: &Continuation,
         history: Option<History>,
-    ) -> Result<()> {
+    ) -> Result<u32> {
         encoder.output.byte(self.is_waiting.into());
         frames::write(encoder, roots.frames, roots.stack_start);
-        let sequences = [roots.stack, roots.globals];
-        sequences.into_iter().for_each(|values| encoder.sequence(values));
+        encoder.sequence(roots.stack);
         encoder.trace()?;
-        let roots_bytes = sequences.iter().map(|values| values.len() * VALUE_BYTES).sum::<usize>();
-        self.heap.check_live(encoder.size_bytes() + roots_bytes)?;
+        let reached = encoder.numbering.count();
+        let changes = self.heap.changes_as_values();
+        encoder.sequence(&changes);
+        if !changes.is_empty() {
+            encoder.trace()?;
+        }
+        self.heap.check_live(encoder.size_bytes() + roots.stack.len() * VALUE_BYTES)?;
         self.write_marks(encoder);
         let history = history.unwrap_or(History { traced_bytes: encoder.size_bytes(), credit: 0 });
         encoder.output.count(history.traced_bytes);
         encoder.output.count(history.credit);
-        Ok(())
+        Ok(reached)
     }
 
     /// The objects that `move` has marked, of those that were written.

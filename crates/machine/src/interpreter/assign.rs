@@ -2,9 +2,10 @@
 //! object's own structure. Throughout, a value of `None` means deleting.
 
 use crate::error::{Interrupt, Result, raise, type_error, unsupported};
-use crate::heap::{Class, Instance, Object, View, frozen};
+use crate::heap::{Class, Instance, Object, View};
 use crate::library::{Args, Native};
 use crate::machine::Machine;
+use crate::program::ModuleId;
 use crate::types::Type;
 use crate::value::Value;
 
@@ -61,7 +62,7 @@ impl Machine {
             }
             View::Other(Object::Class(_)) => object,
             View::Other(Object::Function(_)) => self.function_attributes(object)?,
-            View::Module(_) => return Err(frozen()),
+            View::Module(module) => return self.change_global(module, name, value),
             View::Type(class) => {
                 return Err(type_error(format!(
                     "cannot change the immutable type '{}'",
@@ -74,6 +75,23 @@ impl Machine {
             _ => return Err(self.no_attribute(object, name)),
         };
         self.change_entry(object, table, name, value)
+    }
+
+    /// `module.name = value`. A module has a slot only for the globals that its own code names.
+    fn change_global(&mut self, id: ModuleId, name: Value, value: Option<Value>) -> Result<()> {
+        let (module, text) = (self.heap.program().module(id), self.heap.str(&name)?);
+        if module.is_library {
+            return Err(unsupported(format!("changing `{}.{text}`", module.name)));
+        }
+        let slot = module.globals.get(text).copied();
+        if value.is_none() && slot.is_none_or(|slot| self.heap.global(slot).is_unbound()) {
+            return Err(self.no_attribute(Value::module(id), name));
+        }
+        let Some(slot) = slot else {
+            return Err(unsupported(format!("adding the global `{}.{text}`", module.name)));
+        };
+        *self.heap.global_mut(slot)? = value.unwrap_or(Value::UNBOUND);
+        Ok(())
     }
 
     fn change_in_instance(

@@ -4,7 +4,7 @@ use super::dispatch::name_error;
 use super::inheritance::is_data;
 use super::price::FRAMES_PER_FUEL;
 use crate::error::{Result, raise, type_error, unsupported};
-use crate::heap::{Class, Heap, Object, View, is_frozen};
+use crate::heap::{Class, Heap, Object, View};
 use crate::library::{self, Args, Native, NativeId};
 use crate::machine::Machine;
 use crate::program::ModuleId;
@@ -84,7 +84,6 @@ pub const NATIVES: &[Native] = &[
         machine.heap.allocate(Object::Dict(table))
     }),
     Native::function("_plain", |machine, args| machine.heap.plain(args.exactly::<1>()?[0])),
-    Native::function("_is_frozen", |_, args| Ok(Value::bool(is_frozen(args.exactly::<1>()?[0])))),
     Native::function("_is_active", is_active),
     Native::function("_unsupported", |machine, args| {
         Err(unsupported(machine.heap.str(&args.exactly::<1>()?[0])?))

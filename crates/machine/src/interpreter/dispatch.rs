@@ -8,7 +8,7 @@ use super::stand_in::is_same_object;
 use super::{Flow, Resumption};
 use crate::bytecode::{Code, Op};
 use crate::error::{Interrupt, Result, fault, raise, value_error};
-use crate::heap::{Dict, Function, Object, frozen};
+use crate::heap::{Dict, Function, Object};
 use crate::machine::{Machine, Output};
 use crate::program::{ModuleId, Routine, RoutineId};
 use crate::types::Type;
@@ -50,11 +50,11 @@ impl Machine {
             }
             Op::LoadGlobal(slot) => self.load_global(slot)?,
             Op::StoreGlobal(slot) => {
-                *self.global_mut(slot)? = self.peek(0);
+                *self.heap.global_mut(slot)? = self.peek(0);
                 return self.finish(pops, []);
             }
             Op::DeleteGlobal(slot) => {
-                if std::mem::replace(self.global_mut(slot)?, Value::UNBOUND).is_unbound() {
+                if std::mem::replace(self.heap.global_mut(slot)?, Value::UNBOUND).is_unbound() {
                     return Err(name_error(&self.heap.program().global_names[slot as usize]));
                 }
                 return self.finish(pops, []);
@@ -187,26 +187,14 @@ impl Machine {
         Ok(())
     }
 
-    /// What a global slot holds, which may be nothing.
-    pub(super) fn global(&self, slot: u32) -> Value {
-        let frozen = &self.heap.program().globals;
-        let unfrozen = || self.unfrozen_globals.get(slot as usize - frozen.len());
-        frozen.get(slot as usize).or_else(unfrozen).copied().unwrap_or(Value::UNBOUND)
-    }
-
     fn load_global(&self, slot: u32) -> Result<Value> {
-        let value = self.global(slot);
+        let value = self.heap.global(slot);
         if !value.is_unbound() {
             return Ok(value);
         }
         let program = self.heap.program();
         let name = &program.global_names[slot as usize];
         program.public_builtin(name).ok_or_else(|| name_error(name))
-    }
-
-    fn global_mut(&mut self, slot: u32) -> Result<&mut Value> {
-        let index = (slot as usize).checked_sub(self.heap.program().globals.len());
-        index.and_then(|index| self.unfrozen_globals.get_mut(index)).ok_or_else(frozen)
     }
 
     fn import(&mut self, module: ModuleId) -> Result<Value> {

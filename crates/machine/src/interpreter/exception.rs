@@ -2,7 +2,7 @@
 
 use super::price::EXCEPTION_FUEL;
 use crate::error::{Result, type_error, unsupported};
-use crate::heap::{Exception, Object, is_frozen};
+use crate::heap::{Exception, Object};
 use crate::library::{Args, Native};
 use crate::machine::Machine;
 use crate::types::Type;
@@ -18,7 +18,7 @@ pub const NATIVES: &[Native] = &[
     Native::getter("BaseException.__cause__", |machine, args| Ok(payload(machine, args)?.cause)),
     Native::getter(
         "BaseException.__context__",
-        |machine, args| Ok(history(machine, args)?.context),
+        |machine, args| Ok(payload(machine, args)?.context),
     ),
     Native::getter("BaseException.__suppress_context__", |machine, args| {
         Ok(Value::bool(payload(machine, args)?.suppress_context))
@@ -155,16 +155,6 @@ fn payload<'a>(machine: &'a Machine, args: Args<'_>) -> Result<&'a Exception> {
     machine.heap.exception(exception)?.ok_or_else(|| args.error("needs an exception"))
 }
 
-/// For what raising an exception writes into it. One that a top level made can be raised, but is frozen.
-fn history<'a>(machine: &'a Machine, args: Args<'_>) -> Result<&'a Exception> {
-    if is_frozen(args.exactly::<1>()?[0]) {
-        return Err(unsupported(
-            "the context or traceback of an exception that was made at a module's top level",
-        ));
-    }
-    payload(machine, args)
-}
-
 fn initialize(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     use Type::{AttributeError, ImportError, NameError};
     let exception = args.positional[0];
@@ -185,7 +175,7 @@ fn with_traceback(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 }
 
 fn traceback(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
-    if history(machine, args)?.traceback.is_empty() {
+    if payload(machine, args)?.traceback.is_empty() {
         return Ok(Value::NONE);
     }
     machine.heap.new_instance(Value::builtin_type(Type::Traceback), Value::UNBOUND)

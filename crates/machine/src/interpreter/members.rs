@@ -163,7 +163,7 @@ impl Machine {
 
     fn module_attribute(&self, module: ModuleId, name: &str) -> Result<Option<Value>> {
         let module = self.heap.program().module(module);
-        let value = module.globals.get(name).map(|slot| self.global(*slot));
+        let value = module.globals.get(name).map(|slot| self.heap.global(*slot));
         let value = value.filter(|value| !value.is_unbound());
         if value.is_none()
             && module.is_library

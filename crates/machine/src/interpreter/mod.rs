@@ -106,7 +106,7 @@ impl Machine {
         }
         if self.heap.wants_collection() {
             self.unwound.clear();
-            self.heap.collect(&[&self.stack, &self.unfrozen_globals])?;
+            self.heap.collect(&[&self.stack])?;
         }
         self.heap.charge(1)?;
         let answers = std::mem::take(&mut self.frame_mut().answers) as usize;

@@ -7,7 +7,7 @@ use super::Flow;
 use super::price::{FRAMES_PER_FUEL, HANDLERS_PER_FUEL};
 use crate::bytecode::{Handling, Op};
 use crate::error::{Result, fault, raise, type_error};
-use crate::heap::{Exception, Object, Position, VALUE_BYTES, is_frozen};
+use crate::heap::{Exception, Object, Position, VALUE_BYTES};
 use crate::machine::Machine;
 use crate::stack::{Frame, Role};
 use crate::types::Type;
@@ -181,7 +181,7 @@ impl Machine {
     fn extend_traceback(&mut self, exception: Value) -> Result<()> {
         let Frame { routine, pc, .. } = self.frame();
         let program = self.heap.program();
-        if !program.module_of(routine).is_library && !is_frozen(exception) {
+        if !program.module_of(routine).is_library {
             self.heap.grow(VALUE_BYTES)?;
             self.exception_mut(exception)?.traceback.push(Position { routine, pc });
         }
@@ -213,7 +213,7 @@ impl Machine {
 
     fn link_context(&mut self, exception: Value, first_frame: usize) -> Result<()> {
         let Some(context) = self.handled_exception(first_frame)? else { return Ok(()) };
-        if context == exception || is_frozen(exception) {
+        if context == exception {
             return Ok(());
         }
         // Cut the chain where it would lead back. A program can close a loop in it by hand, so the

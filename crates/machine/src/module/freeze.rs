@@ -5,11 +5,14 @@
 
 use foldhash::HashMap;
 
-use super::{Contents, ExternalObject, MAGIC, Member, Module, ModuleError, Owner, malformed};
-use crate::heap::Id;
+use super::{
+    Change, Contents, ExternalObject, MAGIC, Member, Module, ModuleError, Owner, malformed,
+};
+use crate::heap::{Changed, Id};
 use crate::image::{Encoder, Externals, Names};
 use crate::machine::Machine;
 use crate::program::{ModuleId, Program, RoutineId};
+use crate::value::Value;
 
 impl Machine {
     /// The module that this machine has built. Call it once the top level has run to its end.
@@ -19,8 +22,13 @@ impl Machine {
         else {
             return Err(malformed("only a top level can be frozen"));
         };
-        let (arena, externals) = self.encode_globals()?;
+        let is_own = |changed| matches!(changed, Changed::Global(slot) if slot as usize >= program.globals.len());
+        let (changed, values): (Vec<_>, Vec<_>) =
+            self.heap.changes().into_iter().filter(|(changed, _)| !is_own(*changed)).unzip();
+        let (arena, mut externals) = self.encode_values(&values)?;
         let mut owners = Owners::new(program, &unbuilt.dependencies);
+        let changes = changed.into_iter().map(|changed| owners.change(changed, &mut externals));
+        let changes = changes.collect::<Result<_, _>>()?;
         let objects = externals.objects.list().iter().map(|index| owners.object(*index));
         let objects = objects.collect::<Result<_, _>>()?;
         let routines = externals.routines.list().iter().map(|id| owners.routine(*id)).collect();
@@ -33,16 +41,19 @@ impl Machine {
             objects,
             routines,
             modules,
+            changes,
             arena: &arena,
         };
         let bytes = postcard::to_extend(&contents, MAGIC.to_vec()).map_err(malformed)?;
         Module::from_bytes(bytes.into())
     }
 
-    fn encode_globals(&self) -> Result<(Vec<u8>, Externals), ModuleError> {
+    fn encode_values(&self, changes: &[Value]) -> Result<(Vec<u8>, Externals), ModuleError> {
         let mut encoder = Encoder::exact(&self.heap, Vec::new());
         encoder.externals = Some(Externals::default());
-        encoder.sequence(&self.unfrozen_globals);
+        let slots = self.program().globals.len()..self.program().global_names.len();
+        encoder.sequence(&Vec::from_iter(slots.map(|slot| self.heap.global(slot as u32))));
+        encoder.sequence(changes);
         encoder.trace()?;
         let (arena, externals) = encoder.finish();
         Ok((arena, externals.unwrap_or_default()))
@@ -93,15 +104,37 @@ impl<'a> Owners<'a> {
         if let Some(text) = self.program.interned_text(Id::frozen(index as usize)) {
             return Ok(ExternalObject::Interned(text));
         }
-        for (module, owned) in (0..).zip(&self.program.provenance.owned_objects) {
-            if let Ok(position) = owned.binary_search(&index) {
-                let owner = self.owner(module);
-                return Ok(match self.holders.get(&(module, index as usize)) {
-                    Some(name) => ExternalObject::Global { owner, name },
-                    None => ExternalObject::Owned(Member { owner, position: position as u32 }),
-                });
+        let (module, position) = self.member(index)?;
+        let owner = self.owner(module);
+        Ok(match self.holders.get(&(module, index as usize)) {
+            Some(name) => ExternalObject::Global { owner, name },
+            None => ExternalObject::Owned(Member { owner, position }),
+        })
+    }
+
+    /// The module that owns a frozen object, and the object's position in it.
+    fn member(&self, index: u32) -> Result<(u32, u32), ModuleError> {
+        let mut owned = (0..).zip(&self.program.provenance.owned_objects);
+        let found = owned
+            .find_map(|(module, owned)| Some((module, owned.binary_search(&index).ok()? as u32)));
+        found.ok_or_else(|| malformed("a frozen object belongs to no module"))
+    }
+
+    fn change(
+        &mut self,
+        changed: Changed,
+        externals: &mut Externals,
+    ) -> Result<Change<'a>, ModuleError> {
+        Ok(match changed {
+            Changed::Global(slot) => {
+                let (module, name) = self.program.owner_of_global(slot);
+                Change::Global { owner: self.owner(module.0), name }
             }
-        }
-        Err(malformed("a frozen object belongs to no module"))
+            Changed::Object(id) => {
+                let index = id.index() as u32;
+                let owner = self.owner(self.member(index)?.0);
+                Change::Object { owner, object: externals.objects.position(index) }
+            }
+        })
     }
 }

@@ -3,14 +3,15 @@
 use std::sync::Arc;
 
 use super::{
-    Contents, ExternalObject, Manifest, Member, Module, ModuleError, ModuleHash, Owner,
+    Change, Contents, ExternalObject, Manifest, Member, Module, ModuleError, ModuleHash, Owner,
     ProgramHash, malformed, read_all,
 };
 use crate::bytecode::Unit;
-use crate::heap::Id;
+use crate::heap::{Id, Object};
 use crate::image::{Arena, Context, Externals, Locals, Names};
 use crate::machine::{Budget, Machine};
 use crate::program::{ModuleId, Program};
+use crate::value::Value;
 
 /// A bound on the time that is spent finding modules by name.
 const MODULES_MAX: usize = 4096;
@@ -73,7 +74,34 @@ impl Program {
         }
         self.add_code(unit, module.hash())?;
         let externals = self.resolve(&contents, &dependencies)?;
-        self.add_values(&Arena::open(module.bytes().slice_ref(contents.arena))?, &externals)
+        let first_object = Id::frozen(self.objects.len());
+        let arena = Arena::open(module.bytes().slice_ref(contents.arena))?;
+        let values = self.add_values(&arena, &externals)?;
+        let impossible = || malformed("it changes something that cannot be changed");
+        if values.len() != contents.changes.len() {
+            return Err(impossible());
+        }
+        for (change, value) in contents.changes.iter().zip(values) {
+            match *change {
+                Change::Global { owner: Owner::Dependency(position), name } => {
+                    let owner = dependencies.get(position as usize).ok_or_else(impossible)?;
+                    let slot = self.modules[*owner as usize].globals.get(name);
+                    self.globals[*slot.ok_or_else(impossible)? as usize] = value;
+                }
+                Change::Object { owner: Owner::Dependency(_), object } => {
+                    let changed = externals.objects.list().get(object as usize);
+                    let changed = Id::frozen(*changed.ok_or_else(impossible)? as usize);
+                    let copy = value.as_object().filter(|copy| *copy >= first_object);
+                    let copy =
+                        copy.filter(|_| self.is_changeable(changed)).ok_or_else(impossible)?;
+                    // Nothing refers to the copy itself.
+                    self.objects[changed.index()] =
+                        std::mem::replace(&mut self.objects[copy.index()], Object::Moved);
+                }
+                _ => return Err(impossible()),
+            }
+        }
+        Ok(())
     }
 
     fn find_dependencies(&self, contents: &Contents) -> Result<Vec<u32>, ModuleError> {
@@ -144,8 +172,12 @@ impl Program {
         Ok(Externals { objects, routines, modules })
     }
 
-    /// Adds the last module's frozen objects and globals.
-    fn add_values(&mut self, arena: &Arena, externals: &Externals) -> Result<(), ModuleError> {
+    /// Adds the last module's frozen objects and globals. Returns the values of its changes.
+    fn add_values(
+        &mut self,
+        arena: &Arena,
+        externals: &Externals,
+    ) -> Result<Vec<Value>, ModuleError> {
         let room_bytes = arena.encoded_bytes().saturating_mul(SIZE_PER_ARENA_BYTE_MAX);
         let indices = self.objects.len()..self.objects.len() + arena.count();
         if arena.size_bytes() > room_bytes || indices.end > Id::INDEX_MAX {
@@ -156,7 +188,7 @@ impl Program {
         let mut objects = Vec::with_capacity(arena.count());
         arena.decode_all(context, |object| objects.push(object))?;
         let mut roots = arena.roots(context, room_bytes);
-        let globals = roots.sequence()?;
+        let (globals, changes) = (roots.sequence()?, roots.sequence()?);
         roots.input.finish()?;
         if self.globals.len() + globals.len() != self.global_names.len() {
             return Err(malformed("it does not have a value for each global"));
@@ -166,7 +198,7 @@ impl Program {
         if let Some(owned) = self.provenance.owned_objects.last_mut() {
             owned.extend(indices.map(|index| index as u32));
         }
-        Ok(())
+        Ok(changes)
     }
 }
 

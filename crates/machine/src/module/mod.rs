@@ -5,6 +5,9 @@
 //! never by a number of the whole program. So an edit to a module changes the bytes of an importer
 //! only if it changes what the importer's top level leaves, and a release ships little else.
 //!
+//! A top level may also change the globals and objects of the modules before it, as it does when it
+//! adds to a registry. The module holds their new contents, and linking puts those in place.
+//!
 //! Which version of a dependency is meant is for the manifest to say. A build runs every top level
 //! against the very modules that it lists, so equal bytes are never a stale copy.
 //!
@@ -24,7 +27,7 @@ use crate::error::Interrupt;
 use crate::image::ImageError;
 
 /// Its last byte is the version, which changes with the bytecode and with the encoding of objects.
-const MAGIC: &[u8; 4] = b"WPM\x03";
+const MAGIC: &[u8; 4] = b"WPM\x04";
 
 /// The BLAKE3 hash of a module's bytes.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -78,8 +81,31 @@ struct Contents<'a> {
     objects: Vec<ExternalObject<'a>>,
     routines: Vec<Member>,
     modules: Vec<Owner>,
-    /// Its roots are the module's globals.
+    /// What its top level changed in earlier modules.
+    changes: Vec<Change<'a>>,
+    /// Its roots are the module's globals, and then a value for each change.
     arena: &'a [u8],
+}
+
+#[derive(Serialize, Deserialize)]
+enum Change<'a> {
+    Global {
+        owner: Owner,
+        name: &'a str,
+    },
+    /// The object is a position in `objects`. Its new contents are an object of the arena.
+    Object {
+        owner: Owner,
+        object: u32,
+    },
+}
+
+/// Something of an earlier module that a top level has changed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ModuleChange<'a> {
+    pub module: &'a str,
+    /// The global that it assigned or deleted, or `None` if it changed an object.
+    pub global: Option<&'a str>,
 }
 
 /// The module itself, or one of its dependencies by position.
@@ -133,6 +159,20 @@ impl Module {
 
     pub fn name(&self) -> &str {
         &self.name
+    }
+
+    /// What its top level changed in the modules before it.
+    pub fn changes(&self) -> Vec<ModuleChange<'_>> {
+        let Ok(contents) = Contents::read(&self.bytes) else { return Vec::new() };
+        let changes = contents.changes.iter().filter_map(|change| {
+            let (owner, global) = match *change {
+                Change::Global { owner, name } => (owner, Some(name)),
+                Change::Object { owner, .. } => (owner, None),
+            };
+            let Owner::Dependency(position) = owner else { return None };
+            Some(ModuleChange { module: contents.dependencies.get(position as usize)?, global })
+        });
+        changes.collect()
     }
 }
 

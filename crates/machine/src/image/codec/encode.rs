@@ -31,6 +31,8 @@ pub struct Encoder<'a> {
     pub externals: Option<Externals>,
     /// Every generator that was written.
     pub generators: Vec<(Id, GeneratorState)>,
+    /// Only for a message: see [`Heap::is_sent_by_value`].
+    pub copies_frozen_data: bool,
     pub(super) heap: &'a Heap,
     pub(super) shapes: ShapeTable,
     /// The caller's header, then the objects.
@@ -39,6 +41,8 @@ pub struct Encoder<'a> {
     lengths: LengthTables,
     parts: PartTable,
     size_bytes: usize,
+    /// How many of the numbering's queue have been written.
+    written: usize,
     keeps_restored: bool,
     keeps_parts: bool,
 }
@@ -51,6 +55,7 @@ impl<'a> Encoder<'a> {
             numbering: Numbering::default(),
             externals: None,
             generators: Vec::new(),
+            copies_frozen_data: false,
             heap,
             shapes: ShapeTable::default(),
             header_bytes: header.len(),
@@ -58,6 +63,7 @@ impl<'a> Encoder<'a> {
             lengths: LengthTables::default(),
             parts: PartTable::default(),
             size_bytes: 0,
+            written: 0,
             keeps_restored: false,
             keeps_parts: false,
         }
@@ -88,17 +94,18 @@ impl<'a> Encoder<'a> {
         self.size_bytes
     }
 
-    /// Writes the objects, once every root that refers to one has been written.
+    /// Writes the objects that the roots so far reach. Call it again after writing more roots.
     pub fn trace(&mut self) -> Result<()> {
         std::mem::swap(&mut self.output, &mut self.objects);
-        if self.keeps_restored {
+        if std::mem::take(&mut self.keeps_restored) {
             self.keep_restored()?;
         }
-        let mut written = 0;
+        let mut written = self.written;
         while let Some(&id) = self.numbering.queue().get(written) {
             self.stored(id)?;
             written += 1;
         }
+        self.written = written;
         std::mem::swap(&mut self.output, &mut self.objects);
         Ok(())
     }
@@ -207,7 +214,7 @@ impl<'a> Encoder<'a> {
             self.output.bytes.truncate(end);
         } else if let Some(number) = value.as_int() {
             self.int(number);
-        } else if let Some(id) = local_id(value) {
+        } else if let Some(id) = self.local_id(value) {
             let number = self.numbering.number(id);
             self.tagged(tag::LOCAL, number);
         } else {
@@ -302,20 +309,21 @@ impl<'a> Encoder<'a> {
     /// The number of the first value, and how many have the numbers from there up.
     #[inline]
     fn run_at_start(&mut self, values: &[Value]) -> (u32, usize) {
-        let Some(id) = local_id(values[0]) else { return (0, 0) };
+        let Some(id) = self.local_id(values[0]) else { return (0, 0) };
         let first = self.numbering.number(id);
         let mut length = self.numbering.kept_run(values).max(1);
-        while let Some(id) = values.get(length).copied().and_then(local_id)
+        while let Some(id) = values.get(length).copied().and_then(|value| self.local_id(value))
             && self.numbering.number(id) as usize == first as usize + length
         {
             length += 1;
         }
         (first, length)
     }
-}
 
-/// The address of an object that goes into the arena, as a frozen one does not.
-#[inline]
-fn local_id(value: Value) -> Option<Id> {
-    value.as_object().filter(|id| id.region() != Region::Frozen)
+    /// The address of an object that goes into the arena. A frozen one is usually only named.
+    #[inline]
+    pub(super) fn local_id(&self, value: Value) -> Option<Id> {
+        let is_copied = |id: Id| self.copies_frozen_data && self.heap.is_sent_by_value(id);
+        value.as_object().filter(|id| id.region() != Region::Frozen || is_copied(*id))
+    }
 }

@@ -107,7 +107,10 @@ impl Encoder<'_> {
     /// Holes are written too, because an iterator's position counts them.
     fn dict(&mut self, dict: &Dict) {
         let entries = dict.entries();
-        if let Some(shape) = self.shapes.shape_of(entries) {
+        // Shapes are written after the trace, so none of their keys may be an object of the arena.
+        let has_copied_key =
+            self.copies_frozen_data && entries.iter().any(|(key, _)| self.local_id(*key).is_some());
+        if !has_copied_key && let Some(shape) = self.shapes.shape_of(entries) {
             self.output.count(1 + shape);
             let values: SmallVec<[Value; 16]> = entries.iter().map(|(_, value)| *value).collect();
             return self.values_in_runs(&values);

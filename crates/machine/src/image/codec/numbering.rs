@@ -18,7 +18,7 @@ pub struct Numbering {
     queue: SmallVec<[Id; 64]>,
     /// By region, then by index: one more than the number, or zero. It is in pages so that a small
     /// parcel from a large heap costs little.
-    pages: [SmallVec<[Option<Page>; 2]>; 2],
+    pages: [SmallVec<[Option<Page>; 2]>; 3],
 }
 
 impl Numbering {
@@ -32,6 +32,11 @@ impl Numbering {
         &self.queue
     }
 
+    /// How many objects have numbers so far.
+    pub fn count(&self) -> u32 {
+        self.kept + self.queue.len() as u32
+    }
+
     #[inline]
     pub fn get(&self, id: Id) -> Option<u32> {
         if id.region() == Region::Restored && (id.index() as u32) < self.kept {
@@ -41,7 +46,7 @@ impl Numbering {
         page.as_ref()?[id.index() % PAGE_IDS].checked_sub(1)
     }
 
-    /// The number of an object that is not frozen.
+    /// The number of an object that goes into the arena.
     #[inline]
     pub fn number(&mut self, id: Id) -> u32 {
         self.get(id).unwrap_or_else(|| self.add(id))
@@ -58,7 +63,7 @@ impl Numbering {
     }
 
     fn add(&mut self, id: Id) -> u32 {
-        let number = self.kept + self.queue.len() as u32;
+        let number = self.count();
         self.queue.push(id);
         let pages = &mut self.pages[id.region() as usize];
         let page = id.index() / PAGE_IDS;

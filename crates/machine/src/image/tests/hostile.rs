@@ -54,9 +54,44 @@ fn a_forged_parcel_causes_no_panic() {
     let mut machine = busy_machine();
     let parcel = machine.capture_value(state(&machine)).unwrap().bytes;
     for forged in mutants(&parcel).map(header::seal) {
-        machine.unfrozen_globals[0] = machine.unpack(&forged).unwrap_or(Value::NONE);
+        *state_mut(&mut machine) = machine.unpack(&forged).unwrap_or(Value::NONE);
         collect(&mut machine).unwrap();
     }
+}
+
+/// A machine that has changed every frozen object that can change.
+fn machine_with_copies() -> Machine {
+    let prelude = with_everything(machine()).freeze().unwrap();
+    let mut machine = Machine::top_level(&[prelude], unit("user", &[]), budget(1 << 30)).unwrap();
+    for index in 0..machine.program().objects.len() {
+        _ = machine.heap.get_mut(Id::frozen(index));
+    }
+    *machine.heap.global_mut(0).unwrap() = Value::int(1);
+    machine
+}
+
+#[test]
+fn forged_module_state_in_a_task_causes_no_panic() {
+    let maker = machine_with_copies();
+    let task = maker.capture_task(Value::NONE).unwrap().bytes;
+    for forged in mutants(&task).map(header::seal) {
+        let mut child = Machine::new(Arc::clone(maker.program()), budget(1 << 30));
+        if child.unpack_task(&forged).is_ok() {
+            collect(&mut child).unwrap();
+            _ = child.capture_task(Value::NONE);
+        }
+    }
+}
+
+#[test]
+fn module_state_cannot_replace_a_constant_or_come_in_a_message() {
+    let maker = machine_with_copies();
+    let mut other = Machine::new(Arc::clone(maker.program()), budget(1 << 30));
+    assert!(other.unpack(&maker.capture_task(Value::NONE).unwrap().bytes).is_err());
+    let constant = maker.program().routine(CALLER).constants[0];
+    let list = other.heap.new_list(Vec::new()).unwrap();
+    assert!(other.heap.adopt_changes(&[constant, list]).is_err());
+    assert!(other.heap.changes().is_empty());
 }
 
 #[test]

@@ -58,7 +58,7 @@ fn a_string_counts_once_and_not_for_what_was_appended_to_it() {
     let kept = machine.heap.concatenate(start, short("kept")).unwrap();
     let tail = machine.heap.new_str("x".repeat(100_000)).unwrap();
     machine.heap.concatenate(kept, tail).unwrap();
-    machine.unfrozen_globals[0] = kept;
+    *state_mut(&mut machine) = kept;
     collect(&mut machine).unwrap();
     assert_eq!(machine.heap.used_bytes(), OBJECT_BYTES + 1004);
 

@@ -77,15 +77,19 @@ fn hop(machine: &Machine) -> Machine {
 }
 
 fn collect(machine: &mut Machine) -> crate::error::Result<()> {
-    machine.heap.collect(&[&machine.stack, &machine.unfrozen_globals])
+    machine.heap.collect(&[&machine.stack])
 }
 
 fn state(machine: &Machine) -> Value {
-    machine.unfrozen_globals[0]
+    machine.heap.global(machine.program().globals.len() as u32)
+}
+
+fn state_mut(machine: &mut Machine) -> &mut Value {
+    machine.heap.global_mut(machine.program().globals.len() as u32).unwrap()
 }
 
 fn set_state(machine: &mut Machine, items: Vec<Value>) {
-    machine.unfrozen_globals[0] = machine.heap.new_list(items).unwrap();
+    *state_mut(machine) = machine.heap.new_list(items).unwrap();
 }
 
 fn item(machine: &Machine, index: usize) -> Value {
@@ -231,7 +235,7 @@ fn a_small_agent_is_a_small_image() {
 #[test]
 fn large_bytes_share_the_image() {
     let mut machine = machine();
-    machine.unfrozen_globals[0] = machine.heap.new_bytes(vec![7; 100_000]).unwrap();
+    *state_mut(&mut machine) = machine.heap.new_bytes(vec![7; 100_000]).unwrap();
     let image = machine.save().unwrap();
     let restored = restore(&machine, image.clone()).unwrap();
     let Ok(Some(Object::Bytes(bytes))) = restored.heap.object(state(&restored)) else { panic!() };
@@ -250,7 +254,7 @@ fn a_dropped_blob_goes_at_the_next_save() {
 #[test]
 fn small_garbage_travels_for_a_bounded_number_of_hops() {
     let mut machine = hop(&with_records(machine(), 1000));
-    machine.unfrozen_globals[0] = Value::NONE;
+    *state_mut(&mut machine) = Value::NONE;
     let mut hops = 0;
     while machine.heap.restored().arena().count() > 0 {
         machine = hop(&machine);

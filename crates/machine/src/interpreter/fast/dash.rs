@@ -46,7 +46,6 @@ const NEITHER: Span = Span { pops: 0, ops: 3 };
 struct Surroundings<'a> {
     heap: &'a mut Heap,
     program: &'a Program,
-    unfrozen_globals: &'a [Value],
     constants: &'a [Value],
 }
 
@@ -76,7 +75,6 @@ impl Sprint<'_> {
         let mut around = Surroundings {
             heap: self.heap,
             program: self.program,
-            unfrozen_globals: self.unfrozen_globals,
             constants: &self.routine.constants,
         };
         let next = loop {
@@ -97,15 +95,6 @@ impl Surroundings<'_> {
     fn constant(&self, index: u32) -> Option<Value> {
         self.constants.get(index as usize).copied()
     }
-
-    #[inline(always)]
-    fn global(&self, slot: u32) -> Option<Value> {
-        let (slot, frozen) = (slot as usize, &self.program.globals);
-        match frozen.get(slot) {
-            Some(value) => bound(*value),
-            None => bound(*self.unfrozen_globals.get(slot - frozen.len())?),
-        }
-    }
 }
 
 impl Dash<'_> {
@@ -123,7 +112,7 @@ impl Dash<'_> {
                 *self.slots.get_mut(slot as usize)? = self.peek(0)?;
                 self.pass(Span { pops: 1, ops: 1 })
             }
-            Global(slot) => self.push(LOAD, around.global(slot)?),
+            Global(slot) => self.push(LOAD, bound(around.heap.global(slot))?),
             Pop => self.pass(Span { pops: 1, ops: 1 }),
             Copy(depth) => self.push(LOAD, self.peek(depth as usize)?),
             Swap(depth) => {

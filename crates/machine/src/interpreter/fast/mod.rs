@@ -47,7 +47,6 @@ struct Sprint<'a> {
     program: &'a Program,
     /// The top one's `pc` is stale.
     frames: &'a mut Vec<Frame>,
-    unfrozen_globals: &'a mut [Value],
     stack: &'a mut [Value],
     top: usize,
     base: usize,
@@ -89,7 +88,6 @@ impl Machine {
             heap: &mut self.heap,
             program,
             frames: &mut self.frames,
-            unfrozen_globals: &mut self.unfrozen_globals,
             stack,
             top: *len,
             base: frame.base as usize,
@@ -143,8 +141,7 @@ impl Sprint<'_> {
                 self.finish(1)
             }
             Op::StoreGlobal(slot) => {
-                let index = (slot as usize).checked_sub(self.program.globals.len())?;
-                *self.unfrozen_globals.get_mut(index)? = self.peek(0)?;
+                *self.heap.peek_global_mut(slot)? = self.peek(0)?;
                 self.finish(1)
             }
 

@@ -126,22 +126,14 @@ _CacheInfo = _namedtuple("CacheInfo", ["hits", "misses", "maxsize", "currsize"])
 
 
 class _lru_cache_wrapper:
-    """One that a top level made is frozen with it. It still gives what it holds, but a miss is
-    `Unsupported`: if the result were not kept, the program could see the function run again."""
-
     def __init__(self, function, maxsize, typed):
         # The entries, with the least recently used first; and the numbers of hits and misses.
         self._parts = (function, maxsize, typed, {}, [0, 0])
 
-    def _require_unfrozen(self, action):
-        if _is_frozen(self._parts):
-            _unsupported(f"{action} a cache that was frozen with its top level (make it inside a function)")
-
     def __call__(self, /, *args, **keywords):
         function, maxsize, typed, entries, counts = self._parts
         if maxsize == 0:
-            if not _is_frozen(self._parts):
-                counts[1] += 1
+            counts[1] += 1
             return function(*args, **keywords)
         key = (*args, _ABSENT, *keywords.items()) if keywords else args
         if typed:
@@ -149,12 +141,10 @@ class _lru_cache_wrapper:
         elif len(key) == 1 and type(key[0]) in (int, str):
             key = key[0]
         if key in entries:
-            if not _is_frozen(self._parts):
-                counts[0] += 1
-                if maxsize is not None:
-                    entries[key] = entries.pop(key)
+            counts[0] += 1
+            if maxsize is not None:
+                entries[key] = entries.pop(key)
             return entries[key]
-        self._require_unfrozen("adding to")
         counts[1] += 1
         result = function(*args, **keywords)
         if maxsize is None:
@@ -175,12 +165,10 @@ class _lru_cache_wrapper:
         return self
 
     def cache_info(self):
-        self._require_unfrozen("counting the uses of")
         _, maxsize, _, entries, counts = self._parts
         return _CacheInfo(*counts, maxsize, len(entries))
 
     def cache_clear(self):
-        self._require_unfrozen("clearing")
         self._parts[3].clear()
         self._parts[4][:] = [0, 0]
 

@@ -1,0 +1,193 @@
+//! Module state: what an agent has changed of the globals and objects that the top levels left.
+//!
+//! The program's own values are shared by all its agents and never change. The first time that an
+//! agent changes a frozen object, it gets a shallow copy. The copy is an ordinary object of its heap,
+//! so it is collected, saved and restored like any other, but no value ever holds the copy's address.
+//! Values go on holding the frozen address, which the heap redirects. So identity is not affected.
+
+use foldhash::HashMap;
+
+use super::{Heap, Id, Object, Region};
+use crate::error::{Result, fault};
+use crate::program::Program;
+use crate::value::Value;
+
+pub(super) struct ModuleState {
+    /// Every global of the program, or nothing until the first assignment to one.
+    globals: Vec<Value>,
+    /// The address of the agent's copy of each frozen object that it has changed.
+    copies: HashMap<Id, Id>,
+    /// Every address from here up is frozen and has no copy. One comparison therefore finds a shared
+    /// object, and an agent without copies never looks for one.
+    pub(super) first_shared: Id,
+}
+
+/// What an agent has changed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Changed {
+    /// The global in this slot.
+    Global(u32),
+    /// This frozen object.
+    Object(Id),
+}
+
+impl Default for ModuleState {
+    fn default() -> ModuleState {
+        ModuleState { globals: Vec::new(), copies: HashMap::default(), first_shared: Id::frozen(0) }
+    }
+}
+
+impl ModuleState {
+    /// The roots that it gives the collector.
+    pub(super) fn roots(&self) -> impl Iterator<Item = Value> {
+        self.globals.iter().copied().chain(self.copies.values().copied().map(Value::object))
+    }
+
+    #[inline]
+    pub(super) fn copy_of(&self, frozen: Id) -> Option<Id> {
+        if frozen >= self.first_shared { None } else { self.copies.get(&frozen).copied() }
+    }
+}
+
+impl Program {
+    /// What the top levels left in a global slot. It is unbound for a module that has not been built.
+    #[inline(always)]
+    fn initial_global(&self, slot: usize) -> Value {
+        self.globals.get(slot).copied().unwrap_or(Value::UNBOUND)
+    }
+
+    /// Whether this is a frozen object of a kind that can change. Constants never are, so what the
+    /// verifier has found out about them stays true.
+    pub(crate) fn is_changeable(&self, id: Id) -> bool {
+        use Object::*;
+        id.region() == Region::Frozen
+            && self.objects.get(id.index()).is_some_and(|object| {
+                matches!(object, List(_) | Dict(_) | Set(_) | Iterator(_) | Cell(_) | Generator(_))
+                    || matches!(object, Function(_) | Class(_) | Instance(_) | Exception(_))
+            })
+    }
+}
+
+impl Heap {
+    /// What a global slot holds, which may be nothing.
+    #[inline(always)]
+    pub fn global(&self, slot: u32) -> Value {
+        match self.module_state.globals.get(slot as usize) {
+            Some(value) => *value,
+            None => self.program.initial_global(slot as usize),
+        }
+    }
+
+    /// The same for a change, if the agent already has its own globals.
+    #[inline(always)]
+    pub fn peek_global_mut(&mut self, slot: u32) -> Option<&mut Value> {
+        self.module_state.globals.get_mut(slot as usize)
+    }
+
+    /// Copying the globals is free of charge, because it is repeated after every restore.
+    pub fn global_mut(&mut self, slot: u32) -> Result<&mut Value> {
+        let globals = &mut self.module_state.globals;
+        if globals.is_empty() {
+            globals.extend_from_slice(&self.program.globals);
+            globals.resize(self.program.global_names.len(), Value::UNBOUND);
+        }
+        globals.get_mut(slot as usize).ok_or_else(|| fault("there is no such global"))
+    }
+
+    /// The address of the agent's copy of a frozen object. The first call makes it, and pays for it.
+    #[cold]
+    pub(super) fn copy_on_write(&mut self, frozen: Id) -> Result<Id> {
+        if let Some(copy) = self.module_state.copy_of(frozen) {
+            return Ok(copy);
+        }
+        if !self.program.is_changeable(frozen) {
+            return Err(fault("an immutable object cannot be changed"));
+        }
+        self.grow(self.program.objects[frozen.index()].size_bytes())?;
+        let copy = self.store(self.program.objects[frozen.index()].clone());
+        self.redirect(frozen, copy)
+    }
+
+    fn redirect(&mut self, frozen: Id, copy: Value) -> Result<Id> {
+        let copy = copy.as_object().filter(|id| id.region() != Region::Frozen);
+        let Some(copy) = copy.filter(|_| self.program.is_changeable(frozen)) else {
+            return Err(fault("module state has a copy that no agent could have made"));
+        };
+        if matches!(self.program.objects[frozen.index()], Object::Class(_)) {
+            self.class_cache.stop_sharing();
+        }
+        let state = &mut self.module_state;
+        state.copies.insert(frozen, copy);
+        state.first_shared = state.first_shared.max(Id::from_bits(frozen.to_bits() + 1));
+        Ok(copy)
+    }
+
+    /// Each global that differs from the program's, with its value, and each frozen object that was
+    /// changed, with its copy. They are sorted, so equal states give equal images.
+    #[inline]
+    pub fn changes(&self) -> Vec<(Changed, Value)> {
+        let ModuleState { globals, copies, .. } = &self.module_state;
+        if globals.is_empty() && copies.is_empty() {
+            return Vec::new();
+        }
+        let globals = (0..).zip(globals);
+        let globals = globals
+            .filter(|(slot, value)| **value != self.program.initial_global(*slot as usize))
+            .map(|(slot, value)| (Changed::Global(slot), *value));
+        let copies = copies.iter().map(|(id, copy)| (Changed::Object(*id), Value::object(*copy)));
+        let mut changes: Vec<_> = globals.chain(copies).collect();
+        changes.sort_unstable_by_key(|(changed, _)| *changed);
+        changes
+    }
+
+    /// [`Heap::changes`] as an image holds them: a slot's number or a frozen object, then its value.
+    #[inline]
+    pub fn changes_as_values(&self) -> Vec<Value> {
+        let pair = |(changed, value)| match changed {
+            Changed::Global(slot) => [Value::int(slot.into()), value],
+            Changed::Object(frozen) => [Value::object(frozen), value],
+        };
+        self.changes().into_iter().flat_map(pair).collect()
+    }
+
+    /// Takes on the module state that [`Heap::changes_as_values`] gave. It checks every entry.
+    #[cold]
+    pub fn adopt_changes(&mut self, changes: &[Value]) -> Result<()> {
+        let malformed = || fault("module state names something that the program does not have");
+        let (pairs, []) = changes.as_chunks() else { return Err(malformed()) };
+        if !self.changes().is_empty() {
+            return Err(fault("only a new agent can be given module state"));
+        }
+        for &[changed, value] in pairs {
+            if let Some(frozen) = changed.as_object() {
+                self.redirect(frozen, value)?;
+            } else {
+                let slot = changed.as_int().and_then(|slot| slot.try_into().ok());
+                *self.global_mut(slot.ok_or_else(malformed)?)? = value;
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether a message must hold a copy of this frozen object. If not, the message only names it,
+    /// and the receiver finds its own. That is right for what has an identity, such as a class, and
+    /// makes no difference for what can neither change nor hold anything that can.
+    pub fn is_sent_by_value(&self, frozen: Id) -> bool {
+        use Object::*;
+        match self.get_or_tombstone(frozen) {
+            Ok(Str { .. } | Bytes(_) | BigInt(_) | Range(_) | WideRange(_) | Nan { .. }) => false,
+            Ok(Function(_) | Class(_) | Property { .. } | StaticMethod(_) | ClassMethod(_)) => {
+                false
+            }
+            Ok(Instance(instance)) => {
+                let has = |name| matches!(self.class_attribute(instance.class, name), Ok(Some(_)));
+                let is_builtin_data = !instance.payload.is_unbound()
+                    && !matches!(self.peek(instance.payload), Some(Exception(_)));
+                // This is the attribute in which CPython's `enum` lists the members of a class.
+                let is_enum_member = has("_member_map_");
+                (is_builtin_data || has("__eq__")) && !is_enum_member
+            }
+            _ => true,
+        }
+    }
+}
