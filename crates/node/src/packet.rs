@@ -15,7 +15,7 @@ use crate::rejoin::{Answer, Position};
 use crate::vitals::Vitals;
 
 /// The first byte of an encoded packet. It changes whenever packets, frames or the code in them do.
-pub const PROTOCOL_VERSION: u8 = 4;
+pub const PROTOCOL_VERSION: u8 = 5;
 
 /// Each lane between two nodes is ordered by itself, and may lose packets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -53,7 +53,7 @@ use crate::record::Change;
 use crate::resident::Wakeup;
 
 /// The first byte of an encoded state or record.
-pub const FORMAT_VERSION: u8 = 3;
+pub const FORMAT_VERSION: u8 = 4;
 
 /// A copy is cheap enough for every checkpoint: tables, outcomes and images are shared.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
