@@ -3,7 +3,7 @@
 use super::members::native_member;
 use crate::cpython::exists_in_cpython;
 use crate::error::{Interrupt, Result, raise, unsupported};
-use crate::heap::{Access, Instance, Object, View};
+use crate::heap::{Access, Class, Instance, Object, View};
 use crate::library::{Args, Native, NativeKind, slot};
 use crate::machine::Machine;
 use crate::types::Type;
@@ -192,20 +192,9 @@ impl Machine {
             "__class__" => return Ok(Found::Value(Value::builtin_type(Type::Super))),
             _ => {}
         }
-        // Once the search has passed the receiver's built-in class, only `object` is left to fall back on.
-        let mut builtin = self.heap.builtin_ancestor(owner)?;
-        let mut rest = self.heap.ancestors(owner);
-        for ancestor in rest.by_ref() {
-            let (passed, _) = ancestor?;
-            if passed.as_type().is_some_and(|it| it.base() == Some(Type::Object)) {
-                builtin = Type::Object;
-            }
-            if passed == class {
-                break;
-            }
-        }
         let instance = Some(receiver).filter(|_| owner != receiver);
-        if let Some(attribute) = self.heap.search_ancestors(rest, name)? {
+        let (found, builtin) = self.search_after(owner, class, name)?;
+        if let Some(attribute) = found {
             return self.bind(attribute, instance, owner);
         }
         if class.as_type() == Some(Type::Object) {
@@ -218,6 +207,33 @@ impl Machine {
             Found::Value(native) => self.bind(native, instance, owner),
             found => Ok(found),
         }
+    }
+
+    /// Searches the ancestors of `owner` that come after `class`. Also gives the built-in class to fall back on.
+    fn search_after(
+        &self,
+        owner: Value,
+        class: Value,
+        name: &str,
+    ) -> Result<(Option<Value>, Type)> {
+        // Along a chain of single bases, the cache has the answer.
+        if let (Some(Class { lineage: None, builtin, .. }), Some(defined)) =
+            (self.heap.class(owner)?, self.heap.class(class)?)
+        {
+            return Ok((self.heap.class_attribute(defined.base, name)?, *builtin));
+        }
+        let mut builtin = self.heap.builtin_ancestor(owner)?;
+        let mut rest = self.heap.ancestors(owner);
+        for ancestor in rest.by_ref() {
+            let (passed, _) = ancestor?;
+            if passed.as_type().is_some_and(|it| it.base() == Some(Type::Object)) {
+                builtin = Type::Object;
+            }
+            if passed == class {
+                break;
+            }
+        }
+        Ok((self.heap.search_ancestors(rest, name)?, builtin))
     }
 
     /// What an attribute that was found in `class` gives, to an instance or to the class itself.

@@ -147,7 +147,6 @@ fn values(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 
 /// Whether the class may take charge of this attribute of its instances.
 fn has_descriptor(heap: &Heap, class: Value, name: Value) -> Result<bool> {
-    heap.str(&name)?;
     let Some(inherited) = heap.inherited_directly(class, name) else { return Ok(true) };
     let Some(found) = inherited else { return Ok(false) };
     Ok(matches!(heap.object(found)?, Some(Object::Property { .. }))
