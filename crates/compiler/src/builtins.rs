@@ -27,7 +27,6 @@ const CPYTHON: &str = "\
 pub fn remedy_for_missing(name: &str) -> Option<&'static str> {
     CPYTHON.split(' ').any(|builtin| builtin == name).then_some(match name {
         "id" => "objects have no address, because they move: compare them with `is`",
-        "hash" => "use `hashlib.sha256` for a hash that is the same at every place",
         "eval" | "exec" | "compile" | "__import__" => {
             "all of a program's code is fixed when it is built: write a function, or use `json.loads`"
         }

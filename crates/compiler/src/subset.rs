@@ -15,11 +15,7 @@ pub fn check(body: &[Stmt], reporter: &mut Reporter) {
 
 /// What to do instead of defining a special attribute that the machine would never use.
 pub fn forbidden_in_class(name: &str) -> Option<&'static str> {
-    match name {
-        "__hash__" => Some("use a tuple, a string or a frozen dataclass as the key"),
-        "__del__" => Some("release it explicitly, or in a `with` block"),
-        _ => None,
-    }
+    (name == "__del__").then_some("release it explicitly, or in a `with` block")
 }
 
 struct Subset<'r, 'a> {

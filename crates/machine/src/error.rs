@@ -32,6 +32,9 @@ pub enum Cause {
     Boundary { function: Value, arguments: Vec<Value>, handle: Value },
     /// Return to the host, whose answer is this instruction's value.
     Stop(Stop),
+    /// Only the program's `__hash__` or `__eq__` can decide a search in a dict or set. Nothing has changed yet.
+    /// It is `Unsupported` unless some caller turns it into a question, as [`crate::Machine::locate`] does.
+    CustomKey,
     /// CPython would do something that we do not. Cannot be caught.
     Unsupported(String),
     /// Cannot be caught.
@@ -48,6 +51,10 @@ pub enum Resource {
 }
 
 impl Interrupt {
+    pub fn is_custom_key(&self) -> bool {
+        matches!(*self.0, Cause::CustomKey)
+    }
+
     /// Whether it ends the agent, whatever the program does.
     pub fn is_fatal(&self) -> bool {
         matches!(*self.0, Cause::Unsupported(_) | Cause::Exhausted(_) | Cause::Fault(_))

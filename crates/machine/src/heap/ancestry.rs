@@ -7,6 +7,7 @@
 use super::{Class, Heap};
 use crate::cpython;
 use crate::error::{Result, fault};
+use crate::library::NativeId;
 use crate::types::Type;
 use crate::value::Value;
 
@@ -74,6 +75,11 @@ impl Heap {
                     if let Some(found) = self.lookup_str(&defined.attributes, name)? {
                         return Ok(Some(found));
                     }
+                    if name == "__hash__"
+                        && let Some(implied) = self.implied_hash(defined)?
+                    {
+                        return Ok(Some(implied));
+                    }
                 }
                 (class, None) => {
                     let hides = |builtin| cpython::defines(builtin, name);
@@ -84,6 +90,14 @@ impl Heap {
             }
         }
         Ok(None)
+    }
+
+    /// The `__hash__` that a class has without storing one: that of a frozen dataclass, or `None` beside an `__eq__`.
+    fn implied_hash(&self, class: &Class) -> Result<Option<Value>> {
+        if self.lookup_str(&class.attributes, "__hash_fields__")?.is_some() {
+            return Ok(NativeId::named("object.by_fields.__hash__").map(Value::native));
+        }
+        Ok(self.lookup_str(&class.attributes, "__eq__")?.map(|_| Value::NONE))
     }
 
     pub fn is_subclass(&self, class: Value, wanted: Value) -> Result<bool> {

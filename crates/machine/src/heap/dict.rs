@@ -6,6 +6,9 @@
 //! was hashed, which travels with the table. A number would not do, because an object that is hashed by
 //! its identity has another address after a hop.
 //!
+//! The snapshot of a *custom key*, which the program's `__hash__` hashes, is the number that it gave. So
+//! saving, restoring and copying a table never call the program.
+//!
 //! Comparing keys needs the heap, so the operations that do are the heap's.
 
 use std::sync::OnceLock;
@@ -14,7 +17,7 @@ use hashbrown::HashTable;
 
 use super::key::{hash_str, is_simple};
 use super::{ENTRY_BYTES, Heap, OBJECT_BYTES, Object, VALUE_BYTES, View};
-use crate::error::{Result, unsupported};
+use crate::error::{Cause, Result, unsupported};
 use crate::value::Value;
 
 /// Up to this many entries, scanning beats hashing.
@@ -36,8 +39,10 @@ pub struct Dict {
 #[derive(Clone, Debug, Default)]
 struct Extra {
     index: OnceLock<HashTable<Indexed>>,
-    /// Empty, or one for each entry: a tuple, or `None` for a key that needs no snapshot.
+    /// Empty, or one for each entry: a tuple, an integer, or `None` for a key that needs no snapshot.
     snapshots: Vec<Value>,
+    /// How many of the snapshots are integers.
+    custom_keys: usize,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -67,11 +72,36 @@ impl Dict {
         Dict { entries, holes, has_complex_keys, extra: OnceLock::new() }
     }
 
-    /// Returns `None` unless there is one for each entry.
+    /// Returns `None` unless there is one for each entry, and `None` for each hole.
     pub fn with_snapshots(mut self, snapshots: Vec<Value>) -> Option<Dict> {
-        (snapshots.len() == self.entries.len()).then_some(())?;
-        self.extra_mut().snapshots = snapshots;
+        let fits = |(snapshot, (key, _)): (&Value, &(Value, Value))| {
+            snapshot.is_none() || !key.is_unbound()
+        };
+        (snapshots.len() == self.entries.len() && snapshots.iter().zip(&self.entries).all(fits))
+            .then_some(())?;
+        self.set_snapshots(snapshots);
         Some(self)
+    }
+
+    fn set_snapshots(&mut self, snapshots: Vec<Value>) {
+        let extra = self.extra_mut();
+        extra.custom_keys = snapshots.iter().filter(|it| it.as_int().is_some()).count();
+        extra.snapshots = snapshots;
+    }
+
+    #[inline]
+    pub fn has_custom_keys(&self) -> bool {
+        self.custom_keys() > 0
+    }
+
+    #[inline]
+    fn custom_keys(&self) -> usize {
+        self.extra.get().map_or(0, |extra| extra.custom_keys)
+    }
+
+    /// What `__hash__` gave when the key was inserted, if it is a custom key.
+    pub fn custom_hash_at(&self, position: usize) -> Option<i64> {
+        self.snapshots().get(position)?.as_int()
     }
 
     /// A table of the entries at these positions, which must be distinct.
@@ -79,7 +109,7 @@ impl Dict {
         let mut selected =
             Dict::from_entries(positions.clone().map(|at| self.entries[at]).collect());
         if let snapshots @ [_, ..] = self.snapshots() {
-            selected.extra_mut().snapshots = positions.map(|at| snapshots[at]).collect();
+            selected.set_snapshots(positions.map(|at| snapshots[at]).collect());
         }
         selected
     }
@@ -168,9 +198,10 @@ impl Dict {
         }
         if snapshot.is_some() || !self.snapshots().is_empty() {
             let count = self.entries.len();
-            let snapshots = &mut self.extra_mut().snapshots;
-            snapshots.resize(count, Value::NONE);
-            snapshots.push(snapshot.unwrap_or(Value::NONE));
+            let (extra, snapshot) = (self.extra_mut(), snapshot.unwrap_or(Value::NONE));
+            extra.snapshots.resize(count, Value::NONE);
+            extra.snapshots.push(snapshot);
+            extra.custom_keys += usize::from(snapshot.as_int().is_some());
         }
         let position = self.entries.len() as u32;
         if let (Some(index), Some(hash)) = (self.index_mut(), hash) {
@@ -189,8 +220,10 @@ impl Dict {
         let (_, value) =
             std::mem::replace(&mut self.entries[position], (Value::UNBOUND, Value::NONE));
         self.holes += 1;
-        if self.snapshot_at(position).is_some() {
-            self.extra_mut().snapshots[position] = Value::NONE;
+        if let Some(snapshot) = self.snapshot_at(position) {
+            let extra = self.extra_mut();
+            extra.snapshots[position] = Value::NONE;
+            extra.custom_keys -= usize::from(snapshot.as_int().is_some());
         }
         value
     }
@@ -237,7 +270,87 @@ impl Heap {
 
     fn find_equal(&self, dict: &Dict, key: Value) -> Result<Option<usize>> {
         self.check_hashable(key)?;
+        if dict.has_custom_keys() {
+            self.check_no_custom_key_matches(dict, key)?;
+        }
         self.find_nested(dict, key, 0)
+    }
+
+    /// A custom key may claim to equal a built-in one with the same hash, as `Fraction(1) == 1`.
+    #[cold]
+    fn check_no_custom_key_matches(&self, dict: &Dict, key: Value) -> Result<()> {
+        match self.python_hash(key)? {
+            Some(hash) if !self.custom_positions(dict, hash)?.is_empty() => {
+                Err(Cause::CustomKey.into())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// The custom keys that were inserted with this hash, in no order. If there are any, [`Heap::positions_with_hash`]
+    /// is called next and pays for them.
+    fn custom_positions(&self, dict: &Dict, hash: i64) -> Result<Vec<usize>> {
+        let has_hash = |at: &usize| dict.custom_hash_at(*at) == Some(hash);
+        if dict.entries.len() <= SCAN_ENTRIES_MAX {
+            return Ok(dict.positions().filter(has_hash).collect());
+        }
+        let index = dict.index().map_or_else(|| self.build_index(dict), Ok)?;
+        let indexed = index.iter_hash(widen(self.hash_key(Value::int(hash))?));
+        Ok(indexed.map(|it| it.position as usize).filter(has_hash).collect())
+    }
+
+    /// The positions, in order, of the keys for which `hash` gives this number. The built-in keys are not
+    /// indexed by it, so they are scanned.
+    pub fn positions_with_hash(&self, dict: &Dict, hash: i64) -> Result<Vec<usize>> {
+        let mut positions = self.custom_positions(dict, hash)?;
+        self.charge(positions.len())?;
+        if dict.custom_keys() < dict.len() {
+            self.charge(dict.entries.len())?;
+            for position in dict.positions().filter(|at| dict.custom_hash_at(*at).is_none()) {
+                match self.python_hash(dict.entries[position].0) {
+                    Ok(own) if own == Some(hash) => positions.push(position),
+                    // A key may have changed into something that cannot be hashed.
+                    Err(error) if error.is_fatal() => return Err(error),
+                    _ => {}
+                }
+            }
+        }
+        positions.sort_unstable();
+        Ok(positions)
+    }
+
+    /// Adds a key that the program has found to be missing, and whose `hash` is this number.
+    pub fn add_located(&mut self, table: Value, key: Value, value: Value, hash: i64) -> Result<()> {
+        match self.check_hashable(key) {
+            Err(error) if error.is_custom_key() => {
+                let snapshot = Value::int(hash);
+                self.add_entry(table, [key, value, snapshot], Some(snapshot))
+            }
+            hashable => {
+                hashable?;
+                let snapshot = self.snapshot_of(key)?;
+                self.add_entry(table, [key, value, key], snapshot)
+            }
+        }
+    }
+
+    /// The entry is indexed by the hash of `hashed`.
+    #[inline(always)]
+    fn add_entry(
+        &mut self,
+        table: Value,
+        [key, value, hashed]: [Value; 3],
+        snapshot: Option<Value>,
+    ) -> Result<()> {
+        let dict = self.dict(table)?;
+        if dict.is_due_for_compaction() {
+            self.charge_for_index(dict)?;
+        }
+        let hash = dict.index().map(|_| self.hash_key(hashed)).transpose()?;
+        self.grow(ENTRY_BYTES + usize::from(snapshot.is_some()) * VALUE_BYTES)?;
+        self.charge(NEW_KEY_FUEL)?;
+        self.dict_mut(table)?.push(key, value, hash, snapshot);
+        Ok(())
     }
 
     /// The value of a key with these very bits. It costs no fuel, and may miss an equal key.
@@ -294,15 +407,18 @@ impl Heap {
             self.dict_mut(table)?.set_value_at(position, value);
             return Ok(false);
         }
-        if dict.is_due_for_compaction() {
-            self.charge_for_index(dict)?;
-        }
-        let hash = dict.index().map(|_| self.hash_key(key)).transpose()?;
         let snapshot = self.snapshot_of(key)?;
-        self.grow(ENTRY_BYTES + usize::from(snapshot.is_some()) * VALUE_BYTES)?;
-        self.charge(NEW_KEY_FUEL)?;
-        self.dict_mut(table)?.push(key, value, hash, snapshot);
+        self.add_entry(table, [key, value, key], snapshot)?;
         Ok(true)
+    }
+
+    /// Sets a key, or else returns `false` because only the program can.
+    #[inline]
+    pub fn try_insert(&mut self, table: Value, key: Value, value: Value) -> Result<bool> {
+        match self.insert(table, key, value) {
+            Err(error) if error.is_custom_key() => Ok(false),
+            inserted => inserted.map(|_| true),
+        }
     }
 
     /// A dict of a few simple and distinct keys, made at once, for the price of inserting each.
@@ -347,7 +463,8 @@ impl Heap {
     #[inline]
     pub fn check_keys_unchanged(&self, dict: &Dict) -> Result<()> {
         self.charge(dict.snapshots().len())?;
-        for position in (0..dict.snapshots().len()).filter(|at| dict.snapshot_at(*at).is_some()) {
+        let has_fields = |at: &usize| dict.snapshot_at(*at).is_some_and(|it| it.as_int().is_none());
+        for position in (0..dict.snapshots().len()).filter(has_fields) {
             let key = dict.entries[position].0;
             self.check_hashable(key)?;
             if self.hash_key(key)? != self.paid_hash_at(dict, position)? {

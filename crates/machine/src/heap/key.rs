@@ -1,8 +1,9 @@
 //! What it means to be a key: which values are hashable, and when two are the same key.
 //!
-//! A program cannot define `__hash__`, so none of this ever calls the program. An instance is a key
-//! by identity; or by its fields, if its class names them in `__hash_fields__` as a frozen dataclass
-//! does; or not at all, if its class defines `__eq__`. Nesting is followed with a list of work.
+//! None of this ever calls the program. An instance is a key by identity; or by its fields, if its class
+//! names them in `__hash_fields__` as a frozen dataclass does; or not at all, if its class defines only
+//! `__eq__`. If its class defines `__hash__`, it is a *custom key*, as is any key that contains it, and the
+//! answer here is [`Cause::CustomKey`]. Nesting is followed with a list of work.
 
 use std::hash::BuildHasher;
 
@@ -12,7 +13,8 @@ use num_traits::{FromPrimitive, ToPrimitive};
 use smallvec::{SmallVec, smallvec};
 
 use super::{Access, BYTES_PER_FUEL, Dict, Heap, Instance, Object, View};
-use crate::error::{Interrupt, Result, raise, type_error, unsupported};
+use crate::error::{Cause, Interrupt, Result, raise, type_error, unsupported};
+use crate::library::NativeId;
 use crate::types::Type;
 use crate::value::Value;
 
@@ -27,7 +29,7 @@ type Parts = SmallVec<[Value; 8]>;
 type AsKey = for<'a> fn(&'a Heap, &'a Value) -> Result<Key<'a>>;
 
 /// A hashable value, reduced to what its equality depends on.
-enum Key<'a> {
+pub(super) enum Key<'a> {
     /// Equal only to a value with the same bits.
     Bits(Value),
     BigInt(std::borrow::Cow<'a, BigInt>),
@@ -40,7 +42,7 @@ enum Key<'a> {
 
 impl Key<'_> {
     /// How much there is to hash or compare, apart from any parts or members.
-    fn bytes(&self) -> usize {
+    pub(super) fn bytes(&self) -> usize {
         match self {
             Key::Str(text) => text.len(),
             Key::Bytes(bytes) => bytes.len(),
@@ -101,6 +103,9 @@ impl Heap {
                     self.reserve(pending.len() * size_of::<Value>())?;
                     pending.extend(parts);
                 }
+                Key::Set(members) if members.has_custom_keys() => {
+                    return Err(Cause::CustomKey.into());
+                }
                 Key::Set(members) if with_members => {
                     self.charge(members.entries().len())?;
                     self.charge_for_stored_keys(members, members.positions(), false)?;
@@ -126,7 +131,7 @@ impl Heap {
     }
 
     /// Pays for taking a compound key apart. Each field of an instance is found by a scan.
-    fn charge_for_parts(&self, key: Value, parts: usize) -> Result<()> {
+    pub(super) fn charge_for_parts(&self, key: Value, parts: usize) -> Result<()> {
         let scanned = match self.peek(key) {
             Some(Object::Instance(instance)) if instance.payload.is_unbound() => {
                 self.dict(instance.attributes)?.entries().len()
@@ -170,6 +175,7 @@ impl Heap {
 
     fn hash_as_inserted(&self, dict: &Dict, position: usize, with_members: bool) -> Result<u32> {
         match dict.snapshot_at(position) {
+            Some(custom_hash) if is_simple(custom_hash) => Ok(hash(custom_hash)),
             Some(snapshot) => self.hash_leaves(self.items(snapshot)?, with_members),
             None => {
                 let (leaves, _) = self.leaves(dict.entries()[position].0, Heap::as_plain_key)?;
@@ -325,6 +331,7 @@ impl Heap {
                 (Key::BigInt(left), Key::BigInt(right)) => left == right,
                 (Key::Str(left), Key::Str(right)) => left == right,
                 (Key::Bytes(left), Key::Bytes(right)) => left == right,
+                (Key::Set(left), _) if left.has_custom_keys() => false,
                 (Key::Set(left), Key::Set(right)) => self.same_members(left, right, nesting)?,
                 (Key::Compound(class, left), Key::Compound(other_class, right)) => {
                     self.charge_for_parts(stored_value, left.len())?;
@@ -359,12 +366,13 @@ impl Heap {
         Ok(true)
     }
 
-    fn as_key<'a>(&'a self, value: &'a Value) -> Result<Key<'a>> {
+    pub(super) fn as_key<'a>(&'a self, value: &'a Value) -> Result<Key<'a>> {
         match self.peek(*value) {
             Some(Object::Instance(instance)) => self.instance_as_key(*value, instance),
-            Some(Object::Class(_)) if self.special(*value, "__eq__")?.is_some() => {
-                Err(self.unhashable(*value))
-            }
+            Some(Object::Class(_)) => match self.special(*value, "__hash__")? {
+                Some(method) => self.key_by_method(*value, method),
+                None => Ok(Key::Bits(*value)),
+            },
             _ => self.as_plain_key(value),
         }
     }
@@ -420,23 +428,44 @@ impl Heap {
     }
 
     fn instance_as_key<'a>(&'a self, value: Value, instance: &'a Instance) -> Result<Key<'a>> {
-        for ancestor in self.ancestors(instance.class) {
-            let defined = match ancestor? {
-                (_, Some(defined)) => defined,
-                (class, None) if class.as_type().is_some_and(Type::is_exception) => continue,
-                _ => break,
-            };
-            if let Some(names) = self.lookup_str(&defined.attributes, "__hash_fields__")? {
-                if names.is_none() {
-                    return Err(unsupported("a key whose hash and equality use different fields"));
-                }
-                return Ok(Key::Compound(instance.class, self.fields(instance, names)?));
+        let Some(method) = self.inherited(instance.class, const { Value::name("__hash__") })?
+        else {
+            return self.plain_as_key(self.plain(value)?, self.plain_view_of(instance)?);
+        };
+        match self.hashed_fields(instance.class)? {
+            Some(names) if names.is_none() => {
+                Err(unsupported("a key whose hash and equality use different fields"))
             }
-            if self.lookup_str(&defined.attributes, "__eq__")?.is_some() {
-                return Err(self.unhashable(value));
+            Some(names) => Ok(Key::Compound(instance.class, self.fields(instance, names)?)),
+            None => self.key_by_method(value, method),
+        }
+    }
+
+    /// The nearest `__hash_fields__`, unless a `__hash__` or an `__eq__` is nearer.
+    fn hashed_fields(&self, class: Value) -> Result<Option<Value>> {
+        for ancestor in self.ancestors(class) {
+            let (_, Some(defined)) = ancestor? else { continue };
+            let own = |name| self.lookup_str(&defined.attributes, name);
+            if own("__hash__")?.is_some() {
+                break;
+            }
+            let names = own("__hash_fields__")?;
+            if names.is_some() || own("__eq__")?.is_some() {
+                return Ok(names);
             }
         }
-        self.plain_as_key(self.plain(value)?, self.plain_view_of(instance)?)
+        Ok(None)
+    }
+
+    /// With `object.__hash__` no other object has the same hash, so `__eq__` is never asked.
+    fn key_by_method<'a>(&self, value: Value, method: Value) -> Result<Key<'a>> {
+        if method.is_none() {
+            return Err(self.unhashable(value));
+        }
+        let is_by_identity = method.as_object().is_none()
+            && NativeId::named("object.__hash__").map(Value::native) == Some(method)
+            && self.plain(value)? == value;
+        if is_by_identity { Ok(Key::Bits(value)) } else { Err(Cause::CustomKey.into()) }
     }
 
     fn plain_view_of<'a>(&'a self, instance: &'a Instance) -> Result<View<'a>> {
@@ -450,7 +479,7 @@ impl Heap {
     fn fields(&self, instance: &Instance, names: Value) -> Result<Parts> {
         let attributes = self.dict(instance.attributes)?;
         if self.access(instance.class, const { Value::name("__class__") }) == Access::Intercepted {
-            return Err(unsupported("a dataclass with `__getattribute__` as a key"));
+            return Err(Cause::CustomKey.into());
         }
         let mut fields = Parts::new();
         for name in self.items(names)? {

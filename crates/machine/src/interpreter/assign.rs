@@ -17,7 +17,7 @@ pub const NATIVES: &[Native] = &[
 ];
 
 /// Special methods that would change what a program means, and that we would not call.
-pub(super) const UNSUPPORTED_METHODS: [&str; 2] = ["__hash__", "__del__"];
+pub(super) const UNSUPPORTED_METHODS: [&str; 1] = ["__del__"];
 
 impl Machine {
     /// Sets an attribute, or with `None` deletes it. May delegate.

@@ -1,6 +1,6 @@
 //! Reading attributes, by Python's rules for descriptors. `assign` sets and deletes them.
 
-use super::members::native_member;
+use super::members::{lacks_hash, native_member};
 use crate::cpython::exists_in_cpython;
 use crate::error::{Interrupt, Result, raise, unsupported};
 use crate::heap::{Access, Class, Instance, Object, View};
@@ -176,6 +176,9 @@ impl Machine {
 
     /// What `class` gets from one of its built-in ancestors.
     fn native_of_class(&mut self, class: Value, builtin: Type, name: &str) -> Result<Found> {
+        if lacks_hash(builtin, name) {
+            return Ok(Found::Value(Value::NONE));
+        }
         let Some(native) = native_member(builtin, name)? else { return Ok(Found::Missing) };
         match super::slots::of_object_itself(builtin, name).or_else(|| slot(builtin, native)) {
             Some(own) => Ok(Found::Value(Value::native(own))),

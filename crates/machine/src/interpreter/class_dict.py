@@ -18,7 +18,7 @@ def _class_entries(cls):
             entries.update(dict.fromkeys(_implicit_names(cls, table), _ImplicitEntry()))
         elif name not in ("__hash_fields__", "__implements__", "__required__"):
             entries[name] = value
-    if "__eq__" in table:
+    if "__eq__" in table and "__hash__" not in table:
         entries["__hash__"] = _ImplicitEntry() if "__hash_fields__" in table else None
     return entries
 

@@ -128,7 +128,7 @@ impl Machine {
             Op::BuildList(_) => self.heap.new_list(self.top(pops).to_vec())?,
             Op::BuildTuple(_) => self.heap.new_tuple(self.top(pops).to_vec())?,
             Op::BuildSet(_) => self.build_set(pops)?,
-            Op::BuildDict(_) => self.heap.dict_of_pairs(&self.stack[self.stack.len() - pops..])?,
+            Op::BuildDict(_) => self.build_dict(pops)?,
             Op::BuildSlice => {
                 let (start, stop, step) = (self.peek(2), self.peek(1), self.peek(0));
                 self.heap.allocate(Object::Slice { start, stop, step })?
@@ -140,11 +140,11 @@ impl Machine {
                 return self.finish(1, []);
             }
             Op::SetAdd(depth) => {
-                self.heap.insert(self.peek(depth as usize + 1), self.peek(0), Value::NONE)?;
+                self.insert_key(self.peek(depth as usize + 1), self.peek(0), Value::NONE)?;
                 return self.finish(1, []);
             }
             Op::DictSet(depth) => {
-                self.heap.insert(self.peek(depth as usize + 2), self.peek(1), self.peek(0))?;
+                self.insert_key(self.peek(depth as usize + 2), self.peek(1), self.peek(0))?;
                 return self.finish(2, []);
             }
             Op::Unpack(count) => return self.unpack_exactly(count as usize),
@@ -210,10 +210,29 @@ impl Machine {
 
     fn build_set(&mut self, count: usize) -> Result<Value> {
         let set = self.heap.allocate(Object::Set(Dict::default()))?;
-        for member in &self.stack[self.stack.len() - count..] {
-            self.heap.insert(set, *member, Value::NONE)?;
+        let mut members = self.stack[self.stack.len() - count..].iter();
+        let built =
+            members.try_for_each(|member| self.heap.insert(set, *member, Value::NONE).map(drop));
+        built.map(|()| set).or_else(|error| self.build_by_program(error, "_set_of", count))
+    }
+
+    fn build_dict(&mut self, count: usize) -> Result<Value> {
+        let built = self.heap.dict_of_pairs(&self.stack[self.stack.len() - count..]);
+        built.or_else(|error| self.build_by_program(error, "_dict_of_pairs", count))
+    }
+
+    #[cold]
+    fn build_by_program(
+        &mut self,
+        error: crate::error::Interrupt,
+        twin: &str,
+        count: usize,
+    ) -> Result<Value> {
+        if !error.is_custom_key() {
+            return Err(error);
         }
-        Ok(set)
+        let operands = self.heap.new_tuple(&self.stack[self.stack.len() - count..])?;
+        self.ask(twin, &[operands])
     }
 
     fn unpack_exactly(&mut self, count: usize) -> Result<Flow> {

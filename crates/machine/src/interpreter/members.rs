@@ -31,6 +31,12 @@ pub(super) fn native_member(class: Type, name: &str) -> Result<Option<NativeId>>
     }
 }
 
+/// Whether this is the `__hash__` of a built-in class that sets it to `None`.
+pub(super) fn lacks_hash(class: Type, name: &str) -> bool {
+    use Type::{Dict, DictItems, DictKeys, List, Set, Slice};
+    name == "__hash__" && matches!(class, List | Dict | Set | Slice | DictKeys | DictItems)
+}
+
 impl Machine {
     /// An attribute that an object has from its built-in class.
     pub(super) fn builtin_attribute(&mut self, object: Value, name: &str) -> Result<Found> {
@@ -38,6 +44,9 @@ impl Machine {
             return self.visible_class(object).map(Found::Value);
         }
         let class = self.heap.builtin_type_of(object)?;
+        if lacks_hash(class, name) {
+            return Ok(Found::Value(Value::NONE));
+        }
         let native = native_member(class, name)?;
         if native.is_none_or(|native| native.owner() == Some(Type::Object)) {
             self.heap.charge(MEMBER_SEARCH_FUEL)?;

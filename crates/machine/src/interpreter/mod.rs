@@ -32,7 +32,7 @@ pub use unwind::Unwound;
 
 use self::callback::{ANSWER_SLOTS, QUESTION_SLOTS};
 use crate::bytecode::Op;
-use crate::error::{Cause, Interrupt, Result, fault, type_error};
+use crate::error::{Cause, Interrupt, Result, fault, type_error, unsupported};
 use crate::library::Native;
 use crate::machine::{Machine, Stop};
 use crate::program::Program;
@@ -160,6 +160,7 @@ impl Machine {
                 self.is_waiting = true;
                 Ok(Some(stop))
             }
+            Cause::CustomKey => Err(unsupported("a key with its own `__hash__` in this operation")),
             fatal @ (Cause::Unsupported(_) | Cause::Exhausted(_) | Cause::Fault(_)) => {
                 Ok(Some(Stop::Failed(Box::new(self.failure_from(fatal.into())))))
             }

@@ -310,10 +310,10 @@ impl Machine {
 
     pub(super) fn builtin_get_item(&mut self, container: Value, key: Value) -> Result<Value> {
         let plain = self.heap.plain(container)?;
-        let View::Dict(dict) = self.heap.view(&plain)? else {
+        let View::Dict(_) = self.heap.view(&plain)? else {
             return container::get_item(self, plain, key);
         };
-        match (self.heap.lookup(dict, key)?, self.heap.special(container, "__missing__")?) {
+        match (self.lookup_key(plain, key)?, self.heap.special(container, "__missing__")?) {
             (Some(value), _) => Ok(value),
             (None, Some(method)) => self.delegate_method(method, container, &[key]),
             (None, None) => Err(key_error(key)),

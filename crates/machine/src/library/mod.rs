@@ -23,6 +23,7 @@ pub const PRELUDE: &str = concat!(
     include_str!("../interpreter/class_dict.py"),
     include_str!("number/prelude.py"),
     include_str!("text/prelude.py"),
+    include_str!("container/custom_keys.py"),
     include_str!("container/iterate.py"),
     include_str!("container/prelude.py"),
     include_str!("container/reduce.py"),

@@ -88,6 +88,17 @@ def vandalised():
     return home
 
 
+class Hashed:
+    def __init__(self, number):
+        self.number = number
+
+    def __hash__(self):
+        return self.number
+
+    def __eq__(self, other):
+        return self.number == other
+
+
 def subclass(base):
     class Derived(base):
         pass

@@ -243,14 +243,19 @@ impl Sprint<'_> {
     fn paying<T>(&mut self, work: impl FnOnce(&mut Heap) -> Result<T>) -> Option<T> {
         // The general path pays for the instruction first, and we pay as it finishes.
         self.heap.fuel.slice.set(self.fuel - 1);
-        let outcome = work(self.heap);
-        self.fuel = self.heap.fuel.slice.get();
-        match outcome {
+        let rest = self.heap.fuel.rest.get();
+        match work(self.heap) {
             Ok(value) => {
-                self.fuel += 1;
+                self.fuel = self.heap.fuel.slice.get() + 1;
                 Some(value)
             }
+            // The general path starts again and pays for it, because only it can call the program.
+            Err(interrupt) if interrupt.is_custom_key() => {
+                self.heap.fuel.rest.set(rest);
+                None
+            }
             Err(interrupt) => {
+                self.fuel = self.heap.fuel.slice.get();
                 *self.interrupt = Some(interrupt);
                 None
             }

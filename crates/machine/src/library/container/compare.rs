@@ -175,6 +175,11 @@ fn likeness<'a>(heap: &'a Heap, left: View<'a>, right: View<'a>) -> Result<Liken
             return Ok(likeness_of_sequences(left, right));
         }
         (View::Dict(left), View::Dict(right)) if left.len() != right.len() => false,
+        (View::Dict(left), View::Dict(right))
+            if left.has_custom_keys() || right.has_custom_keys() =>
+        {
+            return Ok(Likeness::NeedsProgram);
+        }
         (View::Dict(left), View::Dict(right)) => {
             heap.check_keys_unchanged(left)?;
             return Ok(Likeness::Depends(Parts::Entries(left.entries(), right)));
@@ -309,7 +314,9 @@ fn order_of_leaves(heap: &Heap, left: View<'_>, right: View<'_>) -> Result<Optio
             return Ok(Some(Order::NeedsProgram));
         }
         _ if is_set(left) && is_set(right) => match (members(heap, left)?, members(heap, right)?) {
-            (Some(left), Some(right)) => inclusion(heap, left, right)?,
+            (Some(left), Some(right)) if !left.has_custom_keys() && !right.has_custom_keys() => {
+                inclusion(heap, left, right)?
+            }
             _ => return Ok(Some(Order::NeedsProgram)),
         },
         (View::BigInt(big), _) | (_, View::BigInt(big)) => {

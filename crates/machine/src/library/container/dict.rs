@@ -1,6 +1,7 @@
 //! Dicts and their views.
 
 use super::advance::next_native;
+use super::custom_keys::Located;
 use super::iterate::{native_iterator, plain_iterable};
 use crate::bytecode::BinaryOp;
 use crate::error::{Result, key_error, raise};
@@ -42,7 +43,12 @@ pub fn copy_of_table(heap: &Heap, table: Value) -> Result<Dict> {
     Ok(table.select(table.positions()))
 }
 
-pub fn union(heap: &mut Heap, left: Value, right: Value) -> Result<Value> {
+/// May ask.
+pub fn union(machine: &mut Machine, left: Value, right: Value) -> Result<Value> {
+    if machine.have_custom_keys(left, right)? {
+        return machine.ask("_dict_union", &[left, right]);
+    }
+    let heap = &mut machine.heap;
     let union = heap.allocate(Object::Dict(copy_of_table(heap, left)?))?;
     merge(heap, union, right)?;
     Ok(union)
@@ -94,6 +100,9 @@ fn update_natively(
     if let Some(plain) = plain_iterable(&machine.heap, source)?
         && let View::Dict(_) = machine.heap.view(&plain)?
     {
+        if !machine.heap.dict(target)?.is_empty() && machine.have_custom_keys(target, plain)? {
+            return Ok(Some(("_dict_update_from_dict", plain)));
+        }
         return merge(&mut machine.heap, target, plain).map(|()| None);
     }
     if machine.heap.may_override(source)? {
@@ -104,11 +113,14 @@ fn update_natively(
     };
     let heap = &mut machine.heap;
     while let Some(pair) = next_native(heap, iterator)? {
-        match heap.view(&pair)? {
+        let is_done = match heap.view(&pair)? {
             View::Tuple(&[key, value]) | View::List(&[key, value]) => {
-                heap.insert(target, key, value)?;
+                heap.try_insert(target, key, value)?
             }
-            _ => return Ok(Some(("_dict_update_resume", heap.new_tuple([pair, iterator])?))),
+            _ => false,
+        };
+        if !is_done {
+            return Ok(Some(("_dict_update_resume", heap.new_tuple([pair, iterator])?)));
         }
     }
     Ok(None)
@@ -172,7 +184,9 @@ fn from_keys(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     };
     let dict = machine.heap.new_dict()?;
     while let Some(key) = next_native(&mut machine.heap, iterator)? {
-        machine.heap.insert(dict, key, value)?;
+        if !machine.heap.try_insert(dict, key, value)? {
+            return machine.delegate("_dict_from_keys_resume", &[dict, key, iterator, value]);
+        }
     }
     Ok(dict)
 }
@@ -188,14 +202,21 @@ fn key_and_default(args: Args<'_>) -> Result<[Value; 3]> {
 
 fn get(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [dict, key, default] = key_and_default(args)?;
-    Ok(machine.heap.lookup(machine.heap.dict(dict)?, key)?.unwrap_or(default))
+    Ok(machine.lookup_key(dict, key)?.unwrap_or(default))
 }
 
 fn set_default(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [dict, key, default] = key_and_default(args)?;
-    match machine.heap.lookup(machine.heap.dict(dict)?, key)? {
-        Some(value) => Ok(value),
-        None => machine.heap.insert(dict, key, default).map(|_| default),
+    let error = match machine.heap.lookup(machine.heap.dict(dict)?, key) {
+        Ok(Some(value)) => return Ok(value),
+        Ok(None) => return machine.heap.insert(dict, key, default).map(|_| default),
+        Err(error) => error,
+    };
+    match machine.locate(error, dict, key, Value::NONE)? {
+        Located::At(position) => Ok(machine.heap.dict(dict)?.entries()[position].1),
+        Located::Absent { hash } => {
+            machine.heap.add_located(dict, key, default, hash).map(|()| default)
+        }
     }
 }
 
@@ -203,7 +224,7 @@ fn pop(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let ([dict, key], [default]) = args.bind(["", ""], [""])?;
     // CPython does not hash the key for an empty dict, so an unhashable one passes.
     let is_empty = machine.heap.dict(dict)?.is_empty();
-    let value = if is_empty { None } else { machine.heap.remove(dict, key)? };
+    let value = if is_empty { None } else { machine.remove_key(dict, key)? };
     value.or(default).ok_or_else(|| key_error(key))
 }
 

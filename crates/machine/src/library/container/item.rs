@@ -16,7 +16,7 @@ use crate::value::Value;
 /// `container[key]` for any plain value. May ask.
 pub fn get_item(machine: &mut Machine, container: Value, key: Value) -> Result<Value> {
     match machine.heap.view(&container)? {
-        View::Dict(dict) => machine.heap.lookup(dict, key)?.ok_or_else(|| key_error(key)),
+        View::Dict(_) => machine.lookup_key(container, key)?.ok_or_else(|| key_error(key)),
         View::List(_) | View::Tuple(_) => match select(machine, container, key, "index")? {
             Selection::One(index) => Ok(machine.heap.items(container)?[index]),
             Selection::Slice(span) => get_slice(&mut machine.heap, container, span),
@@ -31,7 +31,7 @@ pub fn get_item(machine: &mut Machine, container: Value, key: Value) -> Result<V
 /// `container[key] = value` for any plain value. May ask.
 pub fn set_item(machine: &mut Machine, container: Value, key: Value, value: Value) -> Result<()> {
     match machine.heap.view(&container)? {
-        View::Dict(_) => machine.heap.insert(container, key, value).map(drop),
+        View::Dict(_) => machine.insert_key(container, key, value),
         View::List(_) => match select(machine, container, key, "assignment index")? {
             Selection::One(index) => {
                 machine.heap.list_mut(container)?[index] = value;
@@ -51,7 +51,7 @@ pub fn set_item(machine: &mut Machine, container: Value, key: Value, value: Valu
 pub fn delete_item(machine: &mut Machine, container: Value, key: Value) -> Result<()> {
     match machine.heap.view(&container)? {
         View::Dict(_) => {
-            machine.heap.remove(container, key)?.map(drop).ok_or_else(|| key_error(key))
+            machine.remove_key(container, key)?.map(drop).ok_or_else(|| key_error(key))
         }
         View::List(_) => match select(machine, container, key, "assignment index")? {
             Selection::One(index) => {
@@ -160,10 +160,8 @@ pub fn contains(machine: &mut Machine, container: Value, item: Value) -> Result<
     let container = machine.heap.plain(container)?;
     let heap = &machine.heap;
     let found = match heap.view(&container)? {
-        View::Dict(dict) => Some(heap.find(dict, item)?.is_some()),
-        View::Set(_) | View::FrozenSet(_) => {
-            Some(set::contains(&mut machine.heap, container, item)?)
-        }
+        View::Dict(_) => Some(machine.find_key(container, item)?.is_some()),
+        View::Set(_) | View::FrozenSet(_) => Some(set::contains(machine, container, item)?),
         View::Str(_) | View::Bytes(_) => return text::contains(machine, container, item),
         View::List(items) | View::Tuple(items) => search(heap, items, item)?.is_found(),
         View::Range(range) => range::search(heap, range, item)?.is_found(),
@@ -195,11 +193,10 @@ fn view_contains(
     item: Value,
 ) -> Result<bool> {
     let heap = &machine.heap;
-    let dict = heap.dict(dict)?;
     match part {
-        DictPart::Keys => Ok(heap.find(dict, item)?.is_some()),
+        DictPart::Keys => Ok(machine.find_key(dict, item)?.is_some()),
         DictPart::Values => {
-            for (key, value) in dict.entries() {
+            for (key, value) in heap.dict(dict)?.entries() {
                 heap.charge(1)?;
                 match if key.is_unbound() { Some(false) } else { same(heap, *value, item)? } {
                     Some(false) => {}
@@ -211,8 +208,8 @@ fn view_contains(
         }
         DictPart::Items => {
             let View::Tuple(&[key, value]) = heap.plain_view(&item)? else { return Ok(false) };
-            let Some(stored) = heap.lookup(dict, key)? else { return Ok(false) };
-            if let Some(equal) = same(heap, stored, value)? {
+            let Some(stored) = machine.lookup_key(dict, key)? else { return Ok(false) };
+            if let Some(equal) = same(&machine.heap, stored, value)? {
                 return Ok(equal);
             }
             let stored = machine.heap.new_tuple([stored])?;

@@ -8,6 +8,7 @@
 mod adapter;
 mod advance;
 mod compare;
+mod custom_keys;
 mod dict;
 mod item;
 mod iterate;
@@ -33,6 +34,7 @@ use crate::value::Value;
 
 pub const NATIVES: &[&[Native]] = &[
     adapter::NATIVES,
+    custom_keys::NATIVES,
     dict::NATIVES,
     iterate::NATIVES,
     list::NATIVES,
@@ -56,10 +58,8 @@ pub fn binary(
         }
         (BinaryOp::Multiply, List(_) | Tuple(_), _) => list::repeat(machine, left, right),
         (BinaryOp::Multiply, _, List(_) | Tuple(_)) => list::repeat(machine, right, left),
-        (BinaryOp::Or, Dict(_), Dict(_)) => dict::union(&mut machine.heap, left, right).map(Some),
-        (_, Set(_) | FrozenSet(_), Set(_) | FrozenSet(_)) => {
-            set::binary(&mut machine.heap, op, left, right)
-        }
+        (BinaryOp::Or, Dict(_), Dict(_)) => dict::union(machine, left, right).map(Some),
+        (_, Set(_) | FrozenSet(_), Set(_) | FrozenSet(_)) => set::binary(machine, op, left, right),
         (_, one, other) if is_set_view(one) || is_set_view(other) => {
             dict::view_operator(machine, op, left, right)
         }
@@ -79,7 +79,7 @@ pub fn in_place(
         (BinaryOp::Add, View::List(_)) => list::extend(machine, left, right, left).map(Some),
         (BinaryOp::Multiply, View::List(_)) => list::repeat_in_place(machine, left, right),
         (BinaryOp::Or, View::Dict(_)) => dict::update(machine, left, right, &[], left).map(Some),
-        (_, View::Set(_)) => set::in_place(&mut machine.heap, op, left, right),
+        (_, View::Set(_)) => set::in_place(machine, op, left, right),
         _ => Ok(None),
     }
 }

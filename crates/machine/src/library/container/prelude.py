@@ -28,11 +28,9 @@ def _compare_sequences(symbol, left, right):
 
 
 def _compare_dicts(symbol, left, right):
-    for key, one in list(left.items()):
-        if key not in right:
-            return symbol == "!="
-        other = right[key]
-        if not (one is other or one == other):
+    for key, one, key_hash in _entries(left):
+        other = _get_entry(right, key, key_hash, _compare_dicts)
+        if other is _compare_dicts or not (one is other or one == other):
             return symbol == "!="
     return symbol == "=="
 
@@ -50,6 +48,11 @@ def _compare_as_sets(symbol, left, right):
         return False
     if symbol == ">" or symbol == ">=":
         left, right = right, left
+    if _is_set(left) and _is_set(right):
+        for member, _, key_hash in _entries(left):
+            if not _has_entry(right, member, key_hash):
+                return False
+        return True
     for member in left:
         if member not in right:
             return False
@@ -227,6 +230,13 @@ def _dict_from_keys(keys, value):
     return entries
 
 
+def _dict_from_keys_resume(entries, key, keys, value):
+    entries[key] = value
+    for key in keys:
+        entries[key] = value
+    return entries
+
+
 def _dict_update_from_instance(target, source, keywords, result):
     if not hasattr(source, "keys"):
         return _dict_update_from_pairs(target, source, keywords, result)
@@ -285,12 +295,19 @@ def _view_symmetric_difference(left, right):
 # Sets.
 
 
+def _is_set(value):
+    return _inherits(_class_of(value), set) or _inherits(_class_of(value), frozenset)
+
+
 def _set_of(iterable):
     return {item for item in iterable}
 
 
 def _set_update(target, others, result):
     for other in others:
+        if _is_set(other):
+            _apply_to_set("|", target, _plain(other))
+            continue
         for item in other:
             target.add(item)
     return result
@@ -298,6 +315,9 @@ def _set_update(target, others, result):
 
 def _set_difference_update(target, others, result):
     for other in others:
+        if _is_set(other):
+            _apply_to_set("-", target, _plain(other))
+            continue
         for item in other:
             target -= {item}
     return result
@@ -305,6 +325,9 @@ def _set_difference_update(target, others, result):
 
 def _set_intersection_update(target, others, result):
     for other in others:
+        if _is_set(other):
+            _apply_to_set("&", target, _plain(other))
+            continue
         common = set()
         for item in other:
             if {item} <= target:

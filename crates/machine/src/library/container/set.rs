@@ -67,6 +67,15 @@ impl Operation {
         }
     }
 
+    fn symbol(self) -> Value {
+        Value::name(match self {
+            Operation::Union => "|",
+            Operation::Intersection => "&",
+            Operation::Difference => "-",
+            Operation::SymmetricDifference => "^",
+        })
+    }
+
     /// The prelude function that applies it in place, with any iterables.
     fn twin(self) -> &'static str {
         match self {
@@ -78,22 +87,37 @@ impl Operation {
     }
 }
 
-/// An operator on two plain sets. The result is of the left one's class.
-pub fn binary(heap: &mut Heap, op: BinaryOp, left: Value, right: Value) -> Result<Option<Value>> {
-    Operation::of(op).map(|operation| combined(heap, operation, left, right)).transpose()
+/// An operator on two plain sets. The result is of the left one's class. May ask.
+pub fn binary(
+    machine: &mut Machine,
+    op: BinaryOp,
+    left: Value,
+    right: Value,
+) -> Result<Option<Value>> {
+    Operation::of(op).map(|operation| combined(machine, operation, left, right)).transpose()
 }
 
-pub fn in_place(heap: &mut Heap, op: BinaryOp, left: Value, right: Value) -> Result<Option<Value>> {
-    let (Some(operation), Some(right)) = (Operation::of(op), as_set(heap, right)?) else {
+/// May delegate.
+pub fn in_place(
+    machine: &mut Machine,
+    op: BinaryOp,
+    left: Value,
+    right: Value,
+) -> Result<Option<Value>> {
+    let (Some(operation), Some(right)) = (Operation::of(op), as_set(&machine.heap, right)?) else {
         return Ok(None);
     };
-    apply(heap, operation, left, right)?;
+    if machine.have_custom_keys(left, right)? {
+        return machine.delegate("_apply_to_set", &[operation.symbol(), left, right]);
+    }
+    apply(&mut machine.heap, operation, left, right)?;
     Ok(Some(left))
 }
 
-pub fn contains(heap: &mut Heap, set: Value, item: Value) -> Result<bool> {
-    let item = as_member(heap, item)?;
-    Ok(heap.find(heap.dict(set)?, item)?.is_some())
+/// May ask.
+pub fn contains(machine: &mut Machine, set: Value, item: Value) -> Result<bool> {
+    let item = as_member(&mut machine.heap, item)?;
+    Ok(machine.find_key(set, item)?.is_some())
 }
 
 pub fn is_subset(heap: &Heap, set: &Dict, other: &Dict) -> Result<bool> {
@@ -135,19 +159,30 @@ fn operand(machine: &mut Machine, iterable: Value) -> Result<Option<Value>> {
         return Ok(None);
     }
     let set = machine.heap.allocate(Object::Set(Dict::default()))?;
-    Ok(add_natively(machine, set, iterable)?.then_some(set))
+    Ok(add_natively(machine, set, iterable)?.is_empty().then_some(set))
 }
 
-/// Adds an iterable's items; or does nothing and says so, if that needs the program.
-fn add_natively(machine: &mut Machine, set: Value, iterable: Value) -> Result<bool> {
+/// Adds an iterable's items for as long as that does not need the program. Gives the iterables that are left.
+fn add_natively(machine: &mut Machine, set: Value, iterable: Value) -> Result<Vec<Value>> {
     if let Some(other) = as_set(&machine.heap, iterable)? {
-        return apply(&mut machine.heap, Operation::Union, set, other).map(|()| true);
+        if !machine.have_custom_keys(set, other)? {
+            apply(&mut machine.heap, Operation::Union, set, other)?;
+        } else if machine.heap.dict(set)?.is_empty() {
+            let copy = copy_of_table(&machine.heap, other)?;
+            machine.heap.grow(copy.size_bytes())?;
+            *machine.heap.dict_mut(set)? = copy;
+        } else {
+            return Ok(vec![other]);
+        }
+        return Ok(Vec::new());
     }
-    let Some(iterator) = native_iterator(machine, iterable)? else { return Ok(false) };
+    let Some(iterator) = native_iterator(machine, iterable)? else { return Ok(vec![iterable]) };
     while let Some(item) = next_native(&mut machine.heap, iterator)? {
-        machine.heap.insert(set, item, Value::NONE)?;
+        if !machine.heap.try_insert(set, item, Value::NONE)? {
+            return Ok(vec![machine.heap.new_tuple([item])?, iterator]);
+        }
     }
-    Ok(true)
+    Ok(Vec::new())
 }
 
 fn new_like(heap: &mut Heap, model: Value, members: Dict) -> Result<Value> {
@@ -157,7 +192,17 @@ fn new_like(heap: &mut Heap, model: Value, members: Dict) -> Result<Value> {
     }
 }
 
-fn combined(heap: &mut Heap, operation: Operation, left: Value, right: Value) -> Result<Value> {
+/// May ask.
+fn combined(
+    machine: &mut Machine,
+    operation: Operation,
+    left: Value,
+    right: Value,
+) -> Result<Value> {
+    if machine.have_custom_keys(left, right)? {
+        return machine.ask("_combine_sets", &[operation.symbol(), left, right]);
+    }
+    let heap = &mut machine.heap;
     let members = match operation {
         Operation::Intersection => common_members(heap, left, right)?,
         Operation::Difference => members_outside(heap, left, right)?,
@@ -228,14 +273,20 @@ fn apply_all(
     result: Value,
 ) -> Result<Value> {
     for (done, other) in others.iter().enumerate() {
-        if operation == Operation::Union && add_natively(machine, target, *other)? {
-            continue;
-        }
-        let Some(other) = operand(machine, *other)? else {
-            let rest = machine.heap.new_tuple(&others[done..])?;
-            return machine.delegate(operation.twin(), &[target, rest, result]);
+        let mut left_over = if operation == Operation::Union {
+            add_natively(machine, target, *other)?
+        } else if let Some(other) = operand(machine, *other)?
+            && !machine.have_custom_keys(target, other)?
+        {
+            apply(&mut machine.heap, operation, target, other).map(|()| Vec::new())?
+        } else {
+            vec![*other]
         };
-        apply(&mut machine.heap, operation, target, other)?;
+        if !left_over.is_empty() {
+            left_over.extend(&others[done + 1..]);
+            let rest = machine.heap.new_tuple(left_over)?;
+            return machine.delegate(operation.twin(), &[target, rest, result]);
+        }
     }
     Ok(result)
 }
@@ -260,7 +311,7 @@ fn copying_method(machine: &mut Machine, args: Args<'_>, operation: Operation) -
     if let [other] = others
         && let Some(other) = as_set(heap, *other)?
     {
-        return combined(heap, operation, set, other);
+        return combined(machine, operation, set, other);
     }
     if let View::Set(_) = heap.view(&set)? {
         let result = heap.allocate(Object::Set(copy_of_table(heap, set)?))?;
@@ -307,25 +358,31 @@ fn symmetric_difference_update(machine: &mut Machine, args: Args<'_>) -> Result<
 fn set(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let ([], [iterable]) = args.bind([], [""])?;
     let set = machine.heap.allocate(Object::Set(Dict::default()))?;
-    match iterable {
-        Some(iterable) if !add_natively(machine, set, iterable)? => {
-            machine.delegate("_set_of", &[iterable])
+    let Some(iterable) = iterable else { return Ok(set) };
+    match add_natively(machine, set, iterable)?[..] {
+        [] => Ok(set),
+        [all] => machine.delegate("_set_of", &[all]),
+        ref left_over => {
+            let rest = machine.heap.new_tuple(left_over)?;
+            machine.delegate("_set_update", &[set, rest, set])
         }
-        _ => Ok(set),
     }
 }
 
 fn frozenset(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let ([], [iterable]) = args.bind([], [""])?;
     let set = machine.heap.allocate(Object::FrozenSet(Dict::default()))?;
-    match iterable {
-        Some(same) if matches!(machine.heap.view(&same)?, View::FrozenSet(_)) => Ok(same),
-        Some(iterable) if !add_natively(machine, set, iterable)? => {
-            let members = machine.ask("_set_of", &[iterable])?;
-            machine.heap.allocate(Object::FrozenSet(copy_of_table(&machine.heap, members)?))
-        }
-        _ => Ok(set),
+    let left_over = match iterable {
+        Some(same) if matches!(machine.heap.view(&same)?, View::FrozenSet(_)) => return Ok(same),
+        Some(iterable) => add_natively(machine, set, iterable)?,
+        None => Vec::new(),
+    };
+    if left_over.is_empty() {
+        return Ok(set);
     }
+    let members = machine.heap.allocate(Object::Set(copy_of_table(&machine.heap, set)?))?;
+    let rest = machine.heap.new_tuple(left_over)?;
+    machine.delegate("_frozenset_update", &[members, rest])
 }
 
 fn initialize(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
@@ -336,7 +393,7 @@ fn initialize(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 
 fn add(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [set, item] = args.exactly()?;
-    machine.heap.insert(set, item, Value::NONE)?;
+    machine.insert_key(set, item, Value::NONE)?;
     Ok(Value::NONE)
 }
 
@@ -349,14 +406,14 @@ fn copy(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 fn discard(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [set, item] = args.exactly()?;
     let member = as_member(&mut machine.heap, item)?;
-    machine.heap.remove(set, member)?;
+    machine.remove_key(set, member)?;
     Ok(Value::NONE)
 }
 
 fn remove(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [set, item] = args.exactly()?;
     let member = as_member(&mut machine.heap, item)?;
-    machine.heap.remove(set, member)?.map(|_| Value::NONE).ok_or_else(|| key_error(item))
+    machine.remove_key(set, member)?.map(|_| Value::NONE).ok_or_else(|| key_error(item))
 }
 
 /// Takes the oldest member. That leaves a run of holes at the front, so the first of them notes
@@ -385,6 +442,9 @@ fn is_disjoint(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let Some(other) = as_set(heap, other)? else {
         return machine.delegate("_is_disjoint", &[set, other]);
     };
+    if machine.have_custom_keys(set, other)? {
+        return machine.delegate("_are_disjoint_sets", &[set, other]);
+    }
     let (set, other) = (heap.dict(set)?, heap.dict(other)?);
     let (smaller, larger) = if set.len() < other.len() { (set, other) } else { (other, set) };
     each_is(heap, smaller, larger, false).map(Value::bool)
@@ -396,15 +456,22 @@ fn is_subset_method(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
         Some(other) => other,
         None => machine.ask("_set_of", &[iterable])?,
     };
+    is_subset_of(machine, set, other)
+}
+
+/// May ask.
+fn is_subset_of(machine: &mut Machine, set: Value, other: Value) -> Result<Value> {
+    if machine.have_custom_keys(set, other)? {
+        return machine.ask("_compare_as_sets", &[Value::name("<="), set, other]);
+    }
     let heap = &machine.heap;
     is_subset(heap, heap.dict(set)?, heap.dict(other)?).map(Value::bool)
 }
 
 fn is_superset(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [set, other] = args.exactly()?;
-    let heap = &machine.heap;
-    match as_set(heap, other)? {
-        Some(other) => is_subset(heap, heap.dict(other)?, heap.dict(set)?).map(Value::bool),
+    match as_set(&machine.heap, other)? {
+        Some(other) => is_subset_of(machine, other, set),
         None => machine.delegate("_set_is_superset", &[set, other]),
     }
 }

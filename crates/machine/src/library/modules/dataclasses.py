@@ -128,16 +128,6 @@ def _kind_of(annotation):
     return head if head in ("ClassVar", "InitVar", "KW_ONLY") else "field"
 
 
-def _is_mutable(default):
-    if isinstance(default, (tuple, type)) or hasattr(type(default), "__hash_fields__"):
-        return False
-    try:
-        {default}
-    except TypeError:
-        return True
-    return False
-
-
 def _declare(cls, name, kind, kw_only):
     default = getattr(cls, name, MISSING)
     declared = default if isinstance(default, Field) else field(default=default)
@@ -150,7 +140,7 @@ def _declare(cls, name, kind, kw_only):
             raise TypeError(f"field {name} is a ClassVar but specifies kw_only")
     elif declared.kw_only is MISSING:
         declared.kw_only = kw_only
-    if kind == "field" and _is_mutable(declared.default):
+    if kind == "field" and type(declared.default).__hash__ is None:
         raise ValueError(f"mutable default {type(declared.default)} for field {name} is not allowed: "
                          "use default_factory")
     if declared is default:
@@ -207,10 +197,17 @@ def _complete(cls, options, match_args, kw_only, slots):
         optional["__eq__"] = _equality(compared)
     if match_args:
         optional["__match_args__"] = tuple([each.name for each in entries if each.init and not each.kw_only])
-    if options.unsafe_hash or options.eq and options.frozen:
-        # A key is hashed and compared by one list of fields, without calling the program.
-        is_usual = all(each.hash is None or bool(each.hash) == bool(each.compare) for each in stored)
-        optional["__hash_fields__"] = compared if is_usual and options.eq and "__eq__" not in own else None
+    has_own_hash = "__hash__" in own and not (own["__hash__"] is None and "__eq__" in own)
+    if options.unsafe_hash and has_own_hash:
+        raise TypeError(f"Cannot overwrite attribute __hash__ in class {cls.__name__}")
+    if (options.unsafe_hash or options.eq and options.frozen) and not has_own_hash:
+        hashed = tuple([each.name for each in stored if (each.compare if each.hash is None else each.hash)])
+        if hashed == compared and options.eq and "__eq__" not in own:
+            # Such a key is hashed and compared by one list of fields, without calling the program.
+            optional["__hash_fields__"] = compared
+        else:
+            own.pop("__hash__", None)
+            optional["__hash__"] = _hasher(hashed)
     if options.order:
         exclusive.update({name: _ordering(compared, test) for name, test in _ORDERINGS.items()})
     if options.frozen:
@@ -299,6 +296,13 @@ def _equality(names):
         return (_values(self, names) or _read(self, names)) == (_values(other, names) or _read(other, names))
 
     return __eq__
+
+
+def _hasher(names):
+    def __hash__(self):
+        return hash(_read(self, names))
+
+    return __hash__
 
 
 _ORDERINGS = {"__lt__": tuple.__lt__, "__le__": tuple.__le__, "__gt__": tuple.__gt__, "__ge__": tuple.__ge__}

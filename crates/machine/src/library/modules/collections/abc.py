@@ -66,22 +66,12 @@ def _by_classes(name, *classes):
     return _Abstract(name, lambda value: _descends_from(type(value), *classes), lambda cls: _descends_from(cls, *classes))
 
 
-def _is_hashable(value):
-    if isinstance(value, tuple) or hasattr(type(value), "__hash_fields__"):
-        _unsupported("asking whether a compound value is Hashable")
-    try:
-        {value}
-    except TypeError:
-        return False
-    return True
-
-
 _KEYS = ("dict_keys", "odict_keys")
 _ITEMS = ("dict_items", "odict_items")
 _VALUES = ("dict_values", "odict_values")
 
 Callable = _Abstract("Callable", callable)
-Hashable = _Abstract("Hashable", _is_hashable)
+Hashable = _by_methods("Hashable", "__hash__")
 Sized = _by_methods("Sized", "__len__")
 Container = _Abstract("Container", lambda value: _has(value, "__contains__") or _descends_from(type(value), *_VALUES))
 Iterable = _by_methods("Iterable", "__iter__")

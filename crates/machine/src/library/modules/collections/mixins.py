@@ -56,6 +56,7 @@ def _interface(name, required, *bases):
 
 
 Callable = _interface("Callable", "__call__")
+Hashable = _interface("Hashable", "__hash__")
 Container = _interface("Container", "__contains__")
 Sized = _interface("Sized", "__len__")
 Iterable = _interface("Iterable", "__iter__")

@@ -28,7 +28,11 @@ fn tally(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let mut counted = 0;
     while let Some(&item) = heap.items(items)?.get(counted) {
         heap.charge(FUEL_PER_ITEM)?;
-        match heap.find(heap.dict(counts)?, item)? {
+        let found = heap.find(heap.dict(counts)?, item);
+        if found.as_ref().is_err_and(|error| error.is_custom_key()) {
+            break;
+        }
+        match found? {
             None => drop(heap.insert(counts, item, Value::int(1))?),
             Some(position) => match heap.view(&heap.dict(counts)?.entries()[position].1)? {
                 View::Int(count) if count < i64::MAX => {
@@ -45,7 +49,6 @@ fn tally(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 /// `stored_key(dict, key)`: the dict's own key that equals this one.
 fn stored_key(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [dict, key] = args.exactly()?;
-    let dict = machine.heap.dict(dict)?;
-    let position = machine.heap.find(dict, key)?.ok_or_else(|| key_error(key))?;
-    Ok(dict.entries()[position].0)
+    let position = machine.find_key(dict, key)?.ok_or_else(|| key_error(key))?;
+    Ok(machine.heap.dict(dict)?.entries()[position].0)
 }

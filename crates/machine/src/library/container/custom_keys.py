@@ -1,0 +1,94 @@
+# Keys whose class defines `__hash__`. See custom_keys.rs.
+
+
+def _hash(value):
+    result = _special(value, "__hash__")()
+    if not isinstance(result, int):
+        raise TypeError("__hash__ method should return an integer")
+    result = _plain(result) + 0
+    return result if result != -1 and -2**63 <= result < 2**63 else hash(result)
+
+
+def _hash_of_items(items):
+    return _combine_hashes([hash(item) for item in items])
+
+
+def _hash_of_fields(record):
+    return hash(tuple([getattr(record, name) for name in type(record).__hash_fields__]))
+
+
+def _locate(table, key, key_hash):
+    """The position of the key in a dict or set, or else a tuple of its hash."""
+    if key_hash is None:
+        key_hash = hash(key)
+    while True:
+        for position in _candidates(table, key_hash):
+            stored = _key_at(table, position, table)
+            if stored is key:
+                return position
+            if stored is table:
+                break
+            is_equal = bool(stored == key)
+            # As in CPython, the search starts again if `__eq__` has moved the entry.
+            if _key_at(table, position, table) is not stored:
+                break
+            if is_equal:
+                return position
+        else:
+            return (key_hash,)
+
+
+def _has_entry(table, key, key_hash):
+    return _get_entry(table, key, key_hash, _has_entry) is not _has_entry
+
+
+def _dict_of_pairs(flat):
+    return {flat[index]: flat[index + 1] for index in range(0, len(flat), 2)}
+
+
+def _dict_update_from_dict(target, source, keywords, result):
+    for key, value, key_hash in _entries(source):
+        _put_entry(target, key, value, key_hash)
+    if keywords:
+        target.update(keywords)
+    return result
+
+
+def _dict_union(left, right):
+    union = left.copy()
+    return _dict_update_from_dict(union, right, {}, union)
+
+
+def _combine_sets(symbol, left, right):
+    if symbol == "&":
+        smaller, larger = (left, right) if len(left) < len(right) else (right, left)
+        result = set()
+        for key, _, key_hash in _entries(smaller):
+            if _has_entry(larger, key, key_hash):
+                _put_entry(result, key, None, key_hash)
+    else:
+        result = _apply_to_set(symbol, set(left), right)
+    return result if type(left) is set else frozenset(result)
+
+
+def _apply_to_set(symbol, target, other):
+    if symbol == "&":
+        common = _combine_sets(symbol, target, other)
+        target.clear()
+        target.update(common)
+        return target
+    for key, _, key_hash in _entries(other):
+        was_removed = symbol != "|" and _remove_entry(target, key, key_hash)
+        if symbol != "-" and not was_removed:
+            _put_entry(target, key, None, key_hash)
+    return target
+
+
+def _are_disjoint_sets(one, other):
+    return not _combine_sets("&", one, other)
+
+
+def _frozenset_update(members, others):
+    return frozenset(_set_update(members, others, members))
+
+
