@@ -14,6 +14,8 @@ pub const NATIVES: &[Native] = &[
     Native::function("delattr", delattr),
     Native::method("object.__setattr__", object_setattr),
     Native::method("object.__delattr__", object_delattr),
+    Native::method("type.__setattr__", object_setattr),
+    Native::method("type.__delattr__", object_delattr),
 ];
 
 /// Special methods that would change what a program means, and that we would not call.
@@ -252,12 +254,22 @@ fn change_by_builtin(
     machine.delegate("_call_for_effect", &[&[method, name], value.as_slice()].concat())
 }
 
+/// Only the methods of `type` may change a class.
+fn check_receiver(machine: &Machine, args: Args<'_>, object: Value) -> Result<()> {
+    if machine.is_class(object)? && args.name.starts_with("object.") {
+        return Err(args.error("cannot be applied to a class"));
+    }
+    Ok(())
+}
+
 fn object_setattr(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [object, name, value] = args.exactly()?;
+    check_receiver(machine, args, object)?;
     machine.change_without_hook(object, name, Some(value)).map(|()| Value::NONE)
 }
 
 fn object_delattr(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [object, name] = args.exactly()?;
+    check_receiver(machine, args, object)?;
     machine.change_without_hook(object, name, None).map(|()| Value::NONE)
 }

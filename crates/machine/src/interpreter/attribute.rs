@@ -101,6 +101,9 @@ impl Machine {
             View::Other(&Object::Property { get, set, delete }) if name == ABSTRACT_MARK => {
                 self.wraps_abstract_method(vec![get, set, delete])
             }
+            View::Str(_) if name == "__hash__" => {
+                Err(unsupported("`text.__hash__`, in place of `hash(text)`,"))
+            }
             _ => match self.intrinsic_attribute(object, name)? {
                 Some(value) => Ok(Found::Value(value)),
                 None => self.builtin_attribute(object, name),
@@ -132,6 +135,9 @@ impl Machine {
             Some(attribute) => self.bind(attribute, Some(object), instance.class),
             None if name == "__dict__" && self.has_open_attributes(instance.class)? => {
                 Ok(Found::Value(instance.attributes))
+            }
+            None if name == "__weakref__" && instance.class.as_object().is_some() => {
+                Err(unsupported("the attribute `__weakref__`"))
             }
             None => self.builtin_attribute(object, name),
         }

@@ -32,6 +32,9 @@ fn new_class(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let lineage = (!is_chain)
         .then(|| Box::new(Lineage { metaclass, bases: bases.into(), order: order.into() }));
     let attributes = heap.dict(namespace)?.clone();
+    if attributes.has_custom_keys() {
+        return Err(unsupported("a class attribute whose name has its own `__hash__`"));
+    }
     for method in UNSUPPORTED_METHODS {
         if heap.lookup_str(&attributes, method)?.is_some() {
             return Err(unsupported(format!("defining `{method}`")));

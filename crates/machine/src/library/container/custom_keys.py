@@ -47,8 +47,11 @@ def _dict_of_pairs(flat):
 
 
 def _dict_update_from_dict(target, source, keywords, result):
-    for key, value, key_hash in _entries(source):
+    entries = _entries(source)
+    for key, value, key_hash in entries:
         _put_entry(target, key, value, key_hash)
+        if len(source) != len(entries):
+            raise RuntimeError("dict mutated during update")
     if keywords:
         target.update(keywords)
     return result
