@@ -14,7 +14,11 @@ first. Each letter is a commit on three replicas. Among 600 places, one `cancel`
 | Keep cancellations only in memory, and repeat them until the launch ends. | An agent may be in doubt towards a dead place for hours. Its home would have to go on repeating, or a new leader would take long to hear. |
 | **Send a hint that is kept only in memory, and letters if the launch still runs a second later.** | It is a second path, of about 60 lines. |
 
-Only the last was built. A hint is safe because a cancellation is committed at the home before any hint is sent, and is never taken back. Losing a hint
+The first version sent a hint to each *place*. An independent check measured 16 to 26 ms a cancel, with only four records committed: each idle
+leader was woken and went through a whole turn. A hint now goes once to each *node*, which keeps it for all its places and gives a turn only
+to those that hold a sleeper that it names.
+
+Only the last option was built. A hint is safe because a cancellation is committed at the home before any hint is sent, and is never taken back. Losing a hint
 costs a second. When the launch ends within that second, no letter is sent and none has to be withdrawn.
 
 One trap: a hint must not simply wake a sleeper. If the leader changed before the sleeper's next step, the new leader would know no reason to stop it, and

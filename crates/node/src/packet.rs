@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::{Manifest, ModuleHash, ProgramHash};
-use waypoint_place::{Body, Command, Message, Moment, PlaceId, Reply, Timestamp};
+use waypoint_place::{Body, Command, Hint, Message, Moment, PlaceId, Reply, Timestamp};
 
 use crate::balance::Burden;
 use crate::detour::Detoured;
@@ -111,6 +111,7 @@ pub enum Item {
         call: Call,
         reply: Reply,
     },
+    Hint(Hint),
     WhoLeads(PlaceId),
     /// `is_redirect` says that the sender has dropped something that was meant for the leader.
     Leader {
@@ -325,11 +326,10 @@ impl Item {
             Item::Place { message, .. } => match message.body {
                 Body::Offer { .. } | Body::Probe { .. } => by_size(message.cargo_bytes()),
                 Body::Want { .. } | Body::Verdict { .. } => Lane::Control,
-                Body::DoomHint(_) => Lane::Normal,
             },
             Item::Command { .. } | Item::Reply { .. } | Item::Module(_) => by_size(size_bytes),
             // Its history must not hold up a ping.
-            Item::Vitals(..) => Lane::Normal,
+            Item::Vitals(..) | Item::Hint(_) => Lane::Normal,
             Item::Scout { lane, .. } => *lane,
             // A bulk lane that works one way is of use, so it is not tried the other way as well.
             Item::Echo { lane: Lane::Normal, .. } => Lane::Normal,

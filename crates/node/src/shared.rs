@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use waypoint_place::{Backstop, Context, Directory, Moment};
+use waypoint_place::{Backstop, Context, Directory, Hints, Moment};
 
 use crate::balance::Balancer;
 use crate::code::Code;
@@ -50,6 +50,7 @@ pub struct Shared {
     pub disk_watch: DiskWatch,
     pub room: Room,
     pub code: Code,
+    pub hints: Hints,
     pub router: Router,
     pub balancer: Balancer,
     pub outputs: VecDeque<Output>,
@@ -125,6 +126,7 @@ impl Shared {
             map_freshness: self.freshness.known(),
             programs: self.code.programs(),
             backstop: self.backstop,
+            hints: &self.hints,
             is_saturated: self.is_saturated(),
             is_congested: self.is_congested(),
             is_short_of_room: self.is_short_of_room(),

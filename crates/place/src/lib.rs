@@ -44,7 +44,7 @@ pub use delta::{common_prefix, common_suffix};
 pub use directory::{Directory, Listing, Standing};
 pub use glance::{Glance, OldestDoubt};
 pub use ids::{AgentId, Era, LaunchKey, Moment, Name, PlaceId, Sequence, SessionId, Timestamp};
-pub use leader::SteadyClock;
+pub use leader::{Hint, Hints, SteadyClock};
 pub use long::{Step, Stepped};
 pub use look::{
     Bookmark, Cause, Example, Failed, Look, Portrait, Seen, Tally, Undelivered, View, WaitGroup,

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use waypoint_machine::{ProgramHash, RefusalReason};
 
 use crate::ids::{PlaceId, Sequence};
-use crate::letter::{Doom, Letter, Target};
+use crate::letter::Letter;
 use crate::resident::Traveller;
 use crate::state::ClaimedLaunch;
 
@@ -32,8 +32,6 @@ pub enum Body {
     Want { attempt: u32 },
     /// The answer that ends the doubt.
     Verdict { verdict: Verdict, advice: Advice },
-    /// These agents are to be stopped. It is no part of a channel: it has no number and no answer.
-    DoomHint(Vec<(Target, Doom)>),
 }
 
 /// What the destination says of itself, for the pacing of launches and the timing of hops.
@@ -109,7 +107,7 @@ impl Message {
         match &self.body {
             Body::Offer { cargo, .. } => cargo.size_bytes(),
             Body::Probe { cargo_bytes, .. } => *cargo_bytes as usize,
-            Body::Want { .. } | Body::Verdict { .. } | Body::DoomHint(_) => 0,
+            Body::Want { .. } | Body::Verdict { .. } => 0,
         }
     }
 }

@@ -13,7 +13,7 @@ use crate::command::{Command, Reply, Ticket};
 use crate::directory::Directory;
 use crate::glance::Glance;
 use crate::ids::{Moment, PlaceId, Timestamp};
-use crate::leader::{Leader, SteadyClock};
+use crate::leader::{Hint, Hints, Leader, SteadyClock};
 use crate::long::{Step, Stepped};
 use crate::message::Message;
 use crate::state::{Malformed, State, Summary};
@@ -28,6 +28,7 @@ pub struct Context<'a> {
     pub map_freshness: MapFreshness,
     /// It must hold all that the place's state names, and that of each message and command given.
     pub programs: &'a HashMap<ProgramHash, Arc<Program>>,
+    pub hints: &'a Hints,
     /// Whether the node has enough agents under way to keep it working. Its homes then hold their
     /// launches back, and take few more.
     pub is_saturated: bool,
@@ -69,6 +70,8 @@ pub enum Output {
         reply: Reply,
     },
     Run(Box<Step>),
+    /// For every node, this one included. It may be lost.
+    Broadcast(Hint),
     /// An agent from here was accepted, this long after it was first offered, less the time that the
     /// verdict was held. For display only.
     Hopped(Duration),
@@ -213,6 +216,11 @@ impl Place {
         if let Some(leader) = &mut self.leader {
             leader.handle_stepped(context, stepped);
         }
+    }
+
+    /// The node has been sent a new hint. Says whether that has given the place anything to do.
+    pub fn handle_hints(&mut self, hints: &Hints) -> bool {
+        self.leader.as_mut().is_some_and(|leader| leader.stop_hinted_sleepers(hints))
     }
 
     /// What was sent to this place, or to those that it answers for, may have been lost: it has a

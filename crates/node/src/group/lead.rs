@@ -157,6 +157,12 @@ impl Group {
         self.handle_place_input(shared);
     }
 
+    pub fn handle_hints(&mut self, shared: &mut Shared) {
+        if self.place.handle_hints(&shared.hints) {
+            self.handle_place_input(shared);
+        }
+    }
+
     pub fn handle_rerouted(&mut self, shared: &mut Shared, place: PlaceId) {
         self.place.handle_rerouted(shared.context(), place);
         self.handle_place_input(shared);
@@ -253,6 +259,11 @@ impl Group {
                 }
                 Output::Run(step) => shared.start_job(Work::Step(self.id, step)),
                 Output::ConfirmMap => shared.freshness.want_confirmation(shared.now.moment),
+                Output::Broadcast(hint) => {
+                    for node in shared.map.node_ids().filter(|it| !shared.removed.contains(it)) {
+                        shared.peers.send(node, Item::Hint(hint.clone()));
+                    }
+                }
                 Output::Hopped(time) => shared.history.count_hop_time(time),
             }
         }

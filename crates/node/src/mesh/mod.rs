@@ -88,8 +88,7 @@ pub fn role(item: &Item) -> Option<Role> {
     match item {
         Item::Place { message, .. } => Some(match message.body {
             Body::Offer { .. } | Body::Probe { .. } => Role::Question,
-            // Like an answer, a hint is followed by nothing.
-            Body::Want { .. } | Body::Verdict { .. } | Body::DoomHint(_) => Role::Answer,
+            Body::Want { .. } | Body::Verdict { .. } => Role::Answer,
         }),
         Item::Command { at, .. } => (*at != KEEPER).then_some(Role::Request),
         Item::WhoLeads(_) | Item::WantStatus(_) | Item::WantReport => Some(Role::Question),
@@ -99,6 +98,8 @@ pub fn role(item: &Item) -> Option<Role> {
         Item::Reply { .. } | Item::Leader { .. } | Item::Status(..) => Some(Role::Answer),
         Item::WantVitals { .. } => Some(Role::Question),
         Item::Vitals(..) => Some(Role::Answer),
+        // Like an answer, a hint is followed by nothing.
+        Item::Hint(_) => Some(Role::Answer),
         Item::Report(_) | Item::Manifest(_) | Item::Module(_) => Some(Role::Answer),
         _ => None,
     }

@@ -88,6 +88,7 @@ impl Node {
         if self.shared.peers.was_paused(now) {
             self.shared.freshness.suspect(now);
         }
+        self.shared.hints.expire(now);
         for peer in self.shared.peers.tick(self.shared.now) {
             self.handle_death(peer);
         }

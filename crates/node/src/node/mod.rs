@@ -320,6 +320,7 @@ fn share(settings: Settings, me: NodeId, map: Arc<ClusterMap>, seed: [u8; 32], n
         disk_watch: Default::default(),
         room: Room::Plenty,
         code: Code::default(),
+        hints: Default::default(),
         router: Router::new(settings.search_interval),
         balancer: Balancer::default(),
         outputs: VecDeque::new(),

@@ -162,6 +162,10 @@ impl Node {
             Item::Reply { call, reply } => {
                 self.requests.handle_response(shared, call, Response::Reply(reply));
             }
+            Item::Hint(hint) => {
+                shared.hints.add(shared.now.moment, hint);
+                self.groups.values_mut().for_each(|group| group.handle_hints(shared));
+            }
             Item::WhoLeads(place) => {
                 self.with_group(place.into(), |group, shared| {
                     group.tell_leader(shared, from, false)

@@ -27,7 +27,6 @@ pub(super) fn is_betrayed_by(state: &State, message: &Message) -> bool {
         Body::Want { .. } | Body::Verdict { .. } => {
             message.to == state.id && !state.outbox.has_issued(message.from, message.sequence)
         }
-        Body::DoomHint(_) => false,
     }
 }
 

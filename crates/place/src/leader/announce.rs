@@ -1,28 +1,33 @@
 //! Telling every place which agents are to be stopped, since a home does not know where they are.
 //!
-//! The home first sends each place a *hint*, which its leader only keeps in memory for a few seconds.
+//! The home first sends each node a *hint*, which the node only keeps in memory for a few seconds.
 //! That costs no commit, and nearly always stops the agents. Only if a launch is still running a
 //! second later does the home send letters, which cost a commit at every place and cannot be lost.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
+
 use super::Leader;
 use super::draft::Draft;
-use crate::ids::{Moment, Sequence};
+use crate::ids::Moment;
 use crate::letter::{Doom, Letter, Target};
-use crate::message::{Body, Message};
 use crate::place::{Context, Output};
 use crate::record::Change;
 use crate::resident::{Resident, Wait};
-use crate::state::{Item, State};
+use crate::state::Item;
 
-/// A burst of failures shares one hint to each place.
+/// A burst of failures shares one hint to each node.
 const HINT_INTERVAL: Duration = Duration::from_millis(100);
 /// How long the hints are given to work before letters are sent.
 const LETTERS_DELAY: Duration = Duration::from_secs(1);
 const HINT_LIFETIME: Duration = Duration::from_secs(5);
 const HINTS_MAX: usize = 4096;
+
+/// These agents are to be stopped, wherever they are.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Hint(Vec<(Target, Doom)>);
 
 /// The home's side.
 #[derive(Clone, Default)]
@@ -37,7 +42,7 @@ pub struct Announcer {
     letters_due: Option<Moment>,
 }
 
-/// The hints that this leader has been sent. Dropping any of them costs only time.
+/// The hints that a node has been sent, for all its places. Dropping any of them costs only time.
 #[derive(Default)]
 pub struct Hints {
     dooms: BTreeMap<Target, Doom>,
@@ -63,7 +68,8 @@ impl Announcer {
         outputs: &mut VecDeque<Output>,
     ) {
         if !self.unhinted.is_empty() && self.next_hint <= context.now {
-            self.send_hints(draft.state(), context, outputs);
+            self.next_hint = context.now + HINT_INTERVAL;
+            outputs.push_back(Output::Broadcast(Hint(std::mem::take(&mut self.unhinted))));
         }
         if self.announced_places != context.directory.places().len() {
             (self.announced_places, self.announced_version) = (context.directory.places().len(), 0);
@@ -75,16 +81,6 @@ impl Announcer {
         }
         if draft.state().dooms.version() != self.announced_version && !is_sealed {
             self.letters_due.get_or_insert(context.now + LETTERS_DELAY);
-        }
-    }
-
-    fn send_hints(&mut self, state: &State, context: Context<'_>, outputs: &mut VecDeque<Output>) {
-        let dooms = std::mem::take(&mut self.unhinted);
-        self.next_hint = context.now + HINT_INTERVAL;
-        for to in context.directory.living() {
-            let body = Body::DoomHint(dooms.clone());
-            let message = Message { from: state.id, to, sequence: Sequence(0), body };
-            outputs.push_back(Output::Send { message, is_retry: false });
         }
     }
 
@@ -108,7 +104,13 @@ impl Announcer {
 }
 
 impl Hints {
-    pub fn doom_of(&self, resident: &Resident) -> Option<Doom> {
+    pub fn add(&mut self, now: Moment, hint: Hint) {
+        self.expire(now);
+        self.dooms.extend(hint.0);
+        self.expiry = now + HINT_LIFETIME;
+    }
+
+    pub(super) fn doom_of(&self, resident: &Resident) -> Option<Doom> {
         Target::find(&self.dooms, resident).copied()
     }
 
@@ -120,17 +122,19 @@ impl Hints {
 }
 
 impl Leader {
-    /// Sleepers are stopped at once. Every other wait ends by itself, and the next step sees the hint.
-    pub(super) fn handle_doom_hint(&mut self, now: Moment, dooms: Vec<(Target, Doom)>) {
-        self.hints.expire(now);
-        self.hints.dooms.extend(dooms);
-        self.hints.expiry = now + HINT_LIFETIME;
+    /// Every other wait ends by itself, and the next step sees the hint. Says whether there were any.
+    pub fn stop_hinted_sleepers(&mut self, hints: &Hints) -> bool {
         let residents = self.draft.state().residents.iter();
         let sleepers = residents.filter(|(_, it)| matches!(it.wait, Wait::Sleep { .. }));
-        let doomed = sleepers.filter_map(|(id, it)| Some((id, self.hints.doom_of(it)?)));
-        for (id, doom) in doomed.collect::<Vec<_>>() {
+        let doomed: Vec<_> =
+            sleepers.filter_map(|(id, it)| Some((id, hints.doom_of(it)?))).collect();
+        if doomed.is_empty() || self.is_halted() {
+            return false;
+        }
+        for (id, doom) in doomed {
             self.draft.change(Change::StopSleeper { id, doom });
         }
         self.take_events();
+        true
     }
 }

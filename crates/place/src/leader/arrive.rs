@@ -119,7 +119,7 @@ impl Leader {
                     self.queued_launches += usize::from(is_launch);
                 }
             }
-            Body::Want { .. } | Body::Verdict { .. } | Body::DoomHint(_) => {}
+            Body::Want { .. } | Body::Verdict { .. } => {}
         }
     }
 

@@ -26,7 +26,8 @@ use std::collections::{BTreeSet, VecDeque};
 use bytes::Bytes;
 use waypoint_machine::ProgramHash;
 
-use self::announce::{Announcer, Hints};
+use self::announce::Announcer;
+pub use self::announce::{Hint, Hints};
 use self::arrive::Admission;
 use self::clock::Clock;
 pub use self::clock::SteadyClock;
@@ -70,7 +71,6 @@ pub struct Leader {
     waiting_clients: WaitingClients,
     throttle: Throttle,
     announcer: Announcer,
-    hints: Hints,
     transmitter: Transmitter,
     watchers: Vec<Watcher>,
     looks: Looks,
@@ -118,7 +118,6 @@ impl Leader {
             waiting_clients: WaitingClients::default(),
             throttle: Throttle::new(),
             announcer: Announcer::default(),
-            hints: Hints::default(),
             transmitter: Transmitter::new(committed, context.now),
             watchers: Vec::new(),
             looks: Looks::default(),
@@ -175,7 +174,6 @@ impl Leader {
                 self.outputs.extend(amnesia::reminder(committed, &message));
                 self.handle_offer(committed, context, message)
             }
-            Body::DoomHint(dooms) => self.handle_doom_hint(context.now, dooms),
             // It answers an offer of a retired place, whose numbers mean nothing in this outbox.
             _ if message.to != committed.id => {}
             Body::Want { attempt } => {
@@ -230,7 +228,6 @@ impl Leader {
         if let Some(change) = self.clock.poll_offset(self.draft.state()) {
             self.draft.change(change);
         }
-        self.hints.expire(context.now);
         self.take_look(committed, context);
         if self.can_work()
             && self.draft.state().next_alarm().is_some_and(|due| due <= self.clock.now())

@@ -234,7 +234,7 @@ impl Leader {
             clock: self.clock.now(),
             time_of_day: self.clock.time_of_day(),
             seed: self.scheduler.seed_for(id),
-            doom: state.doom_of(&resident).or_else(|| self.hints.doom_of(&resident)),
+            doom: state.doom_of(&resident).or_else(|| context.hints.doom_of(&resident)),
             resident,
             is_at_home: false,
             host_memory_bytes: context.backstop.memory_bytes_max(),

@@ -279,10 +279,8 @@ fn cancelling_one_launch_commits_nothing_at_other_places_unless_the_hints_are_lo
             launch(&mut world, A, "launch", &source);
             world.pass(1.0);
             let records = world.thinned(REGISTRAR).len();
+            world.loses_hints = are_hints_lost;
             assert_eq!(world.ask(A, Command::Cancel(the_launch())), Reply::Done);
-            if are_hints_lost {
-                world.wire.clear();
-            }
             assert_eq!(failures(&outcomes(&mut world, A)[0]), ["Cancelled"]);
             assert_eq!(world.thinned(REGISTRAR).len() > records, are_hints_lost);
         }

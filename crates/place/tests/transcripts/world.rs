@@ -10,9 +10,9 @@ use serde_json::Value;
 use waypoint_compiler::Sources;
 use waypoint_machine::{Answer, Budget, Program, ProgramHash, TableOperation};
 use waypoint_place::{
-    Backstop, Command, Context, Directory, LaunchKey, Limits, Listing, MapFreshness, Message,
-    Moment, NewLaunch, Outcome, Output, Place, PlaceId, Reply, Standing, State, Step, Summary,
-    Terms, Ticket, Timestamp,
+    Backstop, Command, Context, Directory, Hints, LaunchKey, Limits, Listing, MapFreshness,
+    Message, Moment, NewLaunch, Outcome, Output, Place, PlaceId, Reply, Standing, State, Step,
+    Summary, Terms, Ticket, Timestamp,
 };
 
 /// The registrar and the home of every launch.
@@ -33,6 +33,7 @@ pub struct World {
     /// Whether long steps wait for `unpark`.
     pub parks_steps: bool,
     pub parked: Vec<Step>,
+    pub loses_hints: bool,
     /// What is sent to it is lost.
     pub unreachable: Option<PlaceId>,
     /// What is sent from the first to the second is lost.
@@ -50,6 +51,7 @@ pub struct World {
 struct Surroundings {
     backstop: &'static dyn Backstop,
     now: Moment,
+    hints: Hints,
     is_saturated: bool,
     is_congested: bool,
     short_of_room: Option<PlaceId>,
@@ -78,6 +80,7 @@ impl Surroundings {
                 ..MapFreshness::default()
             }),
             programs: &self.programs,
+            hints: &self.hints,
             is_saturated: self.is_saturated,
             is_congested: self.is_congested,
             is_impaired: false,
@@ -103,12 +106,14 @@ impl World {
             followers: [HOME, A, B].map(place).into(),
             parks_steps: false,
             parked: Vec::new(),
+            loses_hints: false,
             unreachable: None,
             severed: None,
             records: Vec::new(),
             around: Surroundings {
                 backstop: &(),
                 now: Moment(0),
+                hints: Hints::default(),
                 is_saturated: false,
                 is_congested: false,
                 short_of_room: None,
@@ -199,6 +204,7 @@ impl World {
     pub fn think(&mut self, at: PlaceId) {
         let (place, context) = (&mut self.places[at.0 as usize], self.around.context(at));
         place.advance(context);
+        let mut hints = Vec::new();
         while let Some(output) = place.poll_output() {
             match output {
                 Output::Send { message, .. } if Some(message.to) == self.unreachable => {}
@@ -207,8 +213,13 @@ impl World {
                 Output::Reply { ticket, reply } => drop(self.replies.insert(ticket, reply)),
                 Output::Run(step) if self.parks_steps => self.parked.push(*step),
                 Output::Run(step) => place.handle_stepped(context, step.run()),
-                Output::Hopped(_) | Output::ConfirmMap => {}
+                Output::Broadcast(hint) if !self.loses_hints => hints.push(hint),
+                Output::Broadcast(_) | Output::Hopped(_) | Output::ConfirmMap => {}
             }
+        }
+        for hint in hints {
+            self.around.hints.add(self.around.now, hint);
+            self.places.iter_mut().for_each(|place| _ = place.handle_hints(&self.around.hints));
         }
     }
 
