@@ -47,6 +47,12 @@ Two replicas of a lost place can return, cut off from the rest, and acknowledge 
 prevented without asking the metadata group for every launch. Instead, a node that learns of the loss reads the launches out of its replica before it deletes
 it, and sends them to their registrars until they are confirmed. The same mechanism names launches from the one disk that often survives a loss.
 
+## Names that must stay closed
+
+A forgotten or cancelled batch's name is kept at every place, but a place that was added later did not have it. When that place took over from a retired
+or lost one, a repeated launch ran again. Now a retiring place hands the names over, the census sends them to an added stand-in, and `place add` copies them
+from the oldest place that answers. I first built only the first two, and an independent check broke that by losing every older place.
+
 ## The client
 
 A launch now needs two places, and either may be down. With one queue for each registrar, a first place that was down would have stalled every queue. So each

@@ -383,11 +383,12 @@ impl Launcher {
         let ids: Vec<&str> = self.refused.iter().map(String::as_str).collect();
         let message = format!(
             "{} launches were refused ({}): their ids were recorded at a place that has been declared \
-             lost, so they may have run already. Launch those that have not in a new batch",
+             lost, so the cluster cannot tell whether they have run already",
             ids.len(),
             name_some(&ids)
         );
-        Err(Problem::new(Code::PlaceLost, message).into())
+        let remedy = "if you know that they have never been launched, launch them in a new batch";
+        Err(Problem { remedy: remedy.into(), ..Problem::new(Code::PlaceLost, message) }.into())
     }
 }
 

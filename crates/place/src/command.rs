@@ -10,7 +10,7 @@ use waypoint_machine::{
 };
 
 use crate::ids::{AgentId, Era, LaunchKey, Name, PlaceId, SessionId};
-use crate::letter::Doom;
+use crate::letter::{ClosedBatches, Doom};
 use crate::look::{Look, View};
 use crate::resident::{Boundary, Terms};
 use crate::state::{CensusOrder, KnownLaunch, Lease};
@@ -52,6 +52,10 @@ pub enum Command {
     ListLeases(Name),
     /// `KnowsBatch`: whether anything at this place shows that the batch exists, or once did.
     KnowsBatch(Name),
+    /// `ClosedBatches`.
+    ListClosedBatches,
+    /// `Done`. A place that has just been added learns the names that an older one has listed.
+    CloseBatches(ClosedBatches),
     /// `Session`. One that is never used is forgotten in time.
     OpenSession,
     /// `Answers`. The operations are one atomic step. Any that writes needs `once`.
@@ -111,6 +115,7 @@ pub enum Reply {
     KnowsBatch(bool),
     Session(SessionId),
     Home(PlaceId),
+    ClosedBatches(ClosedBatches),
     /// One for each operation: `Done`, `Missing` or `Json`.
     Answers(Vec<Answer>),
     Results(Results),

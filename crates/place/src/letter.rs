@@ -34,7 +34,8 @@ pub enum Letter {
     Claims(Vec<KnownLaunch>),
     /// To the stand-in of a lost home: launches that started there.
     LostRecords(Vec<KnownLaunch>),
-    /// To a stand-in that was added after the cluster began, and so may not have heard of these.
+    /// To a stand-in that was added after the cluster began. It lacks these if `place add` was
+    /// interrupted.
     ClosedBatches(ClosedBatches),
     /// From a retiring place to its successor.
     Estate(Box<Estate>),

@@ -164,5 +164,6 @@ class Reader:
             raise PlaceLost(
                 f"launches of `{self._batch}` that started at {names} may be missing, since they "
                 "may have left no trace anywhere else",
-                "check the depots' tables, and launch what is missing in a new batch",
+                "repeat the original launch, which runs nothing twice and gives every lost launch "
+                "an outcome",
             )

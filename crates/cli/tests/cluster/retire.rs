@@ -197,3 +197,15 @@ fn forgotten_and_cancelled_names_stay_closed_after_their_places_have_been_replac
     assert!(outcomes.iter().any(|it| it["error"]["type"] == "Cancelled"), "{outcomes:?}");
     assert_eq!(cluster.stock("new", "runs"), Value::Null);
 }
+
+#[test]
+fn a_forgotten_name_stays_closed_when_only_places_that_were_added_later_survive() {
+    let cluster = Cluster::start(3, 1);
+    cluster.launch("def main(number): pass", "b", &launches(1, "depot-0"));
+    cluster.results("b");
+    cluster.run(&["forget", "b"], "").succeeds();
+    cluster.run(&["place", "add", "new"], "").succeeds();
+    cluster.run(&["place", "declare-lost", "depot-0"], "").succeeds();
+    let again = cluster.run(&["launch", "job.py", "--batch", "b"], &launches(1, "new"));
+    assert!(again.status != Some(0) && again.stderr.contains("forgotten"), "{again:?}");
+}

@@ -82,7 +82,7 @@ codes! {
     SessionExpired, 410, "Whether the write applied cannot be known.",
         "read the rows to see whether the write applied";
     PlaceLost, 410, "A place that held some of the batch's launches has been declared lost.",
-        "check the depots' tables, and launch what is missing in a new batch";
+        "repeat the original launch, which runs nothing twice and gives every lost launch an outcome";
     PlaceRetired, 410, "The place has retired or is lost, and its tables are gone.",
         "`waypoint status` lists the places that remain";
     TooLarge, 413, "A body, a value or a list is over its limit. Nothing was done.",

@@ -8,6 +8,7 @@ use super::Leader;
 use super::draft::Held;
 use crate::command::{Command, Once, Rejection, Reply, Ticket};
 use crate::ids::{LaunchKey, Moment, Name, PlaceId, SessionId};
+use crate::letter::Letter;
 use crate::place::{Context, Output};
 use crate::record::Change;
 use crate::state::{CensusOrder, Phase, Recalled, State};
@@ -112,6 +113,10 @@ impl Leader {
                     self.draft.change(Change::Publish(document));
                 }
                 return Ok(Reply::Published(self.draft.state().document.clone()));
+            }
+            Command::ListClosedBatches => return Ok(Reply::ClosedBatches(state.closed_batches())),
+            Command::CloseBatches(closed) => {
+                Change::Read { at, from: at, letter: Box::new(Letter::ClosedBatches(closed)) }
             }
             Command::CreateTable(name) => Change::CreateTable(name),
             Command::WriteLease { batch, .. } if state.forgotten.contains(&batch) => {

@@ -27,6 +27,8 @@ const BATCHES_LISTED_MAX: usize = 256;
 const MAY_HAVE_RUN: &str = "the launch's first place was declared lost, so it was not run; if it \
                             had been launched before, it may have run then";
 const RETIRED: (&str, &str) = ("Refused", "the launch's first place refused it: retired");
+const LOST: (&str, &str) =
+    ("Refused", "the launch's first place has been declared lost, and refused it: retired");
 
 /// All that other places and clients may want of a place even after it has retired.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -260,6 +262,8 @@ impl State {
             self.abandon(&launch, ("PlaceLost", MAY_HAVE_RUN), events);
         } else if self.dooms.cancelled_batches.contains(&key.batch) {
             self.abandon(&launch, Doom::Cancelled.describe(), events);
+        } else if self.census.is_lost(home) {
+            self.abandon(&launch, LOST, events);
         } else if home != self.id || self.lifecycle != Lifecycle::Open {
             self.abandon(&launch, RETIRED, events);
         } else {
@@ -384,7 +388,7 @@ impl State {
         }
     }
 
-    pub(super) fn closed_batches(&self) -> ClosedBatches {
+    pub(crate) fn closed_batches(&self) -> ClosedBatches {
         ClosedBatches {
             cancelled: self.dooms.cancelled_batches.iter().cloned().collect(),
             forgotten: self.forgotten.iter().cloned().collect(),

@@ -94,15 +94,16 @@ impl Call {
 
     /// Brings the map that lists a new place to a quorum of each other place that answers in time.
     /// At least one older place must answer, or a node that asks them all might not learn of the new one.
-    pub async fn announce_place(&self, added: PlaceId) -> Result<(), Problem> {
+    /// Returns the oldest that did, unless there is no older place.
+    pub async fn announce_place(&self, added: PlaceId) -> Result<Option<PlaceId>, Problem> {
         let directory = self.directory();
         let others: Vec<PlaceId> = directory.living().filter(|place| *place != added).collect();
         let brief = Call { timeout: ANNOUNCE_TIMEOUT, ..self.clone() };
         let replies = join_all(others.iter().map(|place| brief.ask(*place, Command::Ping))).await;
         let older = others.iter().zip(replies).filter(|(place, _)| **place < added);
-        let answered: Vec<bool> = older.map(|(_, reply)| reply.is_ok()).collect();
-        if answered.is_empty() || answered.contains(&true) {
-            return Ok(());
+        let oldest = older.filter(|(_, reply)| reply.is_ok()).map(|(place, _)| *place).next();
+        if oldest.is_some() || others.iter().all(|place| *place > added) {
+            return Ok(oldest);
         }
         let message = format!("no other place has heard of {} yet", directory.name(added));
         Err(Problem::new(Code::Unavailable, message))

@@ -11,10 +11,10 @@ use waypoint_client::api::{AtRisk, Code, NewPlace, Problem, Removal, Remove, che
 use waypoint_node::{
     ClusterMap, Edit, EditError, KEEPER, Membership, NodeEntry, NodeId, Request, Response, Status,
 };
-use waypoint_place::{Command, PlaceId};
+use waypoint_place::{Command, PlaceId, Reply};
 
 use super::body::{Done, Payload, done, json};
-use super::gateway::Call;
+use super::gateway::{Call, unexpected};
 use super::guard::Answered;
 use super::openapi::{Map, Node};
 use super::status::views;
@@ -44,7 +44,14 @@ pub async fn add_place(call: Call, Path(name): Path<String>, mut body: Payload) 
     call.edit_map(Edit::AddPlace { name: name.clone(), region, up }).await?;
     let place = call.place(&name).await?;
     call.ask(place, Command::Ping).await?;
-    call.announce_place(place).await?;
+    // The older place knows of the new one by now, so a later `cancel` or `forget` reaches both.
+    if let Some(older) = call.announce_place(place).await? {
+        let Reply::ClosedBatches(closed) = call.ask(older, Command::ListClosedBatches).await?
+        else {
+            return Err(unexpected().into());
+        };
+        call.ask(place, Command::CloseBatches(closed)).await?;
+    }
     Ok(done())
 }
 

@@ -18,12 +18,14 @@ pub struct Client<'a> {
     sim: &'a Sim,
     pub random: Random,
     node: NodeId,
+    /// How often a command has gone unanswered, so that the client has turned to another node.
+    pub node_changes: u64,
 }
 
 impl<'a> Client<'a> {
     pub fn new(sim: &'a Sim) -> Client<'a> {
         let mut random = sim.random();
-        Client { sim, node: random.pick(&sim.nodes()), random }
+        Client { sim, node: random.pick(&sim.nodes()), node_changes: 0, random }
     }
 
     pub async fn command(&mut self, place: PlaceId, command: Command) -> Reply {
@@ -64,6 +66,7 @@ impl<'a> Client<'a> {
                 }
                 (None, _) => {
                     self.sim.reach("client: tried another node");
+                    self.node_changes += 1;
                     self.sim.sleep(self.random.millis(1..=100)).await;
                     self.node = self.random.pick(&self.sim.nodes());
                 }

@@ -167,10 +167,28 @@ async fn cancel(sim: &Sim, order: &Order, has_cancelled: &Cell<bool>) -> Checked
     sim.sleep(client.random.millis(1..=5000)).await;
     sim.tell(format_args!("{} is to be cancelled", order.key.id));
     has_cancelled.set(true);
-    let reply = client.command(order.home, Command::Cancel(order.key.clone())).await;
+    let reply = ask_home(sim, &mut client, order, Command::Cancel(order.key.clone())).await;
     let is_right = reply == Reply::Done || is_record_lost(sim, order, &reply);
     require!(is_right, "its cancel was answered with {reply:?}");
     Ok(())
+}
+
+/// A node with an old map may pass the command to a replica of the lost home that never had the launch.
+/// The server avoids that by asking the registrar first, since its reply brings the newer map. So the
+/// answer "no such launch" counts only if it comes from a node that has just done so.
+async fn ask_home(sim: &Sim, client: &mut Client<'_>, order: &Order, command: Command) -> Reply {
+    let mut changes_when_located = None;
+    loop {
+        let reply = client.command(order.home, command.clone()).await;
+        if reply != Reply::Rejected(Rejection::NoSuchLaunch)
+            || !sim.scenario.may_lose(order.home)
+            || changes_when_located == Some(client.node_changes)
+        {
+            return reply;
+        }
+        client.command(order.registrar, Command::Locate(order.key.clone())).await;
+        changes_when_located = Some(client.node_changes);
+    }
 }
 
 /// Reads the output as it comes. What has been read can never be taken back, unless the home is lost.
@@ -180,7 +198,7 @@ async fn follow(sim: &Sim, ledger: &Ledger, order: &Order) -> Result<Arc<Outcome
     loop {
         let from = read.len() as u64;
         let command = Command::Follow { launch: order.key.clone(), from, notes_from: u64::MAX };
-        let reply = client.command(order.home, command).await;
+        let reply = ask_home(sim, &mut client, order, command).await;
         if is_record_lost(sim, order, &reply) {
             sim.reach("loss: only an old replica knows of a launch");
             sim.sleep(client.random.millis(100..=1000)).await;
