@@ -173,6 +173,10 @@ impl Type {
         self.is_subtype_of(Type::BaseException)
     }
 
+    pub fn is_descriptor(self) -> bool {
+        matches!(self, Type::Property | Type::StaticMethod | Type::ClassMethod)
+    }
+
     /// Whether it is one of the exceptions of the module `waypoint`.
     fn is_waypoints(self) -> bool {
         use self::Type::*;

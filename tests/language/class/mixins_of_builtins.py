@@ -189,3 +189,7 @@ class Declared(HasName, Weighed):
 
 print([each.__name__ for each in Crate.__mro__], Stack([1]), Declared(4).tons)
 print(isinstance(Parcel(), HasBoth), isinstance(Weighed(), HasBoth))
+for cls in object, int, str, dict:
+    print([name in cls.__dict__ for name in ("__new__", "__init__", "__str__", "__repr__", "keys", "other")])
+print(int.__dict__["__repr__"](7), vars(str).get("other"), Before.__reduce_ex__ is object.__reduce_ex__)
+print(int.__str__ is object.__str__, str.__str__ is object.__str__, int.__str__(7), None.__doc__)

@@ -132,9 +132,15 @@ impl Machine {
     ) -> Result<Option<(Value, Vec<Value>)>> {
         let (set, delete, mut arguments) = match self.heap.object(attribute)? {
             Some(&Object::Property { set, delete, .. }) => (set, delete, vec![object]),
-            Some(Object::Instance(_)) => {
+            Some(Object::Instance(instance)) => {
                 let set = self.heap.special(attribute, "__set__")?;
                 let delete = self.heap.special(attribute, "__delete__")?;
+                let is_overridden = if value.is_some() { set } else { delete }.is_some();
+                if !is_overridden
+                    && matches!(self.heap.object(instance.payload)?, Some(Object::Property { .. }))
+                {
+                    return self.descriptor_change(instance.payload, object, value);
+                }
                 if set.is_none() && delete.is_none() {
                     return Ok(None);
                 }

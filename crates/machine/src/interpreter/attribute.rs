@@ -1,7 +1,8 @@
 //! Reading attributes, by Python's rules for descriptors. `assign` sets and deletes them.
 
+use super::inheritance::is_data;
 use super::members::{lacks_hash, native_member};
-use crate::cpython::exists_in_cpython;
+use crate::cpython::{self, exists_in_cpython};
 use crate::error::{Interrupt, Result, raise, unsupported};
 use crate::heap::{Access, Class, Instance, Object, View};
 use crate::library::{Args, Native, NativeKind, slot};
@@ -93,13 +94,10 @@ impl Machine {
             View::Other(&Object::Super { class, receiver }) => {
                 self.super_attribute(class, receiver, name)
             }
-            View::Other(&(Object::StaticMethod(inner) | Object::ClassMethod(inner)))
-                if name == ABSTRACT_MARK =>
-            {
-                self.wraps_abstract_method(vec![inner])
-            }
-            View::Other(&Object::Property { get, set, delete }) if name == ABSTRACT_MARK => {
-                self.wraps_abstract_method(vec![get, set, delete])
+            View::Other(
+                Object::Property { .. } | Object::StaticMethod(_) | Object::ClassMethod(_),
+            ) if name == ABSTRACT_MARK => {
+                Ok(self.wrapped_attribute(object, name, false)?.unwrap_or(Found::Missing))
             }
             View::Str(_) if name == "__hash__" => {
                 Err(unsupported("`text.__hash__`, in place of `hash(text)`,"))
@@ -111,8 +109,31 @@ impl Machine {
         }
     }
 
-    fn wraps_abstract_method(&self, arguments: Vec<Value>) -> Result<Found> {
-        Ok(Found::Computed { function: self.helper("_wraps_abstract_method")?, arguments })
+    /// An attribute that a property, static method or class method has from the functions that it wraps. It
+    /// may be the payload of a subclass's instance, and that class may define the name too.
+    fn wrapped_attribute(
+        &mut self,
+        descriptor: Value,
+        name: &str,
+        is_overridden: bool,
+    ) -> Result<Option<Found>> {
+        let arguments = match self.heap.object(descriptor)? {
+            Some(&(Object::StaticMethod(inner) | Object::ClassMethod(inner))) => vec![inner],
+            Some(&Object::Property { get, set, delete }) => vec![get, set, delete],
+            _ => return Ok(None),
+        };
+        Ok(match name {
+            // CPython copies some of the function's attributes into the instance.
+            "__doc__" | "__module__" | "__dict__" => {
+                return Err(unsupported(format!("`{name}` of a subclass's descriptor")));
+            }
+            _ if is_overridden => None,
+            ABSTRACT_MARK => Some(Found::Computed {
+                function: self.helper("_wraps_abstract_method")?,
+                arguments,
+            }),
+            _ => self.intrinsic_attribute(descriptor, name)?.map(Found::Value),
+        })
     }
 
     fn instance_attribute(
@@ -130,6 +151,12 @@ impl Machine {
         }
         if let Some(own) = self.heap.lookup_str(self.heap.dict(instance.attributes)?, name)? {
             return Ok(Found::Value(own));
+        }
+        if !instance.payload.is_unbound()
+            && let Some(found) =
+                self.wrapped_attribute(instance.payload, name, inherited.is_some())?
+        {
+            return Ok(found);
         }
         match inherited {
             Some(attribute) => self.bind(attribute, Some(object), instance.class),
@@ -159,6 +186,11 @@ impl Machine {
             let function = self.helper("_class_dict")?;
             return Ok(Found::Computed { function, arguments: vec![class] });
         }
+        if name == "__dict__" && class.as_type().is_some_and(|it| it == Type::Object || is_data(it))
+        {
+            let function = self.helper("_builtin_class_dict")?;
+            return Ok(Found::Computed { function, arguments: vec![class] });
+        }
         // CPython does not inherit them: it gives the class an empty dict of its own.
         if name == "__annotations__"
             && let Some(defined) = self.heap.class(class)?
@@ -182,6 +214,10 @@ impl Machine {
 
     /// What `class` gets from one of its built-in ancestors.
     fn native_of_class(&mut self, class: Value, builtin: Type, name: &str) -> Result<Found> {
+        // Programs rely on `int.__str__ is object.__str__`.
+        let is_inherited =
+            name.starts_with("__") && is_data(builtin) && !cpython::defines(builtin, name);
+        let builtin = if is_inherited { Type::Object } else { builtin };
         if lacks_hash(builtin, name) {
             return Ok(Found::Value(Value::NONE));
         }
@@ -257,16 +293,19 @@ impl Machine {
             let arguments = vec![attribute, instance.unwrap_or(Value::NONE), class];
             return Ok(Found::Computed { function: get, arguments });
         }
-        Ok(match (self.heap.view(&attribute)?, instance) {
+        let descriptor = self.heap.plain(attribute)?;
+        Ok(match (self.heap.view(&descriptor)?, instance) {
             (View::Other(Object::StaticMethod(function)), _) => Found::Value(*function),
-            (View::Other(&Object::ClassMethod(inner)), _) => match self.heap.object(inner)? {
-                // What it wraps may be a descriptor too, which sees the class as its instance.
-                Some(Object::Property { .. }) => self.bind(inner, Some(class), class)?,
-                _ if self.heap.special(inner, "__get__")?.is_some() => {
-                    self.bind(inner, Some(class), class)?
+            (View::Other(&Object::ClassMethod(inner)), _) => {
+                match self.heap.object(self.heap.plain(inner)?)? {
+                    // What it wraps may be a descriptor too, which sees the class as its instance.
+                    Some(Object::Property { .. }) => self.bind(inner, Some(class), class)?,
+                    _ if self.heap.special(inner, "__get__")?.is_some() => {
+                        self.bind(inner, Some(class), class)?
+                    }
+                    _ => method(inner, class),
                 }
-                _ => method(inner, class),
-            },
+            }
             (View::Other(Object::Function(function)), Some(receiver))
                 if !self.heap.program().is_builtin_routine(function.routine) =>
             {
@@ -301,6 +340,11 @@ impl Machine {
         let has = |name| self.heap.special(attribute, name).map(|method| method.is_some());
         Ok(match self.heap.object(attribute)? {
             Some(Object::Property { .. }) => true,
+            Some(Object::Instance(it))
+                if matches!(self.heap.object(it.payload)?, Some(Object::Property { .. })) =>
+            {
+                true
+            }
             Some(Object::Instance(_)) => has("__get__")? && (has("__set__")? || has("__delete__")?),
             _ => false,
         })

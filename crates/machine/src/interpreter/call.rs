@@ -60,6 +60,9 @@ impl Machine {
     fn call_method_of(&mut self, callee: Value) -> Result<Value> {
         match self.heap.special(callee, "__call__")? {
             Some(method) => self.bound(method, callee),
+            None if self.heap.builtin_type_of(callee)? == Type::StaticMethod => {
+                self.heap.plain(callee)
+            }
             None => {
                 Err(type_error(format!("'{}' object is not callable", self.heap.type_name(callee))))
             }
@@ -112,7 +115,14 @@ impl Machine {
             if !self.heap.builtin_type_of(*receiver)?.is_subtype_of(owner) {
                 return Err(needs());
             }
-            if owner != Type::Object && native.kind != NativeKind::Slot {
+            // These three need the class of a subclass's instance.
+            let copies = || {
+                matches!(native.name, "property.getter" | "property.setter" | "property.deleter")
+            };
+            if owner != Type::Object
+                && native.kind != NativeKind::Slot
+                && !(owner == Type::Property && copies())
+            {
                 *receiver = self.heap.plain(*receiver)?;
             }
         }

@@ -46,6 +46,14 @@ pub const NATIVES: &[Native] = &[
         args.exactly().map(|[]| Value::NONE)
     }),
     Native::method("object.__init__", object_init),
+    Native::getter("NoneType.__doc__", |_, _| Ok(Value::NONE)),
+    // Libraries compare these with what a class has, to see whether it overrides them.
+    Native::method("object.__reduce__", |_, args| {
+        Err(unsupported(format!("calling `{}`", args.name)))
+    }),
+    Native::method("object.__reduce_ex__", |_, args| {
+        Err(unsupported(format!("calling `{}`", args.name)))
+    }),
     Native::function("isinstance", isinstance),
     Native::function("issubclass", issubclass),
     Native::function("callable", callable),
@@ -67,6 +75,11 @@ pub const NATIVES: &[Native] = &[
     }),
     Native::function("_class_defines", |machine, args| {
         let [class, name] = args.exactly()?;
+        if let Some(builtin) = class.as_type() {
+            let name = machine.heap.str(&name)?;
+            machine.heap.charge_bytes(name.len())?;
+            return Ok(Value::bool(crate::cpython::defines(builtin, name)));
+        }
         let Some(class) = machine.heap.class(class)? else { return Ok(Value::FALSE) };
         Ok(Value::bool(machine.heap.find(&class.attributes, name)?.is_some()))
     }),
@@ -229,8 +242,10 @@ fn object_new(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let owner = if builtin.is_exception() { Type::BaseException } else { builtin };
     let is_own = args.name.strip_suffix(".__new__") == Some(owner.name());
     // The other built-in classes have no `__new__` of their own here, so they all find `object`'s.
-    let has_own =
-        is_data(builtin) || builtin.is_exception() || matches!(builtin, Type::Bool | Type::Type);
+    let has_own = is_data(builtin)
+        || builtin.is_exception()
+        || builtin.is_descriptor()
+        || matches!(builtin, Type::Bool | Type::Type);
     if !is_own && (has_own || args.name != "object.__new__") {
         return Err(args.error(&format!("cannot make a '{}'", machine.heap.class_name(class)?)));
     }

@@ -9,6 +9,10 @@ def _class_dict(cls):
     return _MappingProxy(_ClassEntries(cls))
 
 
+def _builtin_class_dict(cls):
+    return _MappingProxy(_BuiltinEntries(cls))
+
+
 def _class_entries(cls):
     """A new dict of what CPython would keep in the class, in its order."""
     table = _class_table(cls)
@@ -89,6 +93,31 @@ class _ClassEntries:
 
     def __repr__(self):
         return repr(self.copy())
+
+
+class _BuiltinEntries:
+    """The `__dict__` of `object` or of a built-in data type, in which names can be looked up but not listed."""
+
+    def __init__(self, cls):
+        self.cls = cls
+
+    def __contains__(self, name):
+        return isinstance(name, str) and _class_defines(self.cls, name)
+
+    def __getitem__(self, name):
+        if name not in self:
+            raise KeyError(name)
+        if name == "__class__":
+            self.copy()
+        return getattr(self.cls, name)
+
+    def get(self, name, default=None, /):
+        return self[name] if name in self else default
+
+    def copy(self, *_):
+        _unsupported(f"listing the attributes of the built-in class `{self.cls.__name__}`")
+
+    keys = values = items = __iter__ = __len__ = __repr__ = __eq__ = __or__ = __ror__ = __reversed__ = copy
 
 
 def _by_present_value(operation):

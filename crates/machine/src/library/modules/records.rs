@@ -149,7 +149,7 @@ fn values(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 fn has_descriptor(heap: &Heap, class: Value, name: Value) -> Result<bool> {
     let Some(inherited) = heap.inherited_directly(class, name) else { return Ok(true) };
     let Some(found) = inherited else { return Ok(false) };
-    Ok(matches!(heap.object(found)?, Some(Object::Property { .. }))
+    Ok(matches!(heap.object(heap.plain(found)?)?, Some(Object::Property { .. }))
         || heap.special(found, "__set__")?.is_some()
         || heap.special(found, "__delete__")?.is_some())
 }

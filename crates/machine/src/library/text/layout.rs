@@ -74,7 +74,7 @@ pub fn layout(heap: &Heap, value: Value) -> Result<Option<Layout>> {
             enclose(format!("<bound method {name} of ").into(), Contents::One(receiver), ">", None)
         }
         Some(&(Object::StaticMethod(function) | Object::ClassMethod(function))) => {
-            let opening = format!("<{}(", heap.type_name(value)).into();
+            let opening = format!("<{}(", heap.builtin_type_of(value)?.name()).into();
             enclose(opening, Contents::One(function), ")>", None)
         }
         _ => match heap.exception(value)? {
