@@ -24,6 +24,22 @@ These alternatives were considered and not built:
 The cache of class attributes is handed from one agent to the next on a thread. An agent that changes a frozen class now stops
 sharing it. The same cache held the values of `module.name`; it now holds their slots.
 
+## What it costs
+
+These are instructions counted by Cachegrind, in release builds of the commits before and after. The programs of `benches/interpreter`
+were run inside `main`, so that their functions and classes were frozen.
+
+| case | change |
+|---|--:|
+| twelve programs that change no module state | -2.1% to +0.5% |
+| 20,000 hops of `benches/hop` with 125 records, touching none | +0.1% |
+| the same, touching a few | +0.4%, and 8,312 bytes both before and after |
+| `classes.py` after one `append` to a top-level list | +2.6% |
+| `calls.py` after the same | +16% |
+
+The last two are the price of looking in the table for every frozen object below the changed one. A bit for each frozen object would
+probably remove most of it, and has not been tried.
+
 ## Decisions where the rules were silent
 
 - What only the module state reaches is copied to a child or a traveller, even if it is marked with `move` or is a generator under
@@ -31,6 +47,8 @@ sharing it. The same cache held the values of `module.name`; it now holds their 
 - A message holds copies even of top-level data that the sender has not changed, because the receiver may have changed its own.
 - A top-level generator whose frame leaves with the hop of an inner agent leaves a tombstone with the caller. Marking it finished
   would have ended the caller's loops silently.
+- A program may not assign attributes of the library's modules, classes or functions. Some of them are immutable in CPython, and others
+  are bypassed by native code here, so the change would have differed silently.
 
 ## Top levels that change other modules
 

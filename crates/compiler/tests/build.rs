@@ -84,6 +84,11 @@ fn what_would_differ_from_cpython_is_unsupported() {
         ("def f(): pass\nf.__name__ = 'g'\nvars(f)", "a function with a new `__name__`"),
         ("StopIteration(1).args = ()", "an exception that has fields"),
         ("import json\njson.dumps = None", "changing `json.dumps`"),
+        (
+            "import collections\ncollections.deque.pop = None",
+            "changing `pop` of a class or function",
+        ),
+        ("import json\njson.dumps.calls = 0", "changing `calls` of a class or function"),
         ("import empty\nempty.limit = 1", "adding the global `empty.limit`"),
     ] {
         let error = built(&[("main.py", main), ("empty.py", "")]).err().expect(main).to_string();

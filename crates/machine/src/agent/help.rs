@@ -43,6 +43,11 @@ const ADVICE: &[(&str, &str, &str)] = &[
     ),
     (
         "Unsupported",
+        "a class or function of the library",
+        "define a subclass, or a function of your own that calls it, and change that",
+    ),
+    (
+        "Unsupported",
         "adding the global",
         "only a name that the module's own file mentions can be assigned from outside: \
          give it a first value in that file",

@@ -209,6 +209,13 @@ impl Machine {
     /// Refuses a change that a class or a function does not allow.
     fn check_assignable(&self, object: Value, name: &str, value: Option<Value>) -> Result<()> {
         match (self.heap.view(&object)?, name) {
+            // CPython would refuse some of these changes, and would honour others in code that is
+            // native here.
+            (View::Other(Object::Class(_) | Object::Function(_)), _)
+                if !self.is_in_library() && self.heap.program().is_from_library(object) =>
+            {
+                Err(unsupported(format!("changing `{name}` of a class or function of the library")))
+            }
             (View::Other(Object::Class(_)), "__bases__" | "__class__") => Err(unassignable(name)),
             (View::Other(Object::Class(class)), "__abstractmethods__")
                 if class.metaclass().is_none() =>

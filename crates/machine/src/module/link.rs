@@ -7,7 +7,7 @@ use super::{
     ProgramHash, malformed, read_all,
 };
 use crate::bytecode::Unit;
-use crate::heap::{Id, Object};
+use crate::heap::{Id, Object, Region};
 use crate::image::{Arena, Context, Externals, Locals, Names};
 use crate::machine::{Budget, Machine};
 use crate::program::{ModuleId, Program};
@@ -51,6 +51,17 @@ impl Program {
 
     pub fn manifest(&self) -> &Manifest {
         &self.provenance.manifest
+    }
+
+    /// Whether this is an object that the top level of a library module made.
+    pub(crate) fn is_from_library(&self, value: Value) -> bool {
+        let Some(id) = value.as_object().filter(|id| id.region() == Region::Frozen) else {
+            return false;
+        };
+        let mut owned = self.modules.iter().zip(&self.provenance.owned_objects);
+        owned.any(|(module, owned)| {
+            module.is_library && owned.binary_search(&(id.index() as u32)).is_ok()
+        })
     }
 
     fn link_any(modules: &[Module]) -> Result<Program, ModuleError> {
