@@ -41,3 +41,11 @@ imports of `sys`, `builtins`, `types` and `warnings` were replaced by stubs. It 
 `abc.py` with `_py_abc.py` enforces abstract methods, with a plain set in place of `WeakSet`. `register`, and any `isinstance` that inheritance does not
 answer, stop at `__subclasses__`. With that one call removed they gave CPython's output too. `__subclasses__` is left out because a list of subclasses would make
 every local class reachable from its base, and so part of every image. A module `_abc` of our own, which `abc.py` prefers, could do without it.
+
+## Annotations
+
+A metaclass often reads its class's `__annotations__`, so a class body now evaluates them. The first test with everyday hints failed on
+`Callable[[int], None] | None`, which no program had had to evaluate before. Our `typing` is only a stand-in, and may have more such gaps.
+
+The annotations of functions are still ignored. They need a field in every function, and would make each annotated closure slower to create and larger to ship.
+After `from __future__ import annotations` the values stay `Unsupported`, because CPython stores a normalised form of the source, and we have only the source.

@@ -1,4 +1,4 @@
-//! Annotations are never evaluated, so a dataclass knows `ClassVar` and its like by their spelling.
+//! A quoted or postponed annotation is not evaluated, so a dataclass knows `ClassVar` and its like by their spelling.
 //! Under another name one would pass for an ordinary field, so giving it one is refused.
 
 use ruff_python_ast::statement_visitor::{self, StatementVisitor};
@@ -57,4 +57,13 @@ impl StatementVisitor<'_> for Aliases<'_, '_> {
             _ => statement_visitor::walk_stmt(self, statement),
         }
     }
+}
+
+/// Whether the file has `from __future__ import annotations`, so that none of its annotations is evaluated.
+pub fn postpones_annotations(body: &[Stmt]) -> bool {
+    let is_future = |import: &&ruff_python_ast::StmtImportFrom| {
+        import.level == 0 && import.module.as_deref() == Some(crate::unit::FUTURE)
+    };
+    let imports = body.iter().filter_map(Stmt::as_import_from_stmt).filter(is_future);
+    imports.flat_map(|import| &import.names).any(|alias| alias.name.as_str() == "annotations")
 }

@@ -10,7 +10,8 @@ const INSTEAD_OF_ASYNC: &str =
     "write plain code: any call may wait, and `spawn` runs work beside it";
 
 pub fn check(body: &[Stmt], reporter: &mut Reporter) {
-    Subset { reporter }.visit_body(body);
+    let postpones_annotations = crate::markers::postpones_annotations(body);
+    Subset { reporter, postpones_annotations, is_in_class: false }.visit_body(body);
 }
 
 /// What to do instead of defining a special attribute that the machine would never use.
@@ -20,6 +21,9 @@ pub fn forbidden_in_class(name: &str) -> Option<&'static str> {
 
 struct Subset<'r, 'a> {
     reporter: &'r mut Reporter<'a>,
+    postpones_annotations: bool,
+    /// Whether the statements being visited belong to a class body itself.
+    is_in_class: bool,
 }
 
 impl Subset<'_, '_> {
@@ -56,9 +60,16 @@ impl<'t> Visitor<'t> for Subset<'_, '_> {
                 let at = handlers.first().map_or(statement.range(), Ranged::range);
                 self.reporter.unsupported(at, "`except*`", "use a plain `except`");
             }
+            Stmt::AnnAssign(assign) if self.is_in_class && !self.postpones_annotations => {
+                self.visit_expr(&assign.annotation);
+            }
             _ => {}
         }
+        let outer = self.is_in_class;
+        self.is_in_class =
+            statement.is_class_def_stmt() || (outer && !statement.is_function_def_stmt());
         visitor::walk_stmt(self, statement);
+        self.is_in_class = outer;
     }
 
     fn visit_expr(&mut self, expression: &'t Expr) {
@@ -72,7 +83,7 @@ impl<'t> Visitor<'t> for Subset<'_, '_> {
         visitor::walk_expr(self, expression);
     }
 
-    fn visit_annotation(&mut self, _never_evaluated: &'t Expr) {}
+    fn visit_annotation(&mut self, _checked_above_if_evaluated: &'t Expr) {}
 
     fn visit_comprehension(&mut self, clause: &'t ast::Comprehension) {
         if clause.is_async {

@@ -67,8 +67,12 @@ impl<'a> Generator<'a, '_> {
         self.push_str(&self.scope().qualified_name);
         self.store("__qualname__");
         if self.scope().has_annotations {
-            self.builtin("_Annotations");
-            self.emit(Op::Call(0));
+            if self.scope().evaluates_annotations {
+                self.emit(Op::BuildDict(0));
+            } else {
+                self.builtin("_Annotations");
+                self.emit(Op::Call(0));
+            }
             self.store("__annotations__");
         }
         if let Some(doc) = docstring(body) {

@@ -110,18 +110,22 @@ impl<'a> Generator<'a, '_> {
             }
             (None, _) => {}
         }
-        // Annotations are never evaluated, but a dataclass needs to know its fields.
-        if let Expr::Name(name) = &*assign.target
-            && assign.simple
-            && self.scope().kind == ScopeKind::Class
-        {
-            self.push_str(match &*assign.annotation {
-                Expr::StringLiteral(quoted) => quoted.value.to_str(),
-                annotation => &self.reporter.source[annotation.range()],
-            });
-            self.namespace_item("__annotations__", Op::GetItem);
-            self.push_str(&self.scope().mangle(&name.id));
-            self.emit(Op::SetItem);
+        if self.scope().kind != ScopeKind::Class {
+            return;
+        }
+        match &*assign.annotation {
+            annotation if self.scope().evaluates_annotations => self.expression(annotation),
+            // A dataclass needs to know its fields, even if their annotations are postponed.
+            Expr::StringLiteral(quoted) => self.push_str(quoted.value.to_str()),
+            annotation => self.push_str(&self.reporter.source[annotation.range()]),
+        }
+        match &*assign.target {
+            Expr::Name(name) if assign.simple => {
+                self.namespace_item("__annotations__", Op::GetItem);
+                self.push_str(&self.scope().mangle(&name.id));
+                self.emit(Op::SetItem);
+            }
+            _ => self.emit(Op::Pop),
         }
     }
 

@@ -11,8 +11,14 @@ use crate::unit::{FUTURE, File, Imports, package_of};
 
 pub fn collect(body: &[Stmt], file: &File, imports: &Imports, reporter: &mut Reporter) -> Scopes {
     let scopes = Scopes::default();
-    let mut collector =
-        Collector { scopes, current: MODULE, is_library: file.is_library, imports, reporter };
+    let mut collector = Collector {
+        scopes,
+        current: MODULE,
+        is_library: file.is_library,
+        postpones_annotations: crate::markers::postpones_annotations(body),
+        imports,
+        reporter,
+    };
     collector.open(ScopeKind::Module, "<module>");
     collector.bind("__name__", TextRange::default());
     collector.bind("__doc__", TextRange::default());
@@ -24,6 +30,7 @@ struct Collector<'r, 'a> {
     scopes: Scopes,
     current: ScopeId,
     is_library: bool,
+    postpones_annotations: bool,
     imports: &'r Imports,
     reporter: &'r mut Reporter<'a>,
 }
@@ -61,6 +68,7 @@ impl Collector<'_, '_> {
             qualified_name,
             is_generator: kind == ScopeKind::GeneratorExpression,
             has_annotations: false,
+            evaluates_annotations: kind == ScopeKind::Class && !self.postpones_annotations,
             bound: Default::default(),
             variables: Vec::new(),
             cells: Default::default(),
@@ -264,6 +272,9 @@ impl Collector<'_, '_> {
             self.visit_expr(&assign.target);
         }
         assign.value.iter().for_each(|value| self.visit_expr(value));
+        if self.scopes[self.current].evaluates_annotations {
+            self.visit_expr(&assign.annotation);
+        }
     }
 
     fn import(&mut self, alias: &ast::Alias) {

@@ -62,6 +62,8 @@ pub struct Scope {
     pub qualified_name: String,
     pub is_generator: bool,
     pub has_annotations: bool,
+    /// Only a class body does, and not after `from __future__ import annotations`.
+    pub evaluates_annotations: bool,
     /// A module's are its globals, and a class's are the keys of its namespace.
     pub bound: BTreeMap<String, Holds>,
     /// Those of its variables that have slots, parameters first.

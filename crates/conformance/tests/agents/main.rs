@@ -91,7 +91,8 @@ ValueError: 7 is too many
 
 #[test]
 fn what_differs_from_cpython_cannot_be_caught() {
-    let top_level = "import copy, dataclasses, json, typing
+    let top_level = "from __future__ import annotations
+import copy, dataclasses, json, typing
 class Plain:
     count: int
 class Heir(Plain):

@@ -106,6 +106,9 @@ class _Token:
 class Handle(_Token):
     """An agent, wherever it is."""
 
+    def __class_getitem__(cls, result):
+        return _generic_alias(cls, result)
+
     def join(self):
         if self._token == _native("agent.me")():
             raise Deadlock("an agent cannot wait for its own end")

@@ -211,8 +211,8 @@ _MappingProxy.__name__ = _MappingProxy.__qualname__ = "mappingproxy"
 
 
 class _Annotations(dict):
-    """A class's `__annotations__`. Annotations are not evaluated, so a program may see only the names.
-    The values are their source text, which the library reads with `_plain`."""
+    """A class's `__annotations__` after `from __future__ import annotations`. The values are their source text,
+    which CPython would normalise, so a program may see only the names. The library reads them with `_plain`."""
 
     __stand_in__ = True
 
@@ -221,7 +221,7 @@ class _Annotations(dict):
         return iter(_plain(self))
 
     def __getitem__(self, *_, **__):
-        _unsupported("reading the value of an annotation")
+        _unsupported("reading an annotation after `from __future__ import annotations`")
 
     get = values = items = copy = pop = popitem = setdefault = __getitem__
     __repr__ = __eq__ = __ne__ = __or__ = __ror__ = __getitem__

@@ -1,6 +1,6 @@
 """Dataclasses, whose methods are closures over a description of the fields: see records.rs.
 
-Annotations are never evaluated, so `ClassVar`, `InitVar` and `KW_ONLY` are known by their spelling.
+In a quoted or postponed annotation, `ClassVar`, `InitVar` and `KW_ONLY` are known by their spelling.
 The compiler refuses to give them other names.
 """
 
@@ -56,13 +56,10 @@ class Field:
         self.kw_only = kw_only
         self._kind = "field"
 
-    @property
-    def type(self):
-        _unsupported("the type of a dataclass's field")
-
-    @type.setter
-    def type(self, value):
-        _unsupported("the type of a dataclass's field")
+    def __getattr__(self, name):
+        if name == "type":
+            return None if self.name is None else _unsupported("the type of a field after `from __future__ import annotations`")
+        raise AttributeError(f"'Field' object has no attribute {name!r}")
 
     def __repr__(self):
         _unsupported("printing a dataclass's Field")
@@ -117,13 +114,12 @@ def dataclass(cls=None, /, *, init=True, repr=True, eq=True, order=False, unsafe
 
 
 def _kind_of(annotation):
-    # Only `make_dataclass` and `type` give us values, rather than source.
     if annotation is KW_ONLY:
         return "KW_ONLY"
     if annotation is InitVar or isinstance(annotation, InitVar):
         return "InitVar"
     if type(annotation).__module__ == "typing":
-        annotation = repr(annotation)
+        return "ClassVar" if repr(getattr(annotation, "_form", annotation)) == "typing.ClassVar" else "field"
     head = annotation.strip("\"' ").partition("[")[0].rpartition(".")[2].strip() if type(annotation) is str else ""
     return head if head in ("ClassVar", "InitVar", "KW_ONLY") else "field"
 
@@ -161,6 +157,8 @@ def _gather(cls, own, kw_only):
         kind = _kind_of(annotation)
         if kind != "KW_ONLY":
             gathered[name] = _declare(cls, name, kind, kw_only)
+            if annotations is own["__annotations__"]:
+                gathered[name].type = annotation
         elif has_marker:
             raise TypeError(f"{name!r} is KW_ONLY, but KW_ONLY has already been specified")
         else:

@@ -63,7 +63,10 @@ class _UnionType:
 
     def __init__(self, members):
         self.__args__ = members
-        self._members = frozenset(members)
+        try:
+            self._members = frozenset(members)
+        except TypeError:
+            self._members = members
 
     def __repr__(self):
         return " | ".join(["None" if each is type(None) else _type_text(each) for each in self.__args__])

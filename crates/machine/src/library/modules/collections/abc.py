@@ -49,6 +49,8 @@ class _Abstract:
         _unsupported(f"collections.abc.{self.__name__}.{name}")
 
     def __getitem__(self, key):
+        if self is Callable and type(key) is tuple and len(key) == 2 and type(key[0]) is list:
+            key = (*key[0], key[1])
         return _generic_alias(self, key)
 
     def __or__(self, other):

@@ -64,7 +64,7 @@ class NamedTuple:
             raise TypeError("Either list of fields or keywords can be provided to NamedTuple, not both")
         annotations = kwargs if fields is None else dict(fields)
         made = _namedtuple(typename, list(annotations))
-        made.__annotations__ = annotations
+        made.__annotations__ = _as_hints(annotations)
         return made
 
     @staticmethod
@@ -79,8 +79,13 @@ class NamedTuple:
                 raise AttributeError(f"Cannot overwrite NamedTuple attribute {member}")
             if member not in names and not (member == "__doc__" and value is None):
                 setattr(made, member, value)
+        made.__annotations__ = _as_hints(namespace.get("__annotations__", {}))
         made.__qualname__ = qualified_name
         return made
+
+
+def _as_hints(annotations, module=None):
+    return annotations if type(annotations) is _Annotations else {name: _hint(it, module) for name, it in annotations.items()}
 
 
 def _refuse_typed_dict_check(value):
@@ -89,12 +94,15 @@ def _refuse_typed_dict_check(value):
 
 def _typed_dict(name, qualified_name, annotations, required, total):
     def __build_subclass__(name, qualified_name, namespace, total=True):
-        own = _plain(namespace.get("__annotations__", {}))
-        return _typed_dict(name, qualified_name, _Annotations(_plain(annotations) | own), required | _required(own, total), total)
+        own = namespace.get("__annotations__", {})
+        merged = _plain(annotations) | _plain(own)
+        if _Annotations in (type(annotations), type(own)):
+            merged = _Annotations(merged)
+        return _typed_dict(name, qualified_name, merged, required | _required(own, total), total)
 
     made = type(name, (dict,), {
         "__module__": _calling_module(),
-        "__annotations__": annotations,
+        "__annotations__": _as_hints(annotations, _calling_module()),
         "__total__": total,
         "__required_keys__": required,
         "__optional_keys__": frozenset(annotations) - required,

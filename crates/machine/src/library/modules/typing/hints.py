@@ -1,4 +1,4 @@
-"""`typing`: this file and classes.py, joined. Annotations are never evaluated, so hints matter only in aliases."""
+"""`typing`: this file and classes.py, joined. Hints are made by aliases and by the annotations in a class body."""
 
 import collections.abc as _abc
 from _records import namedtuple as _namedtuple
@@ -135,10 +135,10 @@ def _unordered(members):
         return tuple(members)
 
 
-def _hint(value):
+def _hint(value, module=None):
     if value is None:
         return type(None)
-    return ForwardRef(value) if isinstance(value, str) else value
+    return ForwardRef(value, module=module) if isinstance(value, str) else value
 
 
 def _arguments(key):
@@ -211,16 +211,20 @@ class _CallableForm(_Form):
 
 
 class ForwardRef(_Hint):
-    __hash_fields__ = ("__forward_arg__",)
+    __hash_fields__ = ("__forward_arg__", "__forward_module__")
 
-    def __init__(self, arg):
+    def __init__(self, arg, *, module=None):
         self.__forward_arg__ = arg
+        self.__forward_module__ = module
 
     def __eq__(self, other):
-        return self.__forward_arg__ == other.__forward_arg__ if isinstance(other, ForwardRef) else NotImplemented
+        if not isinstance(other, ForwardRef):
+            return NotImplemented
+        return self.__forward_arg__ == other.__forward_arg__ and self.__forward_module__ == other.__forward_module__
 
     def __repr__(self):
-        return f"ForwardRef({self.__forward_arg__!r})"
+        module = "" if self.__forward_module__ is None else f", module={self.__forward_module__!r}"
+        return f"ForwardRef({self.__forward_arg__!r}{module})"
 
 
 class TypeVar(_Hint):
