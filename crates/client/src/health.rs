@@ -46,10 +46,10 @@ fn ailment(Status { nodes, places, .. }: &Status) -> Option<String> {
         .or_else(|| awaited(idle.map(|place| &place.name), "to serve"))
 }
 
-/// A seat that is changing hands, or whose node was removed, is a replica that is down.
+/// A slot that is changing hands, or whose node was removed, is a replica that is down.
 fn unfinished_change(map: &ClusterMap) -> Option<String> {
-    let seated = map.groups().flat_map(|group| map.replicas(group));
-    let mut memberships = seated.map(|node| map.membership(*node));
+    let assigned = map.groups().flat_map(|group| map.replicas(group));
+    let mut memberships = assigned.map(|node| map.membership(*node));
     let is_joining = map.nodes.iter().any(|node| node.membership == Membership::Joining);
     let is_changing = is_joining
         || map.arrivals().next().is_some()

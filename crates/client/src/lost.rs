@@ -1,4 +1,4 @@
-//! Declaring a place lost. The cluster holds the census, and the client asks how far it has got.
+//! Declaring a place lost. The cluster holds the loss recovery, and the client asks how far it has got.
 
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ const LOOK_INTERVAL: Duration = Duration::from_millis(100);
 const SILENT_LOOKS_MAX: u32 = 3;
 
 impl Client {
-    /// Returns once the census is over, or else with the places that hold it up. It goes on by
+    /// Returns once the loss recovery is over, or else with the places that hold it up. It goes on by
     /// itself once they are back, or are declared lost too.
     pub async fn declare_lost(&self, place: &str) -> Result<Vec<String>> {
         let request = Request::new(Method::POST, &["places", place, "lost"]);
@@ -29,7 +29,10 @@ impl Client {
                     if silent_looks == SILENT_LOOKS_MAX {
                         return Ok(silent);
                     }
-                    self.report_waiting(&format!("{} to join the census", silent.join(", ")));
+                    self.report_waiting(&format!(
+                        "{} to join the loss recovery",
+                        silent.join(", ")
+                    ));
                 }
             }
             sleep(LOOK_INTERVAL).await;

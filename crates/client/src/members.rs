@@ -16,7 +16,7 @@ use crate::{Client, Result};
 const LOOK_INTERVAL: Duration = Duration::from_millis(200);
 /// A roll call asks every node, which a short wait is not worth.
 const LOOKS_PER_ROLL_CALL: u32 = 10;
-/// How long a node that is leaving may wait for the keepers of the map.
+/// How long a node that is leaving may wait for the metadata replicas of the map.
 const LEAVER_PATIENCE: Duration = Duration::from_secs(4);
 /// How long the removal of a dead node waits, if it would lose data and every node that could prevent
 /// that is being removed as dead too.
@@ -132,9 +132,9 @@ impl Client {
                 "{node}, which has stopped answering ({left}); if it is dead and this count stops \
                  falling, give the command again"
             ));
-        } else if replicas == 0 && self.nodes.chart().map.census.is_some() {
+        } else if replicas == 0 && self.nodes.chart().map.loss_recovery.is_some() {
             self.report_waiting(&format!(
-                "the census of lost agents to end, so that {node} can report what it knows"
+                "the loss recovery of lost agents to end, so that {node} can report what it knows"
             ));
         }
     }

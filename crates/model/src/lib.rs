@@ -1,8 +1,8 @@
 //! Every interleaving, within small bounds, of the two protocols that the promises rest on.
 //!
 //! The simulator runs the real code through a sample of long histories. These models run an
-//! abstraction through *all* the short ones: [`handoff`] moves agents between places, and [`rejoin`]
-//! puts the node's real `Rejoin` in a small Raft whose disks forget.
+//! abstraction through *all* the short ones: [`handoff`] moves agents between places, and [`recovery`]
+//! puts the node's real `Recovery` in a small Raft whose disks forget.
 //!
 //! "It can always finish" is checked as an invariant: from each reachable state, a fixed script with
 //! no faults in it must reach the end. That needs no assumption about fairness.
@@ -10,7 +10,7 @@
 //! Each model can be given a flaw, to show that its properties can fail.
 
 pub mod handoff;
-pub mod rejoin;
+pub mod recovery;
 
 use std::fmt::Debug;
 use std::hash::Hash;

@@ -4,7 +4,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use clap::Parser;
-use waypoint_model::{check, handoff, rejoin};
+use waypoint_model::{check, handoff, recovery};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -21,14 +21,15 @@ struct Arguments {
 #[derive(clap::Subcommand)]
 enum Protocol {
     Handoff(handoff::Handoff),
-    Rejoin(rejoin::Rejoining),
+    #[command(alias = "rejoin")]
+    Recovery(recovery::RecoveryModel),
 }
 
 fn main() -> ExitCode {
     let (Arguments { protocol, threads }, began) = (Arguments::parse(), Instant::now());
     let report = match protocol {
         Protocol::Handoff(model) => check(model, threads),
-        Protocol::Rejoin(model) => check(model, threads),
+        Protocol::Recovery(model) => check(model, threads),
     };
     println!("{} states in {:.1} s", report.states, began.elapsed().as_secs_f64());
     let Some(violation) = report.violation else { return ExitCode::SUCCESS };

@@ -1,12 +1,12 @@
 //! Each protocol keeps its properties within small bounds, and each flaw breaks the one expected.
 
 use waypoint_model::handoff::{self, CAN_FINISH, Handoff, ONE_LIVE_COPY};
-use waypoint_model::rejoin::{self, CAN_RECOVER, NOTHING_LOST, ONE_LEADER, Rejoining};
+use waypoint_model::recovery::{self, CAN_RECOVER, NOTHING_LOST, ONE_LEADER, RecoveryModel};
 use waypoint_model::{Report, check};
 
 const HANDOFF: Handoff = Handoff { places: 2, agents: 2, hops: 2, drafts: 1, flaw: None };
 
-const PROMPT: Rejoining = Rejoining {
+const PROMPT: RecoveryModel = RecoveryModel {
     terms: 2,
     writes: 0,
     crashes: 0,
@@ -15,7 +15,7 @@ const PROMPT: Rejoining = Rejoining {
     delayed: 0,
     flaw: None,
 };
-const DELAYED: Rejoining = Rejoining { terms: 1, delayed: 1, ..PROMPT };
+const DELAYED: RecoveryModel = RecoveryModel { terms: 1, delayed: 1, ..PROMPT };
 
 #[track_caller]
 fn require_sound(report: Report) {
@@ -51,26 +51,30 @@ fn each_flaw_in_the_handoff_is_found() {
 }
 
 #[test]
-fn the_rejoin_rule_is_sound() {
-    require_sound(check(Rejoining { crashes: 1, ..PROMPT }, 1));
-    require_sound(check(Rejoining { rollbacks: true, ..PROMPT }, 1));
-    require_sound(check(Rejoining { rollbacks: true, ..DELAYED }, 1));
+fn the_recovery_rule_is_sound() {
+    require_sound(check(RecoveryModel { crashes: 1, ..PROMPT }, 1));
+    require_sound(check(RecoveryModel { rollbacks: true, ..PROMPT }, 1));
+    require_sound(check(RecoveryModel { rollbacks: true, ..DELAYED }, 1));
 }
 
 #[test]
-fn each_flaw_in_the_rejoin_rule_is_found() {
-    use rejoin::Flaw::*;
+fn each_flaw_in_the_recovery_rule_is_found() {
+    use recovery::Flaw::*;
     for (flaw, bounds, property) in [
         (NoAbstention, PROMPT, ONE_LEADER),
         (AskOnePeer, PROMPT, ONE_LEADER),
         (VoteAgain, PROMPT, ONE_LEADER),
         (VoteWhileBehind, PROMPT, NOTHING_LOST),
-        (AskOnlyOnce, Rejoining { crashes: 1, ..PROMPT }, CAN_RECOVER),
-        (NoNonce, Rejoining { crashes: 1, ..DELAYED }, ONE_LEADER),
-        (TwoBadDisks, Rejoining { bad_disks: 2, ..PROMPT }, NOTHING_LOST),
-        (GoodBeforeSync, Rejoining { terms: 1, crashes: 1, bad_disks: 2, ..PROMPT }, NOTHING_LOST),
+        (AskOnlyOnce, RecoveryModel { crashes: 1, ..PROMPT }, CAN_RECOVER),
+        (NoNonce, RecoveryModel { crashes: 1, ..DELAYED }, ONE_LEADER),
+        (TwoBadDisks, RecoveryModel { bad_disks: 2, ..PROMPT }, NOTHING_LOST),
+        (
+            GoodBeforeSync,
+            RecoveryModel { terms: 1, crashes: 1, bad_disks: 2, ..PROMPT },
+            NOTHING_LOST,
+        ),
     ] {
-        let report = check(Rejoining { flaw: Some(flaw), ..bounds }, 1);
+        let report = check(RecoveryModel { flaw: Some(flaw), ..bounds }, 1);
         assert_eq!(broken(report), Some(property), "{flaw:?}");
     }
 }

@@ -11,8 +11,8 @@ use waypoint_place::{Command, Moment, PlaceId, Reply, Summary, Timestamp};
 use crate::disk::{GroupId, Write, WriteNumber};
 use crate::job::Job;
 use crate::map::{ClusterMap, Edit, EditError, NodeId};
+use crate::metrics::NodeMetrics;
 use crate::packet::{Incarnation, Lane, Packet};
-use crate::vitals::Vitals;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Now {
@@ -95,15 +95,15 @@ pub enum Request {
     GetProgram { program: ProgramHash, from: PlaceId },
     /// `Map`, once the edit is committed, or `EditRefused`.
     EditMap(Edit),
-    /// [`Edit::ForceRemoval`] for a node that is down, when the keeper may have no quorum either.
+    /// [`Edit::ForceRemoval`] for a node that is down, when the metadata group may have no quorum either.
     /// `Map` or `EditRefused`, at once. A later map will show it, and it should be repeated until then.
     ForceRemoval { node: NodeId, may_lose: BTreeSet<PlaceId> },
     /// `Status`, at once.
     Status,
     /// `Status`, or `Unreachable`. While the peer is merely silent it is asked again.
     PeerStatus(NodeId),
-    /// `Vitals`, with history from the step `since`, or `Unreachable`. The node may be this one.
-    Vitals { node: NodeId, since: u64 },
+    /// `NodeMetrics`, with history from the step `since`, or `Unreachable`. The node may be this one.
+    NodeMetrics { node: NodeId, since: u64 },
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -119,7 +119,7 @@ pub enum Response {
     /// Its modules, in the order in which they link.
     Program(Vec<Bytes>),
     Status(Box<Status>),
-    Vitals(Box<Vitals>),
+    NodeMetrics(Box<NodeMetrics>),
     Unreachable,
     /// To a command, a program or an edit. Nothing was done, and another node should be asked.
     DiskFull,
@@ -140,7 +140,7 @@ pub struct Status {
     pub recovering: u64,
     /// The groups of those among them that may have lost their data, for they started with none.
     pub emptied: Vec<PlaceId>,
-    /// The places that it leads, the keeper among them. Should two nodes claim one, the higher term is right.
+    /// The places that it leads, the metadata group among them. Should two nodes claim one, the higher term is right.
     pub led: Vec<LedPlace>,
     pub counters: Counters,
     /// How many programs it holds.

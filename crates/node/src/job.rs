@@ -12,8 +12,8 @@ use waypoint_place::{Fault, LaunchKey, State, Step, Stepped};
 use crate::disk::GroupId;
 use crate::interface::RequestId;
 use crate::map::NodeId;
-use crate::packet::{Incarnation, Parcel, Snapshot};
-use crate::rejoin::Position;
+use crate::packet::{Incarnation, MovedReplica, Snapshot};
+use crate::recovery::Position;
 
 pub struct Job(pub(crate) Work);
 
@@ -23,8 +23,8 @@ pub enum Work {
     Step(GroupId, Box<Step>),
     Encode { group: GroupId, purpose: Purpose, position: Position, state: Box<State> },
     Decode { group: GroupId, origin: Origin, snapshot: Snapshot },
-    Pack { parcel: Box<Parcel>, state: Box<State> },
-    Unpack(Box<Parcel>),
+    Pack { moved: Box<MovedReplica>, state: Box<State> },
+    Unpack(Box<MovedReplica>),
     Link { hash: ProgramHash, modules: Vec<Module>, request: Option<RequestId> },
 }
 
@@ -40,9 +40,9 @@ pub enum Done {
         origin: Origin,
         decoded: Option<Box<Decoded>>,
     },
-    Packed(Box<Parcel>),
+    Packed(Box<MovedReplica>),
     /// With the state in its checkpoint, if it has one that can be read.
-    Unpacked(Box<Parcel>, Option<Box<State>>),
+    Unpacked(Box<MovedReplica>, Option<Box<State>>),
     Linked(Linked),
 }
 
@@ -90,16 +90,16 @@ impl Job {
                 });
                 Done::Decoded { group, origin, decoded }
             }
-            Work::Pack { mut parcel, state } => {
-                if let Some(checkpoint) = &mut parcel.stored.checkpoint {
+            Work::Pack { mut moved, state } => {
+                if let Some(checkpoint) = &mut moved.stored.checkpoint {
                     checkpoint.data = state.encode().into();
                 }
-                Done::Packed(parcel)
+                Done::Packed(moved)
             }
-            Work::Unpack(parcel) => {
-                let checkpoint = parcel.stored.checkpoint.as_ref();
+            Work::Unpack(moved) => {
+                let checkpoint = moved.stored.checkpoint.as_ref();
                 let state = checkpoint.and_then(|it| State::decode(&it.data).ok());
-                Done::Unpacked(parcel, state.map(Box::new))
+                Done::Unpacked(moved, state.map(Box::new))
             }
             Work::Link { hash, modules, request } => {
                 let program = Program::link(&modules).map(Arc::new);
@@ -134,8 +134,8 @@ impl fmt::Debug for Job {
             Work::Step(group, _) => write!(formatter, "Step({group:?})"),
             Work::Encode { group, .. } => write!(formatter, "Encode({group:?})"),
             Work::Decode { group, .. } => write!(formatter, "Decode({group:?})"),
-            Work::Pack { parcel, .. } => write!(formatter, "Pack({:?})", parcel.group),
-            Work::Unpack(parcel) => write!(formatter, "Unpack({:?})", parcel.group),
+            Work::Pack { moved, .. } => write!(formatter, "Pack({:?})", moved.group),
+            Work::Unpack(moved) => write!(formatter, "Unpack({:?})", moved.group),
             Work::Link { hash, .. } => write!(formatter, "Link({hash:?})"),
         }
     }
@@ -147,8 +147,8 @@ impl fmt::Debug for JobDone {
             Done::Stepped(group, _) => write!(formatter, "Stepped({group:?})"),
             Done::Encoded { group, .. } => write!(formatter, "Encoded({group:?})"),
             Done::Decoded { group, .. } => write!(formatter, "Decoded({group:?})"),
-            Done::Packed(parcel) => write!(formatter, "Packed({:?})", parcel.group),
-            Done::Unpacked(parcel, _) => write!(formatter, "Unpacked({:?})", parcel.group),
+            Done::Packed(moved) => write!(formatter, "Packed({:?})", moved.group),
+            Done::Unpacked(moved, _) => write!(formatter, "Unpacked({:?})", moved.group),
             Done::Linked(linked) => write!(formatter, "Linked({:?})", linked.hash),
         }
     }

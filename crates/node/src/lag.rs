@@ -68,7 +68,7 @@ impl Lags {
         lags.is_some_and(|(lag, other)| *lag > *other * 3 / 2 + NOISE)
     }
 
-    pub fn is_laggard(&self, follower: NodeId) -> bool {
+    pub fn is_slow_peer(&self, follower: NodeId) -> bool {
         let lag = self.followers.get(&follower);
         lag.is_some_and(|lag| is_outlier(*lag, self.followers.values().copied()))
     }

@@ -9,7 +9,7 @@
 //! | module | what it decides |
 //! |---|---|
 //! | `group` | everything about one replica: elections, replication, snapshots, checkpoints |
-//! | `rejoin` | when a replica whose disk may have forgotten can take part again |
+//! | `recovery` | when a replica whose disk may have forgotten can take part again |
 //! | `peers` | which neighbours are alive, and what goes in which packet |
 //! | `mesh` | how a large cluster's nodes reach each other through relays |
 //! | `detour` | how a node is reached when the network has failed in part |
@@ -19,16 +19,17 @@
 //! | `code` | which programs the node holds, and how it gets those that it lacks |
 //! | `router` | which node leads each place |
 //! | `balance` | which places a busy node hands the lead of to others |
-//! | `steward` | how what the cluster map calls for gets done: retirements, a census |
-//! | `map` | which node sits in which group's seats, and which seat changes hands next |
+//! | `coordinator` | how what the cluster map calls for gets done: retirements, a loss recovery |
+//! | `map` | which node sits in which group's slots, and which slot changes hands next |
 //! | `requests` | how clients' commands outlast failovers |
-//! | `vitals` | nothing: it is what those who watch the node are told |
+//! | `metrics` | nothing: it is what those who watch the node are told |
 //!
 //! Raft is never ticked. An idle group has no timer and sends nothing: it is woken by a message, or
 //! by a change in the liveness of one of its nodes.
 
 mod balance;
 mod code;
+mod coordinator;
 mod detour;
 mod disk;
 mod disk_watch;
@@ -40,19 +41,18 @@ mod job;
 mod lag;
 mod map;
 mod mesh;
+mod metrics;
 mod node;
 mod packer;
 mod packet;
 mod peers;
-pub mod rejoin;
+pub mod recovery;
 mod replica_sender;
 mod requests;
 mod router;
 mod schedule;
 mod settings;
 mod shared;
-mod steward;
-mod vitals;
 mod writer;
 
 pub use disk::{
@@ -65,12 +65,12 @@ pub use interface::{
 pub use job::{Job, JobDone};
 pub use map::{Access, AccessEdit, AccessError, Grant, Owner, TokenHash};
 pub use map::{
-    Arrival, Census, ClusterMap, Edit, EditError, Handover, KEEPER, Membership, NodeEntry, NodeId,
-    PlaceEntry, Seating,
+    Arrival, ClusterMap, Edit, EditError, Handover, LossRecovery, METADATA_GROUP, Membership,
+    NodeEntry, NodeId, PlaceEntry, SlotAssignment,
+};
+pub use metrics::{
+    Histogram, HistoryPage, NodeMetrics, PlaceMetrics, STEP, STEPS_KEPT, Tally, Unreachable,
 };
 pub use node::Node;
 pub use packet::{Incarnation, Lane, MalformedPacket, PROTOCOL_VERSION, Packet};
 pub use settings::Settings;
-pub use vitals::{
-    Histogram, HistoryPage, PlaceVitals, STEP, STEPS_KEPT, Tally, Unreachable, Vitals,
-};

@@ -5,14 +5,14 @@ use serde::{Deserialize, Serialize};
 use waypoint_machine::{Manifest, ModuleHash, ProgramHash};
 use waypoint_place::{Body, Command, Hint, Message, Moment, PlaceId, Reply, Timestamp};
 
-use crate::balance::Burden;
+use crate::balance::LoadReport;
 use crate::detour::Detoured;
 use crate::disk::{Entry, GroupId, StoredGroup};
 use crate::interface::{RequestId, Status};
 use crate::map::{NodeId, Report};
 use crate::mesh::Relayed;
-use crate::rejoin::{Answer, Position};
-use crate::vitals::Vitals;
+use crate::metrics::NodeMetrics;
+use crate::recovery::{Answer, Position};
 
 /// The first byte of an encoded packet. It changes whenever packets, frames or the code in them do.
 pub const PROTOCOL_VERSION: u8 = 5;
@@ -64,7 +64,7 @@ pub struct Envelope {
     pub is_disk_hung: bool,
     /// Whether the sender is about to stop.
     pub is_stopping: bool,
-    pub burden: Burden,
+    pub load_report: LoadReport,
     /// The bytes of appends sent to the receiver so far, or 0 in a lane that could overtake them.
     pub appends_sent: u64,
     /// The highest such count that the sender has seen from the receiver.
@@ -129,12 +129,12 @@ pub enum Item {
     WantMap,
     Map(Bytes),
 
-    /// From a seat's new occupant to its old.
+    /// From a slot's new replica to its old.
     WantReplica {
         group: GroupId,
         epoch: u64,
     },
-    Replica(Box<Parcel>),
+    Replica(Box<MovedReplica>),
     /// Follows a snapshot or a moving replica in the bulk lane. See `replica_sender`.
     WantReceipt {
         group: GroupId,
@@ -146,17 +146,17 @@ pub enum Item {
     Report(Report),
     /// The only answer that a removed node gets.
     Removed,
-    /// To the node's peers, since the keeper may be unable to record this in the map until its replicas
+    /// To the node's peers, since the metadata group may be unable to record this in the map until its replicas
     /// have stopped waiting for the node. See [`Membership::PresumedDead`](crate::Membership::PresumedDead).
     PresumedDead(NodeId),
 
     WantStatus(Call),
     Status(Call, Box<Status>),
-    WantVitals {
+    WantMetrics {
         call: Call,
         since: u64,
     },
-    Vitals(Call, Box<Vitals>),
+    Metrics(Call, Box<NodeMetrics>),
 
     /// Times a relay, by the sender's clock.
     Check(Moment),
@@ -165,11 +165,11 @@ pub enum Item {
     CannotReach(NodeId),
 
     /// Tries a way to a node that has not answered.
-    Scout {
+    PathPing {
         sent_at: Moment,
         lane: Lane,
     },
-    Echo {
+    PathPong {
         sent_at: Moment,
         lane: Lane,
     },
@@ -202,15 +202,15 @@ pub enum RaftMessage {
     },
     Snapshot(Snapshot),
     WantVote {
-        is_trial: bool,
+        is_pre_vote: bool,
         last: Position,
     },
     Vote {
-        is_trial: bool,
+        is_pre_vote: bool,
         is_granted: bool,
     },
     /// The leader hands over.
-    StandNow,
+    TimeoutNow,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -220,9 +220,9 @@ pub struct Snapshot {
     pub programs: Vec<ProgramHash>,
 }
 
-/// All that a replica had stored when it gave up its seat.
+/// All that a replica had stored when it gave up its slot.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Parcel {
+pub struct MovedReplica {
     pub group: GroupId,
     pub epoch: u64,
     pub stored: StoredGroup,
@@ -329,10 +329,10 @@ impl Item {
             },
             Item::Command { .. } | Item::Reply { .. } | Item::Module(_) => by_size(size_bytes),
             // Its history must not hold up a ping.
-            Item::Vitals(..) | Item::Hint(_) => Lane::Normal,
-            Item::Scout { lane, .. } => *lane,
+            Item::Metrics(..) | Item::Hint(_) => Lane::Normal,
+            Item::PathPing { lane, .. } => *lane,
             // A bulk lane that works one way is of use, so it is not tried the other way as well.
-            Item::Echo { lane: Lane::Normal, .. } => Lane::Normal,
+            Item::PathPong { lane: Lane::Normal, .. } => Lane::Normal,
             _ => Lane::Control,
         }
     }

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use waypoint_place::{Moment, Timestamp};
 
-use crate::balance::Burden;
+use crate::balance::LoadReport;
 use crate::detour::Detours;
 use crate::disk::Room;
 use crate::interface::{Now, Output};
@@ -40,7 +40,7 @@ pub struct Peers {
     room: Room,
     is_disk_hung: bool,
     is_stopping: bool,
-    burden: Burden,
+    load_report: LoadReport,
     neighbours: BTreeMap<NodeId, Neighbour>,
     next_tick: Moment,
     outgoing: BTreeMap<(NodeId, Lane), Vec<(Item, usize)>>,
@@ -62,7 +62,7 @@ struct Neighbour {
     is_short_of_disk: bool,
     is_disk_hung: bool,
     is_stopping: bool,
-    burden: Burden,
+    load_report: LoadReport,
     window: Window,
 }
 
@@ -111,7 +111,7 @@ impl Peers {
             room: Room::Plenty,
             is_disk_hung: false,
             is_stopping: false,
-            burden: Burden::default(),
+            load_report: LoadReport::default(),
             neighbours,
             next_tick,
             outgoing,
@@ -165,14 +165,14 @@ impl Peers {
         self.room = room;
     }
 
-    pub fn set_burden(&mut self, burden: Burden) {
-        self.burden = burden;
+    pub fn set_load_report(&mut self, load_report: LoadReport) {
+        self.load_report = load_report;
     }
 
     /// Those of the living neighbours.
-    pub fn burdens(&self) -> BTreeMap<NodeId, Burden> {
+    pub fn load_reports(&self) -> BTreeMap<NodeId, LoadReport> {
         let living = self.neighbours.iter().filter(|(_, neighbour)| neighbour.alive_ticks > 0);
-        living.map(|(id, neighbour)| (*id, neighbour.burden)).collect()
+        living.map(|(id, neighbour)| (*id, neighbour.load_report)).collect()
     }
 
     pub fn is_short_of_disk(&self, node: NodeId) -> bool {
@@ -229,7 +229,7 @@ impl Peers {
             *neighbour = Neighbour { incarnation, window, ..Neighbour::default() };
         }
         neighbour.hearing_ticks = grace;
-        neighbour.burden = envelope.burden;
+        neighbour.load_report = envelope.load_report;
         neighbour.is_short_of_disk = envelope.is_short_of_disk;
         neighbour.is_disk_hung = envelope.is_disk_hung;
         // Lanes overtake each other, and an incarnation never changes its mind.
@@ -430,7 +430,7 @@ impl Peers {
                 is_short_of_disk: self.room != Room::Plenty,
                 is_disk_hung: self.is_disk_hung,
                 is_stopping: self.is_stopping,
-                burden: self.burden,
+                load_report: self.load_report,
                 appends_sent: if lane == Lane::Normal { neighbour.window.sent } else { 0 },
                 appends_seen: neighbour.window.seen,
             }

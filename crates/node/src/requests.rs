@@ -21,16 +21,16 @@ pub struct Requests {
 
 struct Pending {
     target: Target,
-    errand: Errand,
+    body: RequestBody,
     retries: u32,
 }
 
 #[derive(Clone)]
-pub enum Errand {
+pub enum RequestBody {
     /// With the place that it names, which may be retired.
     Command(PlaceId, Command),
     Status,
-    Vitals {
+    Metrics {
         since: u64,
     },
 }
@@ -58,20 +58,26 @@ impl Requests {
         } else if self.pending.len() >= shared.settings.requests_max {
             shared.respond(id, Response::Reply(Reply::Rejected(Rejection::Busy)));
         } else {
-            self.start(shared, id, Target::Place(place), Errand::Command(at, command));
+            self.start(shared, id, Target::Place(place), RequestBody::Command(at, command));
         }
     }
 
-    pub fn ask_node(&mut self, shared: &mut Shared, id: RequestId, node: NodeId, errand: Errand) {
+    pub fn ask_node(
+        &mut self,
+        shared: &mut Shared,
+        id: RequestId,
+        node: NodeId,
+        body: RequestBody,
+    ) {
         let is_member = shared.map.node(node).is_some() && !shared.removed.contains(&node);
         match is_member && self.pending.len() < shared.settings.requests_max {
-            true => self.start(shared, id, Target::Node(node), errand),
+            true => self.start(shared, id, Target::Node(node), body),
             false => shared.respond(id, Response::Unreachable),
         }
     }
 
-    fn start(&mut self, shared: &mut Shared, id: RequestId, target: Target, errand: Errand) {
-        self.pending.insert(id, Pending { target, errand, retries: 0 });
+    fn start(&mut self, shared: &mut Shared, id: RequestId, target: Target, body: RequestBody) {
+        self.pending.insert(id, Pending { target, body, retries: 0 });
         self.by_target.insert((target, id));
         self.send(shared, id, false);
     }
@@ -87,10 +93,10 @@ impl Requests {
             }
             Target::Node(node) => (Some(node), shared.settings.ask_again_after),
         };
-        let item = match pending.errand.clone() {
-            Errand::Command(at, command) => Item::Command { call, at, command },
-            Errand::Status => Item::WantStatus(call),
-            Errand::Vitals { since } => Item::WantVitals { call, since },
+        let item = match pending.body.clone() {
+            RequestBody::Command(at, command) => Item::Command { call, at, command },
+            RequestBody::Status => Item::WantStatus(call),
+            RequestBody::Metrics { since } => Item::WantMetrics { call, since },
         };
         if let Some(to) = to {
             shared.peers.send(to, item);
@@ -155,9 +161,9 @@ impl Requests {
 
     /// The code that homes may yet want to fetch from here.
     pub fn programs(&self) -> impl Iterator<Item = ProgramHash> + '_ {
-        self.pending.values().filter_map(|pending| match &pending.errand {
-            Errand::Command(_, command) => command.program(),
-            Errand::Status | Errand::Vitals { .. } => None,
+        self.pending.values().filter_map(|pending| match &pending.body {
+            RequestBody::Command(_, command) => command.program(),
+            RequestBody::Status | RequestBody::Metrics { .. } => None,
         })
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use waypoint_place::{Moment, PlaceId};
 
-use crate::map::{ClusterMap, KEEPER, NodeId};
+use crate::map::{ClusterMap, METADATA_GROUP, NodeId};
 use crate::packet::Item;
 use crate::peers::Peers;
 use crate::schedule::{Timers, backoff};
@@ -53,7 +53,7 @@ impl Route {
     }
 }
 
-/// The keeper comes first, so that places can be added at the end.
+/// The metadata group comes first, so that places can be added at the end.
 fn slot(place: PlaceId) -> usize {
     place.0.wrapping_add(1) as usize
 }
@@ -67,7 +67,7 @@ impl Router {
     /// Keeps each hint that still names one of its place's replicas.
     pub fn adopt(&mut self, map: &ClusterMap) {
         self.routes.resize_with(self.routes.len().max(map.places.len() + 1), Route::default);
-        for place in map.place_ids().chain([KEEPER]) {
+        for place in map.place_ids().chain([METADATA_GROUP]) {
             let (route, replicas) = (&mut self.routes[slot(place)], map.replicas(place));
             if route.term == 0 || !replicas.contains(&route.leader) {
                 (route.leader, route.term) = (replicas.first().copied().unwrap_or_default(), 0);

@@ -88,14 +88,14 @@ impl Line {
 }
 
 /// Lets only a few groups at a time do something costly.
-pub struct Slots {
+pub struct Permits {
     free: usize,
     waiting: Line,
 }
 
-impl Slots {
-    pub fn new(count: usize) -> Slots {
-        Slots { free: count.max(1), waiting: Line::default() }
+impl Permits {
+    pub fn new(count: usize) -> Permits {
+        Permits { free: count.max(1), waiting: Line::default() }
     }
 
     /// A group that gets none is woken when it should try again.

@@ -59,7 +59,7 @@ pub struct Settings {
     pub verdict_wait: Duration,
 
     /// How often the follower that trails is sent what has ripened.
-    pub trail_tick: Duration,
+    pub lazy_follower_tick: Duration,
     /// The least that the other follower is given to acknowledge, before the two change roles.
     pub partner_patience_min: Duration,
 
@@ -131,7 +131,7 @@ impl Default for Settings {
             relays_to_neighbours: false,
             relayed_bytes_per_second_max: 1 << 20,
             verdict_wait: Duration::from_millis(25),
-            trail_tick: Duration::from_millis(150),
+            lazy_follower_tick: Duration::from_millis(150),
             partner_patience_min: Duration::from_millis(8),
             retained_bytes_max: 256 << 20,
             retained_age_max: Duration::from_secs(20),

@@ -8,6 +8,7 @@ use waypoint_place::{Backstop, Context, Directory, Hints, Moment};
 
 use crate::balance::Balancer;
 use crate::code::Code;
+use crate::coordinator::Coordinator;
 use crate::disk::{GroupId, Room, WriteNumber};
 use crate::disk_watch::DiskWatch;
 use crate::freshness::Freshness;
@@ -15,16 +16,15 @@ use crate::group::Promptness;
 use crate::interface::{Counters, Now, Output, RequestId, Response};
 use crate::job::{Job, Work};
 use crate::lag::Lags;
-use crate::map::{ClusterMap, KEEPER, NodeId};
+use crate::map::{ClusterMap, METADATA_GROUP, NodeId};
 use crate::mesh::Grid;
+use crate::metrics::History;
 use crate::packet::Item;
 use crate::peers::Peers;
 use crate::replica_sender::ReplicaSender;
 use crate::router::Router;
-use crate::schedule::{Line, Slots};
+use crate::schedule::{Line, Permits};
 use crate::settings::Settings;
-use crate::steward::Steward;
-use crate::vitals::History;
 use crate::writer::{Held, Writer};
 
 pub struct Shared {
@@ -32,16 +32,16 @@ pub struct Shared {
     pub settings: Settings,
     pub backstop: &'static dyn Backstop,
     pub map: Arc<ClusterMap>,
-    /// It only grows, and is ahead of the map: a removal must not wait for the keeper, which may
+    /// It only grows, and is ahead of the map: a removal must not wait for the metadata group, which may
     /// itself be waiting for the removed node.
     pub removed: BTreeSet<NodeId>,
     /// If so its replicas fall silent, and a new one is founded.
-    pub is_keeper_lost: bool,
+    pub is_metadata_group_lost: bool,
     pub needs_arranging: bool,
     pub directory: Arc<Directory>,
     pub freshness: Freshness,
     /// How many places each node is the first replica of.
-    pub first_seats: BTreeMap<NodeId, usize>,
+    pub first_slots: BTreeMap<NodeId, usize>,
     pub now: Now,
     pub random: Random,
     pub peers: Peers,
@@ -56,7 +56,7 @@ pub struct Shared {
     pub outputs: VecDeque<Output>,
     /// To the node's own requests.
     pub own_responses: VecDeque<(RequestId, Response)>,
-    pub has_steward_work: bool,
+    pub has_coordinator_work: bool,
     pub counters: Counters,
     pub history: History,
     pub totals: Totals,
@@ -69,9 +69,9 @@ pub struct Shared {
     pub runnable: Line,
     /// Groups with applied entries in memory, oldest first.
     pub retained: VecDeque<Retained>,
-    pub checkpoint_slots: Slots,
-    pub snapshot_slots: Slots,
-    pub transfer_slots: Slots,
+    pub checkpoint_slots: Permits,
+    pub snapshot_slots: Permits,
+    pub transfer_slots: Permits,
 }
 
 /// A node is saturated at this fraction of what would congest it. The gap takes up bursts, so that
@@ -105,13 +105,13 @@ impl Totals {
 impl Shared {
     pub fn adopt(&mut self, map: Arc<ClusterMap>) {
         self.directory = Arc::new(map.directory());
-        self.has_steward_work = Steward::has_work(&map);
+        self.has_coordinator_work = Coordinator::has_work(&map);
         self.router.adopt(&map);
-        self.first_seats = map.first_seats();
+        self.first_slots = map.first_slots();
         let shown = map.removed();
         self.removed.extend(&shown);
         let news: Vec<NodeId> = self.removed.difference(&shown).copied().collect();
-        self.is_keeper_lost = map.is_stopped(KEEPER, &self.removed);
+        self.is_metadata_group_lost = map.is_stopped(METADATA_GROUP, &self.removed);
         self.needs_arranging = !news.is_empty() || map.needs_arranging();
         self.peers.adopt(&map, news, &(&map.neighbours_of(self.me) - &self.removed));
         self.peers.mesh.adopt(Grid::new(&map, &self.removed));

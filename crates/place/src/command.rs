@@ -10,10 +10,10 @@ use waypoint_machine::{
 };
 
 use crate::ids::{AgentId, Era, LaunchKey, Name, PlaceId, SessionId};
-use crate::letter::{ClosedBatches, Doom};
-use crate::look::{Look, View};
+use crate::inspect::{InspectQuery, View};
+use crate::letter::{Cancellation, ClosedBatches};
 use crate::resident::{Boundary, Terms};
-use crate::state::{CensusOrder, KnownLaunch, Lease};
+use crate::state::{KnownLaunch, Lease, LossRecoveryOrder};
 use crate::trace::Trace;
 use crate::trail::Trail;
 
@@ -34,18 +34,18 @@ pub enum Command {
     /// `Done`.
     CreateTable(Name),
     /// `Occupancy`.
-    Inspect,
+    GetOccupancy,
     /// `Occupancy`. From now on the place refuses arrivals. The first part of retiring.
     Close,
-    /// `Occupancy` for as long as that does not allow sealing. Otherwise
+    /// `Occupancy` for as long as that does not allow freezing. Otherwise
     /// the place stops for good, and replies `Busy` until the successor has taken over, then `Done`.
     /// Only one place may be at this stage at a time, and each attempt has a higher number.
-    Seal { attempt: u64, successor: PlaceId, drops_tables: bool },
+    Freeze { attempt: u64, successor: PlaceId, drops_tables: bool },
     /// `Published`: the newest document, which is this one if its version is higher than any before.
     /// It makes a place a register, and that is how the cluster map is kept.
     Publish(Document),
     /// `Batches` once this place has finished the phase, and `Busy` until then.
-    Census(CensusOrder),
+    LossRecovery(LossRecoveryOrder),
     /// `Done`. It does nothing if a newer copy of the lease is stored, or the batch is forgotten.
     WriteLease { batch: Name, lease: Lease },
     /// `Leases`: those of this batch.
@@ -86,7 +86,7 @@ pub enum Command {
     Forget(Name),
 
     /// `View`. It changes nothing, and costs no record.
-    Look(Box<Look>),
+    Inspect(Box<InspectQuery>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -141,24 +141,24 @@ pub struct Occupancy {
     pub servers: u64,
     pub rows: u64,
     /// Of the results and mailboxes that a successor would be sent.
-    pub estate_bytes: u64,
+    pub handover_bytes: u64,
     /// The launches of the first few.
     pub launches: Vec<LaunchKey>,
 }
 
 impl Occupancy {
-    /// An estate is one letter, and a seal cannot be undone. So this is far enough under what the
+    /// A handover state is one letter, and a freeze cannot be undone. So this is far enough under what the
     /// network and the log can carry to allow for what the successor holds already.
-    pub const ESTATE_BYTES_MAX: u64 = 256 << 20;
+    pub const HANDOVER_BYTES_MAX: u64 = 256 << 20;
 
-    pub fn is_estate_too_large(&self) -> bool {
-        self.estate_bytes > Occupancy::ESTATE_BYTES_MAX
+    pub fn is_handover_too_large(&self) -> bool {
+        self.handover_bytes > Occupancy::HANDOVER_BYTES_MAX
     }
 
-    pub fn allows_sealing(&self, drops_tables: bool) -> bool {
+    pub fn allows_freezing(&self, drops_tables: bool) -> bool {
         self.agents + self.servers == 0
             && (self.rows == 0 || drops_tables)
-            && !self.is_estate_too_large()
+            && !self.is_handover_too_large()
     }
 }
 
@@ -293,12 +293,12 @@ impl Report {
 
     /// Whether the agent was only stopped with the rest of its launch.
     pub fn is_cancellation(&self) -> bool {
-        !self.failure.is_exception && self.failure.kind == Doom::Cancelled.describe().0
+        !self.failure.is_exception && self.failure.kind == Cancellation::Requested.describe().0
     }
 
     /// Whether the agent may have gone further than the state that is shown, at a place that was lost.
     pub fn may_be_stale(&self) -> bool {
-        !self.failure.is_exception && self.failure.kind == Doom::PlaceLost.describe().0
+        !self.failure.is_exception && self.failure.kind == Cancellation::PlaceLost.describe().0
     }
 
     /// Shows a launch's arguments as the state, when nothing newer is known. Without the program they

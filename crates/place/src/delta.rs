@@ -47,7 +47,7 @@ impl Delta {
         let parts = self.0.iter().map(|piece| match piece {
             Piece::Old { start, length } => {
                 let part = old.get(*start..).and_then(|rest| rest.get(..*length));
-                part.expect("a revision copies only what the earlier image has")
+                part.expect("a delta copies only what the earlier image has")
             }
             Piece::New(bytes) => &bytes[..],
         });

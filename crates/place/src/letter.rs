@@ -10,7 +10,7 @@ use waypoint_machine::{BUDGET_EXCEEDED, ProgramHash, TableOperation};
 use crate::command::Report;
 use crate::ids::{AgentId, LaunchKey, Name, PlaceId, ResidentId};
 use crate::resident::{Resident, Wakeup};
-use crate::state::{Estate, KnownLaunch, Sightings};
+use crate::state::{HandoverState, KnownLaunch, LiveAgents};
 use crate::trace::Note;
 use crate::trail::Trail;
 
@@ -24,12 +24,16 @@ pub enum Letter {
     TableCall { reply_to: Address, table: String, operation: TableOperation },
     /// All that the sender wants stopped. It replaces any earlier version from that sender, and
     /// all from the retired places that it answers for.
-    Dooms { version: u64, predecessors: Vec<PlaceId>, dooms: Vec<(Target, Doom)> },
+    Cancellations {
+        version: u64,
+        predecessors: Vec<PlaceId>,
+        cancellations: Vec<(Target, Cancellation)>,
+    },
     /// To a home: the last state of an agent that was in doubt towards a place that is lost. A home
     /// also files one for itself, from a loan.
     Stranded { launch: LaunchKey, agent: AgentId, report: Box<Report> },
-    /// To a home: whom a census has seen alive at the sender.
-    Sightings(Vec<(LaunchKey, Sightings)>),
+    /// To a home: whom a loss recovery has seen alive at the sender.
+    LiveAgents(Vec<(LaunchKey, LiveAgents)>),
     /// To the stand-in of a lost registrar: launches whose ids were claimed there.
     Claims(Vec<KnownLaunch>),
     /// To the stand-in of a lost home: launches that started there.
@@ -38,7 +42,7 @@ pub enum Letter {
     /// interrupted.
     ClosedBatches(ClosedBatches),
     /// From a retiring place to its successor.
-    Estate(Box<Estate>),
+    HandoverState(Box<HandoverState>),
     /// A `Wakeup` for a machine that has taken steps at its home, with its image after the last.
     GiveBack { resident: ResidentId, image: Bytes, wakeup: Wakeup },
 }
@@ -154,8 +158,8 @@ impl Target {
 
 /// Why an agent is to be stopped at its next wait that is not in doubt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Doom {
-    Cancelled,
+pub enum Cancellation {
+    Requested,
     MainFailed,
     /// Only servers are left.
     LaunchEnded,
@@ -173,39 +177,39 @@ pub enum Doom {
     HomeLost,
 }
 
-impl Doom {
+impl Cancellation {
     /// The type and the message of the report.
     pub fn describe(self) -> (&'static str, &'static str) {
         match self {
-            Doom::Cancelled => ("Cancelled", "the launch was cancelled by its owner"),
-            Doom::MainFailed => ("Cancelled", "the launch's first agent failed"),
-            Doom::LaunchEnded => ("Cancelled", "the launch has ended"),
-            Doom::TooManyAgents => (
+            Cancellation::Requested => ("Cancelled", "the launch was cancelled by its owner"),
+            Cancellation::MainFailed => ("Cancelled", "the launch's first agent failed"),
+            Cancellation::LaunchEnded => ("Cancelled", "the launch has ended"),
+            Cancellation::TooManyAgents => (
                 BUDGET_EXCEEDED,
                 "the launch has too many agents at once: join some, or raise --max-children",
             ),
-            Doom::PlaceLost => (
+            Cancellation::PlaceLost => (
                 "PlaceLost",
                 "a place that it depended on was declared lost; any state shown is the newest that survives, and may be stale",
             ),
-            Doom::LettersLost => (
+            Cancellation::LettersLost => (
                 "PlaceLost",
                 "some of the launch's messages or output were lost with a place, so all of it was stopped; any state shown may be stale",
             ),
-            Doom::WaitsForLostAgent => (
+            Cancellation::WaitsForLostAgent => (
                 "PlaceLost",
                 "another agent of the launch was lost with a place, and all those that were left waited for each other with no timeout, so they were stopped",
             ),
-            Doom::HomeLost => (
+            Cancellation::HomeLost => (
                 "PlaceLost",
                 "the place where the launch started was declared lost, and its record with it; it may have run in part, or to its end, and any state shown may be stale",
             ),
-            Doom::TooMuchOutput => (BUDGET_EXCEEDED, "the launch has printed too much"),
-            Doom::MailboxFull => (
+            Cancellation::TooMuchOutput => (BUDGET_EXCEEDED, "the launch has printed too much"),
+            Cancellation::MailboxFull => (
                 BUDGET_EXCEEDED,
                 "the agent's mailbox is full: receive sooner, or raise --max-mailbox",
             ),
-            Doom::TooMuchKept => (
+            Cancellation::TooMuchKept => (
                 BUDGET_EXCEEDED,
                 "the launch's ended agents have left too much: return less, or raise --max-memory",
             ),
@@ -251,8 +255,8 @@ impl Post {
 impl Letter {
     /// The code that a place needs once it has read this.
     pub fn programs(&self) -> impl Iterator<Item = ProgramHash> {
-        let (estate, posts, stranded) = match self {
-            Letter::Estate(estate) => (Some(estate), &[][..], None),
+        let (handover_state, posts, stranded) = match self {
+            Letter::HandoverState(handover_state) => (Some(handover_state), &[][..], None),
             Letter::Posts(letter) => (None, &letter.posts[..], None),
             Letter::Stranded { report, .. } => (None, &[][..], Some(report)),
             _ => (None, &[][..], None),
@@ -263,8 +267,9 @@ impl Letter {
             _ => None,
         });
         let states = failed.chain(stranded).filter_map(|report| report.failure.saved.as_ref());
-        let of_estate = estate.into_iter().flat_map(|estate| estate.programs());
-        of_estate.chain(states.map(|saved| saved.program))
+        let of_handover_state =
+            handover_state.into_iter().flat_map(|handover_state| handover_state.programs());
+        of_handover_state.chain(states.map(|saved| saved.program))
     }
 
     pub fn size_bytes(&self) -> usize {
@@ -273,12 +278,14 @@ impl Letter {
             Letter::Wakeup { wakeup, .. } => wakeup.size_bytes(),
             Letter::GiveBack { image, wakeup, .. } => image.len() + wakeup.size_bytes(),
             Letter::TableCall { operation: TableOperation::Put { value, .. }, .. } => value.len(),
-            Letter::Estate(estate) => estate.size_bytes(),
+            Letter::HandoverState(handover_state) => handover_state.size_bytes(),
             Letter::Stranded { report, .. } => report.size_bytes() + report.saved_bytes(),
             Letter::Claims(launches) | Letter::LostRecords(launches) => {
                 KnownLaunch::size_bytes(launches)
             }
-            Letter::Dooms { dooms, .. } => dooms.len() * size_of::<Target>(),
+            Letter::Cancellations { cancellations, .. } => {
+                cancellations.len() * size_of::<Target>()
+            }
             _ => 0,
         };
         size_of::<Letter>() + contents

@@ -16,15 +16,15 @@ mod backstop;
 mod command;
 mod delta;
 mod directory;
-mod glance;
 mod ids;
+mod inspect;
 mod leader;
 mod letter;
 mod long;
-mod look;
 mod maps;
 mod message;
 mod place;
+mod place_summary;
 mod record;
 mod resident;
 mod rows;
@@ -42,18 +42,20 @@ pub use command::{
 };
 pub use delta::{common_prefix, common_suffix};
 pub use directory::{Directory, Listing, Standing};
-pub use glance::{Glance, OldestDoubt};
 pub use ids::{AgentId, Era, LaunchKey, Moment, Name, PlaceId, Sequence, SessionId, Timestamp};
+pub use inspect::{
+    AgentDump, Bookmark, Cause, Example, Failed, InspectQuery, Seen, Tally, Undelivered, View,
+    WaitGroup, Waited,
+};
 pub use leader::{Hint, Hints, SteadyClock};
 pub use long::{Step, Stepped};
-pub use look::{
-    Bookmark, Cause, Example, Failed, Look, Portrait, Seen, Tally, Undelivered, View, WaitGroup,
-    Waited,
-};
 pub use message::{Advice, Body, Cargo, CargoKind, Message, Verdict};
 pub use place::{Context, Counters, MapFreshness, Output, Place, Proposal};
+pub use place_summary::{OldestDoubt, PlaceSummary};
 pub use resident::{Limits, Terms};
-pub use state::{CensusOrder, KnownLaunch, Lease, LeaseState, Malformed, Phase, State, Summary};
-pub use stored::Thinned;
+pub use state::{
+    KnownLaunch, Lease, LeaseState, LossRecoveryOrder, Malformed, Phase, State, Summary,
+};
+pub use stored::Elided;
 pub use trace::{Entry, Happening, Note, Trace, Tracing};
 pub use trail::Trail;

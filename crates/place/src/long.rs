@@ -8,8 +8,8 @@ use waypoint_machine::{Answer, TableOperation};
 use crate::backstop::Fault;
 use crate::command::Ticket;
 use crate::ids::{LaunchKey, Name};
+use crate::inspect::{PendingDump, View};
 use crate::letter::Address;
-use crate::look::{Sitting, View};
 use crate::message::Message;
 use crate::step::{AgentStep, AgentStepped};
 use crate::tables::{Tables, Transaction, too_large};
@@ -43,9 +43,9 @@ pub enum Work {
         call: Box<RemoteScan>,
         tables: Tables,
     },
-    Portray {
+    Dump {
         ticket: Ticket,
-        sitting: Box<Sitting>,
+        pending_dump: Box<PendingDump>,
     },
 }
 
@@ -53,7 +53,7 @@ pub enum Done {
     Agent(Box<AgentStepped>),
     Read { ticket: Ticket, answers: Vec<Answer> },
     RemoteScan { call: Box<RemoteScan>, answer: Answer },
-    Portray { ticket: Ticket, view: Box<View> },
+    Dump { ticket: Ticket, view: Box<View> },
 }
 
 /// A scan through a `resource` handle, whose offer has no verdict yet.
@@ -69,7 +69,7 @@ impl Step {
     pub fn owners_work(&self) -> Option<(&LaunchKey, Duration)> {
         match &self.work {
             Work::Agent(step) => Some((&step.resident.terms.launch, step.unmetered_time())),
-            Work::Portray { sitting, .. } => sitting.owners_work(),
+            Work::Dump { pending_dump, .. } => pending_dump.owners_work(),
             Work::Read { .. } | Work::RemoteScan { .. } => None,
         }
     }
@@ -79,7 +79,7 @@ impl Step {
     pub fn blame(&mut self, fault: Fault) {
         match &mut self.work {
             Work::Agent(step) => step.blame(fault),
-            Work::Portray { sitting, .. } => sitting.drop_images(),
+            Work::Dump { pending_dump, .. } => pending_dump.drop_images(),
             Work::Read { .. } | Work::RemoteScan { .. } => {}
         }
     }
@@ -97,8 +97,8 @@ impl Step {
                     .unwrap_or_else(too_large);
                 Done::RemoteScan { call, answer }
             }
-            Work::Portray { ticket, sitting } => {
-                Done::Portray { ticket, view: Box::new(sitting.finish()) }
+            Work::Dump { ticket, pending_dump } => {
+                Done::Dump { ticket, view: Box::new(pending_dump.finish()) }
             }
         };
         Stepped { tenure: self.tenure, done }

@@ -11,13 +11,13 @@ use waypoint_machine::{Program, ProgramHash};
 use crate::backstop::Backstop;
 use crate::command::{Command, Reply, Ticket};
 use crate::directory::Directory;
-use crate::glance::Glance;
 use crate::ids::{Moment, PlaceId, Timestamp};
 use crate::leader::{Hint, Hints, Leader, SteadyClock};
 use crate::long::{Step, Stepped};
 use crate::message::Message;
+use crate::place_summary::PlaceSummary;
 use crate::state::{Malformed, State, Summary};
-use crate::stored::{self, Thinned};
+use crate::stored::{self, Elided};
 
 /// What a leader needs to know of the world around it.
 #[derive(Clone, Copy)]
@@ -195,8 +195,8 @@ impl Place {
     }
 
     /// A record that has been applied here, without the images of agents that have left since.
-    pub fn thin(&self, record: &Bytes) -> Thinned {
-        stored::thin(record, &self.committed)
+    pub fn elide(&self, record: &Bytes) -> Elided {
+        stored::elide(record, &self.committed)
     }
 
     pub fn handle_message(&mut self, context: Context<'_>, message: Message) {
@@ -263,9 +263,9 @@ impl Place {
     }
 
     /// Of what is committed.
-    pub fn glance(&self, now: Moment) -> Glance {
+    pub fn place_summary(&self, now: Moment) -> PlaceSummary {
         let oldest_doubt = self.leader.as_ref().and_then(|leader| leader.oldest_doubt(now));
-        Glance::of(&self.committed, oldest_doubt)
+        PlaceSummary::of(&self.committed, oldest_doubt)
     }
 
     /// For display only: a leader's includes what it has yet to commit.

@@ -2,7 +2,7 @@
 //!
 //! A plain hop is three changes in one record at each place: the verdict on the arrival, the visit's
 //! writes, and the agent as it stands when it asks to leave. So its image is stored once. An agent
-//! that waits at a place more than once is stored whole the first time, and then as a [`Revision`].
+//! that waits at a place more than once is stored whole the first time, and then as a [`ResidentDelta`].
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -11,10 +11,10 @@ use waypoint_machine::{Answer, ProgramHash};
 use crate::command::{Document, NewLaunch, Once};
 use crate::delta::Delta;
 use crate::ids::{Era, LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId, Timestamp};
-use crate::letter::{Doom, Letter, Post};
+use crate::letter::{Cancellation, Letter, Post};
 use crate::message::Verdict;
 use crate::resident::{Form, Resident, Wait};
-use crate::state::{CensusOrder, ClaimedLaunch, KnownLaunch, Lease, Lifecycle};
+use crate::state::{ClaimedLaunch, KnownLaunch, Lease, Lifecycle, LossRecoveryOrder};
 use crate::tables::Write;
 
 /// Most are small, and each is moved many times, so what is large is boxed.
@@ -35,9 +35,9 @@ pub enum Change {
         resident: Box<Resident>,
     },
     /// A `Put` that replaces a resident, told by what has changed.
-    Revise {
+    PutDelta {
         id: ResidentId,
-        revision: Box<Revision>,
+        resident_delta: Box<ResidentDelta>,
     },
     Remove {
         id: ResidentId,
@@ -93,19 +93,19 @@ pub enum Change {
     },
     CancelBatch(Name),
     Forget(Name),
-    /// Sends the current dooms to these places.
+    /// Sends the current cancellations to these places.
     Announce(Vec<PlaceId>),
     StopSleeper {
         id: ResidentId,
-        doom: Doom,
+        cancellation: Cancellation,
     },
 
     // Retiring, and losing a place.
     Retire(Lifecycle),
-    Bequeath,
+    HandOver,
     /// Names every place that has ever been lost.
     Fence(Vec<(PlaceId, Era)>),
-    Census(CensusOrder),
+    LossRecovery(LossRecoveryOrder),
     /// Another place has shown that this one has forgotten what it once committed.
     Halt,
 
@@ -146,7 +146,7 @@ impl Change {
         let contents = match self {
             Change::Write(write) => write.key.len() + write.value.as_deref().map_or(0, str::len),
             Change::Put { resident, .. } => resident.size_bytes(),
-            Change::Revise { revision, .. } => revision.size_bytes(),
+            Change::PutDelta { resident_delta, .. } => resident_delta.size_bytes(),
             Change::Mail { letter, .. } | Change::Read { letter, .. } => letter.size_bytes(),
             Change::StepAtHome(posts) => posts.iter().map(Post::size_bytes).sum(),
             Change::Claim { launch, .. } => launch.size_bytes(),
@@ -159,20 +159,20 @@ impl Change {
 }
 
 /// A smaller image is not worth comparing.
-const REVISED_BYTES_MIN: usize = 2 << 10;
+const DELTA_BYTES_MIN: usize = 2 << 10;
 
 /// A resident whose images are given by how they differ from the one that it had before its step.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Revision {
+pub struct ResidentDelta {
     /// Without its images.
     resident: Resident,
     image: Delta,
     traveller: Option<Delta>,
 }
 
-impl Revision {
-    pub fn between(earlier: &Resident, resident: &Resident) -> Option<Revision> {
-        let old = Some(earlier.form.bytes()).filter(|old| old.len() >= REVISED_BYTES_MIN)?;
+impl ResidentDelta {
+    pub fn between(earlier: &Resident, resident: &Resident) -> Option<ResidentDelta> {
+        let old = Some(earlier.form.bytes()).filter(|old| old.len() >= DELTA_BYTES_MIN)?;
         let mut resident = resident.clone();
         let Form::Image(image) = &mut resident.form else { return None };
         let image = Delta::between(old, &std::mem::take(image));
@@ -181,18 +181,18 @@ impl Revision {
             _ => None,
         };
         let traveller = traveller.map(|image: Bytes| Delta::between(old, &image));
-        Some(Revision { resident, image, traveller })
+        Some(ResidentDelta { resident, image, traveller })
     }
 
     pub fn apply(self, earlier: &Resident) -> Resident {
         let (old, mut resident) = (earlier.form.bytes(), self.resident);
         // They are for life, and name code that the replica is known to have.
         resident.terms = earlier.terms.clone();
-        let revise =
+        let apply_delta =
             |delta: Delta| if earlier.is_hollow() { Bytes::new() } else { delta.apply(old) };
-        resident.form = Form::Image(revise(self.image));
+        resident.form = Form::Image(apply_delta(self.image));
         if let Wait::Hop { traveller, .. } = &mut resident.wait {
-            *traveller = self.traveller.map(revise);
+            *traveller = self.traveller.map(apply_delta);
         }
         resident
     }

@@ -10,7 +10,7 @@ use waypoint_machine::{Answer, Budget, ProgramHash};
 
 use crate::command::NewLaunch;
 use crate::ids::{AgentId, LaunchKey, Name, PlaceId, Timestamp};
-use crate::letter::Doom;
+use crate::letter::Cancellation;
 use crate::trace::Tracing;
 use crate::trail::Trail;
 
@@ -141,7 +141,7 @@ pub enum Wakeup {
     Messages(Vec<Bytes>),
     /// This agent, which was the innermost boundary, has left. Its frames are still in the image.
     Parted(AgentId),
-    Doomed(Doom),
+    Cancelled(Cancellation),
     /// It was in doubt towards a place that has been declared lost, and must never run here again.
     Stranded,
     /// After `go(here())`, which succeeds without being a hop.
@@ -261,7 +261,7 @@ impl Resident {
         matches!(&self.form, Form::Image(image) if image.is_empty())
     }
 
-    /// Only bytes go. That it has a traveller's image is a fact that a census asks for.
+    /// Only bytes go. That it has a traveller's image is a fact that a loss recovery asks for.
     pub fn hollow_out(&mut self) {
         let Form::Image(image) = &mut self.form else { return };
         *image = Bytes::new();

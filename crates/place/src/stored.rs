@@ -5,11 +5,11 @@
 //! ```
 //!
 //! Most images are garbage within milliseconds, when their agents have been accepted elsewhere. So a
-//! replica that is sent a record late can be sent it *thinned*, without the images of residents that
+//! replica that is sent a record late can be sent it *elided*, without the images of residents that
 //! have left since. That takes no decoding of the changes.
 //!
 //! Such a replica holds a *hollow* resident until it applies the record that removes it. That record
-//! was committed before the thinning, so every later leader has applied it: no leader ever meets a
+//! was committed before the payload elision, so every later leader has applied it: no leader ever meets a
 //! hollow resident, and only leaders read images. Applying a change must never look at an image, not
 //! even at its length, or replicas would come to differ in more than their images.
 
@@ -34,9 +34,9 @@ struct Parts<'a> {
 }
 
 /// What can be left out of a committed record.
-pub struct Thinned {
+pub struct Elided {
     pub record: Bytes,
-    /// Whether some of its images are still needed, so that a later thinning may gain more.
+    /// Whether some of its images are still needed, so that a later payload elision may gain more.
     pub has_images: bool,
 }
 
@@ -108,9 +108,9 @@ fn decode_with(
 }
 
 /// The record must be among those that led to `committed`.
-pub fn thin(record: &Bytes, committed: &State) -> Thinned {
+pub fn elide(record: &Bytes, committed: &State) -> Elided {
     let Ok(Parts { mut contents, changes, mut images }) = split(record) else {
-        return Thinned { record: record.clone(), has_images: false };
+        return Elided { record: record.clone(), has_images: false };
     };
     let (all_bytes, mut kept) = (images.len(), Vec::new());
     for (id, length) in &mut contents {
@@ -122,12 +122,12 @@ pub fn thin(record: &Bytes, committed: &State) -> Thinned {
     }
     let kept_bytes: usize = kept.iter().map(|image| image.len()).sum();
     if kept_bytes == all_bytes {
-        return Thinned { record: record.clone(), has_images: kept_bytes > 0 };
+        return Elided { record: record.clone(), has_images: kept_bytes > 0 };
     }
-    let mut thinned = state::encode(&contents, record.len() - (all_bytes - kept_bytes));
-    thinned.extend_from_slice(changes);
-    kept.iter().for_each(|image| thinned.extend_from_slice(image));
-    Thinned { record: thinned.into(), has_images: kept_bytes > 0 }
+    let mut elided = state::encode(&contents, record.len() - (all_bytes - kept_bytes));
+    elided.extend_from_slice(changes);
+    kept.iter().for_each(|image| elided.extend_from_slice(image));
+    Elided { record: elided.into(), has_images: kept_bytes > 0 }
 }
 
 #[cfg(test)]

@@ -42,8 +42,8 @@ export function agentPage({ batch, id, agent }, watch) {
     if (launch.outcome && launch.unreachable.length === 0) feed.stop();
     draw();
   });
-  const trail = h("nav", h("a", { href: "#" }, "Overview"), " / ", batchLink(batch), " / launch");
-  return [h("div.heading", trail, h("h1", id), status), body];
+  const breadcrumbs = h("nav", h("a", { href: "#" }, "Overview"), " / ", batchLink(batch), " / launch");
+  return [h("div.heading", breadcrumbs, h("h1", id), status), body];
 }
 
 /** Only the first few agents come with their frames, so a later one must be asked for by name. */

@@ -26,8 +26,8 @@ export function searchPage({ find }, watch) {
                   give the batch, a space, and the id.`;
     fill(results, matches.length > 0 ? table(["Name", "What"], matches.map(row)) : empty(hint));
   });
-  const trail = h("nav", h("a", { href: "#" }, "Overview"), " / search");
-  return [h("div.heading", trail, h("h1", find)), results];
+  const breadcrumbs = h("nav", h("a", { href: "#" }, "Overview"), " / search");
+  return [h("div.heading", breadcrumbs, h("h1", find)), results];
 }
 
 async function search(text) {

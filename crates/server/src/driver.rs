@@ -16,7 +16,7 @@ use crate::backstop::Supervisor;
 use crate::clock::Clock;
 use crate::inbox::{Inbox, Input};
 use crate::log::LogWriter;
-use crate::logging::{self, Diary};
+use crate::logging::{self, EventLog};
 use crate::memory;
 use crate::pace::Pace;
 use crate::pool::Pool;
@@ -71,7 +71,7 @@ pub struct Driver {
     pub transport: Arc<Transport>,
     pub workers: Workers,
     pub pace: Pace,
-    pub diary: Diary,
+    pub event_log: EventLog,
     pub maps: watch::Sender<Arc<ClusterMap>>,
     /// Told when the node learns that it has been removed.
     pub removed: Arc<Notify>,
@@ -85,7 +85,7 @@ impl Driver {
         self.maps.send_replace(map);
     }
 
-    /// The one wait for a disk on this thread. It comes only while a group grows from one seat.
+    /// The one wait for a disk on this thread. It comes only while a group grows from one slot.
     fn start_from(&mut self, map: &ClusterMap) {
         if let Err(error) = self.cluster.record_map(map.clone()) {
             process::halt(format_args!(
@@ -109,9 +109,10 @@ impl Driver {
                 return self.finish();
             }
 
-            self.diary.note_round(began.moment, &mut self.node);
+            self.event_log.note_round(began.moment, &mut self.node);
             memory::tend();
-            let deadlines = self.node.next_deadline().into_iter().chain(self.diary.next_deadline());
+            let deadlines =
+                self.node.next_deadline().into_iter().chain(self.event_log.next_deadline());
             let deadline = deadlines.min().and_then(|moment| self.clock.instant(moment));
             std::thread::sleep(self.pace.pause(Instant::now(), deadline));
             self.inbox.take(&mut batch, INPUTS_PER_ADVANCE_MAX, deadline);
@@ -131,7 +132,7 @@ impl Driver {
         if !self.node.status().is_disk_hung {
             self.log.finish();
         }
-        self.diary.look(self.clock.now().moment, &mut self.node);
+        self.event_log.look(self.clock.now().moment, &mut self.node);
     }
 
     fn handle(&mut self, now: Now, input: Input) {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::time::timeout;
-use waypoint_node::{ClusterMap, Histogram, NodeId, Request, RequestId, Response, Vitals};
+use waypoint_node::{ClusterMap, Histogram, NodeId, NodeMetrics, Request, RequestId, Response};
 
 use crate::inbox::{Inbox, Input};
 use crate::transport::Transport;
@@ -89,14 +89,14 @@ impl NodeHandle {
     }
 
     /// This node's own, without its history. `None` if its thread does not answer in time.
-    pub async fn vitals(&self) -> Option<Vitals> {
-        timeout(LOOK_TIMEOUT, self.vitals_of(self.id(), u64::MAX)).await.ok()?
+    pub async fn metrics(&self) -> Option<NodeMetrics> {
+        timeout(LOOK_TIMEOUT, self.metrics_of(self.id(), u64::MAX)).await.ok()?
     }
 
     /// `None` if the node cannot be reached. It waits for one that is only silent.
-    pub async fn vitals_of(&self, node: NodeId, since: u64) -> Option<Vitals> {
-        match self.request(Request::Vitals { node, since }).await {
-            Response::Vitals(vitals) => Some(*vitals),
+    pub async fn metrics_of(&self, node: NodeId, since: u64) -> Option<NodeMetrics> {
+        match self.request(Request::NodeMetrics { node, since }).await {
+            Response::NodeMetrics(metrics) => Some(*metrics),
             _ => None,
         }
     }

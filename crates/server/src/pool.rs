@@ -57,7 +57,7 @@ impl Pool {
         }
 
         let shared = Arc::clone(&self.shared);
-        match process::spawn_vital(shared.name, move || shared.work()) {
+        match process::spawn_critical(shared.name, move || shared.work()) {
             Ok(_) => state.threads += 1,
             Err(error) if state.threads == 0 => {
                 process::halt(format_args!("cannot start a thread: {error}"))

@@ -30,7 +30,7 @@ pub fn raise_open_file_limit() {
 
 /// Starts a thread without which the node cannot work: if it panics, the process aborts. A node
 /// that limped on would still look alive to its peers, whereas a dead one is replaced at once.
-pub fn spawn_vital(
+pub fn spawn_critical(
     name: &'static str,
     body: impl FnOnce() + Send + 'static,
 ) -> io::Result<JoinHandle<()>> {

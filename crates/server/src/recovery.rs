@@ -103,7 +103,7 @@ mod tests {
             machine.data.note_release("old");
             let mut log = machine.start("old").unwrap();
             log.write_and_sync(writes).unwrap();
-            log.seal().unwrap();
+            log.add_end_marker().unwrap();
             machine
         }
 

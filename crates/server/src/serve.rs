@@ -21,7 +21,7 @@ use crate::handle::{NodeHandle, Parts};
 use crate::http::Api;
 use crate::inbox::{Inbox, Input};
 use crate::log::LogWriter;
-use crate::logging::Diary;
+use crate::logging::EventLog;
 use crate::memory;
 use crate::pace::Pace;
 use crate::process::{self, StopSignals};
@@ -77,7 +77,7 @@ async fn run(
     let address = cluster.http_listen_address(id)?;
     tracing::info!(event = "serving", node = name, %address, "the ports are open");
     let (stopped, has_stopped) = oneshot::channel();
-    process::spawn_vital("node", move || {
+    process::spawn_critical("node", move || {
         driver.run();
         let _ = stopped.send(());
     })?;
@@ -131,7 +131,7 @@ fn assemble(
         maps,
         node,
         cluster: cluster.clone(),
-        diary: Diary::new(clock.now().moment),
+        event_log: EventLog::new(clock.now().moment),
         clock,
         log: LogWriter::start(log, Arc::clone(&inbox), meters)?,
         inbox,

@@ -19,7 +19,7 @@ use crate::{Detail, Features, Run, describe_panic, story};
 const FALSE_RECORDS: [&str; 6] = [
     "an offer is decided twice",
     "only a resident is revised",
-    "a revision copies only what the earlier image has",
+    "a delta copies only what the earlier image has",
     "an agent in doubt has taken a step",
     "a verdict is for an agent in doubt",
     "a launch is made twice",

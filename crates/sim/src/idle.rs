@@ -10,7 +10,7 @@ use crate::scenario::{ROOMY, Scenario, regional_entry};
 use crate::sim::Sim;
 use crate::world::Stop;
 
-/// Three nodes to a region, so that most regions have no keeper, and share no group with any other.
+/// Three nodes to a region, so that most regions have no metadata group, and share no group with any other.
 const NODES: u32 = 36;
 
 fn cluster_of_regions() -> Sim {

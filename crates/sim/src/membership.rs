@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join;
-use waypoint_node::{ClusterMap, Edit, EditError, KEEPER, Membership, NodeId, Stored};
+use waypoint_node::{ClusterMap, Edit, EditError, METADATA_GROUP, Membership, NodeId, Stored};
 use waypoint_place::{Command, PlaceId, Reply, Standing};
 
 use crate::Detail;
@@ -107,13 +107,16 @@ fn a_node_that_dies_while_it_leaves_is_replaced_from_the_other_replicas() {
 }
 
 #[test]
-fn a_dead_keeper_is_removed_without_force_although_another_has_restarted() {
+fn a_dead_metadata_group_is_removed_without_force_although_another_has_restarted() {
     run(4, async |sim, client| {
         sim.world().stop(N0, Stop::PowerLost)?;
         restart(sim, N1, Stop::Killed, SECOND).await?;
         client.edit_map(Edit::PresumeDead(N0)).await?;
         wait_until_removed(sim, client, &[N0]).await;
-        require!(sim.map().seating(KEEPER).founded == 0, "the keeper lost its quorum");
+        require!(
+            sim.map().slot_assignment(METADATA_GROUP).founded == 0,
+            "the metadata group lost its quorum"
+        );
         Ok(())
     });
 }
@@ -153,7 +156,7 @@ fn a_node_that_falls_silent_while_it_leaves_is_waited_for_by_a_replica_with_an_o
 fn of_two_forced_removals_that_together_lose_a_place_the_second_is_refused() {
     run(9, async |sim, client| {
         let force = |node| Edit::ForceRemoval { node, may_lose: BTreeSet::new() };
-        // They are keepers of nothing, so the map can be edited throughout.
+        // They are metadata replicas of nothing, so the map can be edited throughout.
         let (first, second) =
             join(client.try_edit(&force(N1)), Client::new(sim).try_edit(&force(N2))).await;
         let errors: Vec<EditError> = [first, second].into_iter().filter_map(Result::err).collect();

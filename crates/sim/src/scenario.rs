@@ -167,7 +167,7 @@ impl Scenario {
     pub fn vary_later_settings(&mut self, random: &mut Random) {
         let settings = &mut self.settings;
         let times = [
-            (&mut settings.trail_tick, 2..=1000),
+            (&mut settings.lazy_follower_tick, 2..=1000),
             (&mut settings.partner_patience_min, 1..=500),
             (&mut settings.checkpoint_ripening, 1..=3000),
         ];

@@ -112,7 +112,7 @@ impl Sim {
         self.scenario.map.standing(place).is_none()
     }
 
-    /// While seats move, any two disks may come to share a place, so only one may be bad at a time.
+    /// While slots move, any two disks may come to share a place, so only one may be bad at a time.
     pub fn may_lose_a_disk(&self) -> bool {
         let map = self.map();
         map.groups().all(|place| map.replicas(place).len() == 3)

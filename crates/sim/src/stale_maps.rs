@@ -130,7 +130,9 @@ fn an_agent_that_wakes_with_its_paused_nodes_sees_a_place_that_was_added_meanwhi
 fn agents_list_places_and_hop_while_the_metadata_group_is_down() {
     run(async |sim| {
         let map = sim.map();
-        map.keepers[1..].iter().try_for_each(|node| sim.world().stop(*node, Stop::PowerLost))?;
+        map.metadata_replicas[1..]
+            .iter()
+            .try_for_each(|node| sim.world().stop(*node, Stop::PowerLost))?;
         map.replicas(UNAWARE).iter().for_each(|node| sim.world().pause(*node, 2 * SECOND));
         let key = launch_explorer(sim, 0, "list").await;
         require_result(sim, &key, Some("false")).await

@@ -208,9 +208,9 @@ impl Trial {
             };
             let (registrar, stops): (_, Vec<_>) =
                 (directory.registrar_of(&key), (0..=self.hops).map(next).collect());
-            let is_spared = self.trouble.stop().is_some() || !stops.iter().any(is_troubled);
+            let is_unaffected = self.trouble.stop().is_some() || !stops.iter().any(is_troubled);
             let is_measured = (number >= count / 2 || self.trouble.is_partial())
-                && is_spared
+                && is_unaffected
                 && !is_troubled(&registrar);
             let troubled_stop = stops.iter().copied().find(is_troubled);
             let due = MARGIN + self.length * number / count;

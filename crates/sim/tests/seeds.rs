@@ -37,10 +37,10 @@ fn the_first_seeds_keep_every_promise() {
 fn the_first_seeds_go_on_from_hollow_states_and_split_packets() {
     let paths = survey(ORDINARY_SEEDS.chain(FRENZIED_SEEDS), THREADS, 1).paths;
     for path in [
-        "thinning: thinned entry stored",
-        "thinning: hollow checkpoint written",
-        "thinning: restart from a hollow checkpoint",
-        "thinning: election won by a hollow replica",
+        "payload elision: elided entry stored",
+        "payload elision: hollow checkpoint written",
+        "payload elision: restart from a hollow checkpoint",
+        "payload elision: election won by a hollow replica",
         "network: packet with bodies",
         "node: item relayed",
     ] {
@@ -80,7 +80,7 @@ fn planned_stops_break_no_promise() {
 fn looks_and_traces_break_no_promise() {
     let survey = survey(WATCHED_SEEDS.into_iter().flatten(), THREADS, 1);
     assert_eq!(survey.violations.first_key_value(), None);
-    for path in ["look: a wait", "look: a portrait", "look: an outcome"] {
+    for path in ["look: a wait", "look: a dump", "look: an outcome"] {
         assert!(survey.paths[path].0 > 0, "no seed reaches {path}");
     }
 }

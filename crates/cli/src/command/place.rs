@@ -37,7 +37,7 @@ pub enum Place {
     },
     /// Give your word that its disks are gone for good, and have the agents lost with it reported
     ///
-    /// This cannot be undone. It returns when the census is over, or says which places hold it up.
+    /// This cannot be undone. It returns when the loss recovery is over, or says which places hold it up.
     DeclareLost {
         /// The place's name
         place: String,
@@ -55,7 +55,7 @@ impl Place {
                 let silent = client.declare_lost(&place).await?.join(", ");
                 if !silent.is_empty() {
                     output::note(&format!(
-                        "{place} is declared lost, but the census waits for {silent}: bring them \
+                        "{place} is declared lost, but the loss recovery waits for {silent}: bring them \
                          back, or declare them lost too"
                     ));
                 }

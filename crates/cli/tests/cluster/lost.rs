@@ -46,9 +46,9 @@ fn two_places_are_lost_together_and_every_launch_is_accounted_for() {
     wait_until("half are in doubt", || place(&cluster, "depot-5")["in_doubt"] == COUNT / 2);
 
     let first = cluster.run(&["place", "declare-lost", "depot-1"], "").succeeds();
-    assert!(first.stderr.contains("the census waits for depot-2:"), "{}", first.stderr);
+    assert!(first.stderr.contains("the loss recovery waits for depot-2:"), "{}", first.stderr);
     let second = cluster.run(&["place", "declare-lost", "depot-2"], "").succeeds();
-    assert!(!second.stderr.contains("the census waits"), "{}", second.stderr);
+    assert!(!second.stderr.contains("the loss recovery waits"), "{}", second.stderr);
     cluster.start_nodes([2, 3]);
     cluster.open_gate("depot-5", "end");
 

@@ -117,8 +117,8 @@ fn a_new_node_takes_its_share_a_new_place_has_the_tables_and_a_live_node_hands_o
     wait_until("it is back", || is_settled(&cluster.status()));
     let _added = add_node(&cluster, "n3");
     let status = cluster.status();
-    let seats = list(&status, "places").iter().flat_map(|place| list(place, "replicas"));
-    assert_eq!(seats.filter(|node| *node == "n3").count(), 6, "{status}");
+    let slots = list(&status, "places").iter().flat_map(|place| list(place, "replicas"));
+    assert_eq!(slots.filter(|node| *node == "n3").count(), 6, "{status}");
     let led = list(&status, "places").iter().filter(|place| place["replicas"][0] == "n3");
     assert_eq!(led.count(), 2, "{status}");
 
@@ -277,7 +277,7 @@ fn a_cluster_of_two_outlives_one_of_them() {
 
 /// The map is kept by n0, n1 and n3, and depot-0 by n0, n1 and n2.
 #[test]
-fn the_map_outlives_two_of_its_keepers_and_a_place_that_did_not_is_named() {
+fn the_map_outlives_two_of_its_metadata_replicas_and_a_place_that_did_not_is_named() {
     let mut cluster = Cluster::start(5, 3);
     wait_until("all have recovered", || is_settled(&cluster.status()));
     cluster.kill_nodes([0, 1]);
@@ -296,14 +296,16 @@ fn the_map_outlives_two_of_its_keepers_and_a_place_that_did_not_is_named() {
     assert_eq!(cluster.stock("depot-1", "nothing"), Value::Null);
 }
 
-/// With seven nodes, `depot-1` is on n1 to n3 and `depot-2` on n2 to n4, so `depot-2` holds the census up.
+/// With seven nodes, `depot-1` is on n1 to n3 and `depot-2` on n2 to n4, so `depot-2` holds the loss recovery up.
 #[test]
-fn adding_a_place_waits_for_the_census_of_a_lost_one() {
+fn adding_a_place_waits_for_the_loss_recovery_of_a_lost_one() {
     let mut cluster = Cluster::start(7, 7);
     cluster.kill_nodes([2, 3]);
     cluster.run(&["place", "declare-lost", "depot-1"], "").succeeds();
     let adding = Running::start(&mut cluster.command(&["place", "add", "extra"]));
-    wait_until("it mentions the census", || adding.stderr().contains("a census of lost agents"));
+    wait_until("it mentions the loss recovery", || {
+        adding.stderr().contains("a loss recovery of lost agents")
+    });
     cluster.start_nodes([2, 3]);
     adding.finish().succeeds();
 }

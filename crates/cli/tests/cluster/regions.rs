@@ -20,7 +20,7 @@ impl Detached {
     }
 
     /// Gives each place's region.
-    fn check_seats(&self) -> Vec<Value> {
+    fn check_slots(&self) -> Vec<Value> {
         let status = self.run(&["status", "--json"]).succeeds().lines().remove(0);
         let nodes = status["nodes"].as_array().unwrap();
         let region_of =
@@ -71,7 +71,7 @@ fn places_stay_in_their_regions_as_nodes_come_and_go() {
     let port = free_ports(14);
     let layout = ["--nodes", "6", "--places", "6", "--hosts", HOSTS, "--base-port", &port];
     run(waypoint(&["cluster", "up", text(&cluster.0)]).args(layout), "").succeeds();
-    assert_eq!(cluster.check_seats(), ["east", "east", "east", "west", "west", "west"]);
+    assert_eq!(cluster.check_slots(), ["east", "east", "east", "west", "west", "west"]);
 
     cluster.run(&["node", "remove", "n4"]).fails(2, "region west would have 2");
     cluster.run(&["place", "add", "annex"]).fails(2, "--region");
@@ -79,8 +79,8 @@ fn places_stay_in_their_regions_as_nodes_come_and_go() {
     cluster.run(&["place", "add", "annex", "--region", "west"]).succeeds();
     cluster.run(&["node", "add", "--host", "127.0.0.7"]).fails(2, "--region");
     cluster.run(&["node", "add", "--host", "127.0.0.7", "--region", "west"]).succeeds();
-    cluster.check_seats();
+    cluster.check_slots();
     cluster.run(&["node", "remove", "n4"]).succeeds();
-    assert_eq!(cluster.check_seats()[3..], ["west"; 4]);
+    assert_eq!(cluster.check_slots()[3..], ["west"; 4]);
     assert!(cluster.run(&["status"]).succeeds().stdout.contains("REGION"));
 }

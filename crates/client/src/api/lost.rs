@@ -7,12 +7,12 @@ use utoipa::ToSchema;
 
 use super::{Code, Page, Problem};
 
-/// How far the census has got. The declaration itself is committed in any case.
+/// How far the loss recovery has got. The declaration itself is committed in any case.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "stage", rename_all = "snake_case")]
 pub enum Loss {
     Counting {
-        /// Places that the census needs, and that do not answer.
+        /// Places that the loss recovery needs, and that do not answer.
         silent: Vec<String>,
     },
     /// Every agent that was lost has been reported.

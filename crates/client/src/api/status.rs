@@ -2,14 +2,16 @@
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
-use waypoint_node::{ClusterMap, Counters, KEEPER, LedPlace, Membership, NodeEntry, PlaceEntry};
+use waypoint_node::{
+    ClusterMap, Counters, LedPlace, METADATA_GROUP, Membership, NodeEntry, PlaceEntry,
+};
 use waypoint_place::{Standing, Summary};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Status {
     pub nodes: Vec<NodeStatus>,
     pub places: Vec<PlaceStatus>,
-    /// The keeper that leads the cluster map.
+    /// The metadata group that leads the cluster map.
     #[serde(default)]
     pub map_leader: Option<String>,
     pub totals: Totals,
@@ -123,7 +125,7 @@ impl Status {
             let view = views.get(index).and_then(Option::as_ref);
             for led in view.iter().flat_map(|view| &view.led) {
                 let leader = match led.place {
-                    KEEPER => Some(&mut map_leader),
+                    METADATA_GROUP => Some(&mut map_leader),
                     place => leaders.get_mut(place.0 as usize),
                 };
                 // A deposed leader may not know it yet.

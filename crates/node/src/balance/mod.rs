@@ -13,10 +13,10 @@
 //! just come back.
 //!
 //! Work is counted, not timed. A thread that batches looks busy at any load, and on a crowded machine
-//! its time says more about the scheduler. A node that proves slow has its count weighed by a [`Handicap`].
+//! its time says more about the scheduler. A node that proves slow has its count weighed by a [`SlowScore`].
 
-mod handicap;
 mod pause;
+mod slow_score;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -25,8 +25,8 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use waypoint_place::{Counters, Moment};
 
-use self::handicap::{EVEN_PERCENT, Handicap};
 use self::pause::Pauses;
+use self::slow_score::{EVEN_PERCENT, SlowScore};
 use crate::disk::GroupId;
 use crate::lag;
 use crate::map::NodeId;
@@ -41,7 +41,7 @@ const MARGIN_DIVISOR: u64 = 16;
 /// A reason to move must hold for this many rounds on end. Nodes measure at different moments, so a
 /// surge or a stall of the whole cluster looks at first like a difference between them.
 const ROUNDS_BEFORE_SHEDDING: u32 = 3;
-const ROUNDS_BEFORE_GOING_HOME: u32 = 8;
+const ROUNDS_BEFORE_RETURNING: u32 = 8;
 /// A node that is seldom used has rounds in which nothing is timed.
 const ROUNDS_IMPAIRED: u32 = 12;
 /// A node takes its places back up to this share of the load at which it shed them.
@@ -89,19 +89,19 @@ impl Meter {
 
 /// What a node tells its neighbours.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Burden {
+pub struct LoadReport {
     load: u32,
     /// The load at which it last shed, unless it has been idle since.
     ceiling: Option<u32>,
-    /// How far its handicap is above even. The load has been weighed by it already.
-    handicap_percent: u16,
+    /// How far its slow score is above even. The load has been weighed by it already.
+    slow_score_percent: u16,
     commit_time_ms: u16,
 }
 
-impl Burden {
+impl LoadReport {
     /// What a load that was counted elsewhere would add to this one.
     fn weigh(&self, load: Load) -> Load {
-        load * (EVEN_PERCENT + u64::from(self.handicap_percent)) / EVEN_PERCENT
+        load * (EVEN_PERCENT + u64::from(self.slow_score_percent)) / EVEN_PERCENT
     }
 }
 
@@ -110,8 +110,8 @@ pub struct Lead {
     pub group: GroupId,
     pub load: Load,
     /// The other replicas that could take over now.
-    pub heirs: Vec<NodeId>,
-    pub home: NodeId,
+    pub transferees: Vec<NodeId>,
+    pub preferred_leader: NodeId,
     /// It belongs at home whatever the load.
     pub is_tied: bool,
 }
@@ -119,7 +119,7 @@ pub struct Lead {
 #[derive(Default)]
 pub struct Balancer {
     pub meter: Meter,
-    pub handicap: Handicap,
+    pub slow_score: SlowScore,
     /// For how many more rounds it takes itself to be slow for some other reason than its load.
     impaired_rounds: u32,
     round_began_at: Moment,
@@ -130,7 +130,7 @@ pub struct Balancer {
     /// The agents under way here, smoothed as a load is.
     queue: usize,
     /// For how many rounds each place could have gone home.
-    homesick: BTreeMap<GroupId, u32>,
+    rounds_away: BTreeMap<GroupId, u32>,
     pauses: Pauses,
 }
 
@@ -150,14 +150,14 @@ impl Balancer {
         Some(length)
     }
 
-    pub fn burden(&self) -> Burden {
+    pub fn load_report(&self) -> LoadReport {
         let narrow = |load| u32::try_from(load).unwrap_or(u32::MAX);
-        Burden {
+        LoadReport {
             load: narrow(self.load()),
             ceiling: self.ceiling.map(narrow),
-            handicap_percent: (self.handicap.percent() - EVEN_PERCENT) as u16,
+            slow_score_percent: (self.slow_score.percent() - EVEN_PERCENT) as u16,
             commit_time_ms: self
-                .handicap
+                .slow_score
                 .commit_time()
                 .as_micros()
                 .div_ceil(1000)
@@ -171,17 +171,17 @@ impl Balancer {
     }
 
     /// A node that is overloaded is slow too. But it has much to do, and no less than its neighbours.
-    pub fn judge_self(&mut self, burdens: &BTreeMap<NodeId, Burden>, settings: &Settings) {
-        let times = burdens.values().map(|it| Duration::from_millis(it.commit_time_ms.into()));
-        let total: Load = burdens.values().map(|it| Load::from(it.load)).sum();
-        let mean = total / burdens.len().max(1) as u64;
+    pub fn judge_self(&mut self, load_reports: &BTreeMap<NodeId, LoadReport>, settings: &Settings) {
+        let times = load_reports.values().map(|it| Duration::from_millis(it.commit_time_ms.into()));
+        let total: Load = load_reports.values().map(|it| Load::from(it.load)).sum();
+        let mean = total / load_reports.len().max(1) as u64;
         let is_light = self.meter.load < (settings.busy_load / 4).max(mean * 3 / 4);
-        self.impaired_rounds = match (is_light, lag::is_outlier(self.handicap.commit_time(), times))
-        {
-            (false, _) => 0,
-            (true, true) => ROUNDS_IMPAIRED,
-            (true, false) => self.impaired_rounds.saturating_sub(1),
-        };
+        self.impaired_rounds =
+            match (is_light, lag::is_outlier(self.slow_score.commit_time(), times)) {
+                (false, _) => 0,
+                (true, true) => ROUNDS_IMPAIRED,
+                (true, false) => self.impaired_rounds.saturating_sub(1),
+            };
     }
 
     fn load(&self) -> Load {
@@ -189,19 +189,19 @@ impl Balancer {
     }
 
     fn weigh(&self, load: Load) -> Load {
-        load * self.handicap.percent() / EVEN_PERCENT
+        load * self.slow_score.percent() / EVEN_PERCENT
     }
 
-    /// Gives the places to hand over, and to whom. `burdens` are those of the living neighbours.
+    /// Gives the places to hand over, and to whom. `load_reports` are those of the living neighbours.
     pub fn plan(
         &mut self,
         mut leads: Vec<Lead>,
-        burdens: &BTreeMap<NodeId, Burden>,
+        load_reports: &BTreeMap<NodeId, LoadReport>,
         settings: &Settings,
     ) -> Vec<(GroupId, NodeId)> {
-        let times = burdens.values().map(|it| Duration::from_millis(it.commit_time_ms.into()));
-        self.handicap.end_round(times.collect(), self.queue >= settings.busy_agents);
-        let mut loads = self.estimate(burdens);
+        let times = load_reports.values().map(|it| Duration::from_millis(it.commit_time_ms.into()));
+        self.slow_score.end_round(times.collect(), self.queue >= settings.busy_agents);
+        let mut loads = self.estimate(load_reports);
         let own = self.load();
         let mean = (own + loads.values().sum::<Load>()) / (loads.len() as u64 + 1);
         let is_overloaded = self.queue >= settings.busy_agents
@@ -209,40 +209,43 @@ impl Balancer {
         self.rounds_overloaded =
             if is_overloaded { self.rounds_overloaded.saturating_add(1) } else { 0 };
         let may_shed = self.rounds_overloaded >= ROUNDS_BEFORE_SHEDDING;
-        let was_homesick = std::mem::take(&mut self.homesick);
+        let earlier_rounds_away = std::mem::take(&mut self.rounds_away);
         self.pauses.end_round();
 
         // The heaviest first, so that it takes few elections.
         leads.sort_by_key(|lead| Reverse(lead.load));
         let mut moves = Vec::new();
         for lead in leads {
-            let goes_home = is_welcome_home(&lead, &loads, burdens) && {
-                let rounds = was_homesick.get(&lead.group).map_or(1, |rounds| rounds + 1);
-                self.homesick.insert(lead.group, rounds);
-                rounds >= ROUNDS_BEFORE_GOING_HOME || lead.is_tied || lead.load == 0
+            let returns_to_preferred = preferred_can_lead(&lead, &loads, load_reports) && {
+                let rounds = earlier_rounds_away.get(&lead.group).map_or(1, |rounds| rounds + 1);
+                self.rounds_away.insert(lead.group, rounds);
+                rounds >= ROUNDS_BEFORE_RETURNING || lead.is_tied || lead.load == 0
             };
-            let heir = if goes_home {
-                lead.home
-            } else if may_shed && let Some(heir) = self.shed_to(&lead, &loads, burdens, mean) {
+            let transferee = if returns_to_preferred {
+                lead.preferred_leader
+            } else if may_shed
+                && let Some(transferee) = self.shed_to(&lead, &loads, load_reports, mean)
+            {
                 self.ceiling = Some(own);
                 self.pauses.begin(lead.group);
-                heir
+                transferee
             } else {
                 continue;
             };
             self.meter.load = self.meter.load.saturating_sub(lead.load);
-            let added = weigh_at(heir, &lead, burdens);
-            *self.handed.entry(heir).or_default() += added;
-            *loads.entry(heir).or_default() += added;
-            moves.push((lead.group, heir));
+            let added = weigh_at(transferee, &lead, load_reports);
+            *self.handed.entry(transferee).or_default() += added;
+            *loads.entry(transferee).or_default() += added;
+            moves.push((lead.group, transferee));
         }
         moves
     }
 
     /// Call it once a round: what was handed over fades here as it comes to show in their word.
-    fn estimate(&mut self, burdens: &BTreeMap<NodeId, Burden>) -> BTreeMap<NodeId, Load> {
+    fn estimate(&mut self, load_reports: &BTreeMap<NodeId, LoadReport>) -> BTreeMap<NodeId, Load> {
         let handed = |node| self.handed.get(node).copied().unwrap_or(0);
-        let loads = burdens.iter().map(|(node, it)| (*node, Load::from(it.load) + handed(node)));
+        let loads =
+            load_reports.iter().map(|(node, it)| (*node, Load::from(it.load) + handed(node)));
         let loads = loads.collect();
         self.handed.values_mut().for_each(|load| *load /= 2);
         self.handed.retain(|_, load| *load > 0);
@@ -253,7 +256,7 @@ impl Balancer {
         &self,
         lead: &Lead,
         loads: &BTreeMap<NodeId, Load>,
-        burdens: &BTreeMap<NodeId, Burden>,
+        load_reports: &BTreeMap<NodeId, LoadReport>,
         mean: Load,
     ) -> Option<NodeId> {
         let (own, relief) = (self.load(), self.weigh(lead.load));
@@ -261,29 +264,34 @@ impl Balancer {
         if must_stay || relief <= own / TRIFLE_DIVISOR || own < mean + relief / 2 {
             return None;
         }
-        let heirs = lead.heirs.iter().filter_map(|node| Some((*loads.get(node)?, *node)));
+        let transferees =
+            lead.transferees.iter().filter_map(|node| Some((*loads.get(node)?, *node)));
         let has_room = |(load, node): &(Load, NodeId)| {
-            load + weigh_at(*node, lead, burdens) + own / MARGIN_DIVISOR <= own
+            load + weigh_at(*node, lead, load_reports) + own / MARGIN_DIVISOR <= own
         };
-        let best = heirs.filter(has_room).min_by_key(|(load, node)| (*node != lead.home, *load));
+        let best = transferees
+            .filter(has_room)
+            .min_by_key(|(load, node)| (*node != lead.preferred_leader, *load));
         best.map(|(_, node)| node)
     }
 }
 
-fn weigh_at(node: NodeId, lead: &Lead, burdens: &BTreeMap<NodeId, Burden>) -> Load {
-    burdens.get(&node).map_or(lead.load, |burden| burden.weigh(lead.load))
+fn weigh_at(node: NodeId, lead: &Lead, load_reports: &BTreeMap<NodeId, LoadReport>) -> Load {
+    load_reports.get(&node).map_or(lead.load, |load_report| load_report.weigh(lead.load))
 }
 
-fn is_welcome_home(
+fn preferred_can_lead(
     lead: &Lead,
     loads: &BTreeMap<NodeId, Load>,
-    burdens: &BTreeMap<NodeId, Burden>,
+    load_reports: &BTreeMap<NodeId, LoadReport>,
 ) -> bool {
-    let ceiling = burdens.get(&lead.home).and_then(|burden| burden.ceiling);
-    let load = loads.get(&lead.home).copied().unwrap_or(0) + weigh_at(lead.home, lead, burdens);
+    let ceiling =
+        load_reports.get(&lead.preferred_leader).and_then(|load_report| load_report.ceiling);
+    let load = loads.get(&lead.preferred_leader).copied().unwrap_or(0)
+        + weigh_at(lead.preferred_leader, lead, load_reports);
     let has_room =
         ceiling.is_none_or(|ceiling| load <= Load::from(ceiling) * WELCOME_PERCENT / 100);
-    lead.heirs.contains(&lead.home) && (lead.is_tied || has_room)
+    lead.transferees.contains(&lead.preferred_leader) && (lead.is_tied || has_room)
 }
 
 #[cfg(test)]

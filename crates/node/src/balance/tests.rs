@@ -10,8 +10,8 @@ fn settings() -> Settings {
     Settings { busy_load: 100, busy_agents: 10, ..Settings::default() }
 }
 
-fn burden(load: Load) -> Burden {
-    Burden { load: load as u32, ceiling: Some(500), ..Burden::default() }
+fn load_report(load: Load) -> LoadReport {
+    LoadReport { load: load as u32, ceiling: Some(500), ..LoadReport::default() }
 }
 
 /// Each place is its load and its home. Gives the number of each that moves, and where to.
@@ -19,16 +19,16 @@ fn plan(loads: [Load; 3], places: &[(Load, NodeId)], is_tied: bool) -> Vec<(u32,
     let meter = Meter { cost: 0, load: loads[0] };
     let rounds_overloaded = ROUNDS_BEFORE_SHEDDING;
     let mut balancer = Balancer { meter, rounds_overloaded, queue: 10, ..Balancer::default() };
-    let leads = places.iter().zip(0..).map(|(&(load, home), number)| Lead {
+    let leads = places.iter().zip(0..).map(|(&(load, preferred_leader), number)| Lead {
         group: PlaceId(number).into(),
         load,
-        heirs: vec![A, B],
-        home,
+        transferees: vec![A, B],
+        preferred_leader,
         is_tied,
     });
-    let burdens = BTreeMap::from([(A, burden(loads[1])), (B, burden(loads[2]))]);
-    let moves = balancer.plan(leads.collect(), &burdens, &settings());
-    moves.into_iter().map(|(group, heir)| (group.place().0, heir)).collect()
+    let load_reports = BTreeMap::from([(A, load_report(loads[1])), (B, load_report(loads[2]))]);
+    let moves = balancer.plan(leads.collect(), &load_reports, &settings());
+    moves.into_iter().map(|(group, transferee)| (group.place().0, transferee)).collect()
 }
 
 #[test]
@@ -43,19 +43,24 @@ fn a_passing_surge_moves_nothing_and_nor_does_a_load_without_a_queue() {
     for (load, queue) in surges.into_iter().chain([(600, 9); 5]) {
         (balancer.meter.load, balancer.queue) = (load, queue);
         let group = PlaceId(0).into();
-        let lead = Lead { group, load: 100, heirs: vec![A], home: ME, is_tied: false };
-        assert_eq!(balancer.plan(vec![lead], &BTreeMap::from([(A, burden(300))]), &settings()), []);
+        let lead =
+            Lead { group, load: 100, transferees: vec![A], preferred_leader: ME, is_tied: false };
+        assert_eq!(
+            balancer.plan(vec![lead], &BTreeMap::from([(A, load_report(300))]), &settings()),
+            []
+        );
     }
 }
 
 #[test]
 fn a_node_is_impaired_if_it_is_far_slower_than_its_neighbours_and_not_from_work() {
-    let burdens = [A, B].map(|node| (node, Burden { commit_time_ms: 20, ..burden(1000) })).into();
+    let load_reports =
+        [A, B].map(|node| (node, LoadReport { commit_time_ms: 20, ..load_report(1000) })).into();
     for (load, lag_ms, is_impaired) in [(500, 200, true), (1000, 200, false), (500, 40, false)] {
         let mut balancer = Balancer { meter: Meter { cost: 0, load }, ..Balancer::default() };
-        balancer.handicap.note_commit(Duration::from_millis(lag_ms));
-        balancer.handicap.end_round(Vec::new(), false);
-        balancer.judge_self(&burdens, &settings());
+        balancer.slow_score.note_commit(Duration::from_millis(lag_ms));
+        balancer.slow_score.end_round(Vec::new(), false);
+        balancer.judge_self(&load_reports, &settings());
         assert_eq!(balancer.is_impaired(), is_impaired, "{load}, {lag_ms}");
     }
 }
@@ -63,14 +68,15 @@ fn a_node_is_impaired_if_it_is_far_slower_than_its_neighbours_and_not_from_work(
 /// For ten minutes, a node seems overloaded and a place comes back so long after each shedding.
 fn count_sheddings(rounds_away: u32) -> u32 {
     let mut balancer = Balancer { queue: 10, ..Balancer::default() };
-    let burdens = BTreeMap::from([(A, burden(100))]);
+    let load_reports = BTreeMap::from([(A, load_report(100))]);
     let (mut count, mut back_in_round) = (0, 0);
     for round in 0..2400 {
         balancer.meter.load = 600;
         let group = PlaceId(0).into();
-        let lead = Lead { group, load: 100, heirs: vec![A], home: ME, is_tied: false };
+        let lead =
+            Lead { group, load: 100, transferees: vec![A], preferred_leader: ME, is_tied: false };
         let leads = if round < back_in_round { Vec::new() } else { vec![lead] };
-        if !balancer.plan(leads, &burdens, &settings()).is_empty() {
+        if !balancer.plan(leads, &load_reports, &settings()).is_empty() {
             (count, back_in_round) = (count + 1, round + rounds_away);
         }
     }
@@ -85,7 +91,7 @@ fn a_lead_that_keeps_coming_straight_back_is_shed_ever_more_seldom() {
     }
 }
 
-/// As at a slow node, which is tried with more whenever its handicap has faded.
+/// As at a slow node, which is tried with more whenever its slow score has faded.
 #[test]
 fn a_lead_that_was_long_away_is_shed_again_at_once() {
     assert_eq!(count_sheddings(80), 30);

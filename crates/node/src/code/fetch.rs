@@ -72,7 +72,7 @@ impl Shared {
         let fetches = self.code.fetches.by_program.values().filter(|fetch| fetch.retries == 0);
         fetches.flat_map(|fetch| &fetch.parked).any(|parked| match &parked.item {
             Item::Raft { group, message: RaftMessage::Snapshot(_), .. } => *group == id,
-            Item::Replica(parcel) => parcel.group == id,
+            Item::Replica(moved) => moved.group == id,
             _ => false,
         })
     }

@@ -1,8 +1,8 @@
 //! Finding out why a node does not answer: is it slow, is it gone, or is the way to it broken?
 //!
-//! Only a repeat begins an inquiry, so a healthy cluster has none. *Scouts* go first by the usual way,
+//! Only a repeat begins an inquiry, so a healthy cluster has none. *Path pings* go first by the usual way,
 //! in each lane that is in use, and a node echoes them at once, however long its places take. If an
-//! echo is missing, more go along a few detours, and the first whose echo comes back is taken. So a node
+//! path pong is missing, more go along a few detours, and the first whose path pong comes back is taken. So a node
 //! that is gone costs a few small items every few seconds, and nothing large is sent on a guess.
 //!
 //! While a detour is in use the inquiry is repeated, and it is left as soon as the usual way works.
@@ -19,7 +19,7 @@ use crate::map::NodeId;
 use crate::packet::{Item, Lane};
 use crate::shared::Shared;
 
-/// For an echo. It is long, for a cluster that is merely overloaded must not take to detours.
+/// For a path pong. It is long, for a cluster that is merely overloaded must not take to detours.
 const PATIENCE: Duration = Duration::from_secs(1);
 /// From the end of that to the next inquiry about the same node.
 const PAUSE: Duration = Duration::from_secs(2);
@@ -30,10 +30,10 @@ const BULK_IN_USE_FOR: Duration = Duration::from_secs(30);
 const REPORT_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct Inquiry {
-    /// Its scouts carry this.
+    /// Its path pings carry this.
     began_at: Moment,
     stage: Stage,
-    /// Those that have yet to echo, by the usual way.
+    /// Those that have yet to path pong, by the usual way.
     silent_lanes: Vec<Lane>,
     has_detour: bool,
 }
@@ -43,7 +43,7 @@ enum Stage {
     /// The usual way, and the detour that is in use, if there is one.
     TryingKnownWays,
     TryingNewWays,
-    /// A late echo still counts.
+    /// A late path pong still counts.
     Pausing,
 }
 
@@ -71,10 +71,10 @@ impl Shared {
     fn begin_inquiry(&mut self, node: NodeId) {
         let (now, silent_lanes) = (self.now.moment, self.lanes_in_use(node));
         for &lane in &silent_lanes {
-            self.peers.send_the_usual_way(node, Item::Scout { sent_at: now, lane });
+            self.peers.send_the_usual_way(node, Item::PathPing { sent_at: now, lane });
         }
         if let Some(path) = self.peers.detours.paths.get(&node) {
-            self.send_along(path.clone(), Item::Scout { sent_at: now, lane: Lane::Normal });
+            self.send_along(path.clone(), Item::PathPing { sent_at: now, lane: Lane::Normal });
         }
         let stage = Stage::TryingKnownWays;
         let inquiry = Inquiry { began_at: now, stage, silent_lanes, has_detour: false };
@@ -108,8 +108,10 @@ impl Shared {
                 (Stage::Pausing, PAUSE)
             }
             Stage::TryingKnownWays => {
-                let scout = Item::Scout { sent_at: inquiry.began_at, lane: Lane::Normal };
-                self.paths_to(node).into_iter().for_each(|it| self.send_along(it, scout.clone()));
+                let path_ping = Item::PathPing { sent_at: inquiry.began_at, lane: Lane::Normal };
+                self.paths_to(node)
+                    .into_iter()
+                    .for_each(|it| self.send_along(it, path_ping.clone()));
                 (Stage::TryingNewWays, PATIENCE)
             }
             Stage::TryingNewWays => {
@@ -142,15 +144,15 @@ impl Shared {
         nodes
     }
 
-    pub fn handle_scout(&mut self, from: NodeId, sent_at: Moment, lane: Lane) {
-        self.peers.send_the_usual_way(from, Item::Echo { sent_at, lane });
+    pub fn handle_path_ping(&mut self, from: NodeId, sent_at: Moment, lane: Lane) {
+        self.peers.send_the_usual_way(from, Item::PathPong { sent_at, lane });
         // What it misses may be a large answer, and only this end can try that lane.
         if self.is_bulk_in_use(from) {
             self.peers.detours.suspect(from);
         }
     }
 
-    pub fn handle_echo(&mut self, from: NodeId, sent_at: Moment, lane: Lane) {
+    pub fn handle_path_pong(&mut self, from: NodeId, sent_at: Moment, lane: Lane) {
         let detours = &mut self.peers.detours;
         let Some(inquiry) = detours.inquiries.get_mut(&from) else { return };
         inquiry.silent_lanes.retain(|silent| *silent != lane || inquiry.began_at != sent_at);
@@ -159,7 +161,7 @@ impl Shared {
         }
     }
 
-    pub(super) fn handle_echo_by_detour(&mut self, from: NodeId, sent_at: Moment, path: Path) {
+    pub(super) fn handle_path_pong_by_detour(&mut self, from: NodeId, sent_at: Moment, path: Path) {
         let detours = &mut self.peers.detours;
         let Some(inquiry) = detours.inquiries.get_mut(&from) else { return };
         if inquiry.began_at != sent_at || inquiry.has_detour || inquiry.silent_lanes.is_empty() {

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use waypoint_place::Moment;
 
 use self::inquiry::{Inquiry, Troubles};
-use crate::map::{KEEPER, NodeId};
+use crate::map::{METADATA_GROUP, NodeId};
 use crate::mesh::{Role, role};
 use crate::packet::{Item, Lane};
 use crate::schedule::Timers;
@@ -37,7 +37,7 @@ type Path = Vec<NodeId>;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Detoured {
     pub path: Path,
-    /// The first sender's, which a command for the keeper is judged by.
+    /// The first sender's, which a command for the metadata group is judged by.
     pub map_version: u64,
     pub item: Item,
 }
@@ -93,7 +93,7 @@ impl Detours {
     pub fn hear_the_usual_way(&mut self, from: NodeId, item: &Item) {
         if self.ways_back.contains_key(&from)
             && matches!(role(item), Some(Role::Question | Role::Request))
-            && !matches!(item, Item::Scout { .. })
+            && !matches!(item, Item::PathPing { .. })
         {
             self.ways_back.remove(&from);
         }
@@ -132,11 +132,13 @@ impl Shared {
         let Detoured { mut path, map_version, item } = detoured;
         let from = path[0];
         path.reverse();
-        let knows_keeper = map_version >= self.map.seating(KEEPER).founded;
+        let knows_metadata_group = map_version >= self.map.slot_assignment(METADATA_GROUP).founded;
         match item {
-            Item::Scout { sent_at, lane } => self.send_along(path, Item::Echo { sent_at, lane }),
-            Item::Echo { sent_at, .. } => self.handle_echo_by_detour(from, sent_at, path),
-            Item::Command { at: KEEPER, .. } if !knows_keeper => {}
+            Item::PathPing { sent_at, lane } => {
+                self.send_along(path, Item::PathPong { sent_at, lane })
+            }
+            Item::PathPong { sent_at, .. } => self.handle_path_pong_by_detour(from, sent_at, path),
+            Item::Command { at: METADATA_GROUP, .. } if !knows_metadata_group => {}
             _ if may_take_detour(&item) => {
                 if role(&item) != Some(Role::Answer) {
                     self.peers.detours.ways_back.insert(from, path);

@@ -16,7 +16,7 @@ use super::Group;
 use crate::disk::{Entry, Room, Write};
 use crate::job::{Purpose, Work};
 use crate::packet::Snapshot;
-use crate::rejoin::Position;
+use crate::recovery::Position;
 use crate::shared::Shared;
 
 /// More would write less, but make a restart replay more, and outgrow the budget of the disk's log.
@@ -133,7 +133,7 @@ impl Group {
         let Some(Ripening { position, mut state, .. }) = self.checkpoints.ripening.take() else {
             return;
         };
-        state.thin(self.place.state());
+        state.elide(self.place.state());
         self.checkpoints.is_encoding = true;
         let (group, purpose) = (self.id, Purpose::Checkpoint);
         shared.start_job(Work::Encode { group, purpose, position, state });
@@ -189,6 +189,6 @@ impl Group {
         self.raw.raft.maybe_free_inflight_buffers();
         self.raw.raft.msgs.shrink_to_fit();
         self.raw.raft.raft_log.unstable.entries.shrink_to_fit();
-        self.trail.repack();
+        self.lazy_follower.repack();
     }
 }

@@ -1,7 +1,7 @@
-//! Who leads, without ticks. None of this bears on safety, which is Raft's and `rejoin`'s.
+//! Who leads, without ticks. None of this bears on safety, which is Raft's and `recovery`'s.
 //!
-//! A replica that has no living leader holds a trial election, Raft's pre-vote. One that has ignores
-//! such trials, so a replica with a bad link cannot unseat a leader that has a quorum. A leader
+//! A replica that has no living leader holds a pre-vote election, Raft's pre-vote. One that has ignores
+//! such pre-votes, so a replica with a bad link cannot unseat a leader that has a quorum. A leader
 //! without a quorum steps down. So does one whose disk has hung, if the others can replace it.
 //! Any other gives up the lead only by a `transfer`.
 
@@ -12,7 +12,7 @@ use waypoint_place::Moment;
 use super::{Group, wire};
 use crate::map::NodeId;
 use crate::packet::RaftMessage;
-use crate::rejoin::Position;
+use crate::recovery::Position;
 use crate::schedule::backoff;
 use crate::shared::Shared;
 
@@ -22,10 +22,10 @@ const FIRST_ELECTION_PATIENCE: u32 = 10;
 
 #[derive(Default)]
 pub struct Election {
-    stand_at: Option<Moment>,
+    campaign_at: Option<Moment>,
     failures: u32,
     step_down_at: Option<Moment>,
-    /// When another replica's trial was last ignored, because the leader still seemed alive here.
+    /// When another replica's pre-vote was last ignored, because the leader still seemed alive here.
     ignored_at: Option<Moment>,
 }
 
@@ -52,48 +52,50 @@ impl Group {
     pub(super) fn tend_election(&mut self, shared: &mut Shared) -> Option<Moment> {
         let step_down_at = self.tend_quorum(shared);
         if self.living_leader(shared).is_some()
-            || !self.rejoin.is_done()
+            || !self.recovery.is_done()
             || shared.is_disk_hung()
             || !self.has_living_quorum(shared)
         {
-            (self.election.stand_at, self.election.failures) = (None, 0);
+            (self.election.campaign_at, self.election.failures) = (None, 0);
             return step_down_at;
         }
         let now = shared.now.moment;
-        let stand_at = self.election.stand_at.unwrap_or_else(|| self.first_stand_at(shared));
-        self.election.stand_at = Some(stand_at);
-        if now < stand_at {
-            return Some(stand_at);
+        let campaign_at =
+            self.election.campaign_at.unwrap_or_else(|| self.first_campaign_at(shared));
+        self.election.campaign_at = Some(campaign_at);
+        if now < campaign_at {
+            return Some(campaign_at);
         }
         // While its own vote is not synced, nobody has been asked yet.
         if shared.writer.is_synced(self.last_write) {
             let _ = self.raw.campaign();
         }
-        self.postpone_standing(shared);
+        self.postpone_campaign(shared);
         self.election.failures = self.election.failures.saturating_add(1);
-        self.election.stand_at
+        self.election.campaign_at
     }
 
     /// The living replicas stand in the order of the map, so that they seldom split the vote.
-    fn first_stand_at(&self, shared: &mut Shared) -> Moment {
+    fn first_campaign_at(&self, shared: &mut Shared) -> Moment {
         // One that has stood already, and in vain, will not try again for a while.
         let is_recent = |moment| shared.now.moment.since(moment) < shared.settings.election_retry;
         if self.election.ignored_at.is_some_and(is_recent) {
             return shared.now.moment;
         }
         let before_me = self.replicas.iter().take_while(|node| **node != shared.me);
-        let newcomer = self.seating.arrival.map(|arrival| arrival.node);
-        let may_stand = |node: &&NodeId| shared.peers.is_alive(**node) && Some(**node) != newcomer;
-        let rank = before_me.filter(may_stand).count() as u32;
+        let newcomer = self.slot_assignment.arrival.map(|arrival| arrival.node);
+        let may_campaign =
+            |node: &&NodeId| shared.peers.is_alive(**node) && Some(**node) != newcomer;
+        let rank = before_me.filter(may_campaign).count() as u32;
         let patience = if self.raw.raft.term == 0 { FIRST_ELECTION_PATIENCE } else { 1 };
         let stagger = shared.settings.election_stagger * rank * patience;
         shared.now.moment + stagger + shared.random.jitter(stagger / 4)
     }
 
-    fn postpone_standing(&mut self, shared: &mut Shared) {
+    fn postpone_campaign(&mut self, shared: &mut Shared) {
         let pause = backoff(shared.settings.election_retry, self.election.failures)
             .min(shared.settings.election_retry_max);
-        self.election.stand_at = Some(shared.now.moment + pause + shared.random.jitter(pause));
+        self.election.campaign_at = Some(shared.now.moment + pause + shared.random.jitter(pause));
     }
 
     /// It waits a little, for a broken connection is usually made again at once.
@@ -116,34 +118,34 @@ impl Group {
         shared: &mut Shared,
         from: NodeId,
         term: u64,
-        is_trial: bool,
+        is_pre_vote: bool,
         last: Position,
     ) {
-        if is_trial && self.is_raft_leader() {
+        if is_pre_vote && self.is_raft_leader() {
             self.expect_progress(from);
             return self.send_heartbeat(shared, from);
         }
-        if is_trial && term > self.raw.raft.term {
+        if is_pre_vote && term > self.raw.raft.term {
             // A leader that stands has stepped down, and this is the only way that it says so.
             self.forget_leader_if(from);
         }
-        let is_content = is_trial && self.living_leader(shared).is_some_and(|node| node != from);
+        let is_content = is_pre_vote && self.living_leader(shared).is_some_and(|node| node != from);
         let is_candidate = self.raw.raft.state == StateRole::Candidate;
         if is_content {
             self.election.ignored_at = Some(shared.now.moment);
         } else if last < self.last_position() && !is_candidate {
             // It trailed, and cannot win. There is no reason to wait for it.
-            self.election.stand_at = Some(shared.now.moment);
+            self.election.campaign_at = Some(shared.now.moment);
         }
-        if is_content || !self.rejoin.may_vote_for(last) {
+        if is_content || !self.recovery.may_vote_for(last) {
             return;
         }
         let said_before = self.raw.raft.msgs.len();
-        self.step(from, term, RaftMessage::WantVote { is_trial, last });
+        self.step(from, term, RaftMessage::WantVote { is_pre_vote, last });
         let kinds = [MessageType::MsgRequestVoteResponse, MessageType::MsgRequestPreVoteResponse];
         let said = self.raw.raft.msgs.get(said_before);
         if said.is_some_and(|said| kinds.contains(&said.msg_type) && !said.reject) {
-            self.postpone_standing(shared);
+            self.postpone_campaign(shared);
         }
     }
 }

@@ -14,9 +14,9 @@ use crate::disk::Entry;
 use crate::interface::LedPlace;
 use crate::job::Work;
 use crate::map::NodeId;
+use crate::metrics::{PlaceMetrics, Rate};
 use crate::packet::{Call, Item};
 use crate::shared::Shared;
-use crate::vitals::{PlaceVitals, Pulse};
 
 #[derive(Default)]
 pub struct Tenure {
@@ -28,7 +28,7 @@ pub struct Tenure {
     tickets_issued: u64,
     /// The one entry whose commit is being timed, and when it was proposed.
     timed: Option<(u64, Moment)>,
-    pub(super) hops: Pulse,
+    pub(super) hops: Rate,
 }
 
 /// A first retry is common in a busy cluster.
@@ -40,7 +40,7 @@ impl Group {
     pub(super) fn begin_tenure(&mut self, shared: &mut Shared) {
         let seed = shared.random.bytes();
         self.clock = Some(self.place.lead(shared.context(), seed, self.clock));
-        let hops = Pulse::new(shared.now.moment);
+        let hops = Rate::new(shared.now.moment);
         self.tenure = Some(Tenure { term: self.raw.raft.term, hops, ..Tenure::default() });
         shared.led.insert(self.id);
         shared.counters.elections += 1;
@@ -73,11 +73,11 @@ impl Group {
         Some(LedPlace { place: self.id.place(), term, summary: self.place.summary() })
     }
 
-    pub fn vitals(&self, now: Moment) -> Option<PlaceVitals> {
-        Some(PlaceVitals {
+    pub fn metrics(&self, now: Moment) -> Option<PlaceMetrics> {
+        Some(PlaceMetrics {
             place: self.id.place(),
             term: self.leading_term()?,
-            glance: self.place.glance(now),
+            place_summary: self.place.place_summary(now),
             hops_per_second: self.tenure.as_ref()?.hops.per_second(now),
         })
     }
@@ -207,14 +207,14 @@ impl Group {
         let timed = self.tenure.as_ref().and_then(|it| it.timed);
         let taken = timed.map(|(_, since)| shared.now.moment.since(since));
         if let Some(taken) = taken.filter(|taken| *taken >= round) {
-            shared.balancer.handicap.note_commit(taken);
+            shared.balancer.slow_score.note_commit(taken);
         }
     }
 
     pub(super) fn end_timing(&mut self, shared: &mut Shared) {
         let is_applied = |(index, _): &mut (u64, Moment)| *index <= self.applied.index;
         if let Some((_, since)) = self.tenure.as_mut().and_then(|it| it.timed.take_if(is_applied)) {
-            shared.balancer.handicap.note_commit(shared.now.moment.since(since));
+            shared.balancer.slow_score.note_commit(shared.now.moment.since(since));
         }
     }
 

@@ -5,11 +5,11 @@ use std::collections::VecDeque;
 
 use raft::eraftpb::{self, ConfState, HardState};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
-use waypoint_place::{Place, Thinned};
+use waypoint_place::{Elided, Place};
 
 use super::wire;
 use crate::disk::Entry;
-use crate::rejoin::Position;
+use crate::recovery::Position;
 
 pub struct Log {
     /// As they were when the node started.
@@ -64,10 +64,10 @@ impl Log {
         self.entries.shrink_to_fit();
     }
 
-    /// Thins an applied entry, and says whether it still has images.
-    pub fn thin(&mut self, index: u64, place: &Place) -> bool {
+    /// Elides an applied entry, and says whether it still has images.
+    pub fn elide(&mut self, index: u64, place: &Place) -> bool {
         let entry = &mut self.entries[(index - self.base.index - 1) as usize];
-        let Thinned { record, has_images } = place.thin(&entry.data);
+        let Elided { record, has_images } = place.elide(&entry.data);
         self.bytes = self.bytes + record.len() - entry.data.len();
         entry.data = record;
         has_images

@@ -6,14 +6,14 @@
 
 mod checkpoint;
 mod election;
+mod lazy_follower;
 mod lead;
 mod log;
 mod ready;
 mod receive;
 mod replicate;
-mod seats;
+mod slots;
 mod snapshot;
-mod trail;
 mod transfer;
 mod wire;
 
@@ -26,17 +26,17 @@ use waypoint_place::{Moment, Place, State, SteadyClock};
 
 use self::checkpoint::Checkpoints;
 use self::election::Election;
+use self::lazy_follower::LazyFollower;
+pub use self::lazy_follower::Promptness;
 use self::lead::Tenure;
 use self::log::Log;
 use self::replicate::Follower;
-pub use self::trail::Promptness;
-use self::trail::Trail;
 use self::transfer::Transfer;
 use crate::disk::{GroupId, StoredGroup, WriteNumber};
 use crate::job::Decoded;
-use crate::map::{NodeId, Seating};
+use crate::map::{NodeId, SlotAssignment};
 use crate::packet::{Item, RaftMessage};
-use crate::rejoin::{Position, Rejoin};
+use crate::recovery::{Position, Recovery};
 use crate::shared::{Shared, Totals};
 
 /// A replica that is far behind applies this much at a time, so that its node stays responsive.
@@ -45,18 +45,18 @@ const APPLY_BYTES_MAX: u64 = 4 << 20;
 pub struct Group {
     id: GroupId,
     replicas: Vec<NodeId>,
-    seating: Seating,
+    slot_assignment: SlotAssignment,
     /// Those of them whose answers it needs in order to rejoin.
-    witnesses: Vec<NodeId>,
+    recovery_peers: Vec<NodeId>,
     raw: RawNode<Log>,
     place: Place,
     /// The place's steady clock, once this replica has led or has heard from one that knows it.
     clock: Option<SteadyClock>,
     /// Of the last entry in the place's committed state.
     applied: Position,
-    rejoin: Rejoin,
+    recovery: Recovery,
     /// The write with which it was done rejoining.
-    rejoined_by: Option<WriteNumber>,
+    recovered_by: Option<WriteNumber>,
     started_empty: bool,
     /// See [`LogEnds::fenced`](crate::map::LogEnds::fenced). It is noted when first asked for in an epoch.
     fenced: Option<Position>,
@@ -64,7 +64,7 @@ pub struct Group {
     transfer: Transfer,
     /// The other replicas, as a leader sees them.
     followers: Vec<Follower>,
-    trail: Trail,
+    lazy_follower: LazyFollower,
     appends_in_flight_max: usize,
     /// There is one while the place leads, which begins a little after Raft does.
     tenure: Option<Tenure>,
@@ -123,10 +123,10 @@ impl Group {
         }
         let raw = start_raft(shared, &replicas, base, stored)?;
         let peers = || replicas.iter().copied().filter(|node| *node != shared.me);
-        let witnesses = seats::witnesses(shared, id);
-        let seating = shared.map.seating(id.place());
-        let is_first_run = seating.first_runs.contains(&Some(shared.peers.incarnation()));
-        let to_ask = if is_first_run { &[] } else { &witnesses[..] };
+        let recovery_peers = slots::recovery_peers(shared, id);
+        let slot_assignment = shared.map.slot_assignment(id.place());
+        let is_first_run = slot_assignment.first_runs.contains(&Some(shared.peers.incarnation()));
+        let to_ask = if is_first_run { &[] } else { &recovery_peers[..] };
         Ok(Group {
             id,
             written_vote: (raw.raft.term, raw.raft.vote),
@@ -134,15 +134,15 @@ impl Group {
             place: Place::new(state),
             clock: None,
             applied: base,
-            rejoin: Rejoin::new(to_ask.iter().copied()),
-            witnesses,
+            recovery: Recovery::new(to_ask.iter().copied()),
+            recovery_peers,
             started_empty: stored.term == 0,
             fenced: None,
-            seating,
+            slot_assignment,
             election: Election::default(),
             transfer: Transfer::default(),
             followers: peers().map(Follower::new).collect(),
-            trail: Trail::default(),
+            lazy_follower: LazyFollower::default(),
             appends_in_flight_max: shared.settings.appends_in_flight_max(),
             tenure: None,
             askers: BTreeSet::new(),
@@ -153,7 +153,7 @@ impl Group {
             is_in_retained: false,
             awaited_program: None,
             is_decoding: false,
-            rejoined_by: None,
+            recovered_by: None,
             installing: None,
             share: Totals::default(),
             replicas,
@@ -162,13 +162,13 @@ impl Group {
 
     /// Does what is due, and says when it must be called again if there is no input first.
     pub fn tend(&mut self, shared: &mut Shared) -> Option<Moment> {
-        self.rejoin.handle_own_position(self.last_position());
+        self.recovery.handle_own_position(self.last_position());
         let election = self.tend_election(shared);
         let transfer = self.tend_transfer(shared);
         self.tend_tenure(shared);
         self.handle_ready(shared);
-        if self.rejoin.is_done() {
-            self.rejoined_by.get_or_insert(self.last_write);
+        if self.recovery.is_done() {
+            self.recovered_by.get_or_insert(self.last_write);
         }
         let followers = self.tend_followers(shared);
         let checkpoint = self.tend_checkpoint(shared);
@@ -209,11 +209,11 @@ impl Group {
     /// Whether its disk can be relied on again, so that another of the group's may be replaced. Until
     /// what it caught up on is synced, a power cut would take that away.
     pub fn has_recovered(&self, shared: &Shared) -> bool {
-        self.rejoined_by.is_some_and(|write| shared.writer.is_synced(write))
+        self.recovered_by.is_some_and(|write| shared.writer.is_synced(write))
     }
 
-    pub fn rejoin(&self) -> &Rejoin {
-        &self.rejoin
+    pub fn recovery(&self) -> &Recovery {
+        &self.recovery
     }
 
     pub fn applied(&self) -> (u64, &State) {

@@ -8,7 +8,7 @@ use raft::eraftpb::{self, Message};
 
 use super::{Group, wire};
 use crate::disk::{Entry, Write};
-use crate::rejoin::Position;
+use crate::recovery::Position;
 use crate::shared::{Retained, Shared};
 use crate::writer::Held;
 

@@ -6,9 +6,9 @@ use waypoint_place::{Place, SteadyClock, Timestamp};
 
 use super::{Group, wire};
 use crate::disk::Entry;
-use crate::map::{KEEPER, NodeId};
+use crate::map::{METADATA_GROUP, NodeId};
 use crate::packet::{Item, RaftMessage};
-use crate::rejoin::Answer;
+use crate::recovery::Answer;
 use crate::shared::Shared;
 
 impl Group {
@@ -22,7 +22,7 @@ impl Group {
         clock: Option<Timestamp>,
     ) {
         let is_from_peer = self.listens_to(shared, from);
-        if !is_from_peer || !self.rejoin.may_acknowledge() || !self.is_possible(term, &message) {
+        if !is_from_peer || !self.recovery.may_acknowledge() || !self.is_possible(term, &message) {
             return;
         }
         self.hear_clock(shared, term, &message, clock);
@@ -35,11 +35,11 @@ impl Group {
             );
         }
         match message {
-            RaftMessage::WantVote { is_trial, last } => {
-                self.handle_want_vote(shared, from, term, is_trial, last);
+            RaftMessage::WantVote { is_pre_vote, last } => {
+                self.handle_want_vote(shared, from, term, is_pre_vote, last);
             }
             RaftMessage::Snapshot(snapshot) => self.handle_snapshot(shared, from, term, snapshot),
-            RaftMessage::StandNow if !self.rejoin.is_done() => {}
+            RaftMessage::TimeoutNow if !self.recovery.is_done() => {}
             RaftMessage::Append { held_by_all, .. }
             | RaftMessage::Heartbeat { held_by_all, .. } => {
                 self.held_by_all = held_by_all;
@@ -65,7 +65,9 @@ impl Group {
         let is_from_leader = term >= self.raw.raft.term
             && matches!(
                 message,
-                RaftMessage::Append { .. } | RaftMessage::Heartbeat { .. } | RaftMessage::StandNow
+                RaftMessage::Append { .. }
+                    | RaftMessage::Heartbeat { .. }
+                    | RaftMessage::TimeoutNow
             );
         if let Some(reading) = clock
             && (is_from_leader || self.clock.is_none())
@@ -75,7 +77,7 @@ impl Group {
     }
 
     pub(super) fn listens_to(&self, shared: &Shared, node: NodeId) -> bool {
-        let is_silenced = self.id.place() == KEEPER && shared.is_keeper_lost;
+        let is_silenced = self.id.place() == METADATA_GROUP && shared.is_metadata_group_lost;
         let is_peer = node != shared.me && self.has_replica_at(node);
         is_peer && !is_silenced && !shared.removed.contains(&node)
     }
@@ -142,7 +144,7 @@ impl Group {
         if answer.term >= wire::NUMBER_MAX {
             return;
         }
-        if let Some(term) = self.rejoin.handle_answer(from, answer) {
+        if let Some(term) = self.recovery.handle_answer(from, answer) {
             self.take_term_as_voted(term);
         }
     }
@@ -160,7 +162,7 @@ impl Group {
 
     /// Nothing that was known of the peer holds any more, and it leads nothing.
     pub fn handle_peer_restarted(&mut self, shared: &mut Shared, peer: NodeId) {
-        self.rejoin.handle_peer_restarted(peer);
+        self.recovery.handle_peer_restarted(peer);
         self.raw.raft.msgs.retain(|message| message.to != wire::raft_id(peer));
         self.forget_leader_if(peer);
         self.forget_progress(shared, peer);

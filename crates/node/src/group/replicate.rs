@@ -13,7 +13,7 @@ use waypoint_place::Moment;
 use super::snapshot::Sending;
 use super::{Group, wire};
 use crate::lag::{self, Stopwatch};
-use crate::map::{KEEPER, NodeId};
+use crate::map::{METADATA_GROUP, NodeId};
 use crate::packet::RaftMessage;
 use crate::schedule::backoff;
 use crate::shared::Shared;
@@ -119,7 +119,7 @@ impl Group {
             let matched = self.followers.iter().map(|each| self.progress(each.node).matched);
             self.held_by_all = matched.fold(self.raw.raft.raft_log.committed, u64::min);
         }
-        let trail = self.tend_trail(shared);
+        let lazy_follower = self.advance_lazy_follower(shared);
         self.time_replication(shared);
         let positions = 0..self.followers.len();
         let tend = |position: usize| {
@@ -131,17 +131,17 @@ impl Group {
             self.tend_snapshot(shared, position);
             match self.followers[position].snapshot {
                 Some(_) => None,
-                None if self.is_trailing(node) => None,
+                None if self.is_lazy(node) => None,
                 None => self.tend_heartbeat(shared, position),
             }
         };
-        positions.filter_map(tend).chain(trail).min()
+        positions.filter_map(tend).chain(lazy_follower).min()
     }
 
     fn time_replication(&mut self, shared: &mut Shared) {
         let (now, is_leader) = (shared.now.moment, self.is_raft_leader());
-        // The keeper's replicas are far apart on purpose.
-        if !is_leader || self.id.place() == KEEPER {
+        // The metadata group's replicas are far apart on purpose.
+        if !is_leader || self.id.place() == METADATA_GROUP {
             return self.followers.iter_mut().for_each(|it| it.stopwatch = Stopwatch::default());
         }
         for position in 0..self.followers.len() {

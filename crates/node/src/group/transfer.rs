@@ -1,8 +1,8 @@
-//! Handing over the lead to the heir that `balance` names, or `node::stop`.
+//! Handing over the lead to the transferee that `balance` names, or `node::stop`.
 //!
-//! The place proposes nothing while Raft brings the heir level and has it stand, so a transfer stops
+//! The place proposes nothing while Raft brings the transferee level and has it stand, so a transfer stops
 //! it for about three syncs. What was offered to it meanwhile is dropped, and offered again as soon as
-//! the heir serves: see `lead`.
+//! the transferee serves: see `lead`.
 
 use std::time::Duration;
 
@@ -12,13 +12,13 @@ use waypoint_place::{Counters, Moment};
 use super::{Group, wire};
 use crate::balance::{self, Lead, Meter};
 use crate::disk::Room;
-use crate::map::{KEEPER, NodeId};
+use crate::map::{METADATA_GROUP, NodeId};
 use crate::schedule::backoff;
 use crate::shared::Shared;
 
 /// A place stays for this many rounds, by when its load is known and shows in its node's.
 const ROUNDS_LED_MIN: u32 = 4;
-/// An heir with a slow disk is never level in time, and each try stops the place for the whole
+/// A transferee with a slow disk is never level in time, and each try stops the place for the whole
 /// timeout. So the pause between tries doubles, up to this many times.
 const PAUSE_DOUBLINGS_MAX: u32 = 4;
 
@@ -27,7 +27,7 @@ pub struct Transfer {
     /// Of the work that would go with the lead.
     meter: Meter,
     rounds_led: u32,
-    heir: Option<NodeId>,
+    transferee: Option<NodeId>,
     /// When the transfer under way is given up. While there is one, it holds a slot.
     ends_at: Option<Moment>,
     not_before: Moment,
@@ -37,11 +37,11 @@ pub struct Transfer {
 
 impl Transfer {
     fn is_under_way(&self) -> bool {
-        self.heir.is_some() || self.ends_at.is_some()
+        self.transferee.is_some() || self.ends_at.is_some()
     }
 
     pub fn begin_tenure(&mut self) {
-        (self.meter, self.rounds_led, self.heir) = (Meter::default(), 0, None);
+        (self.meter, self.rounds_led, self.transferee) = (Meter::default(), 0, None);
         self.timeouts = 0;
     }
 }
@@ -65,23 +65,31 @@ impl Group {
         let transfer = &mut self.transfer;
         let load = transfer.meter.end_round(length);
         transfer.rounds_led = transfer.rounds_led.saturating_add(1);
-        let home = *self.replicas.first()?;
-        let is_settled = load == 0 && home == shared.me && shared.room == Room::Plenty;
+        let preferred_leader = *self.replicas.first()?;
+        let is_settled = load == 0 && preferred_leader == shared.me && shared.room == Room::Plenty;
         let is_leaving = transfer.is_under_way();
         let is_too_soon = transfer.rounds_led < ROUNDS_LED_MIN && load > 0;
         if is_settled || is_leaving || is_too_soon || shared.now.moment < transfer.not_before {
             return None;
         }
         // A node that is first for one place only is that depot's own machine.
-        let is_tied = self.id.place() == KEEPER || shared.first_seats.get(&home) == Some(&1);
+        let is_tied = self.id.place() == METADATA_GROUP
+            || shared.first_slots.get(&preferred_leader) == Some(&1);
         // A slow node does little, and so may look as if it had room. Only an idle place, which has no
         // way to learn that the node is quick again, may go back to it.
-        let heirs = self.heirs(shared).filter(|node| load == 0 || !shared.lags.is_laggard(*node));
-        Some(Lead { group: self.id, load, heirs: heirs.collect(), home, is_tied })
+        let transferees =
+            self.transferees(shared).filter(|node| load == 0 || !shared.lags.is_slow_peer(*node));
+        Some(Lead {
+            group: self.id,
+            load,
+            transferees: transferees.collect(),
+            preferred_leader,
+            is_tied,
+        })
     }
 
-    pub fn name_heir(&mut self, heir: NodeId) {
-        self.transfer.heir = Some(heir);
+    pub fn name_transferee(&mut self, transferee: NodeId) {
+        self.transfer.transferee = Some(transferee);
     }
 
     pub fn is_handing_over(&self) -> bool {
@@ -89,26 +97,26 @@ impl Group {
     }
 
     /// None, after a try that has just failed: an election costs less than a second timeout.
-    pub fn heirs_before_stop(&self, shared: &Shared) -> impl Iterator<Item = NodeId> {
-        self.heirs(shared).filter(|_| {
+    pub fn transferees_before_stop(&self, shared: &Shared) -> impl Iterator<Item = NodeId> {
+        self.transferees(shared).filter(|_| {
             self.transfer.timeouts == 0 || self.transfer.not_before <= shared.now.moment
         })
     }
 
-    fn heirs(&self, shared: &Shared) -> impl Iterator<Item = NodeId> {
+    fn transferees(&self, shared: &Shared) -> impl Iterator<Item = NodeId> {
         self.replicas.iter().copied().filter(|node| self.is_fit_to_lead(shared, *node))
     }
 
     /// One that is short of disk would refuse arrivals.
     fn is_fit_to_lead(&self, shared: &Shared, node: NodeId) -> bool {
-        // An heir can lose its seat while it waits for a slot, and Raft then knows nothing of it.
+        // A transferee can lose its slot while it waits for a slot, and Raft then knows nothing of it.
         let alive_since = shared.peers.alive_since(node).filter(|_| self.replicas.contains(&node));
         let Some(alive_since) = alive_since else { return false };
         let progress = self.progress(node);
         let is_keeping_up = progress.state == ProgressState::Replicate
             || progress.matched == self.raw.raft.raft_log.last_index();
         let is_stable = alive_since + shared.settings.stable_after <= shared.now.moment;
-        // In a rolling restart, the heirs of a node that stops have only just come back themselves.
+        // In a rolling restart, the transferees of a node that stops have only just come back themselves.
         (is_stable || shared.peers.is_stopping(shared.me))
             && !shared.peers.is_stopping(node)
             && !shared.peers.is_short_of_disk(node)
@@ -129,26 +137,31 @@ impl Group {
     pub(super) fn tend_transfer(&mut self, shared: &mut Shared) -> Option<Moment> {
         let now = shared.now.moment;
         if let Some(ends_at) = self.transfer.ends_at {
-            let heir = self.raw.raft.lead_transferee.and_then(wire::node_id);
-            if heir.is_some_and(|heir| shared.peers.is_alive(heir)) && now < ends_at {
+            let transferee = self.raw.raft.lead_transferee.and_then(wire::node_id);
+            if transferee.is_some_and(|transferee| shared.peers.is_alive(transferee))
+                && now < ends_at
+            {
                 return Some(ends_at);
             }
             self.raw.raft.abort_leader_transfer();
             self.release_transfer(shared);
-            let doublings = if heir.is_some() { self.transfer.timeouts } else { 0 };
+            let doublings = if transferee.is_some() { self.transfer.timeouts } else { 0 };
             self.transfer.not_before = now + backoff(shared.settings.stable_after, doublings);
             self.transfer.timeouts = PAUSE_DOUBLINGS_MAX.min(doublings + u32::from(now >= ends_at));
             self.handle_place_input(shared);
         }
-        let heir = self.transfer.heir.take()?;
-        if self.tenure.is_none() || !self.is_raft_leader() || !self.is_fit_to_lead(shared, heir) {
+        let transferee = self.transfer.transferee.take()?;
+        if self.tenure.is_none()
+            || !self.is_raft_leader()
+            || !self.is_fit_to_lead(shared, transferee)
+        {
             return None;
         }
         if shared.transfer_slots.take(self.id) {
-            self.raw.transfer_leader(wire::raft_id(heir));
+            self.raw.transfer_leader(wire::raft_id(transferee));
             self.transfer.ends_at = Some(now + shared.settings.transfer_timeout);
         } else {
-            self.transfer.heir = Some(heir);
+            self.transfer.transferee = Some(transferee);
         }
         self.transfer.ends_at
     }

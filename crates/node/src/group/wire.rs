@@ -6,7 +6,7 @@ use waypoint_machine::ProgramHash;
 use crate::disk::Entry;
 use crate::map::NodeId;
 use crate::packet::RaftMessage;
-use crate::rejoin::Position;
+use crate::recovery::Position;
 
 /// No honest term or index comes near it, and below it Raft's sums cannot overflow.
 pub const NUMBER_MAX: u64 = 1 << 62;
@@ -57,14 +57,14 @@ pub fn from_raft(message: Message, held_by_all: u64) -> Option<RaftMessage> {
         MessageType::MsgAppendResponse => RaftMessage::Appended { index, commit },
         MessageType::MsgHeartbeatResponse => RaftMessage::HeartbeatHeard { commit },
         MessageType::MsgRequestVote | MessageType::MsgRequestPreVote => {
-            let is_trial = msg_type == MessageType::MsgRequestPreVote;
-            RaftMessage::WantVote { is_trial, last: position }
+            let is_pre_vote = msg_type == MessageType::MsgRequestPreVote;
+            RaftMessage::WantVote { is_pre_vote, last: position }
         }
         MessageType::MsgRequestVoteResponse | MessageType::MsgRequestPreVoteResponse => {
-            let is_trial = msg_type == MessageType::MsgRequestPreVoteResponse;
-            RaftMessage::Vote { is_trial, is_granted: !message.reject }
+            let is_pre_vote = msg_type == MessageType::MsgRequestPreVoteResponse;
+            RaftMessage::Vote { is_pre_vote, is_granted: !message.reject }
         }
-        MessageType::MsgTimeoutNow => RaftMessage::StandNow,
+        MessageType::MsgTimeoutNow => RaftMessage::TimeoutNow,
         _ => return None,
     })
 }
@@ -103,21 +103,21 @@ pub fn to_raft(message: RaftMessage) -> Message {
             (metadata.index, metadata.term) = (snapshot.position.index, snapshot.position.term);
             message
         }
-        RaftMessage::WantVote { is_trial, last } => {
-            let kind = match is_trial {
+        RaftMessage::WantVote { is_pre_vote, last } => {
+            let kind = match is_pre_vote {
                 true => MessageType::MsgRequestPreVote,
                 false => MessageType::MsgRequestVote,
             };
             Message { index: last.index, log_term: last.term, ..of(kind) }
         }
-        RaftMessage::Vote { is_trial, is_granted } => {
-            let kind = match is_trial {
+        RaftMessage::Vote { is_pre_vote, is_granted } => {
+            let kind = match is_pre_vote {
                 true => MessageType::MsgRequestPreVoteResponse,
                 false => MessageType::MsgRequestVoteResponse,
             };
             Message { reject: !is_granted, ..of(kind) }
         }
-        RaftMessage::StandNow => of(MessageType::MsgTimeoutNow),
+        RaftMessage::TimeoutNow => of(MessageType::MsgTimeoutNow),
     }
 }
 

@@ -1,13 +1,13 @@
-//! Deciding which seats change hands next. It is a function of the map and of what the nodes have
-//! lately reported, so any steward can carry on where another stopped.
+//! Deciding which slots change hands next. It is a function of the map and of what the nodes have
+//! lately reported, so any coordinator can carry on where another stopped.
 //!
-//! In order of urgency: a removed node's seats are refilled, a group with too few seats grows, a
-//! leaving node's seats are handed on, and a joining node takes seats until it has its share. Only
+//! In order of urgency: a removed node's slots are refilled, a group with too few slots grows, a
+//! leaving node's slots are handed on, and a joining node takes slots until it has its share. Only
 //! the first is begun while another of the group's nodes is down, since a move takes one more away.
 //!
-//! So a node that is leaving and silent loses a seat only in a group whose other replicas are all
+//! So a node that is leaving and silent loses a slot only in a group whose other replicas are all
 //! sound, and it is removed only once no group needs its disk. However many nodes are leaving, and
-//! however wrong the steward is about who is up, no group loses its quorum.
+//! however wrong the coordinator is about who is up, no group loses its quorum.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,10 +15,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use waypoint_place::PlaceId;
 
-use super::{Arrival, ClusterMap, KEEPER, Membership, NodeId, REPLICAS_MAX, Seating};
-use crate::rejoin::Position;
+use super::{
+    Arrival, ClusterMap, METADATA_GROUP, Membership, NodeId, REPLICAS_MAX, SlotAssignment,
+};
+use crate::recovery::Position;
 
-/// How many seats change hands at once, not counting those that wait for a node that is down.
+/// How many slots change hands at once, not counting those that wait for a node that is down.
 const ARRIVALS_MAX: usize = 32;
 
 /// A founder cannot have seen what only removed nodes held, so its version must be clear of theirs.
@@ -29,9 +31,9 @@ const FOUNDING_VERSION_GAP: u64 = 1000;
 pub struct Report {
     pub map_version: u64,
     pub removed: BTreeSet<NodeId>,
-    /// The groups in which it has a seat and has not yet rejoined.
+    /// The groups in which it has a slot and has not yet rejoined.
     pub unsettled: BTreeSet<PlaceId>,
-    /// For each group in which it has rejoined, and in which a seat is changing hands.
+    /// For each group in which it has rejoined, and in which a slot is changing hands.
     pub logs: BTreeMap<PlaceId, LogEnds>,
     /// Whether it has yet to report launches of a lost place, of which it may hold the only trace.
     pub has_salvage: bool,
@@ -39,14 +41,14 @@ pub struct Report {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogEnds {
-    /// Where the replica's log ended at some time after it began to ignore the seat's old occupant.
+    /// Where the replica's log ended at some time after it began to ignore the slot's old replica.
     /// So this covers every entry that the two of them committed together.
     pub fenced: Position,
     /// Where it ends on the disk now.
     pub synced: Position,
 }
 
-/// What the steward knows beyond the map.
+/// What the coordinator knows beyond the map.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Survey {
     pub removed: BTreeSet<NodeId>,
@@ -54,16 +56,16 @@ pub struct Survey {
     pub reports: BTreeMap<NodeId, Report>,
 }
 
-/// How many of the places' seats a node has, and how many of them are first.
+/// How many of the places' slots a node has, and how many of them are first.
 #[derive(Clone, Copy, Default)]
 struct Load {
-    seats: usize,
+    slots: usize,
     leads: usize,
 }
 
 impl ClusterMap {
     pub fn needs_arranging(&self) -> bool {
-        let wanted = self.seats_wanted();
+        let wanted = self.slots_wanted();
         let is_amiss = |place| {
             let replicas = self.replicas(place);
             replicas.len() < wanted || replicas.iter().any(|node| !self.membership(*node).stays())
@@ -84,7 +86,7 @@ impl ClusterMap {
             let may_start_empty = arrival.may_start_empty
                 || (ends.any(|node| self.is_leaving_in_silence(survey, node))
                     && self.do_others_hold_everything(survey, place, arrival.node));
-            self.seatings.entry(place.0).or_default().arrival =
+            self.slot_assignments.entry(place.0).or_default().arrival =
                 (!is_over).then_some(Arrival { may_start_empty, ..arrival });
         }
         let mut loads = self.loads();
@@ -93,23 +95,25 @@ impl ClusterMap {
         };
         for _ in self.arrivals().filter(is_going).count()..ARRIVALS_MAX {
             let Some((place, arrival)) = self.next_arrival(survey, &removed, &loads) else { break };
-            self.seat(place, arrival);
+            self.slot(place, arrival);
             loads = self.loads();
         }
         self.conclude_memberships(survey, &loads);
     }
 
-    /// A new keeper with one seat, which then grows. This must be the newest map that any node has.
-    pub(crate) fn with_keeper_refounded(
+    /// A new metadata group with one slot, which then grows. This must be the newest map that any node has.
+    pub(crate) fn with_metadata_group_refounded(
         &self,
         at: NodeId,
         removed: &BTreeSet<NodeId>,
     ) -> ClusterMap {
         let version = self.version + FOUNDING_VERSION_GAP;
-        let mut next = ClusterMap { version, keepers: vec![at], ..self.clone() };
+        let mut next = ClusterMap { version, metadata_replicas: vec![at], ..self.clone() };
         next.mark_removed(removed);
-        next.seatings
-            .insert(KEEPER.0, Seating { epoch: version, founded: version, ..Seating::default() });
+        next.slot_assignments.insert(
+            METADATA_GROUP.0,
+            SlotAssignment { epoch: version, founded: version, ..SlotAssignment::default() },
+        );
         next
     }
 
@@ -120,10 +124,10 @@ impl ClusterMap {
         is_up: impl Fn(NodeId) -> bool,
     ) -> Vec<NodeId> {
         let (loads, mut chosen) = (self.loads(), Vec::new());
-        for seat in 0..self.seats_wanted() {
+        for slot in 0..self.slots_wanted() {
             let best_of = |up| {
                 let candidates = self.staying().filter(|node| is_up(*node) == up);
-                self.best_node(candidates, region, &chosen, seat, &loads)
+                self.best_node(candidates, region, &chosen, slot, &loads)
             };
             let best = [true, false].into_iter().filter_map(best_of);
             let best = best.min_by_key(|node| self.sharers_of_host(*node, &chosen));
@@ -155,15 +159,15 @@ impl ClusterMap {
         self.node_ids().filter(|node| self.membership(*node).stays())
     }
 
-    fn seats_wanted(&self) -> usize {
+    fn slots_wanted(&self) -> usize {
         self.staying().count().min(REPLICAS_MAX)
     }
 
     fn loads(&self) -> Vec<Load> {
         let mut loads = vec![Load::default(); self.nodes.len()];
-        for (seat, node) in self.places.iter().flat_map(|it| it.replicas.iter().enumerate()) {
-            loads[node.0 as usize].seats += 1;
-            loads[node.0 as usize].leads += usize::from(seat == 0);
+        for (slot, node) in self.places.iter().flat_map(|it| it.replicas.iter().enumerate()) {
+            loads[node.0 as usize].slots += 1;
+            loads[node.0 as usize].leads += usize::from(slot == 0);
         }
         loads
     }
@@ -177,7 +181,7 @@ impl ClusterMap {
     ) -> Option<&'a Report> {
         survey.reports.get(&node).filter(|report| {
             self.membership(node) != Membership::Removed
-                && report.map_version >= self.seating(place).epoch
+                && report.map_version >= self.slot_assignment(place).epoch
         })
     }
 
@@ -189,7 +193,7 @@ impl ClusterMap {
         self.membership(node).is_leaving() && !survey.reports.contains_key(&node)
     }
 
-    /// Whether each replica but the newcomer's holds every entry that the seat's old occupant helped to
+    /// Whether each replica but the newcomer's holds every entry that the slot's old replica helped to
     /// commit. Once that is true it stays true, so it does not matter how old the survey is.
     fn do_others_hold_everything(&self, survey: &Survey, place: PlaceId, newcomer: NodeId) -> bool {
         let others = self.replicas(place).iter().filter(|node| **node != newcomer);
@@ -199,21 +203,21 @@ impl ClusterMap {
         needed.is_some_and(|needed| logs.iter().all(|log| log.synced >= needed))
     }
 
-    fn can_spare_a_seat(&self, survey: &Survey, place: PlaceId) -> bool {
+    fn can_lose_a_slot(&self, survey: &Survey, place: PlaceId) -> bool {
         let is_sound = |node: &NodeId| self.is_sound(survey, place, *node);
-        self.seating(place).arrival.is_none() && self.replicas(place).iter().all(is_sound)
+        self.slot_assignment(place).arrival.is_none() && self.replicas(place).iter().all(is_sound)
     }
 
-    /// The seat of a node that is leaving and silent, if the group can go on without it.
-    fn silent_seat(&self, survey: &Survey, place: PlaceId) -> Option<usize> {
+    /// The slot of a node that is leaving and silent, if the group can go on without it.
+    fn silent_slot(&self, survey: &Survey, place: PlaceId) -> Option<usize> {
         let replicas = self.replicas(place);
-        let seat = replicas.iter().position(|node| self.is_leaving_in_silence(survey, *node))?;
+        let slot = replicas.iter().position(|node| self.is_leaving_in_silence(survey, *node))?;
         // Until it may start empty, a newcomer's replica may still be at the node before it.
-        let is_free = (self.seating(place).arrival)
-            .is_none_or(|arrival| arrival.node == replicas[seat] && arrival.may_start_empty);
+        let is_free = (self.slot_assignment(place).arrival)
+            .is_none_or(|arrival| arrival.node == replicas[slot] && arrival.may_start_empty);
         let is_sound =
-            |node: &NodeId| *node == replicas[seat] || self.is_sound(survey, place, *node);
-        (is_free && replicas.len() > 1 && replicas.iter().all(is_sound)).then_some(seat)
+            |node: &NodeId| *node == replicas[slot] || self.is_sound(survey, place, *node);
+        (is_free && replicas.len() > 1 && replicas.iter().all(is_sound)).then_some(slot)
     }
 
     fn next_arrival(
@@ -222,37 +226,37 @@ impl ClusterMap {
         removed: &BTreeSet<NodeId>,
         loads: &[Load],
     ) -> Option<(PlaceId, Arrival)> {
-        let fill = |place, seat: usize| {
+        let fill = |place, slot: usize| {
             let mut others = self.replicas(place).to_vec();
-            let from = (seat < others.len()).then(|| others.remove(seat));
-            // A node that has not heard that it lost an earlier seat here would keep its old replica.
+            let from = (slot < others.len()).then(|| others.remove(slot));
+            // A node that has not heard that it lost an earlier slot here would keep its old replica.
             let up = self.staying().filter(|it| self.report_on(survey, place, *it).is_some());
-            let node = self.best_node(up, self.region_of_place(place), &others, seat, loads)?;
+            let node = self.best_node(up, self.region_of_place(place), &others, slot, loads)?;
             Some((place, Arrival::new(node, from)))
         };
         let refill = |place| {
-            let seat = self.replicas(place).iter().position(|node| removed.contains(node))?;
-            let arrival = self.seating(place).arrival;
-            let is_free = arrival.is_none_or(|it| it.node == self.replicas(place)[seat]);
-            (is_free && !self.is_beyond_repair(place, removed)).then(|| fill(place, seat))?
+            let slot = self.replicas(place).iter().position(|node| removed.contains(node))?;
+            let arrival = self.slot_assignment(place).arrival;
+            let is_free = arrival.is_none_or(|it| it.node == self.replicas(place)[slot]);
+            (is_free && !self.is_beyond_repair(place, removed)).then(|| fill(place, slot))?
         };
-        let wanted = self.seats_wanted();
+        let wanted = self.slots_wanted();
         let grow_or_hand_on = |place| {
             let replicas = self.replicas(place);
             let leaving = replicas.iter().position(|node| !self.membership(*node).stays());
             fill(place, (replicas.len() < wanted).then_some(replicas.len()).or(leaving)?)
         };
-        let sound = || self.groups().filter(|place| self.can_spare_a_seat(survey, *place));
+        let sound = || self.groups().filter(|place| self.can_lose_a_slot(survey, *place));
         let mut joining = self.node_ids().filter(|node| {
             self.membership(*node) == Membership::Joining && survey.reports.contains_key(node)
         });
         (self.groups().find_map(refill))
-            .or_else(|| self.groups().find_map(|it| fill(it, self.silent_seat(survey, it)?)))
+            .or_else(|| self.groups().find_map(|it| fill(it, self.silent_slot(survey, it)?)))
             .or_else(|| sound().find_map(grow_or_hand_on))
             .or_else(|| {
                 joining.find_map(|node| {
                     let known = sound().filter(|it| self.report_on(survey, *it, node).is_some());
-                    self.seat_to_take(node, known, loads)
+                    self.slot_to_take(node, known, loads)
                 })
             })
     }
@@ -262,47 +266,48 @@ impl ClusterMap {
         candidates: impl Iterator<Item = NodeId>,
         region: Option<&str>,
         others: &[NodeId],
-        seat: usize,
+        slot: usize,
         loads: &[Load],
     ) -> Option<NodeId> {
         candidates.filter(|node| self.may_sit(region, *node, others)).min_by_key(|node| {
-            let Load { seats, leads } = loads[node.0 as usize];
+            let Load { slots, leads } = loads[node.0 as usize];
             let sharers =
                 (self.sharers_of_region(*node, others), self.sharers_of_host(*node, others));
-            (sharers, if seat == 0 { leads } else { 0 }, seats)
+            (sharers, if slot == 0 { leads } else { 0 }, slots)
         })
     }
 
-    /// Each seat taken makes the loads more even or the keepers further apart, so the taking ends.
-    fn seat_to_take(
+    /// Each slot taken makes the loads more even or the metadata replicas further apart, so the taking ends.
+    fn slot_to_take(
         &self,
         node: NodeId,
         among: impl Iterator<Item = PlaceId>,
         loads: &[Load],
     ) -> Option<(PlaceId, Arrival)> {
         let own = loads[node.0 as usize];
-        let is_near = |it| it == KEEPER || self.region_of_place(it) == self.region_of_node(node);
+        let is_near =
+            |it| it == METADATA_GROUP || self.region_of_place(it) == self.region_of_node(node);
         let open = among.filter(|it| is_near(*it) && !self.replicas(*it).contains(&node));
-        let seats = open.flat_map(|it| (0..self.replicas(it).len()).map(move |seat| (it, seat)));
-        let ranked = seats.filter_map(|(place, seat)| {
+        let slots = open.flat_map(|it| (0..self.replicas(it).len()).map(move |slot| (it, slot)));
+        let ranked = slots.filter_map(|(place, slot)| {
             let mut others = self.replicas(place).to_vec();
-            let from = others.remove(seat);
+            let from = others.remove(slot);
             let theirs = loads[from.0 as usize];
             let is_fair = match place {
-                KEEPER => {
+                METADATA_GROUP => {
                     self.sharers_of_region(node, &others) < self.sharers_of_region(from, &others)
                 }
-                _ => theirs.seats > own.seats + 1 && (seat > 0 || theirs.leads > own.leads + 1),
+                _ => theirs.slots > own.slots + 1 && (slot > 0 || theirs.leads > own.leads + 1),
             };
             let is_as_safe =
                 self.sharers_of_host(node, &others) <= self.sharers_of_host(from, &others);
-            let rank = (if seat == 0 { theirs.leads } else { 0 }, theirs.seats, Reverse(place));
+            let rank = (if slot == 0 { theirs.leads } else { 0 }, theirs.slots, Reverse(place));
             (is_fair && is_as_safe).then_some((rank, place, from))
         });
         ranked.max().map(|(_, place, from)| (place, Arrival::new(node, Some(from))))
     }
 
-    /// Whether it was to leave, and has handed on all that it had. It is never given a seat again.
+    /// Whether it was to leave, and has handed on all that it had. It is never given a slot again.
     pub(crate) fn is_drained(&self, node: NodeId) -> bool {
         self.membership(node).is_leaving()
             && self.is_still(node)
@@ -320,10 +325,10 @@ impl ClusterMap {
     }
 
     fn conclude_memberships(&mut self, survey: &Survey, loads: &[Load]) {
-        let is_growing = self.groups().any(|it| self.replicas(it).len() < self.seats_wanted());
+        let is_growing = self.groups().any(|it| self.replicas(it).len() < self.slots_wanted());
         for node in self.node_ids() {
             let has_its_share =
-                || !is_growing && self.seat_to_take(node, self.groups(), loads).is_none();
+                || !is_growing && self.slot_to_take(node, self.groups(), loads).is_none();
             let next = match self.membership(node) {
                 Membership::Joining if self.is_still(node) && has_its_share() => Membership::Member,
                 _ if self.is_drained(node) && !self.may_have_salvage(survey, node) => {

@@ -5,7 +5,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use waypoint_place::{Era, Listing, Name, PlaceId, Standing};
 
-use super::{ClusterMap, Handover, Membership, NodeEntry, NodeId, PlaceEntry, Seating, Survey};
+use super::{
+    ClusterMap, Handover, Membership, NodeEntry, NodeId, PlaceEntry, SlotAssignment, Survey,
+};
 use crate::packet::Incarnation;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -13,16 +15,16 @@ pub enum Edit {
     /// Changes nothing, and so is how to get the current map.
     Nothing,
     Access(super::AccessEdit),
-    /// The steward does the rest, once the place is empty.
+    /// The coordinator does the rest, once the place is empty.
     Retire {
         place: PlaceId,
         drops_tables: bool,
     },
-    /// The steward then holds a census.
+    /// The coordinator then holds a loss recovery.
     DeclareLost(PlaceId),
-    /// Its name must be that of the next id. The steward then gives it its share of the seats.
+    /// Its name must be that of the next id. The coordinator then gives it its share of the slots.
     AddNode(NodeEntry),
-    /// The steward hands its seats on, and then removes it. That never costs a group its quorum,
+    /// The coordinator hands its slots on, and then removes it. That never costs a group its quorum,
     /// whether or not the node answers meanwhile.
     DrainNode(NodeId),
     /// The same for a node that is down. See [`Membership::PresumedDead`].
@@ -42,7 +44,7 @@ pub enum Edit {
     /// For places that are added later. Those that exist must be told.
     AddTable(Name),
 
-    // The steward's own.
+    // The coordinator's own.
     Arrange(Survey),
     BeginHandover(PlaceId),
     AbandonHandover {
@@ -51,7 +53,7 @@ pub enum Edit {
     FinishHandover {
         attempt: u64,
     },
-    FinishCensus {
+    FinishLossRecovery {
         era: Era,
     },
 }
@@ -76,8 +78,8 @@ pub enum EditError {
     NodeTaken,
     #[error("a place of that name has been retired or lost, and names are not used again")]
     NameUsed,
-    #[error("a census of lost agents is under way, and must end first")]
-    CensusUnderWay,
+    #[error("a loss recovery of lost agents is under way, and must end first")]
+    LossRecoveryUnderWay,
     #[error("the cluster has lost as many places as it can count")]
     TooManyLost,
     #[error(
@@ -122,7 +124,9 @@ impl ClusterMap {
             Edit::BeginHandover(place) => next.begin_handover(place)?,
             Edit::AbandonHandover { attempt } if is_current(attempt) => next.handover = None,
             Edit::FinishHandover { attempt } if is_current(attempt) => next.finish_handover(),
-            Edit::FinishCensus { era } => drop(next.census.take_if(|census| census.era == era)),
+            Edit::FinishLossRecovery { era } => {
+                drop(next.loss_recovery.take_if(|loss_recovery| loss_recovery.era == era))
+            }
             Edit::Nothing | Edit::AbandonHandover { .. } | Edit::FinishHandover { .. } => {}
         }
         if !next.listings().eq(self.listings()) || next.access != self.access {
@@ -131,7 +135,7 @@ impl ClusterMap {
         Ok((next != *self).then(|| ClusterMap { version: self.version + 1, ..next }))
     }
 
-    /// Enough nodes must remain to fill every seat, or if it is forced, enough to meet every quorum.
+    /// Enough nodes must remain to fill every slot, or if it is forced, enough to meet every quorum.
     pub fn check_removal(
         &self,
         node: NodeId,
@@ -141,8 +145,8 @@ impl ClusterMap {
         self.node(node).ok_or(EditError::UnknownNode)?;
         let stays = |it: &NodeId| self.membership(*it).stays() && !removed.contains(it);
         let remaining = self.node_ids().filter(stays).filter(|it| *it != node).count();
-        let seats = self.groups().map(|place| self.replicas(place).len()).max().unwrap_or(1);
-        let needed = if is_forced { seats.div_ceil(2) } else { seats };
+        let slots = self.groups().map(|place| self.replicas(place).len()).max().unwrap_or(1);
+        let needed = if is_forced { slots.div_ceil(2) } else { slots };
         if !stays(&node) {
             return Ok(());
         }
@@ -209,14 +213,15 @@ impl ClusterMap {
             let is_open = place.listing.standing == Standing::Open;
             return is_open.then_some(()).ok_or(EditError::NameUsed);
         }
-        if self.census.is_some() {
-            return Err(EditError::CensusUnderWay);
+        if self.loss_recovery.is_some() {
+            return Err(EditError::LossRecoveryUnderWay);
         }
         self.check_region_for_place(region)?;
         let replicas = self.choose_replicas(region, |node| up.contains_key(&node));
-        let first_runs = std::array::from_fn(|seat| up.get(replicas.get(seat)?).copied());
-        let seating = Seating { epoch: self.version + 1, first_runs, ..Seating::default() };
-        self.seatings.insert(self.places.len() as u32, seating);
+        let first_runs = std::array::from_fn(|slot| up.get(replicas.get(slot)?).copied());
+        let slot_assignment =
+            SlotAssignment { epoch: self.version + 1, first_runs, ..SlotAssignment::default() };
+        self.slot_assignments.insert(self.places.len() as u32, slot_assignment);
         self.places.push(PlaceEntry {
             listing: Listing { name: name.to_owned(), standing: Standing::Open },
             replicas,
@@ -258,10 +263,10 @@ impl ClusterMap {
         Ok(())
     }
 
-    /// One at a time, so that no estate is sent to a place that is sealed, and none during a census.
+    /// One at a time, so that no handover state is sent to a place that is frozen, and none during a loss recovery.
     fn begin_handover(&mut self, place: PlaceId) -> Result<(), EditError> {
         if self.handover.is_none()
-            && self.census.is_none()
+            && self.loss_recovery.is_none()
             && self.standing(place) == Some(Standing::Retiring)
         {
             let successor = self.successor_for(place)?;
@@ -288,11 +293,11 @@ impl ClusterMap {
         let successor = self.successor_for(place)?;
         let era = Era(self.directory().era().0.checked_add(1).ok_or(EditError::TooManyLost)?);
         let lost = self.replace(place, |_| Standing::Lost { successor, era });
-        let census = self.census.get_or_insert_default();
-        census.era = era;
-        census.lost.retain(|earlier| !lost.contains(earlier));
-        census.lost.extend(lost);
-        // A place that was handing over to this one may have sent its estate already.
+        let loss_recovery = self.loss_recovery.get_or_insert_default();
+        loss_recovery.era = era;
+        loss_recovery.lost.retain(|earlier| !lost.contains(earlier));
+        loss_recovery.lost.extend(lost);
+        // A place that was handing over to this one may have sent its handover state already.
         match self
             .handover
             .take_if(|handover| [handover.place, handover.successor].contains(&place))
@@ -316,7 +321,7 @@ impl ClusterMap {
             let entry = &mut self.places[each.0 as usize];
             entry.listing.standing = new_standing(entry.listing.standing);
             entry.replicas.clear();
-            self.seatings.remove(&each.0);
+            self.slot_assignments.remove(&each.0);
         }
         affected
     }

@@ -4,7 +4,7 @@ mod access;
 mod arrange;
 mod edit;
 mod regions;
-mod seats;
+mod slots;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -16,15 +16,15 @@ use waypoint_place::{Directory, Era, Listing, Name, PlaceId, Standing};
 pub use access::{Access, AccessEdit, AccessError, Grant, Owner, TokenHash};
 pub use arrange::{LogEnds, Report, Survey};
 pub use edit::{Edit, EditError};
-pub use seats::{Arrival, Seating};
+pub use slots::{Arrival, SlotAssignment};
 
 const REPLICAS_MAX: usize = 3;
 /// How far round the ring the replicas of half the places are. With near neighbours only, load could
-/// not leave a busy stretch of the ring. The gaps are uneven, and so are never those of the keepers.
+/// not leave a busy stretch of the ring. The gaps are uneven, and so are never those of the metadata replicas.
 const FAR_STEPS: [usize; REPLICAS_MAX] = [0, 5, 7];
 
 /// The place that holds the map itself. No directory lists it, so no agent can go there.
-pub const KEEPER: PlaceId = PlaceId(u32::MAX);
+pub const METADATA_GROUP: PlaceId = PlaceId(u32::MAX);
 
 /// A position in [`ClusterMap::nodes`]. Never reused.
 #[derive(
@@ -51,16 +51,18 @@ pub struct ClusterMap {
     pub initial_tables: Vec<Name>,
     #[serde(default)]
     pub access: Access,
-    /// The replicas of the [`KEEPER`].
-    pub keepers: Vec<NodeId>,
+    /// The replicas of the [`METADATA_GROUP`].
+    #[serde(rename = "keepers")]
+    pub metadata_replicas: Vec<NodeId>,
     pub handover: Option<Handover>,
-    pub census: Option<Census>,
+    #[serde(rename = "census")]
+    pub loss_recovery: Option<LossRecovery>,
     /// Those created since, in order, so that a new place can begin with them.
     #[serde(default)]
     pub added_tables: Vec<Name>,
     /// By the number of the place, for groups that are not as they were first dealt.
-    #[serde(default)]
-    pub seatings: BTreeMap<u32, Seating>,
+    #[serde(default, rename = "seatings")]
+    pub slot_assignments: BTreeMap<u32, SlotAssignment>,
 }
 
 /// A retiring place that is empty, and is handing over to its successor.
@@ -73,7 +75,7 @@ pub struct Handover {
 
 /// Places have been declared lost, and it is not yet known which agents were lost with them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Census {
+pub struct LossRecovery {
     pub era: Era,
     pub lost: Vec<PlaceId>,
 }
@@ -97,9 +99,9 @@ pub struct NodeEntry {
 pub enum Membership {
     #[default]
     Member,
-    /// It is still taking its share of the seats.
+    /// It is still taking its share of the slots.
     Joining,
-    /// It is handing its seats on, and is removed once it has none.
+    /// It is handing its slots on, and is removed once it has none.
     Leaving,
     /// For good. No node listens to it.
     Removed,
@@ -148,7 +150,8 @@ impl ClusterMap {
         let places: Vec<PlaceEntry> = (0..places).map(place).collect();
         let initial_tables = vec!["inventory".into(), "manifests".into()];
         let registrars = places.len() as u32;
-        let (keepers, handover, census) = (deal_keepers(&nodes), None, None);
+        let (metadata_replicas, handover, loss_recovery) =
+            (deal_metadata_replicas(&nodes), None, None);
         ClusterMap {
             version: 1,
             directory_version: 0,
@@ -158,11 +161,11 @@ impl ClusterMap {
             initial_capacity,
             initial_tables,
             access: Access::default(),
-            keepers,
+            metadata_replicas,
             handover,
-            census,
+            loss_recovery,
             added_tables: Vec::new(),
-            seatings: BTreeMap::new(),
+            slot_assignments: BTreeMap::new(),
         }
     }
 
@@ -179,7 +182,8 @@ impl ClusterMap {
         let handover =
             self.handover.iter().flat_map(|handover| [handover.place, handover.successor]);
         let mut places = self.place_ids().map(|place| directory.resolve(place)).chain(handover);
-        let mut nodes = self.places.iter().flat_map(|place| &place.replicas).chain(&self.keepers);
+        let mut nodes =
+            self.places.iter().flat_map(|place| &place.replicas).chain(&self.metadata_replicas);
         places.all(|place| self.standing(place).is_some())
             && nodes.all(|node| self.node(*node).is_some())
     }
@@ -188,9 +192,11 @@ impl ClusterMap {
         self.places.get(place.0 as usize).map(|place| place.listing.standing)
     }
 
-    /// The places of which a node has a replica, the keeper among them.
+    /// The places of which a node has a replica, the metadata group among them.
     pub fn groups_at(&self, node: NodeId) -> impl Iterator<Item = PlaceId> {
-        self.place_ids().chain([KEEPER]).filter(move |place| self.replicas(*place).contains(&node))
+        self.place_ids()
+            .chain([METADATA_GROUP])
+            .filter(move |place| self.replicas(*place).contains(&node))
     }
 
     /// The nodes that share a group with this one.
@@ -200,7 +206,7 @@ impl ClusterMap {
     }
 
     /// How many places each node is the first replica of.
-    pub(crate) fn first_seats(&self) -> BTreeMap<NodeId, usize> {
+    pub(crate) fn first_slots(&self) -> BTreeMap<NodeId, usize> {
         let mut counts = BTreeMap::new();
         for node in self.places.iter().filter_map(|place| place.replicas.first()) {
             *counts.entry(*node).or_default() += 1;
@@ -249,8 +255,8 @@ impl ClusterMap {
 
     /// Empty for a place that is not in the map.
     pub fn replicas(&self, place: PlaceId) -> &[NodeId] {
-        if place == KEEPER {
-            return &self.keepers;
+        if place == METADATA_GROUP {
+            return &self.metadata_replicas;
         }
         self.places.get(place.0 as usize).map_or(&[], |place| &place.replicas)
     }
@@ -291,7 +297,7 @@ fn deal_replicas(nodes: &[&NodeEntry], place: usize) -> Vec<usize> {
 
 /// In different regions, and far apart in the ring, so that losing all of one place's nodes does not
 /// lose the map as well.
-fn deal_keepers(nodes: &[NodeEntry]) -> Vec<NodeId> {
+fn deal_metadata_replicas(nodes: &[NodeEntry]) -> Vec<NodeId> {
     let wanted = nodes.len().min(REPLICAS_MAX);
     let mut chosen: Vec<usize> = Vec::new();
     for rank in 0..wanted {

@@ -1,9 +1,9 @@
 //! Regions: groups of nodes that are near each other, and that may be cut off together.
 //!
-//! A place belongs to one region for life, and all its seats are there, each on a host of its own.
+//! A place belongs to one region for life, and all its slots are there, each on a host of its own.
 //! So its commits never cross the wide area, and it serves whatever befalls the other regions. To
 //! make that always possible, a region must have three hosts for as long as it has a place. The
-//! keepers are the opposite case: nothing urgent waits for them, and they are spread over regions.
+//! metadata replicas are the opposite case: nothing urgent waits for them, and they are spread over regions.
 //!
 //! Either every node has a region or none has. With none, hosts are shared if they are too few.
 
@@ -18,7 +18,7 @@ impl ClusterMap {
         self.node(node)?.region.as_deref()
     }
 
-    /// The keeper has none.
+    /// The metadata group has none.
     pub fn region_of_place(&self, place: PlaceId) -> Option<&str> {
         self.places.get(place.0 as usize)?.region.as_deref()
     }
@@ -31,7 +31,7 @@ impl ClusterMap {
         regions.iter().try_for_each(|region| self.check_hosts(region, |_| true, REPLICAS_MAX))
     }
 
-    /// Whether the node could take over the seat that `from` has.
+    /// Whether the node could take over the slot that `from` has.
     pub fn may_succeed(&self, place: PlaceId, from: NodeId, node: NodeId) -> bool {
         let mut others = self.replicas(place).to_vec();
         others.retain(|other| *other != from);

@@ -10,7 +10,7 @@
 //! case. This only sees to it that the next try has a better chance (`ways.rs`), and comes soon:
 //!
 //! - Relays in use are timed, and one that is clearly slower than others of its region is passed over.
-//! - An offer that a silent relay has been given is sent again by the other (`spares.rs`).
+//! - An offer that a silent relay has been given is sent again by the other (`hedged_requests.rs`).
 //! - A node that does not answer is tried by the other relay, and then directly.
 //! - A relay that cannot reach a node says so, to those that have lately sent through it.
 //! - An answer goes back the way that the question came, since that way works.
@@ -18,7 +18,7 @@
 //! When none of these ways works, or what is large does not get through, `detour` takes over.
 
 mod grid;
-mod spares;
+mod hedged_requests;
 #[cfg(test)]
 mod tests;
 mod ways;
@@ -30,9 +30,9 @@ use serde::{Deserialize, Serialize};
 use waypoint_place::{Body, Cargo, Message, Moment, Verdict};
 
 pub use self::grid::Grid;
-use self::spares::{Spare, Spares};
+use self::hedged_requests::{HedgedRequest, HedgedRequests};
 use self::ways::{Correspondent, Link, Way, is_second_better};
-use crate::map::{KEEPER, NodeId};
+use crate::map::{METADATA_GROUP, NodeId};
 use crate::packet::Item;
 use crate::settings::Settings;
 
@@ -64,7 +64,7 @@ pub struct Mesh {
     links: BTreeMap<NodeId, Link>,
     /// By region, the middle one of the round trips to its relays.
     usual_round_trips: BTreeMap<Option<usize>, Duration>,
-    spares: Spares,
+    hedged_requests: HedgedRequests,
     correspondents: BTreeMap<NodeId, Correspondent>,
     /// When something was last passed on, by its receiver and its sender.
     passed_on: BTreeMap<(NodeId, NodeId), Moment>,
@@ -90,14 +90,14 @@ pub fn role(item: &Item) -> Option<Role> {
             Body::Offer { .. } | Body::Probe { .. } => Role::Question,
             Body::Want { .. } | Body::Verdict { .. } => Role::Answer,
         }),
-        Item::Command { at, .. } => (*at != KEEPER).then_some(Role::Request),
+        Item::Command { at, .. } => (*at != METADATA_GROUP).then_some(Role::Request),
         Item::WhoLeads(_) | Item::WantStatus(_) | Item::WantReport => Some(Role::Question),
         Item::WantManifest(_) | Item::WantModules(_) => Some(Role::Question),
-        Item::Scout { .. } => Some(Role::Question),
-        Item::Echo { .. } => Some(Role::Answer),
+        Item::PathPing { .. } => Some(Role::Question),
+        Item::PathPong { .. } => Some(Role::Answer),
         Item::Reply { .. } | Item::Leader { .. } | Item::Status(..) => Some(Role::Answer),
-        Item::WantVitals { .. } => Some(Role::Question),
-        Item::Vitals(..) => Some(Role::Answer),
+        Item::WantMetrics { .. } => Some(Role::Question),
+        Item::Metrics(..) => Some(Role::Answer),
         // Like an answer, a hint is followed by nothing.
         Item::Hint(_) => Some(Role::Answer),
         Item::Report(_) | Item::Manifest(_) | Item::Module(_) => Some(Role::Answer),
@@ -136,7 +136,7 @@ impl Mesh {
         let (grid, links, correspondents, passed_on, unrouted, loads) = Default::default();
         Mesh {
             me,
-            spares: Spares::new(settings.verdict_wait),
+            hedged_requests: HedgedRequests::new(settings.verdict_wait),
             settings,
             grid,
             links,
@@ -190,7 +190,7 @@ impl Mesh {
                 return true;
             }
             (_, Some(Role::Answer)) => {
-                self.spares.hear_answer(item);
+                self.hedged_requests.hear_answer(item);
                 self.correspondent(from).hear_answer();
             }
             (_, Some(_)) => {
@@ -217,7 +217,7 @@ impl Mesh {
     /// Gives the nodes beyond it for which something may have been lost.
     pub fn handle_unreachable(&mut self, now: Moment, peer: NodeId) -> Vec<NodeId> {
         self.links.entry(peer).and_modify(Link::handle_unreachable);
-        self.spares.hasten(now, peer);
+        self.hedged_requests.hasten(now, peer);
         let senders = (peer, NodeId(0))..=(peer, NodeId(u32::MAX));
         let senders: Vec<_> = self.passed_on.extract_if(senders, |_, _| true).collect();
         for ((_, sender), at) in senders {
@@ -235,13 +235,13 @@ impl Mesh {
         now: Moment,
         has_packet: impl Fn(NodeId) -> bool,
     ) -> BTreeMap<NodeId, Load> {
-        while let Some(spare) = self.spares.pop_due(now) {
-            self.follow_up(now, spare);
+        while let Some(hedged) = self.hedged_requests.pop_due(now) {
+            self.follow_up(now, hedged);
         }
         for (to, item, bytes) in std::mem::take(&mut self.unrouted) {
             let next = self.route(now, to, &item, bytes);
             if next != to {
-                self.spares.keep(now, to, next, &item, bytes);
+                self.hedged_requests.keep(now, to, next, &item, bytes);
             }
             let is_accepted =
                 matches!(body(&item), Some(Body::Verdict { verdict: Verdict::Accepted, .. }));
@@ -254,28 +254,28 @@ impl Mesh {
     }
 
     pub fn next_deadline(&self) -> Option<Moment> {
-        self.loads.values().map(|(due, _)| *due).chain(self.spares.next_deadline()).min()
+        self.loads.values().map(|(due, _)| *due).chain(self.hedged_requests.next_deadline()).min()
     }
 
     /// An offer's verdict is late, or the check that this set off is too.
-    fn follow_up(&mut self, now: Moment, spare: Spare) {
-        let Spare { relay, sent_at, .. } = spare;
+    fn follow_up(&mut self, now: Moment, hedged: HedgedRequest) {
+        let HedgedRequest { relay, sent_at, .. } = hedged;
         if self.link(relay).has_received(sent_at) {
             return;
         }
-        if spare.is_late {
-            return self.send_by_other_relay(now, spare);
+        if hedged.is_late {
+            return self.send_by_other_relay(now, hedged);
         }
         if self.link(relay).begin_check_behind(now, sent_at) {
             self.tell(now, relay, Item::Check(now));
         }
         let usual = self.usual_round_trip(relay);
         let due = self.link(relay).check_overdue_at(usual);
-        self.spares.put(Spare { is_late: true, ..spare }, due);
+        self.hedged_requests.put(HedgedRequest { is_late: true, ..hedged }, due);
     }
 
-    fn send_by_other_relay(&mut self, now: Moment, spare: Spare) {
-        let Spare { to, relay, item, bytes, .. } = spare;
+    fn send_by_other_relay(&mut self, now: Moment, hedged: HedgedRequest) {
+        let HedgedRequest { to, relay, item, bytes, .. } = hedged;
         let mut relays = self.grid.relays(self.me, to).into_iter().flatten();
         if let Some(other) = relays.find(|other| *other != relay && self.is_usable(now, *other)) {
             self.correspondent(to).await_answer(now, other);

@@ -52,7 +52,7 @@ impl Node {
             has_work.then_some(now),
             self.timers.next_deadline(),
             self.requests.next_deadline(),
-            self.steward_deadline(),
+            self.coordinator_deadline(),
             self.survey_deadline(),
             shared.freshness.next_deadline(),
             self.salvage_deadline(),
@@ -105,7 +105,7 @@ impl Node {
             self.call_on_next_node();
         }
         self.introduce_self();
-        self.call_on_keeper();
+        self.poll_metadata_group();
         self.requests.advance(&mut self.shared);
         self.shared.retry_fetches();
         self.shared.router.advance(now, &self.shared.map, &mut self.shared.peers);
@@ -118,16 +118,19 @@ impl Node {
         let led: Vec<GroupId> = shared.led.iter().copied().collect();
         let end_round = |id| self.groups.get_mut(id)?.end_round(shared, length);
         let leads: Vec<Lead> = led.iter().filter_map(end_round).collect();
-        let burdens = shared.peers.burdens();
-        shared.balancer.judge_self(&burdens, &shared.settings);
+        let load_reports = shared.peers.load_reports();
+        shared.balancer.judge_self(&load_reports, &shared.settings);
         // A node that is short of disk refuses arrivals, so it gives up all that it can.
         let moves = match shared.room {
-            Room::Plenty => shared.balancer.plan(leads, &burdens, &shared.settings),
-            _ => leads.iter().filter_map(|lead| Some((lead.group, *lead.heirs.first()?))).collect(),
+            Room::Plenty => shared.balancer.plan(leads, &load_reports, &shared.settings),
+            _ => leads
+                .iter()
+                .filter_map(|lead| Some((lead.group, *lead.transferees.first()?)))
+                .collect(),
         };
-        shared.peers.set_burden(shared.balancer.burden());
-        for (id, heir) in moves {
-            self.with_group(id, |group, _| group.name_heir(heir));
+        shared.peers.set_load_report(shared.balancer.load_report());
+        for (id, transferee) in moves {
+            self.with_group(id, |group, _| group.name_transferee(transferee));
         }
     }
 

@@ -1,6 +1,6 @@
-//! Removing nodes, and the steward's part in moving seats.
+//! Removing nodes, and the coordinator's part in moving slots.
 //!
-//! A removal is an edit of the map, after which the steward moves the node's seats as it becomes safe
+//! A removal is an edit of the map, after which the coordinator moves the node's slots as it becomes safe
 //! to (`map::arrange`). There are two additions, for a node that is dead:
 //!
 //! - A replica that has restarted must hear from both its peers, so it would wait for ever. If the
@@ -10,9 +10,9 @@
 //! - A forced removal gives up the disk for good. It needs no quorum: it spreads with every packet,
 //!   and each node stores it.
 //!
-//! While the map calls for moves, the steward asks every node for a report, and edits the map by
-//! them. If the keeper itself has lost its quorum of disks, the first remaining node asks instead.
-//! Once all have the same map, and know enough to keep the old keeper silent, it founds a new one.
+//! While the map calls for moves, the coordinator asks every node for a report, and edits the map by
+//! them. If the metadata group itself has lost its quorum of disks, the first remaining node asks instead.
+//! Once all have the same map, and know enough to keep the old metadata group silent, it founds a new one.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -21,10 +21,10 @@ use waypoint_place::{Moment, PlaceId};
 use super::Node;
 use crate::disk::{BlobKey, GroupId, Write};
 use crate::interface::{Output, RequestId, Response};
-use crate::map::{ClusterMap, Edit, KEEPER, Membership, NodeId, Report, Survey};
+use crate::map::{ClusterMap, Edit, METADATA_GROUP, Membership, NodeId, Report, Survey};
 use crate::packet::{Item, Packet};
 
-/// A larger cluster is surveyed less often, so that the steward's work does not grow with it.
+/// A larger cluster is surveyed less often, so that the coordinator's work does not grow with it.
 const REPORTS_PER_INTERVAL_MAX: usize = 64;
 /// A node calls on the others less often for each so many of them. Any one will usually do, and when
 /// all start together, each call is a new connection.
@@ -62,7 +62,7 @@ impl Members {
 }
 
 impl Node {
-    /// The node's peers are told directly, because the keeper too may be waiting for it.
+    /// The node's peers are told directly, because the metadata group too may be waiting for it.
     pub(super) fn presume_dead(&mut self, id: RequestId, node: NodeId) {
         let shared = &mut self.shared;
         if let Err(error) = shared.map.check_removal(node, &shared.removed, false) {
@@ -148,7 +148,7 @@ impl Node {
     /// answer them nor ask for their map. A neighbour that is silent is therefore sent it unasked.
     pub(super) fn introduce_self(&mut self) {
         let shared = &mut self.shared;
-        if shared.map.seatings.is_empty() || shared.now.moment < self.members.introduce_at {
+        if shared.map.slot_assignments.is_empty() || shared.now.moment < self.members.introduce_at {
             return;
         }
         self.members.introduce_at = shared.now.moment + shared.settings.introduction_interval;
@@ -191,19 +191,21 @@ impl Node {
     }
 
     pub(super) fn survey_deadline(&self) -> Option<Moment> {
-        let is_surveyor = match self.shared.is_keeper_lost {
+        let is_surveyor = match self.shared.is_metadata_group_lost {
             true => {
                 self.remaining_nodes().find(|it| !self.shared.map.is_drained(*it))
                     == Some(self.shared.me)
             }
-            false => self.shared.needs_arranging && self.shared.led.contains(&KEEPER.into()),
+            false => {
+                self.shared.needs_arranging && self.shared.led.contains(&METADATA_GROUP.into())
+            }
         };
         is_surveyor.then_some(self.members.survey_at)
     }
 
     pub(super) fn survey(&mut self) {
-        if self.shared.is_keeper_lost {
-            // The lost keepers may have told these to exit, and told nobody else.
+        if self.shared.is_metadata_group_lost {
+            // The lost metadata replicas may have told these to exit, and told nobody else.
             let drained = self.remaining_nodes().filter(|it| self.shared.map.is_drained(*it));
             self.learn_removals(&drained.collect::<Vec<_>>());
         }
@@ -220,20 +222,22 @@ impl Node {
         reports.retain(|node, (at, _)| now.since(*at) < lifetime && remaining.contains(node));
         let reports = reports.iter().map(|(node, (_, report))| (*node, report.clone())).collect();
         let survey = Survey { removed: self.shared.removed.clone(), reports };
-        if self.shared.is_keeper_lost {
-            return self.refound_keeper(&survey, remaining.len());
+        if self.shared.is_metadata_group_lost {
+            return self.refound_metadata_group(&survey, remaining.len());
         }
         let edit = Edit::Arrange(survey);
-        if !self.chores.is_arranging() && matches!(self.shared.map.edited(&edit), Ok(Some(_))) {
+        if !self.tasks.is_arranging() && matches!(self.shared.map.edited(&edit), Ok(Some(_))) {
             self.begin_edit(edit, None);
         }
     }
 
-    fn refound_keeper(&mut self, survey: &Survey, remaining: usize) {
+    fn refound_metadata_group(&mut self, survey: &Survey, remaining: usize) {
         let map = &self.shared.map;
         let agrees = |it: &&Report| it.map_version == map.version && it.removed == survey.removed;
         if survey.reports.values().filter(agrees).count() == remaining {
-            self.handle_map(&map.with_keeper_refounded(self.shared.me, &survey.removed).encode());
+            self.handle_map(
+                &map.with_metadata_group_refounded(self.shared.me, &survey.removed).encode(),
+            );
         }
     }
 }

@@ -2,14 +2,14 @@
 
 mod advance;
 mod early;
+mod gossip;
 mod members;
+mod metrics;
 mod moves;
 mod receive;
 mod remap;
-mod rumour;
 mod salvage;
 mod stop;
-mod vitals;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -18,11 +18,11 @@ use std::time::Duration;
 use waypoint_place::{Backstop, Moment, PlaceId, State};
 
 use self::early::EarlyPackets;
+use self::gossip::Gossip;
 use self::members::Members;
 use self::moves::Moves;
 use self::receive::Question;
-use self::remap::Chores;
-use self::rumour::Rumour;
+use self::remap::Tasks;
 use self::salvage::Salvage;
 use self::stop::Stopping;
 use crate::balance::Balancer;
@@ -32,22 +32,22 @@ use crate::group::Group;
 use crate::interface::{Now, Output, Request, RequestId, Response, StartError, Status};
 use crate::job::{Done, JobDone, Purpose};
 use crate::map::{ClusterMap, Edit, NodeId};
+use crate::metrics::History;
 use crate::packet::Incarnation;
 use crate::peers::Peers;
-use crate::requests::{Errand, Requests};
+use crate::requests::{RequestBody, Requests};
 use crate::router::Router;
-use crate::schedule::{Line, Slots, Timers};
+use crate::schedule::{Line, Permits, Timers};
 use crate::settings::Settings;
 use crate::shared::{Random, Shared};
-use crate::vitals::History;
 use crate::writer::{Held, Writer};
 
 pub struct Node {
     groups: BTreeMap<GroupId, Box<Group>>,
     shared: Shared,
     requests: Requests,
-    chores: Chores,
-    rumour: Rumour,
+    tasks: Tasks,
+    gossip: Gossip,
     early: EarlyPackets,
     members: Members,
     moves: Moves,
@@ -111,8 +111,8 @@ impl Node {
         Node {
             groups: BTreeMap::new(),
             requests: Requests::default(),
-            chores: Chores::default(),
-            rumour: Rumour::default(),
+            tasks: Tasks::default(),
+            gossip: Gossip::default(),
             early: EarlyPackets::default(),
             members: Members::default(),
             moves: Moves::default(),
@@ -146,7 +146,7 @@ impl Node {
 
     /// How long the records of the places that it leads have lately taken to commit.
     pub fn commit_time(&self) -> Duration {
-        self.shared.balancer.handicap.commit_time()
+        self.shared.balancer.slow_score.commit_time()
     }
 
     fn note_input(&mut self, now: Now) {
@@ -208,8 +208,8 @@ impl Node {
             Done::Decoded { group, origin, decoded } => self.with_group(group, |group, shared| {
                 group.handle_snapshot_decoded(shared, origin, decoded);
             }),
-            Done::Packed(parcel) => self.handle_packed(parcel),
-            Done::Unpacked(parcel, state) => self.handle_unpacked(*parcel, state),
+            Done::Packed(moved) => self.handle_packed(moved),
+            Done::Unpacked(moved, state) => self.handle_unpacked(*moved, state),
             Done::Linked(linked) => {
                 for parked in self.shared.handle_linked(linked) {
                     self.handle_item(parked.from, parked.item);
@@ -248,17 +248,17 @@ impl Node {
             }
             Request::Status => self.shared.respond(id, Response::Status(Box::new(self.status()))),
             Request::PeerStatus(node) => {
-                self.requests.ask_node(&mut self.shared, id, node, Errand::Status)
+                self.requests.ask_node(&mut self.shared, id, node, RequestBody::Status)
             }
-            Request::Vitals { node, since } => {
-                self.requests.ask_node(&mut self.shared, id, node, Errand::Vitals { since })
+            Request::NodeMetrics { node, since } => {
+                self.requests.ask_node(&mut self.shared, id, node, RequestBody::Metrics { since })
             }
         }
     }
 
     /// It is not sent again, but may still take effect, and a response may already be on its way.
     pub fn cancel_request(&mut self, id: RequestId) {
-        self.requests.cancel(self.chores.cancel(id).unwrap_or(id));
+        self.requests.cancel(self.tasks.cancel(id).unwrap_or(id));
     }
 
     /// These groups' old entries keep the log from freeing space.
@@ -307,11 +307,11 @@ fn share(settings: Settings, me: NodeId, map: Arc<ClusterMap>, seed: [u8; 32], n
         me,
         backstop: &(),
         removed: BTreeSet::new(),
-        is_keeper_lost: false,
+        is_metadata_group_lost: false,
         needs_arranging: false,
         directory: Arc::new(map.directory()),
         freshness: Default::default(),
-        first_seats: BTreeMap::new(),
+        first_slots: BTreeMap::new(),
         now,
         random,
         peers: Peers::new(me, incarnation, settings.clone(), now.moment),
@@ -325,7 +325,7 @@ fn share(settings: Settings, me: NodeId, map: Arc<ClusterMap>, seed: [u8; 32], n
         balancer: Balancer::default(),
         outputs: VecDeque::new(),
         own_responses: VecDeque::new(),
-        has_steward_work: false,
+        has_coordinator_work: false,
         counters: Default::default(),
         history: History::new(now),
         totals: Default::default(),
@@ -334,9 +334,9 @@ fn share(settings: Settings, me: NodeId, map: Arc<ClusterMap>, seed: [u8; 32], n
         led: BTreeSet::new(),
         runnable: Line::default(),
         retained: VecDeque::new(),
-        checkpoint_slots: Slots::new(settings.checkpoints_max),
-        snapshot_slots: Slots::new(settings.snapshots_max),
-        transfer_slots: Slots::new(settings.transfers_max),
+        checkpoint_slots: Permits::new(settings.checkpoints_max),
+        snapshot_slots: Permits::new(settings.snapshots_max),
+        transfer_slots: Permits::new(settings.transfers_max),
         settings,
         map,
     }

@@ -1,8 +1,8 @@
-//! Keeping the node's replicas those that the map gives it, and carrying one to its seat's next
-//! occupant. `map::seats` says why that is safe.
+//! Keeping the node's replicas those that the map gives it, and carrying one to its slot's next
+//! replica. `map::slots` says why that is safe.
 //!
-//! The old occupant keeps what it had stored, unchanged, until the map says that the new one has
-//! rejoined. The new one has no replica until the parcel comes, so it is as if it were down.
+//! The old replica keeps what it had stored, unchanged, until the map says that the new one has
+//! rejoined. The new one has no replica until the moved replica comes, so it is as if it were down.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,20 +16,20 @@ use crate::group::Group;
 use crate::interface::StartError;
 use crate::job::Work;
 use crate::map::NodeId;
-use crate::packet::{Item, Parcel};
+use crate::packet::{Item, MovedReplica};
 
 #[derive(Default)]
 pub struct Moves {
-    /// Seats of this node's whose replicas have yet to come, and whether each is being unpacked.
+    /// Slots of this node's whose replicas have yet to come, and whether each is being unpacked.
     pub awaited: BTreeMap<GroupId, bool>,
     pub leaving: BTreeMap<GroupId, Leaving>,
 }
 
-/// A replica that has given up its seat.
+/// A replica that has given up its slot.
 pub struct Leaving {
-    parcel: Parcel,
+    moved: MovedReplica,
     state: State,
-    /// The code that its disk names. After a restart the parcel is made from that, and needs it.
+    /// The code that its disk names. After a restart the moved replica is made from that, and needs it.
     on_disk: Vec<ProgramHash>,
     is_packing: bool,
 }
@@ -37,25 +37,25 @@ pub struct Leaving {
 impl Moves {
     pub fn programs(&self) -> impl Iterator<Item = ProgramHash> + '_ {
         let leaving = self.leaving.values();
-        leaving.flat_map(|leaving| leaving.parcel.programs.iter().chain(&leaving.on_disk)).copied()
+        leaving.flat_map(|leaving| leaving.moved.programs.iter().chain(&leaving.on_disk)).copied()
     }
 }
 
 impl Node {
-    /// Whether this node is the old occupant of a seat that is changing hands.
+    /// Whether this node is the old replica of a slot that is changing hands.
     fn is_source(&self, id: GroupId) -> bool {
-        let arrival = self.shared.map.seating(id.place()).arrival;
+        let arrival = self.shared.map.slot_assignment(id.place()).arrival;
         arrival.is_some_and(|arrival| arrival.from == Some(self.shared.me))
     }
 
     /// The node that is to send this one its replica, if there is one that can.
     fn source_of(&self, id: GroupId) -> Option<NodeId> {
-        let arrival = self.shared.map.seating(id.place()).arrival;
+        let arrival = self.shared.map.slot_assignment(id.place()).arrival;
         let from = arrival.filter(|it| it.node == self.shared.me && !it.may_start_empty)?.from;
         from.filter(|from| !self.shared.removed.contains(from))
     }
 
-    fn has_seat(&self, id: GroupId) -> bool {
+    fn has_slot(&self, id: GroupId) -> bool {
         self.shared.map.replicas(id.place()).contains(&self.shared.me)
     }
 
@@ -65,14 +65,14 @@ impl Node {
         id: GroupId,
         stored: StoredGroup,
     ) -> Result<(), StartError> {
-        if !self.has_seat(id) && !self.is_source(id) {
+        if !self.has_slot(id) && !self.is_source(id) {
             let state = Group::stored_state(&self.shared, id, &stored).ok();
             self.drop_group(id, state, &stored.entries);
             return Ok(());
         }
         let damaged = |reason| StartError::DamagedGroup { group: id, reason };
         let state = Group::stored_state(&self.shared, id, &stored).map_err(damaged)?;
-        match self.has_seat(id) {
+        match self.has_slot(id) {
             true => self.open_group(id, &stored, state).map_err(damaged)?,
             false => self.leave(id, stored, state, Vec::new()),
         }
@@ -102,16 +102,18 @@ impl Node {
     ) {
         let mut programs = state.programs();
         programs.extend(stored.entries.iter().flat_map(|entry| &entry.programs));
-        let parcel = Parcel { group, epoch: 0, stored, programs: programs.into_iter().collect() };
-        self.moves.leaving.insert(group, Leaving { parcel, state, on_disk, is_packing: false });
+        let moved =
+            MovedReplica { group, epoch: 0, stored, programs: programs.into_iter().collect() };
+        self.moves.leaving.insert(group, Leaving { moved, state, on_disk, is_packing: false });
     }
 
     /// After any change to the map or to the removals.
     pub(super) fn regroup(&mut self) {
         for id in self.groups.keys().copied().collect::<Vec<_>>() {
-            if !self.has_seat(id) || !self.groups[&id].is_founded_as_in(&self.shared) {
+            if !self.has_slot(id) || !self.groups[&id].is_founded_as_in(&self.shared) {
                 self.close_group(id);
-            } else if self.groups.get_mut(&id).is_some_and(|it| it.reseat(&mut self.shared)) {
+            } else if self.groups.get_mut(&id).is_some_and(|it| it.reassign_slots(&mut self.shared))
+            {
                 self.recovering.insert(id);
                 self.dirty.push(id);
                 self.ask_at = self.shared.now.moment;
@@ -121,7 +123,7 @@ impl Node {
             if !self.is_source(group)
                 && let Some(leaving) = self.moves.leaving.remove(&group)
             {
-                self.drop_group(group, Some(leaving.state), &leaving.parcel.stored.entries);
+                self.drop_group(group, Some(leaving.state), &leaving.moved.stored.entries);
             }
         }
         self.make_missing_replicas();
@@ -141,10 +143,10 @@ impl Node {
 
     fn make_missing_replicas(&mut self) {
         let (map, me) = (self.shared.map.clone(), self.shared.me);
-        let seats: BTreeSet<GroupId> = map.groups_at(me).map(GroupId::from).collect();
-        self.moves.awaited.retain(|id, _| seats.contains(id));
+        let slots: BTreeSet<GroupId> = map.groups_at(me).map(GroupId::from).collect();
+        self.moves.awaited.retain(|id, _| slots.contains(id));
         let left = map.arrivals().filter(|(_, arrival)| arrival.from == Some(me));
-        for id in seats.into_iter().chain(left.map(|(place, _)| place.into())) {
+        for id in slots.into_iter().chain(left.map(|(place, _)| place.into())) {
             if self.groups.contains_key(&id) || self.moves.leaving.contains_key(&id) {
                 continue;
             }
@@ -160,7 +162,7 @@ impl Node {
     pub(super) fn ask_for_replicas(&mut self) {
         for (&group, _) in self.moves.awaited.iter().filter(|(_, is_unpacking)| !**is_unpacking) {
             if let Some(source) = self.source_of(group) {
-                let epoch = self.shared.map.seating(group.place()).epoch;
+                let epoch = self.shared.map.slot_assignment(group.place()).epoch;
                 self.shared.peers.send(source, Item::WantReplica { group, epoch });
             }
         }
@@ -168,52 +170,54 @@ impl Node {
 
     pub(super) fn handle_want_replica(&mut self, group: GroupId, epoch: u64) {
         let shared = &mut self.shared;
-        let seating = shared.map.seating(group.place());
+        let slot_assignment = shared.map.slot_assignment(group.place());
         if let Some(leaving) = self.moves.leaving.get_mut(&group)
-            && epoch == seating.epoch
-            && seating.arrival.is_some_and(|it| !shared.replica_sender.is_sending(group, it.node))
+            && epoch == slot_assignment.epoch
+            && slot_assignment
+                .arrival
+                .is_some_and(|it| !shared.replica_sender.is_sending(group, it.node))
             && !std::mem::replace(&mut leaving.is_packing, true)
         {
-            let parcel = Box::new(Parcel { epoch, ..leaving.parcel.clone() });
-            shared.start_job(Work::Pack { parcel, state: Box::new(leaving.state.clone()) });
+            let moved = Box::new(MovedReplica { epoch, ..leaving.moved.clone() });
+            shared.start_job(Work::Pack { moved, state: Box::new(leaving.state.clone()) });
         }
     }
 
-    /// It waits for the sync of the map, or a restart could put this replica back in its seat.
-    pub(super) fn handle_packed(&mut self, parcel: Box<Parcel>) {
+    /// It waits for the sync of the map, or a restart could put this replica back in its slot.
+    pub(super) fn handle_packed(&mut self, moved: Box<MovedReplica>) {
         let shared = &mut self.shared;
-        let (group, written) = (parcel.group, shared.writer.latest());
+        let (group, written) = (moved.group, shared.writer.latest());
         let Some(leaving) = self.moves.leaving.get_mut(&group) else { return };
         leaving.is_packing = false;
-        let Some(arrival) = shared.map.seating(group.place()).arrival else { return };
-        shared.replica_sender.send(group, arrival.node, written, Item::Replica(parcel));
+        let Some(arrival) = shared.map.slot_assignment(group.place()).arrival else { return };
+        shared.replica_sender.send(group, arrival.node, written, Item::Replica(moved));
     }
 
-    fn is_awaited(&self, parcel: &Parcel) -> bool {
-        self.moves.awaited.contains_key(&parcel.group)
-            && parcel.epoch == self.shared.map.seating(parcel.group.place()).epoch
+    fn is_awaited(&self, moved: &MovedReplica) -> bool {
+        self.moves.awaited.contains_key(&moved.group)
+            && moved.epoch == self.shared.map.slot_assignment(moved.group.place()).epoch
     }
 
-    pub(super) fn handle_replica(&mut self, from: NodeId, parcel: Box<Parcel>) {
-        if !self.is_awaited(&parcel) || self.source_of(parcel.group) != Some(from) {
+    pub(super) fn handle_replica(&mut self, from: NodeId, moved: Box<MovedReplica>) {
+        if !self.is_awaited(&moved) || self.source_of(moved.group) != Some(from) {
             return;
         }
         let shared = &mut self.shared;
         let now = shared.now.moment;
-        if let Some(hash) = parcel.programs.iter().find(|hash| !shared.code.touch(now, **hash)) {
-            return shared.park(*hash, from, Item::Replica(parcel));
+        if let Some(hash) = moved.programs.iter().find(|hash| !shared.code.touch(now, **hash)) {
+            return shared.park(*hash, from, Item::Replica(moved));
         }
-        if self.moves.awaited.insert(parcel.group, true) == Some(false) {
-            shared.start_job(Work::Unpack(parcel));
+        if self.moves.awaited.insert(moved.group, true) == Some(false) {
+            shared.start_job(Work::Unpack(moved));
         }
     }
 
-    pub(super) fn handle_unpacked(&mut self, parcel: Parcel, state: Option<Box<State>>) {
-        self.moves.awaited.entry(parcel.group).and_modify(|is_unpacking| *is_unpacking = false);
-        if !self.is_awaited(&parcel) {
+    pub(super) fn handle_unpacked(&mut self, moved: MovedReplica, state: Option<Box<State>>) {
+        self.moves.awaited.entry(moved.group).and_modify(|is_unpacking| *is_unpacking = false);
+        if !self.is_awaited(&moved) {
             return;
         }
-        let Parcel { group, stored, .. } = parcel;
+        let MovedReplica { group, stored, .. } = moved;
         let state = match state {
             Some(state) => Ok(*state),
             None => Group::stored_state(&self.shared, group, &stored),

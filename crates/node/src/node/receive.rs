@@ -6,7 +6,7 @@ use super::Node;
 use crate::disk::{GroupId, Room};
 use crate::group::Group;
 use crate::interface::{Now, Response};
-use crate::map::{KEEPER, NodeId};
+use crate::map::{METADATA_GROUP, NodeId};
 use crate::packet::{Incarnation, Item, Packet};
 use crate::peers::News;
 use crate::shared::Shared;
@@ -39,11 +39,12 @@ impl Node {
         let Some(packet) = self.hold_if_early(from, packet) else { return };
         self.shared.counters.packets_received += 1;
         self.compare_maps(from, packet.map_version);
-        // With an older map, this node could not tell whom the removed have left their seats to.
+        // With an older map, this node could not tell whom the removed have left their slots to.
         if packet.map_version <= self.shared.map.version {
             self.learn_removals(&packet.removed);
         }
-        let knows_keeper = packet.map_version >= self.shared.map.seating(KEEPER).founded;
+        let knows_metadata_group =
+            packet.map_version >= self.shared.map.slot_assignment(METADATA_GROUP).founded;
         let news = packet.envelope.map_or_else(News::default, |envelope| {
             self.shared.peers.handle_envelope(now.moment, from, envelope)
         });
@@ -57,10 +58,10 @@ impl Node {
             self.ask(from);
         }
         for item in packet.items {
-            if !knows_keeper && matches!(item, Item::Command { at: KEEPER, .. }) {
+            if !knows_metadata_group && matches!(item, Item::Command { at: METADATA_GROUP, .. }) {
                 continue;
             }
-            if self.is_from_an_earlier_seat(from, packet.map_version, &item) {
+            if self.is_from_an_earlier_slot(from, packet.map_version, &item) {
                 continue;
             }
             // What Raft said to an earlier incarnation rests on promises that this one may not keep.
@@ -85,12 +86,13 @@ impl Node {
     }
 
     /// A node that is back in a group has a new replica, which neither leads nor holds what its old one did.
-    fn is_from_an_earlier_seat(&self, from: NodeId, map_version: u64, item: &Item) -> bool {
+    fn is_from_an_earlier_slot(&self, from: NodeId, map_version: u64, item: &Item) -> bool {
         let map = &self.shared.map;
         let Item::Raft { group, .. } = item else { return false };
         map_version < map.version && {
-            let seating = map.seating(group.place());
-            map_version < seating.epoch && seating.arrival.is_some_and(|it| it.node == from)
+            let slot_assignment = map.slot_assignment(group.place());
+            map_version < slot_assignment.epoch
+                && slot_assignment.arrival.is_some_and(|it| it.node == from)
         }
     }
 
@@ -186,7 +188,7 @@ impl Node {
             Item::WantMap => shared.peers.send(from, Item::Map(shared.map.encode())),
             Item::Map(bytes) => self.handle_map_from_peer(&bytes),
             Item::WantReplica { group, epoch } => self.handle_want_replica(group, epoch),
-            Item::Replica(parcel) => self.handle_replica(from, parcel),
+            Item::Replica(moved) => self.handle_replica(from, moved),
             Item::WantReceipt { group, number } => self.handle_want_receipt(from, group, number),
             Item::Receipt(number) => {
                 if let Some(group) = shared.replica_sender.handle_receipt(from, number) {
@@ -199,8 +201,8 @@ impl Node {
             Item::PresumedDead(node) => self.members.note_presumed_dead(shared.now.moment, node),
             Item::Check(_) | Item::Checked(_) => {}
             Item::CannotReach(node) => shared.router.handle_unreachable(shared.now.moment, node),
-            Item::Scout { sent_at, lane } => shared.handle_scout(from, sent_at, lane),
-            Item::Echo { sent_at, lane } => shared.handle_echo(from, sent_at, lane),
+            Item::PathPing { sent_at, lane } => shared.handle_path_ping(from, sent_at, lane),
+            Item::PathPong { sent_at, lane } => shared.handle_path_pong(from, sent_at, lane),
             Item::WantStatus(call) => {
                 let status = Box::new(self.status());
                 self.shared.peers.send(from, Item::Status(call, status));
@@ -208,12 +210,12 @@ impl Node {
             Item::Status(call, status) => {
                 self.requests.handle_response(shared, call, Response::Status(status));
             }
-            Item::WantVitals { call, since } => {
-                let vitals = Box::new(self.vitals(since));
-                self.shared.peers.send(from, Item::Vitals(call, vitals));
+            Item::WantMetrics { call, since } => {
+                let metrics = Box::new(self.metrics(since));
+                self.shared.peers.send(from, Item::Metrics(call, metrics));
             }
-            Item::Vitals(call, vitals) => {
-                self.requests.handle_response(shared, call, Response::Vitals(vitals));
+            Item::Metrics(call, metrics) => {
+                self.requests.handle_response(shared, call, Response::NodeMetrics(metrics));
             }
         }
     }
@@ -251,7 +253,7 @@ impl Node {
 
     /// One question for all the rejoining replicas that still need this peer's answer.
     pub(super) fn ask(&mut self, peer: NodeId) {
-        let wants_answer = |id: &GroupId| self.groups[id].rejoin().wants_answer_from(peer);
+        let wants_answer = |id: &GroupId| self.groups[id].recovery().wants_answer_from(peer);
         let groups = self.recovering.iter().copied().filter(wants_answer);
         let groups: Vec<_> = groups.map(|id| (id, self.groups[&id].epoch())).collect();
         if !groups.is_empty() {

@@ -1,10 +1,10 @@
 //! How the cluster map changes, and what a node does when it has.
 //!
-//! The map is a document in a group of its own, the *keeper*, which is a place that no agent can
+//! The map is a document in a group of its own, the *metadata group*, which is a place that no agent can
 //! name. An edit reads it, changes it and publishes the next version, and starts again if another got
 //! there first. So any map that a node holds has been committed, and nodes pass them on freely: each
 //! packet says which version its sender has. Besides edits, only the confirmations of `freshness.rs`
-//! wait for the keeper.
+//! wait for the metadata group.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,122 +13,126 @@ use bytes::Bytes;
 use waypoint_place::{Command, Document, Moment, PlaceId, Reply};
 
 use super::Node;
+use crate::coordinator::{Coordinator, CoordinatorTask};
 use crate::disk::{BlobKey, Write};
 use crate::interface::{Output, RequestId, Response};
-use crate::map::{ClusterMap, Edit, KEEPER};
-use crate::steward::{Errand, Steward};
+use crate::map::{ClusterMap, Edit, METADATA_GROUP};
 
 /// What the node has asked on its own account.
 #[derive(Default)]
-pub struct Chores {
-    steward: Steward,
-    pending: BTreeMap<RequestId, Chore>,
+pub struct Tasks {
+    coordinator: Coordinator,
+    pending: BTreeMap<RequestId, Task>,
     issued: u64,
 }
 
 #[derive(PartialEq)]
-pub(super) enum Chore {
+pub(super) enum Task {
     Edit {
         edit: Edit,
         client: Option<RequestId>,
     },
-    Errand(Errand),
+    Coordinator(CoordinatorTask),
     ConfirmMap,
     /// With the registrar that it is for.
     Salvage(PlaceId),
 }
 
-impl Chores {
+impl Tasks {
     pub fn is_arranging(&self) -> bool {
-        self.pending.values().any(|it| matches!(it, Chore::Edit { edit: Edit::Arrange(_), .. }))
+        self.pending.values().any(|it| matches!(it, Task::Edit { edit: Edit::Arrange(_), .. }))
     }
 
     /// Gives up a client's edit, and says which request of the node's own was serving it.
     pub fn cancel(&mut self, id: RequestId) -> Option<RequestId> {
-        let serves = |_: &RequestId, chore: &mut Chore| matches!(chore, Chore::Edit { client, .. } if *client == Some(id));
+        let serves = |_: &RequestId, task: &mut Task| matches!(task, Task::Edit { client, .. } if *client == Some(id));
         self.pending.extract_if(.., serves).next().map(|(own, _)| own)
     }
 }
 
 impl Node {
     pub(super) fn begin_edit(&mut self, edit: Edit, client: Option<RequestId>) {
-        self.start_chore(
-            Chore::Edit { edit, client },
-            KEEPER,
+        self.start_task(
+            Task::Edit { edit, client },
+            METADATA_GROUP,
             Command::Publish(Document::default()),
         );
     }
 
-    pub(super) fn start_chore(&mut self, chore: Chore, place: PlaceId, command: Command) {
-        self.chores.issued += 1;
-        let id = RequestId::own(self.chores.issued);
-        self.chores.pending.insert(id, chore);
+    pub(super) fn start_task(&mut self, task: Task, place: PlaceId, command: Command) {
+        self.tasks.issued += 1;
+        let id = RequestId::own(self.tasks.issued);
+        self.tasks.pending.insert(id, task);
         self.requests.handle_command(&mut self.shared, id, place, command);
     }
 
     pub(super) fn tend_map(&mut self) {
-        if let Some((_, state)) = self.replica(KEEPER)
-            && !self.shared.is_keeper_lost
+        if let Some((_, state)) = self.replica(METADATA_GROUP)
+            && !self.shared.is_metadata_group_lost
             && state.document().version > self.shared.map.version
         {
             self.handle_map(&state.document().bytes.clone());
         }
         while let Some((id, response)) = self.shared.own_responses.pop_front() {
             let reply = if let Response::Reply(reply) = response { Some(reply) } else { None };
-            match (self.chores.pending.remove(&id), reply) {
-                (Some(Chore::Edit { edit, client }), reply) => {
+            match (self.tasks.pending.remove(&id), reply) {
+                (Some(Task::Edit { edit, client }), reply) => {
                     self.continue_edit(edit, client, reply)
                 }
-                (Some(Chore::Errand(errand)), Some(reply)) => {
-                    let edit = self.chores.steward.handle_reply(&self.shared.map, errand, reply);
+                (Some(Task::Coordinator(coordinator_task)), Some(reply)) => {
+                    let edit = self.tasks.coordinator.handle_reply(
+                        &self.shared.map,
+                        coordinator_task,
+                        reply,
+                    );
                     self.begin_own_edit(edit);
                 }
-                (Some(Chore::ConfirmMap), reply) => {
+                (Some(Task::ConfirmMap), reply) => {
                     let shared = &mut self.shared;
                     shared.freshness.handle_reply(shared.now.moment, reply == Some(Reply::Done));
                     shared.led.iter().for_each(|group| shared.runnable.push(*group));
                 }
-                (Some(Chore::Salvage(registrar)), reply) => {
+                (Some(Task::Salvage(registrar)), reply) => {
                     self.handle_salvage_reply(registrar, reply)
                 }
                 _ => {}
             }
         }
         if self.shared.freshness.poll_ping(self.shared.now.moment) {
-            self.start_chore(Chore::ConfirmMap, KEEPER, Command::Ping);
+            self.start_task(Task::ConfirmMap, METADATA_GROUP, Command::Ping);
         }
         self.send_salvage();
-        if self.steward_deadline().is_some_and(|due| due <= self.shared.now.moment) {
-            self.run_errands();
+        if self.coordinator_deadline().is_some_and(|due| due <= self.shared.now.moment) {
+            self.run_coordinator_tasks();
         }
         if self.survey_deadline().is_some_and(|due| due <= self.shared.now.moment) {
             self.survey();
         }
     }
 
-    pub(super) fn steward_deadline(&self) -> Option<Moment> {
-        let is_steward = self.shared.led.contains(&KEEPER.into());
-        (is_steward && self.shared.has_steward_work).then_some(self.chores.steward.due)
+    pub(super) fn coordinator_deadline(&self) -> Option<Moment> {
+        let is_coordinator = self.shared.led.contains(&METADATA_GROUP.into());
+        (is_coordinator && self.shared.has_coordinator_work).then_some(self.tasks.coordinator.due)
     }
 
-    fn run_errands(&mut self) {
-        let edit = self.chores.steward.review_census(&self.shared.map);
+    fn run_coordinator_tasks(&mut self) {
+        let edit = self.tasks.coordinator.review_loss_recovery(&self.shared.map);
         self.begin_own_edit(edit);
-        self.chores.steward.due = self.shared.now.moment + self.shared.settings.search_interval;
-        let mut errands = self.chores.steward.errands(&self.shared.map);
-        let is_obsolete = |_: &RequestId, chore: &mut Chore| matches!(chore, Chore::Errand(errand) if errands.remove(errand).is_none());
-        for (id, _) in self.chores.pending.extract_if(.., is_obsolete) {
+        self.tasks.coordinator.due = self.shared.now.moment + self.shared.settings.search_interval;
+        let mut coordinator_tasks = self.tasks.coordinator.tasks(&self.shared.map);
+        let is_obsolete = |_: &RequestId, task: &mut Task| matches!(task, Task::Coordinator(coordinator_task) if coordinator_tasks.remove(coordinator_task).is_none());
+        for (id, _) in self.tasks.pending.extract_if(.., is_obsolete) {
             self.requests.cancel(id);
         }
-        for (errand, (place, command)) in errands {
-            self.start_chore(Chore::Errand(errand), place, command);
+        for (coordinator_task, (place, command)) in coordinator_tasks {
+            self.start_task(Task::Coordinator(coordinator_task), place, command);
         }
     }
 
     fn begin_own_edit(&mut self, edit: Option<Edit>) {
         let Some(edit) = edit else { return };
-        let chore = Chore::Edit { edit: edit.clone(), client: None };
-        if !self.chores.pending.values().any(|pending| *pending == chore) {
+        let task = Task::Edit { edit: edit.clone(), client: None };
+        if !self.tasks.pending.values().any(|pending| *pending == task) {
             self.begin_edit(edit, None);
         }
     }
@@ -140,9 +144,9 @@ impl Node {
                 match self.shared.map.edited(&edit) {
                     Ok(Some(next)) => {
                         let document = Document { version: next.version, bytes: next.encode() };
-                        return self.start_chore(
-                            Chore::Edit { edit, client },
-                            KEEPER,
+                        return self.start_task(
+                            Task::Edit { edit, client },
+                            METADATA_GROUP,
                             Command::Publish(document),
                         );
                     }
@@ -159,7 +163,7 @@ impl Node {
 
     /// A group's only replica has nobody to ask, so it serves at once from whatever its disk holds.
     /// If it then hears that it had shared the group, it has begun a second history, whose entries
-    /// Raft could not tell from the true ones. So it must never take its seat.
+    /// Raft could not tell from the true ones. So it must never take its slot.
     pub(super) fn handle_map_from_peer(&mut self, bytes: &Bytes) {
         let (own, me) = (&self.shared.map, self.shared.me);
         let Some(map) = ClusterMap::decode(bytes).filter(|map| map.version > own.version) else {
@@ -167,7 +171,7 @@ impl Node {
         };
         let has_forked = |place| {
             own.replicas(place) == [me]
-                && own.seating(place).founded == map.seating(place).founded
+                && own.slot_assignment(place).founded == map.slot_assignment(place).founded
                 && map.has_needed(me, place)
         };
         if own.groups().any(has_forked) {

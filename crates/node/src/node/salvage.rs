@@ -6,7 +6,7 @@
 //! launch to that launch's registrar, which sees to it that the launch gets an outcome.
 //!
 //! Places that fail together are declared lost one at a time. So the node keeps every name until the
-//! census is over, and only then drops those whose homes have survived and have told the census.
+//! loss recovery is over, and only then drops those whose homes have survived and have told the loss recovery.
 
 use std::collections::BTreeMap;
 
@@ -14,7 +14,7 @@ use bytes::Bytes;
 use waypoint_place::{Command, Directory, KnownLaunch, Moment, PlaceId, Reply, Standing, State};
 
 use super::Node;
-use super::remap::Chore;
+use super::remap::Task;
 use crate::disk::{BlobKey, Entry, GroupId, Write};
 
 /// The names that no registrar has confirmed yet. They are kept on disk until all are confirmed.
@@ -41,7 +41,7 @@ impl Salvage {
 impl Node {
     pub(super) fn salvage_deadline(&self) -> Option<Moment> {
         let Salvage { launches, sent, due } = &self.salvage;
-        (sent.len() < launches.len() && self.shared.map.census.is_none()).then_some(*due)
+        (sent.len() < launches.len() && self.shared.map.loss_recovery.is_none()).then_some(*due)
     }
 
     /// Deletes a replica from the disk. The entries are those that `state` does not include.
@@ -82,7 +82,7 @@ impl Node {
         self.drop_finished_salvage();
         for (registrar, part) in parts {
             self.salvage.sent.insert(registrar, part.len());
-            self.start_chore(Chore::Salvage(registrar), registrar, Command::Salvage(part));
+            self.start_task(Task::Salvage(registrar), registrar, Command::Salvage(part));
         }
     }
 

@@ -16,7 +16,7 @@ use crate::map::NodeId;
 
 /// The places that it still leads after this long hold an election, as after a crash.
 const HANDING_OVER_MAX: Duration = Duration::from_secs(3);
-/// It stays this long after the last handover, to vote for the heir and redirect what is on its way.
+/// It stays this long after the last handover, to vote for the transferee and redirect what is on its way.
 const LINGER: Duration = Duration::from_millis(150);
 
 pub struct Stopping {
@@ -55,12 +55,13 @@ impl Node {
         for id in led {
             let Some(group) = self.groups.get_mut(&id) else { continue };
             if !group.is_handing_over() {
-                let heirs = group.heirs_before_stop(&self.shared);
-                let Some(heir) = heirs.min_by_key(|node| stopping.handed.get(node)) else {
+                let transferees = group.transferees_before_stop(&self.shared);
+                let Some(transferee) = transferees.min_by_key(|node| stopping.handed.get(node))
+                else {
                     continue;
                 };
-                *stopping.handed.entry(heir).or_default() += 1;
-                group.name_heir(heir);
+                *stopping.handed.entry(transferee).or_default() += 1;
+                group.name_transferee(transferee);
                 self.dirty.push(id);
             }
             stopping.stop_at = self.shared.now.moment + LINGER;

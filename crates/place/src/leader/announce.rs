@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::Leader;
 use super::draft::Draft;
 use crate::ids::Moment;
-use crate::letter::{Doom, Letter, Target};
+use crate::letter::{Cancellation, Letter, Target};
 use crate::place::{Context, Output};
 use crate::record::Change;
 use crate::resident::{Resident, Wait};
@@ -27,15 +27,15 @@ const HINTS_MAX: usize = 4096;
 
 /// These agents are to be stopped, wherever they are.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Hint(Vec<(Target, Doom)>);
+pub struct Hint(Vec<(Target, Cancellation)>);
 
 /// The home's side.
 #[derive(Clone, Default)]
 pub struct Announcer {
-    /// Committed dooms for which no hint has been sent yet.
-    unhinted: Vec<(Target, Doom)>,
+    /// Committed cancellations for which no hint has been sent yet.
+    unhinted: Vec<(Target, Cancellation)>,
     next_hint: Moment,
-    /// The version of the dooms that every place has been sent.
+    /// The version of the cancellations that every place has been sent.
     announced_version: u64,
     /// How many places there were then. One that has been added since must be sent them too.
     announced_places: usize,
@@ -45,14 +45,14 @@ pub struct Announcer {
 /// The hints that a node has been sent, for all its places. Dropping any of them costs only time.
 #[derive(Default)]
 pub struct Hints {
-    dooms: BTreeMap<Target, Doom>,
+    cancellations: BTreeMap<Target, Cancellation>,
     expiry: Moment,
 }
 
 impl Announcer {
-    pub fn handle_committed_doom(&mut self, target: Target, doom: Doom) {
+    pub fn handle_committed_cancellation(&mut self, target: Target, cancellation: Cancellation) {
         if self.unhinted.len() < HINTS_MAX {
-            self.unhinted.push((target, doom));
+            self.unhinted.push((target, cancellation));
         }
     }
 
@@ -74,12 +74,12 @@ impl Announcer {
         if self.announced_places != context.directory.places().len() {
             (self.announced_places, self.announced_version) = (context.directory.places().len(), 0);
         }
-        // What a sealed place has not sent, its successor will.
-        let is_sealed = draft.state().lifecycle.is_sealed();
-        if self.letters_due.take_if(|due| *due <= context.now).is_some() && !is_sealed {
+        // What a frozen place has not sent, its successor will.
+        let is_frozen = draft.state().lifecycle.is_frozen();
+        if self.letters_due.take_if(|due| *due <= context.now).is_some() && !is_frozen {
             self.send_letters(draft, context);
         }
-        if draft.state().dooms.version() != self.announced_version && !is_sealed {
+        if draft.state().cancellations.version() != self.announced_version && !is_frozen {
             self.letters_due.get_or_insert(context.now + LETTERS_DELAY);
         }
     }
@@ -87,15 +87,16 @@ impl Announcer {
     /// A place that has yet to accept one list is sent no other, so a silent place costs one letter.
     fn send_letters(&mut self, draft: &mut Draft, context: Context<'_>) {
         let state = draft.state();
-        let is_dooms = |(_, item): (_, &Item)| match item {
-            Item::Letter(letter) => matches!(**letter, Letter::Dooms { .. }),
+        let is_cancellations = |(_, item): (_, &Item)| match item {
+            Item::Letter(letter) => matches!(**letter, Letter::Cancellations { .. }),
             Item::Hop(_) | Item::Launch(_) => false,
         };
-        let behind = context.directory.living().filter(|place| state.dooms.is_behind(*place));
+        let behind =
+            context.directory.living().filter(|place| state.cancellations.is_behind(*place));
         let (busy, free): (Vec<_>, Vec<_>) =
-            behind.partition(|place| state.outbox.towards(*place).any(is_dooms));
+            behind.partition(|place| state.outbox.towards(*place).any(is_cancellations));
         if busy.is_empty() {
-            self.announced_version = state.dooms.version();
+            self.announced_version = state.cancellations.version();
         }
         if !free.is_empty() {
             draft.change(Change::Announce(free));
@@ -106,17 +107,19 @@ impl Announcer {
 impl Hints {
     pub fn add(&mut self, now: Moment, hint: Hint) {
         self.expire(now);
-        self.dooms.extend(hint.0);
+        self.cancellations.extend(hint.0);
         self.expiry = now + HINT_LIFETIME;
     }
 
-    pub(super) fn doom_of(&self, resident: &Resident) -> Option<Doom> {
-        Target::find(&self.dooms, resident).copied()
+    pub(super) fn cancellation_of(&self, resident: &Resident) -> Option<Cancellation> {
+        Target::find(&self.cancellations, resident).copied()
     }
 
     pub fn expire(&mut self, now: Moment) {
-        if !self.dooms.is_empty() && (self.expiry <= now || self.dooms.len() >= HINTS_MAX) {
-            self.dooms.clear();
+        if !self.cancellations.is_empty()
+            && (self.expiry <= now || self.cancellations.len() >= HINTS_MAX)
+        {
+            self.cancellations.clear();
         }
     }
 }
@@ -126,13 +129,13 @@ impl Leader {
     pub fn stop_hinted_sleepers(&mut self, hints: &Hints) -> bool {
         let residents = self.draft.state().residents.iter();
         let sleepers = residents.filter(|(_, it)| matches!(it.wait, Wait::Sleep { .. }));
-        let doomed: Vec<_> =
-            sleepers.filter_map(|(id, it)| Some((id, hints.doom_of(it)?))).collect();
-        if doomed.is_empty() || self.is_halted() {
+        let cancelled: Vec<_> =
+            sleepers.filter_map(|(id, it)| Some((id, hints.cancellation_of(it)?))).collect();
+        if cancelled.is_empty() || self.is_halted() {
             return false;
         }
-        for (id, doom) in doomed {
-            self.draft.change(Change::StopSleeper { id, doom });
+        for (id, cancellation) in cancelled {
+            self.draft.change(Change::StopSleeper { id, cancellation });
         }
         self.take_events();
         true

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use waypoint_machine::RefusalReason;
 
+use super::admission_control::trickle_gap;
 use super::draft::Held;
-use super::throttle::trickle_gap;
 use super::{Input, Leader};
 use crate::ids::{Era, LaunchKey, Moment, PlaceId, Sequence};
 use crate::message::{Advice, Body, Cargo, CargoKind, Message, Verdict};

@@ -9,7 +9,7 @@ use waypoint_machine::{Budget, Encoding, Machine, SavedState};
 use super::Leader;
 use crate::command::Report;
 use crate::ids::{AgentId, LaunchKey, PlaceId};
-use crate::letter::{Doom, Letter, Loan, Post};
+use crate::letter::{Cancellation, Letter, Loan, Post};
 use crate::place::Context;
 use crate::record::Change;
 use crate::resident::{Boundary, Form, Resident, Terms, Wait};
@@ -20,7 +20,7 @@ use crate::trace::Tracing;
 /// Two lent machines could talk for ever. With [`HOME_FUEL`], this keeps what one letter can cost the
 /// place's thread to about what an arrival can.
 const STEPS_PER_LETTER_MAX: usize = 16;
-/// For one request of the census. It asks again for the rest.
+/// For one request of the loss recovery. It asks again for the rest.
 const REPORTS_MAX: usize = 512;
 
 impl Leader {
@@ -40,7 +40,7 @@ impl Leader {
         }
     }
 
-    /// Files a report from the home's copy of each agent that the census is about to fail. Only a
+    /// Files a report from the home's copy of each agent that the loss recovery is about to fail. Only a
     /// leader runs code, so `Judge` cannot make them itself. Says whether that was the last of them.
     pub(super) fn report_from_loans(&mut self, context: Context<'_>) -> bool {
         let homes = self.draft.state().homes.iter();
@@ -63,7 +63,7 @@ impl Leader {
         let state = self.draft.state();
         let (home, key, woken) = state.woken.front()?;
         let launch = state.homes.get(home)?.launch(key)?;
-        if launch.is_doomed() || state.census.is_lost(woken.address.place) {
+        if launch.is_cancelled() || state.loss_recovery.is_lost(woken.address.place) {
             return None;
         }
         // The loan may have been taken by a leader with a newer map, and `here()` needs the name.
@@ -100,7 +100,7 @@ impl Leader {
             clock: state.clock,
             time_of_day: self.clock.time_of_day(),
             seed: Default::default(),
-            doom: None,
+            cancellation: None,
             is_at_home: true,
             host_memory_bytes: context.backstop.memory_bytes_max(),
             fault: None,
@@ -118,7 +118,7 @@ fn report_from(
     context: Context<'_>,
 ) -> Option<Report> {
     let (program, (kind, message)) =
-        (context.programs.get(&loan.program)?, Doom::PlaceLost.describe());
+        (context.programs.get(&loan.program)?, Cancellation::PlaceLost.describe());
     // The image was within the agent's own budget when it was saved.
     let budget = Budget { fuel: u64::MAX, memory_bytes: u64::MAX };
     let describe = || {

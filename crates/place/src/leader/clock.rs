@@ -19,7 +19,7 @@ use crate::record::Change;
 use crate::state::State;
 
 /// While an alarm is set, a jump of the wall clock is noticed and recorded within this time.
-const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(5);
+const CHECK_AGAIN_AFTER: Duration = Duration::from_secs(5);
 /// A smaller change in the difference between the two clocks is not worth a record.
 const UNRECORDED_OFFSET_MAX_MICROS: u64 = 100_000;
 
@@ -85,6 +85,6 @@ impl Clock {
 
     /// When to look again, while an alarm is set for `due`.
     pub fn next_deadline(&self, due: Timestamp) -> Moment {
-        self.steady.read_at + due.since(self.now()).min(LOOK_AGAIN_AFTER)
+        self.steady.read_at + due.since(self.now()).min(CHECK_AGAIN_AFTER)
     }
 }

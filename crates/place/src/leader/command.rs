@@ -11,7 +11,7 @@ use crate::ids::{LaunchKey, Moment, Name, PlaceId, SessionId};
 use crate::letter::Letter;
 use crate::place::{Context, Output};
 use crate::record::Change;
-use crate::state::{CensusOrder, Phase, Recalled, State};
+use crate::state::{LossRecoveryOrder, Phase, Recalled, State};
 use crate::tables::{Transaction, answer_bytes, is_write, too_many_answers};
 
 /// A client that waits for news is told that there is none after this long.
@@ -59,7 +59,7 @@ impl Leader {
                 let Some(obeyed) = self.read(ticket, name, operations) else { return };
                 obeyed
             }
-            Command::Launch(launch) if !self.draft.state().lifecycle.is_sealed() => {
+            Command::Launch(launch) if !self.draft.state().lifecycle.is_frozen() => {
                 let Some(obeyed) = self.claim(context, ticket, at, launch).transpose() else {
                     return;
                 };
@@ -94,15 +94,17 @@ impl Leader {
     fn perform(&mut self, context: Context<'_>, at: PlaceId, command: Command) -> Obeyed {
         let state = self.draft.state();
         let change = match command {
-            Command::Seal { attempt, successor, drops_tables } => {
-                return self.seal(at, attempt, successor, drops_tables);
+            Command::Freeze { attempt, successor, drops_tables } => {
+                return self.freeze(at, attempt, successor, drops_tables);
             }
-            Command::Census(order) => return self.take_census(context, order),
+            Command::LossRecovery(order) => return self.take_loss_recovery(context, order),
             // It is asked again, and by then the successor answers.
-            _ if state.lifecycle.is_sealed() => return Err(Rejection::Busy),
+            _ if state.lifecycle.is_frozen() => return Err(Rejection::Busy),
             Command::Ping => return Ok(Reply::Done),
-            Command::Look(_) => unreachable!("looks have a line of their own"),
-            Command::Inspect => return own(state, at).map(|()| Reply::Occupancy(self.occupancy())),
+            Command::Inspect(_) => unreachable!("looks have a line of their own"),
+            Command::GetOccupancy => {
+                return own(state, at).map(|()| Reply::Occupancy(self.occupancy()));
+            }
             Command::Close => return own(state, at).map(|()| self.close(0)),
             Command::SetCapacity { capacity, session } => {
                 own(state, at)?;
@@ -136,7 +138,7 @@ impl Leader {
                 own(state, at)?;
                 return self.use_table(name, &operations, once);
             }
-            Command::Launch(_) => unreachable!("a launch comes this way only at a sealed place"),
+            Command::Launch(_) => unreachable!("a launch comes this way only at a frozen place"),
             Command::Locate(launch) => {
                 let registrar = state.home_for(at, &launch.batch)?;
                 let claim = registrar.claims.get(&launch);
@@ -146,7 +148,7 @@ impl Leader {
             Command::Salvage(launches) => {
                 // The claims that survive must be restored first, and the homes' stand-ins known.
                 state.counted_home(at)?;
-                if !launches.iter().all(|launch| state.census.is_lost(launch.home)) {
+                if !launches.iter().all(|launch| state.loss_recovery.is_lost(launch.home)) {
                     return Err(Rejection::Busy);
                 }
                 Change::Salvage { registrar: at, launches }
@@ -174,22 +176,22 @@ impl Leader {
         Ok(Reply::Done)
     }
 
-    fn take_census(&mut self, context: Context<'_>, order: CensusOrder) -> Obeyed {
-        let (census, phase) = (&self.draft.state().census, order.phase);
-        // A later fence empties channels without verdicts, which an earlier census must not
+    fn take_loss_recovery(&mut self, context: Context<'_>, order: LossRecoveryOrder) -> Obeyed {
+        let (loss_recovery, phase) = (&self.draft.state().loss_recovery, order.phase);
+        // A later fence empties channels without verdicts, which an earlier loss recovery must not
         // take for their having been settled.
-        if order.era != census.era() {
+        if order.era != loss_recovery.era() {
             return Err(Rejection::Busy);
         }
-        if !census.has_begun(&order) {
+        if !loss_recovery.has_begun(&order) {
             if phase == Phase::Judge && !self.report_from_loans(context) {
                 return Err(Rejection::Busy);
             }
-            self.draft.change(Change::Census(order));
+            self.draft.change(Change::LossRecovery(order));
         }
         let state = self.draft.state();
-        match state.is_census_phase_over(phase) {
-            true => Ok(Reply::Batches(state.census.batches())),
+        match state.is_loss_recovery_phase_over(phase) {
+            true => Ok(Reply::Batches(state.loss_recovery.batches())),
             false => Err(Rejection::Busy),
         }
     }

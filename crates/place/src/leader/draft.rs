@@ -13,7 +13,7 @@ use crate::command::{Reply, Ticket};
 use crate::ids::Moment;
 use crate::message::Message;
 use crate::place::{Counters, Proposal};
-use crate::record::{Change, Revision};
+use crate::record::{Change, ResidentDelta};
 use crate::state::{Event, State};
 use crate::stored;
 use crate::tables::Tables;
@@ -46,7 +46,7 @@ struct Record {
     changes: Vec<Change>,
     /// What is stored instead of some of them, by position. The leader applies the originals, and
     /// so need not put together an image that it has.
-    revisions: BTreeMap<usize, Change>,
+    deltas: BTreeMap<usize, Change>,
     /// Of the changes in full, which is the work of applying them.
     bytes: usize,
     programs: BTreeSet<ProgramHash>,
@@ -57,7 +57,7 @@ struct Record {
 impl Record {
     fn encode(&mut self) -> Bytes {
         let mut changes: Vec<&mut Change> = self.changes.iter_mut().collect();
-        self.revisions.iter_mut().for_each(|(at, revision)| changes[*at] = revision);
+        self.deltas.iter_mut().for_each(|(at, resident_delta)| changes[*at] = resident_delta);
         stored::encode(&mut changes)
     }
 }
@@ -136,10 +136,10 @@ impl Draft {
         self.open.programs.extend(change.programs());
         if let Change::Put { id, resident } = &change
             && let Some(earlier) = self.state.residents.get(*id)
-            && let Some(revision) = Revision::between(earlier, resident)
+            && let Some(resident_delta) = ResidentDelta::between(earlier, resident)
         {
-            let revise = Change::Revise { id: *id, revision: Box::new(revision) };
-            self.open.revisions.insert(self.open.changes.len(), revise);
+            let put_delta = Change::PutDelta { id: *id, resident_delta: Box::new(resident_delta) };
+            self.open.deltas.insert(self.open.changes.len(), put_delta);
         }
         self.open.bytes += change.size_bytes();
         match &change {
@@ -192,7 +192,7 @@ impl Draft {
         let (oldest, _) = oldest.expect("a leader commits only its own records, in order");
         oldest.changes.into_iter().for_each(|change| committed.apply(change, events));
         for event in events {
-            if let Event::Sealed { home, batch } = event {
+            if let Event::BlockFull { home, batch } = event {
                 self.state.share_outcomes_of(committed, *home, batch);
             }
         }

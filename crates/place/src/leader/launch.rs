@@ -129,8 +129,8 @@ impl Leader {
         let state = self.draft.state();
         let Some(launch) = state.queue.oldest() else { return false };
         debug_assert_eq!(state.lifecycle, Lifecycle::Open, "closing a place empties its queue");
-        if !(self.admission.admits_launch(state, context) && self.throttle.take(context)) {
-            self.throttle.pause(context.now);
+        if !(self.admission.admits_launch(state, context) && self.admission_control.take(context)) {
+            self.admission_control.pause(context.now);
             return false;
         }
         let resident = Resident::first_of(launch.clone());
@@ -150,7 +150,8 @@ fn check_new_claim(
     let (batch, home) = (&launch.terms.launch.batch, launch.terms.home);
     // If this registrar and a launch's home were both lost, the launch may have run and left no
     // trace. It is safe to let a repeat in only if that cannot start either.
-    if state.home_for(at, batch)?.may_lack_launches_of(batch) && !state.census.is_lost(home) {
+    if state.home_for(at, batch)?.may_lack_launches_of(batch) && !state.loss_recovery.is_lost(home)
+    {
         return Err(Rejection::Lost);
     }
     if context.is_short_of_disk {

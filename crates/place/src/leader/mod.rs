@@ -4,21 +4,21 @@
 //! committed state. Every decision goes through [`Draft::change`], so that the speculative state is
 //! always exactly what the committed one will be.
 
-mod amnesia;
+mod admission_control;
 mod announce;
 mod arrive;
+mod backpressure;
 mod borrow;
 mod clock;
 mod command;
 mod confirm;
+mod data_loss;
 mod draft;
+mod inspect;
 mod launch;
-mod look;
 mod retire;
 mod scan;
 mod schedule;
-mod throng;
-mod throttle;
 mod transmit;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -26,6 +26,7 @@ use std::collections::{BTreeSet, VecDeque};
 use bytes::Bytes;
 use waypoint_machine::ProgramHash;
 
+use self::admission_control::AdmissionControl;
 use self::announce::Announcer;
 pub use self::announce::{Hint, Hints};
 use self::arrive::Admission;
@@ -34,10 +35,9 @@ pub use self::clock::SteadyClock;
 use self::command::Watcher;
 use self::confirm::Unconfirmed;
 use self::draft::{Draft, Held};
+use self::inspect::InspectQueue;
 use self::launch::WaitingClients;
-use self::look::Looks;
 use self::schedule::Scheduler;
-use self::throttle::Throttle;
 use self::transmit::Transmitter;
 use crate::command::{Command, Rejection, Reply, Ticket};
 use crate::ids::{Moment, PlaceId, Sequence};
@@ -69,11 +69,11 @@ pub struct Leader {
     scheduler: Scheduler,
     unconfirmed: Unconfirmed,
     waiting_clients: WaitingClients,
-    throttle: Throttle,
+    admission_control: AdmissionControl,
     announcer: Announcer,
     transmitter: Transmitter,
     watchers: Vec<Watcher>,
-    looks: Looks,
+    inspect_queue: InspectQueue,
     outputs: VecDeque<Output>,
 }
 
@@ -100,7 +100,7 @@ impl Leader {
     ) -> Leader {
         let mut draft = Draft::new(committed.clone(), !context.transit.is_zero());
         // The record in which that agent left was committed, so more disks were lost than allowed.
-        if committed.is_too_thin_for(committed) {
+        if committed.lacks_payload_for(committed) {
             draft.change(Change::Halt);
         }
         Leader {
@@ -116,11 +116,11 @@ impl Leader {
             scheduler: Scheduler::new(committed, seed),
             unconfirmed: Unconfirmed::default(),
             waiting_clients: WaitingClients::default(),
-            throttle: Throttle::new(),
+            admission_control: AdmissionControl::new(),
             announcer: Announcer::default(),
             transmitter: Transmitter::new(committed, context.now),
             watchers: Vec::new(),
-            looks: Looks::default(),
+            inspect_queue: InspectQueue::default(),
             outputs: VecDeque::new(),
         }
     }
@@ -165,13 +165,13 @@ impl Leader {
         if self.is_halted() {
             return;
         }
-        if amnesia::is_betrayed_by(self.draft.state(), &message) {
+        if data_loss::is_betrayed_by(self.draft.state(), &message) {
             return self.draft.change(Change::Halt);
         }
         let Message { from, sequence, .. } = message;
         match message.body {
             Body::Offer { .. } | Body::Probe { .. } => {
-                self.outputs.extend(amnesia::reminder(committed, &message));
+                self.outputs.extend(data_loss::reminder(committed, &message));
                 self.handle_offer(committed, context, message)
             }
             // It answers an offer of a retired place, whose numbers mean nothing in this outbox.
@@ -192,8 +192,8 @@ impl Leader {
     }
 
     pub fn handle_command(&mut self, ticket: Ticket, at: PlaceId, command: Command) {
-        if let Command::Look(look) = command {
-            return self.handle_look(ticket, at, *look);
+        if let Command::Inspect(query) = command {
+            return self.handle_inspect(ticket, at, *query);
         }
         if !self.enqueue(Input::Command { ticket, at, command }) {
             self.outputs
@@ -221,14 +221,14 @@ impl Leader {
             self.answer_watchers(committed, context.now, false);
             return self.turn_all_away();
         }
-        if self.draft.state().census.era() < context.directory.era() {
+        if self.draft.state().loss_recovery.era() < context.directory.era() {
             self.draft.change(Change::Fence(context.directory.losses().collect()));
         }
         self.clock.observe(context);
         if let Some(change) = self.clock.poll_offset(self.draft.state()) {
             self.draft.change(change);
         }
-        self.take_look(committed, context);
+        self.run_inspect(committed, context);
         if self.can_work()
             && self.draft.state().next_alarm().is_some_and(|due| due <= self.clock.now())
         {
@@ -236,7 +236,8 @@ impl Leader {
         }
         self.take_events();
         let state = self.draft.state();
-        let must_stop = |id| state.residents.get(id).is_some_and(|it| state.doom_of(it).is_some());
+        let must_stop =
+            |id| state.residents.get(id).is_some_and(|it| state.cancellation_of(it).is_some());
         for id in self.unconfirmed.release(context.now, context.map_freshness, must_stop) {
             self.scheduler.wake(id);
         }
@@ -249,10 +250,10 @@ impl Leader {
                 break;
             }
         }
-        if self.draft.state().is_ready_to_bequeath() {
+        if self.draft.state().is_ready_to_hand_over() {
             // The time left of its timeouts counts from now, however long it has been idle.
             self.draft.change(Change::Clock(self.clock.now()));
-            self.draft.change(Change::Bequeath);
+            self.draft.change(Change::HandOver);
         }
         self.announcer.advance(&mut self.draft, context, &mut self.outputs);
         self.transmitter.retry(committed, context.now, &mut self.outputs);
@@ -280,8 +281,8 @@ impl Leader {
         for event in self.draft.drain_events() {
             match event {
                 Event::Runnable(id) => self.scheduler.wake(id),
-                Event::Outbound { .. } | Event::News | Event::Sealed { .. } => {}
-                Event::Ended { .. } | Event::Doomed(..) => {}
+                Event::Outbound { .. } | Event::News | Event::BlockFull { .. } => {}
+                Event::Ended { .. } | Event::Cancelled(..) => {}
             }
         }
     }
@@ -315,9 +316,9 @@ impl Leader {
                 Event::Outbound { to, sequence } => {
                     self.outputs.extend(self.transmitter.offer(committed, context, *to, *sequence))
                 }
-                Event::Doomed(target, doom) => {
-                    self.announcer.handle_committed_doom(Target::clone(target), *doom)
-                }
+                Event::Cancelled(target, cancellation) => self
+                    .announcer
+                    .handle_committed_cancellation(Target::clone(target), *cancellation),
                 _ => {}
             }
         }
@@ -338,7 +339,7 @@ impl Leader {
         let work = if has_work { Some(now) } else { alarm };
         let watchers = self.watchers.iter().map(|watcher| watcher.due);
         let watcher = watchers.chain(self.waiting_clients.next_deadline()).min();
-        let start = self.draft.state().queue.oldest().map(|_| self.throttle.next_try(now));
+        let start = self.draft.state().queue.oldest().map(|_| self.admission_control.next_try(now));
         if self.is_halted() {
             return self.draft.next_deadline(now).into_iter().chain(watcher).min();
         }
@@ -350,7 +351,7 @@ impl Leader {
             self.announcer.next_deadline(),
             self.transmitter.next_deadline(),
             watcher,
-            self.looks.has_work().then_some(now),
+            self.inspect_queue.has_work().then_some(now),
         ];
         deadlines.into_iter().flatten().min()
     }

@@ -21,7 +21,7 @@ impl Leader {
             agents: state.residents.agents(),
             servers: state.residents.servers(),
             rows: self.draft.tables().rows(),
-            estate_bytes: state.estate_bytes(),
+            handover_bytes: state.handover_bytes(),
             launches: launches.into_iter().collect(),
         }
     }
@@ -34,7 +34,7 @@ impl Leader {
         Reply::Occupancy(self.occupancy())
     }
 
-    pub(super) fn seal(
+    pub(super) fn freeze(
         &mut self,
         at: PlaceId,
         attempt: u64,
@@ -48,14 +48,14 @@ impl Leader {
             _ if successor == state.id => {
                 Err(Rejection::Invalid("a place cannot succeed itself".to_owned()))
             }
-            Lifecycle::Bequeathed if state.outbox.len() == 0 => Ok(Reply::Done),
-            Lifecycle::Bequeathed | Lifecycle::Sealed { .. } => Err(Rejection::Busy),
+            Lifecycle::HandedOver if state.outbox.len() == 0 => Ok(Reply::Done),
+            Lifecycle::HandedOver | Lifecycle::Frozen { .. } => Err(Rejection::Busy),
             Lifecycle::Closed { declined } if attempt <= declined => Ok(self.close(attempt)),
             Lifecycle::Open | Lifecycle::Closed { .. } => {
-                if !self.occupancy().allows_sealing(drops_tables) {
+                if !self.occupancy().allows_freezing(drops_tables) {
                     return Ok(self.close(attempt));
                 }
-                self.draft.change(Change::Retire(Lifecycle::Sealed { successor }));
+                self.draft.change(Change::Retire(Lifecycle::Frozen { successor }));
                 Err(Rejection::Busy)
             }
         }

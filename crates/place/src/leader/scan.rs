@@ -26,7 +26,7 @@ impl Leader {
     pub(super) fn can_read(&self, at: PlaceId, name: &str, operations: &[TableOperation]) -> bool {
         let state = self.draft.state();
         at == state.id
-            && !state.lifecycle.is_sealed()
+            && !state.lifecycle.is_frozen()
             && self.draft.tables().exists(name)
             && !operations.iter().any(is_write)
     }

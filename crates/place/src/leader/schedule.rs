@@ -5,7 +5,7 @@
 //! on. It commits if its table calls would still get the same answers. If not, it is run once more
 //! with the place held still, so that it cannot lose for ever.
 //!
-//! The steps that the host's backstop isolates get no trial. They have a queue of their own, and run
+//! The steps that the host's backstop isolates get no inline attempt. They have a queue of their own, and run
 //! one at a time, so that they hold up no other agent's long steps.
 //!
 //! While too many letters wait for a home, a step that would add to them is dropped and its agent
@@ -25,9 +25,9 @@ use crate::state::State;
 use crate::step::{AgentStep, AgentStepped, Effects, TableCall};
 
 /// About a third of a millisecond.
-const TRIAL_FUEL: u64 = 100_000;
+const INLINE_FUEL: u64 = 100_000;
 /// Merely restoring and saving a larger image is too long for the place's own thread.
-const TRIAL_BYTES_MAX: usize = 6 << 20;
+const INLINE_BYTES_MAX: usize = 6 << 20;
 const LONG_STEPS_AT_ONCE_MAX: usize = 4;
 
 #[derive(Clone)]
@@ -39,7 +39,7 @@ pub struct Scheduler {
     /// Of the steps that were not recorded on the spot. Nearly all are, and never touch this tree.
     seeds: BTreeMap<ResidentId, [u8; 32]>,
     runnable: VecDeque<ResidentId>,
-    /// Those whose trial was too short.
+    /// Those whose inline attempt was too short.
     long: VecDeque<ResidentId>,
     isolated: VecDeque<ResidentId>,
     /// It does not count as `running`.
@@ -180,7 +180,7 @@ impl Leader {
         self.draft.change(Change::Clock(self.clock.now()));
         self.take_events();
         self.draft.change(Change::Put { id, resident: Box::new(resident) });
-        // The one event is that it can run, and it has had its trial.
+        // The one event is that it can run, and it has had its inline attempt.
         self.draft.drain_events().for_each(drop);
         self.scheduler.defer(id, reason);
     }
@@ -234,7 +234,9 @@ impl Leader {
             clock: self.clock.now(),
             time_of_day: self.clock.time_of_day(),
             seed: self.scheduler.seed_for(id),
-            doom: state.doom_of(&resident).or_else(|| context.hints.doom_of(&resident)),
+            cancellation: state
+                .cancellation_of(&resident)
+                .or_else(|| context.hints.cancellation_of(&resident)),
             resident,
             is_at_home: false,
             host_memory_bytes: context.backstop.memory_bytes_max(),
@@ -244,7 +246,7 @@ impl Leader {
 
     fn backed_up_home(&self, resident: &Resident) -> Option<PlaceId> {
         let home = resident.terms.home;
-        // Letters to a lost home drain only after the census, which waits for the stranded.
+        // Letters to a lost home drain only after the loss recovery, which waits for the stranded.
         let is_stranded = resident.wait == Wait::Over(Wakeup::Stranded);
         (!is_stranded && self.draft.state().outbox.is_backed_up(home)).then_some(home)
     }
@@ -255,16 +257,16 @@ impl Leader {
         id: ResidentId,
         resident: Resident,
     ) -> Result<(), Deferred> {
-        if resident.size_bytes() > TRIAL_BYTES_MAX {
+        if resident.size_bytes() > INLINE_BYTES_MAX {
             return Err(Deferred::TooLong);
         }
         let step = self.prepare(context, id, resident);
         let seed = step.seed;
-        self.take_trial(context, step).inspect_err(|_| self.scheduler.keep_seed(id, seed))
+        self.try_inline(context, step).inspect_err(|_| self.scheduler.keep_seed(id, seed))
     }
 
-    fn take_trial(&mut self, context: Context<'_>, step: AgentStep) -> Result<(), Deferred> {
-        let (id, attempt) = (step.id, step.watched_attempt(context.backstop, TRIAL_FUEL));
+    fn try_inline(&mut self, context: Context<'_>, step: AgentStep) -> Result<(), Deferred> {
+        let (id, attempt) = (step.id, step.watched_attempt(context.backstop, INLINE_FUEL));
         // The step's copy of the tables is gone by the time they change, so they change in place.
         drop(step);
         let (effects, _) = attempt.ok_or(Deferred::TooLong)?;
@@ -314,7 +316,7 @@ impl Leader {
             Done::Agent(stepped) => self.finish_long(context, *stepped),
             Done::Read { ticket, answers } => self.finish_read(ticket, answers),
             Done::RemoteScan { call, answer } => self.finish_remote_scan(*call, answer),
-            Done::Portray { ticket, view } => self.finish_look(ticket, view),
+            Done::Dump { ticket, view } => self.finish_inspect(ticket, view),
         }
     }
 

@@ -12,11 +12,11 @@ use std::time::Duration;
 use waypoint_machine::RefusalReason;
 
 use super::Leader;
-use super::throng::{Share, Throng};
-use crate::glance::OldestDoubt;
+use super::backpressure::{Backpressure, Share};
 use crate::ids::{Moment, PlaceId, Sequence};
 use crate::message::{Advice, Body, Cargo, CargoKind, Message, Verdict};
 use crate::place::{Context, Output};
+use crate::place_summary::OldestDoubt;
 use crate::record::Change;
 use crate::resident::Wait;
 use crate::state::{Item, State};
@@ -42,7 +42,7 @@ pub struct Transmitter {
     timers: BTreeSet<(Moment, Key)>,
     /// No first try that lacks a timer is due before this.
     untimed_due: Option<Moment>,
-    throng: Throng,
+    backpressure: Backpressure,
     /// The places whose last verdict on an agent was that they are full.
     full: BTreeSet<PlaceId>,
 }
@@ -73,7 +73,7 @@ impl Transmitter {
         let mut transmitter = Transmitter::default();
         for (to, sequence, item) in committed.outbox.iter() {
             let weight = u8::from(matches!(item, Item::Hop(_)));
-            let share = transmitter.throng.add_overdue(to, weight);
+            let share = transmitter.backpressure.add_overdue(to, weight);
             transmitter.track(
                 (to, sequence),
                 Attempts { since: now, due: now, probes: 0, probes_before_cargo: 0, weight, share },
@@ -83,7 +83,7 @@ impl Transmitter {
     }
 
     pub fn queueing_agents(&self) -> usize {
-        self.throng.agents()
+        self.backpressure.agents()
     }
 
     pub fn offered_for(&self, now: Moment, to: PlaceId, sequence: Sequence) -> Option<Duration> {
@@ -92,7 +92,7 @@ impl Transmitter {
 
     pub fn next_deadline(&self) -> Option<Moment> {
         let timer = self.timers.first().map(|(due, _)| *due);
-        [timer, self.untimed_due, self.throng.next_deadline()].into_iter().flatten().min()
+        [timer, self.untimed_due, self.backpressure.next_deadline()].into_iter().flatten().min()
     }
 
     fn track(&mut self, key: Key, attempts: Attempts) {
@@ -124,7 +124,7 @@ impl Transmitter {
             if is_unwelcome { UNANNOUNCED_TO_FULL_BYTES_MAX } else { UNANNOUNCED_BYTES_MAX };
         let is_large = cargo.size_bytes() > unannounced_max;
         let (due, weight) = (context.now + FIRST_RETRY_AFTER, weight(&cargo));
-        let share = self.throng.add(context, to, weight);
+        let share = self.backpressure.add(context, to, weight);
         self.untimed_due.get_or_insert(due);
         self.unsettled.insert(
             key,
@@ -167,7 +167,7 @@ impl Transmitter {
     }
 
     pub fn retry(&mut self, committed: &State, now: Moment, outputs: &mut VecDeque<Output>) {
-        self.throng.advance(now);
+        self.backpressure.advance(now);
         if self.untimed_due.take_if(|due| *due <= now).is_some() {
             self.timers.extend(self.unsettled.iter().map(|(key, attempts)| (attempts.due, *key)));
         }
@@ -176,13 +176,13 @@ impl Transmitter {
                 return;
             };
             let attempts = self.untrack(key).expect("each timer has its attempts");
-            self.throng.remove(attempts.share);
+            self.backpressure.remove(attempts.share);
             // A fence empties a channel without any verdicts.
             let Some(cargo) = cargo(committed, key) else { continue };
             let probes = attempts.probes.saturating_add(1);
             let pause = FIRST_RETRY_AFTER.saturating_mul(probes).min(RETRY_AFTER_MAX);
-            self.throng.hear_nothing(now, key.0, probes);
-            let share = self.throng.add_overdue(key.0, attempts.weight);
+            self.backpressure.hear_nothing(now, key.0, probes);
+            let share = self.backpressure.add_overdue(key.0, attempts.weight);
             self.track(key, Attempts { due: now + pause, probes, share, ..attempts });
             outputs.push_back(Output::Send {
                 message: probe(committed, key, &cargo, probes),
@@ -249,8 +249,8 @@ impl Leader {
         advice: Advice,
     ) {
         let Some(attempts) = self.transmitter.untrack((to, sequence)) else { return };
-        self.transmitter.throng.remove(attempts.share);
-        self.transmitter.throng.hear_verdict(now, to, attempts.probes, advice.is_impaired);
+        self.transmitter.backpressure.remove(attempts.share);
+        self.transmitter.backpressure.hear_verdict(now, to, attempts.probes, advice.is_impaired);
         match self.draft.state().outbox.get(to, sequence) {
             Some(Item::Hop(_)) => {
                 let was_full = verdict == Verdict::Refused(RefusalReason::Full);

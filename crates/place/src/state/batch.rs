@@ -10,7 +10,7 @@ use super::launch::Launch;
 use super::outcomes::Outcomes;
 use crate::command::{Outcome, Report};
 use crate::ids::{Name, Timestamp};
-use crate::look::{Failed, Tally, View};
+use crate::inspect::{Failed, Tally, View};
 
 const FAILURES_LISTED_MAX: usize = 32;
 /// So that one launch with many children does not fill the list.
@@ -37,7 +37,7 @@ pub struct Batch {
 }
 
 impl Batch {
-    /// Says whether it has sealed a block of outcomes.
+    /// Says whether it has frozen a block of outcomes.
     pub fn file(&mut self, outcome: Outcome, clock: Timestamp) -> bool {
         let states = outcome.reports().filter_map(|report| report.failure.saved.as_ref());
         self.programs_of_failures.extend(states.map(|saved| saved.program));

@@ -12,7 +12,7 @@
 //! The client is answered only once the home has the launch, so an acknowledged launch no longer
 //! needs its registrar. If the home refuses it, the claim is dropped and the client tries again.
 //!
-//! The claim and the record are two traces of one launch. When either place is lost, the census
+//! The claim and the record are two traces of one launch. When either place is lost, the loss recovery
 //! rebuilds its half from the other.
 
 use std::collections::BTreeMap;
@@ -129,7 +129,7 @@ impl State {
             key,
             Claim { home, is_confirmed: false, arguments: shown_part(&launch.arguments) },
         );
-        let is_batch_cancelled = self.dooms.cancelled_batches.contains(&key.batch);
+        let is_batch_cancelled = self.cancellations.cancelled_batches.contains(&key.batch);
         let claimed = ClaimedLaunch { registrar, launch, is_batch_cancelled };
         self.outbox.push(home, Item::Launch(Box::new(claimed)), events);
     }

@@ -14,8 +14,8 @@ use super::outcomes::outcome_bytes;
 use super::{Alarm, Event, Inbound, Lifecycle, State};
 use crate::command::{NewLaunch, Outcome, Rejection, Reply, Report, Results};
 use crate::ids::{Era, LaunchKey, Name, PlaceId};
-use crate::letter::{ClosedBatches, Doom, Letter, Post, Posts, Target};
-use crate::look::{Tally, View};
+use crate::inspect::{Tally, View};
+use crate::letter::{Cancellation, ClosedBatches, Letter, Post, Posts, Target};
 use crate::resident::Wakeup;
 use crate::trace::Trace;
 
@@ -48,7 +48,7 @@ pub struct Home {
 enum Loss {
     #[default]
     None,
-    /// The census has yet to say which batches existed.
+    /// The loss recovery has yet to say which batches existed.
     Uncounted,
     /// These batches may have had launches here.
     Of(BTreeSet<Name>),
@@ -65,7 +65,7 @@ impl Home {
         }
     }
 
-    /// Whether the batch existed when this place was lost. The census has then rebuilt the records
+    /// Whether the batch existed when this place was lost. The loss recovery has then rebuilt the records
     /// and claims of the launches that left a trace elsewhere, but there may have been others.
     pub fn may_lack_launches_of(&self, batch: &Name) -> bool {
         matches!(&self.loss, Loss::Of(batches) if batches.contains(batch))
@@ -125,7 +125,7 @@ impl Home {
         })
     }
 
-    /// A stand-in cannot say that a batch is whole before the census has told it which are not.
+    /// A stand-in cannot say that a batch is whole before the loss recovery has told it which are not.
     pub fn tallies(
         &self,
         prefix: &Name,
@@ -243,7 +243,7 @@ impl State {
         self.counted_home(at)
     }
 
-    /// A stand-in can answer for nothing until the census has told it what survives.
+    /// A stand-in can answer for nothing until the loss recovery has told it what survives.
     pub(crate) fn counted_home(&self, at: PlaceId) -> Result<&Home, Rejection> {
         self.homes.get(&at).filter(|home| home.loss != Loss::Uncounted).ok_or(Rejection::Busy)
     }
@@ -255,14 +255,14 @@ impl State {
             self.cancel_batch(key.batch.clone(), events);
         }
         let record = Launch::new(&launch);
-        // If the home is lost, the census may have found this launch's claim before the offer came.
+        // If the home is lost, the loss recovery may have found this launch's claim before the offer came.
         let Some(batch) = self.add_record(home, key, record) else { return };
         batch.programs.insert(launch.terms.program);
-        if self.census.is_lost(home) && self.census.is_lost(registrar) {
+        if self.loss_recovery.is_lost(home) && self.loss_recovery.is_lost(registrar) {
             self.abandon(&launch, ("PlaceLost", MAY_HAVE_RUN), events);
-        } else if self.dooms.cancelled_batches.contains(&key.batch) {
-            self.abandon(&launch, Doom::Cancelled.describe(), events);
-        } else if self.census.is_lost(home) {
+        } else if self.cancellations.cancelled_batches.contains(&key.batch) {
+            self.abandon(&launch, Cancellation::Requested.describe(), events);
+        } else if self.loss_recovery.is_lost(home) {
             self.abandon(&launch, LOST, events);
         } else if home != self.id || self.lifecycle != Lifecycle::Open {
             self.abandon(&launch, RETIRED, events);
@@ -310,14 +310,14 @@ impl State {
             && self.add_record(home, key, Launch::rebuilt()).is_some()
     }
 
-    /// Until the census is over, any letter can be the first sign of a launch whose home was lost.
+    /// Until the loss recovery is over, any letter can be the first sign of a launch whose home was lost.
     pub(super) fn rebuild_records_for(&mut self, home: PlaceId, letter: &Letter) {
         let Some(loss) = self.homes.get(&home).map(|home| &home.loss) else { return };
         let is_uncounted = *loss == Loss::Uncounted;
         let keys: Vec<&LaunchKey> = match letter {
             _ if *loss == Loss::None => return,
             Letter::Posts(Posts { launch, .. }) | Letter::Stranded { launch, .. } => vec![launch],
-            Letter::Sightings(all) => all.iter().map(|(launch, _)| launch).collect(),
+            Letter::LiveAgents(all) => all.iter().map(|(launch, _)| launch).collect(),
             _ => return,
         };
         for key in keys {
@@ -334,7 +334,7 @@ impl State {
 
     pub(super) fn read_lost_record(&mut self, known: KnownLaunch, events: &mut Vec<Event>) {
         let KnownLaunch { key, home, arguments } = known;
-        // A census finds every living agent, so a launch that is first heard of after it has none.
+        // A loss recovery finds every living agent, so a launch that is first heard of after it has none.
         let is_too_late = self.rebuild_record(home, &key) && self.counted_home(home).is_ok();
         self.with_launch(home, &key, events, |launch, effects| {
             launch.restore_arguments(arguments);
@@ -346,17 +346,17 @@ impl State {
 
     pub(super) fn cancel(&mut self, home: PlaceId, key: &LaunchKey, events: &mut Vec<Event>) {
         for launch in self.queue.remove_all(|each| each == key) {
-            self.abandon(&launch, Doom::Cancelled.describe(), events);
+            self.abandon(&launch, Cancellation::Requested.describe(), events);
         }
         self.with_launch(home, key, events, |launch, effects| {
-            launch.doom(Doom::Cancelled, effects)
+            launch.cancel(Cancellation::Requested, effects)
         });
     }
 
     pub(super) fn cancel_batch(&mut self, name: Name, events: &mut Vec<Event>) {
-        self.dooms.cancelled_batches.insert(name.clone());
+        self.cancellations.cancelled_batches.insert(name.clone());
         for launch in self.queue.remove_all(|key| key.batch == name) {
-            self.abandon(&launch, Doom::Cancelled.describe(), events);
+            self.abandon(&launch, Cancellation::Requested.describe(), events);
         }
         let mut running = Vec::new();
         for (id, home) in &self.homes {
@@ -368,10 +368,10 @@ impl State {
         }
         for (home, key) in running {
             self.with_launch(home, &key, events, |launch, effects| {
-                launch.doom(Doom::Cancelled, effects)
+                launch.cancel(Cancellation::Requested, effects)
             });
         }
-        self.wake_the_doomed(events);
+        self.wake_cancelled(events);
     }
 
     pub(super) fn forget(&mut self, batch: Name, events: &mut Vec<Event>) {
@@ -380,17 +380,17 @@ impl State {
             home.claims.forget(&batch);
             home.forgotten.remove(&batch);
         }
-        self.dooms.forget(&batch);
-        self.census.forget(&batch);
+        self.cancellations.forget(&batch);
+        self.loss_recovery.forget(&batch);
         self.forgotten.insert(batch);
-        if self.census.has_losses() {
-            self.wake_the_doomed(events);
+        if self.loss_recovery.has_losses() {
+            self.wake_cancelled(events);
         }
     }
 
     pub(crate) fn closed_batches(&self) -> ClosedBatches {
         ClosedBatches {
-            cancelled: self.dooms.cancelled_batches.iter().cloned().collect(),
+            cancelled: self.cancellations.cancelled_batches.iter().cloned().collect(),
             forgotten: self.forgotten.iter().cloned().collect(),
         }
     }
@@ -416,7 +416,7 @@ impl State {
     }
 
     fn is_closed(&self, batch: &Name) -> bool {
-        self.dooms.cancelled_batches.contains(batch) || self.forgotten.contains(batch)
+        self.cancellations.cancelled_batches.contains(batch) || self.forgotten.contains(batch)
     }
 
     /// So that a leader does not hold every outcome twice.
@@ -435,7 +435,7 @@ impl State {
             self.with_launch(home, &key, events, |launch, effects| launch.read(letter, effects));
         } else if matches!(letter.posts.last(), Some(Post::Await { .. })) {
             // An agent outlives its launch's record only when a place has been lost.
-            self.outbox.answer(letter.address, Wakeup::Doomed(Doom::PlaceLost), events);
+            self.outbox.answer(letter.address, Wakeup::Cancelled(Cancellation::PlaceLost), events);
         }
     }
 
@@ -462,7 +462,7 @@ impl State {
             let outcome = launch.into_outcome(key.id.clone(), self.id);
             events.push(Event::Ended { has_failed: outcome.result.is_err() });
             if batch.file(outcome, time_of_day) {
-                events.push(Event::Sealed { home, batch: key.batch.clone() });
+                events.push(Event::BlockFull { home, batch: key.batch.clone() });
             }
         }
         if has_ended || effects.has_news {
@@ -471,7 +471,7 @@ impl State {
         let leaves_orphans = effects.leaves_orphans;
         self.carry_out(home, key, effects, events);
         if has_ended && !leaves_orphans {
-            self.dooms.withdraw(key);
+            self.cancellations.withdraw(key);
         }
     }
 
@@ -495,11 +495,11 @@ impl State {
             };
         }
         // Every place hears of a cancelled batch from the client.
-        if !self.dooms.cancelled_batches.contains(&key.batch) {
-            for (agent, doom) in effects.dooms {
+        if !self.cancellations.cancelled_batches.contains(&key.batch) {
+            for (agent, cancellation) in effects.cancellations {
                 let target = Target { launch: key.clone(), agent };
-                events.push(Event::Doomed(Box::new(target.clone()), doom));
-                self.dooms.issue(target, doom);
+                events.push(Event::Cancelled(Box::new(target.clone()), cancellation));
+                self.cancellations.issue(target, cancellation);
             }
         }
     }

@@ -11,24 +11,24 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::ProgramHash;
 
-use super::inquest::Inquest;
 use super::loan::Woken;
+use super::loss_check::LossCheck;
 use super::mailbox::Member;
 use crate::command::{NewLaunch, Outcome, Report};
 use crate::ids::{AgentId, Name, PlaceId, Timestamp};
-use crate::letter::{Address, Doom, End, Post, Posts};
-use crate::look::Failed;
+use crate::inspect::Failed;
+use crate::letter::{Address, Cancellation, End, Post, Posts};
 use crate::resident::{Limits, Wakeup};
 use crate::trace::{Happening, Note, Trace};
 
 const OUTPUT_BYTES_MAX: usize = 64 << 20;
 /// A budget of children does not stop children that each have a few, so the launch has one too:
 /// this many at once, on top of one agent's budget.
-const AGENTS_SPARE: u64 = 100_000;
+const AGENTS_HEADROOM: u64 = 100_000;
 /// An agent may be joined at any time, so its value or report is kept until the launch ends. They
 /// may come to so many of an agent's memory budgets, and the spare bytes on top.
 const KEPT_BUDGETS_MAX: u64 = 4;
-const KEPT_BYTES_SPARE: u64 = 64 << 20;
+const KEPT_BYTES_HEADROOM: u64 = 64 << 20;
 /// An outcome travels in one piece, so reports beyond this are cut down to their gist.
 const WHOLE_FAILURES_BYTES_MAX: u64 = 128 << 20;
 const GIST_BYTES_MAX: usize = 80;
@@ -48,16 +48,16 @@ pub struct Launch {
     /// By their outermost agents.
     pub(super) machines: BTreeMap<AgentId, Correspondent>,
     pub(super) members: BTreeMap<AgentId, Member>,
-    pub(super) doom: Option<Doom>,
+    pub(super) cancellation: Option<Cancellation>,
     pub(super) dead_letters: u64,
-    pub(super) inquest: Option<Box<Inquest>>,
+    pub(super) loss_check: Option<Box<LossCheck>>,
     /// Whether an agent has been lost with a place.
     pub(super) has_lost_an_agent: bool,
     /// Whether letters have been lost with a place. From then on only the ends of agents are read.
     pub(super) has_lost_letters: bool,
     /// How many agents wait here with no timeout. Each is in a different machine.
     pub(super) untimed_waiters: u64,
-    /// The record was lost with its home, and no census has judged the one that replaces it yet.
+    /// The record was lost with its home, and no loss recovery has judged the one that replaces it yet.
     pub(super) is_rebuilt: bool,
     live_agents: u64,
     live_servers: u64,
@@ -95,7 +95,7 @@ pub struct Effects {
     pub woken: Vec<Woken>,
     /// Each with whether it is to be set or cleared.
     pub alarms: Vec<(AgentId, Timestamp, bool)>,
-    pub dooms: Vec<(Option<AgentId>, Doom)>,
+    pub cancellations: Vec<(Option<AgentId>, Cancellation)>,
     pub has_news: bool,
     /// The children that have just failed, other than by being cancelled.
     pub failed_children: Vec<Failed>,
@@ -110,7 +110,7 @@ impl Effects {
             wakeups: Vec::new(),
             woken: Vec::new(),
             alarms: Vec::new(),
-            dooms: Vec::new(),
+            cancellations: Vec::new(),
             has_news: false,
             failed_children: Vec::new(),
             leaves_orphans: false,
@@ -137,9 +137,9 @@ impl Launch {
             arguments: Bytes::new(),
             machines: BTreeMap::new(),
             members: BTreeMap::new(),
-            doom: None,
+            cancellation: None,
             dead_letters: 0,
-            inquest: None,
+            loss_check: None,
             has_lost_an_agent: false,
             has_lost_letters: false,
             untimed_waiters: 0,
@@ -156,7 +156,7 @@ impl Launch {
         }
     }
 
-    /// A blank record for a launch whose home was lost. A sighting of any agent corrects its limits.
+    /// A blank record for a launch whose home was lost. A liveness report of any agent corrects its limits.
     pub fn rebuilt() -> Launch {
         let mut launch = Launch { is_rebuilt: true, ..Launch::blank() };
         launch.list_the_living(false);
@@ -195,8 +195,8 @@ impl Launch {
         &self.failures
     }
 
-    pub fn is_doomed(&self) -> bool {
-        self.doom.is_some()
+    pub fn is_cancelled(&self) -> bool {
+        self.cancellation.is_some()
     }
 
     pub fn live(&self) -> u64 {
@@ -275,7 +275,7 @@ impl Launch {
 
     pub(super) fn close_servers_if_alone(&mut self, effects: &mut Effects) {
         if self.live_agents == 0 {
-            self.doom(Doom::LaunchEnded, effects);
+            self.cancel(Cancellation::LaunchEnded, effects);
         }
     }
 
@@ -317,7 +317,7 @@ impl Launch {
         match post {
             Post::Output(text) => self.print(&text, effects),
             Post::Note(note) => self.note(*note, address, effects),
-            Post::Cancelled => self.doom(Doom::Cancelled, effects),
+            Post::Cancelled => self.cancel(Cancellation::Requested, effects),
             Post::Born { agent, is_server } => self.admit(agent, is_server, effects),
             Post::Parted { agent } => {
                 self.machines.entry(agent).or_default().is_announced = true;
@@ -345,14 +345,14 @@ impl Launch {
     fn count_kept(&mut self, bytes: usize, effects: &mut Effects) {
         self.kept_bytes += bytes as u64;
         let budgets_bytes = self.limits.memory_bytes.saturating_mul(KEPT_BUDGETS_MAX);
-        if self.kept_bytes > budgets_bytes.saturating_add(KEPT_BYTES_SPARE) {
-            self.doom(Doom::TooMuchKept, effects);
+        if self.kept_bytes > budgets_bytes.saturating_add(KEPT_BYTES_HEADROOM) {
+            self.cancel(Cancellation::TooMuchKept, effects);
         }
     }
 
     fn print(&mut self, text: &str, effects: &mut Effects) {
         if self.output.len() > OUTPUT_BYTES_MAX {
-            return self.doom(Doom::TooMuchOutput, effects);
+            return self.cancel(Cancellation::TooMuchOutput, effects);
         }
         self.output += text;
         effects.has_news = true;
@@ -368,9 +368,10 @@ impl Launch {
     fn admit(&mut self, agent: AgentId, is_server: bool, effects: &mut Effects) {
         self.members.insert(agent, Member::new(is_server));
         *(if is_server { &mut self.live_servers } else { &mut self.live_agents }) += 1;
-        if self.live_agents + self.live_servers > self.limits.children.saturating_add(AGENTS_SPARE)
+        if self.live_agents + self.live_servers
+            > self.limits.children.saturating_add(AGENTS_HEADROOM)
         {
-            self.doom(Doom::TooManyAgents, effects);
+            self.cancel(Cancellation::TooManyAgents, effects);
         }
     }
 
@@ -381,7 +382,7 @@ impl Launch {
         match end {
             End::Failed(report) if agent == AgentId::FIRST => {
                 self.result = Some(Err(Box::new(self.complete(agent, *report))));
-                self.doom(Doom::MainFailed, effects);
+                self.cancel(Cancellation::MainFailed, effects);
             }
             End::Failed(report) => self.file_failure(self.complete(agent, *report), effects),
             End::Json(value) if agent == AgentId::FIRST => self.result = Some(Ok(value)),
@@ -421,23 +422,23 @@ impl Launch {
     }
 
     /// Stops every agent. Those that wait here are told at once, and the rest must be found.
-    pub fn doom(&mut self, doom: Doom, effects: &mut Effects) {
-        if self.doom.is_some() || self.has_ended() {
+    pub fn cancel(&mut self, cancellation: Cancellation, effects: &mut Effects) {
+        if self.cancellation.is_some() || self.has_ended() {
             return;
         }
-        self.doom = Some(doom);
+        self.cancellation = Some(cancellation);
         let waiting = self.members.iter().filter(|(_, member)| member.is_waiting());
         let waiting: Vec<AgentId> = waiting.map(|(agent, _)| *agent).collect();
         let is_everyone = waiting.len() as u64 == self.live_agents + self.live_servers;
         for agent in waiting {
-            self.wake(agent, Wakeup::Doomed(doom), effects);
+            self.wake(agent, Wakeup::Cancelled(cancellation), effects);
         }
         // With no agent left to call it, a server is on its way to wait here, unless it is still
         // at work for a caller that has failed.
-        let will_all_come =
-            doom == Doom::LaunchEnded && !self.members.values().any(Member::is_serving);
+        let will_all_come = cancellation == Cancellation::LaunchEnded
+            && !self.members.values().any(Member::is_serving);
         if !is_everyone && !will_all_come {
-            effects.dooms.push((None, doom));
+            effects.cancellations.push((None, cancellation));
         }
     }
 }

@@ -81,9 +81,9 @@ impl State {
     /// Whether anything here shows that the batch exists, or did until it was forgotten.
     pub(crate) fn knows_batch(&self, batch: &Name) -> bool {
         self.forgotten.contains(batch)
-            || self.dooms.cancelled_batches.contains(batch)
+            || self.cancellations.cancelled_batches.contains(batch)
             || self.leases.of(batch).any(|lease| lease.state != LeaseState::Abandoned)
-            || self.census.batches().contains(batch)
+            || self.loss_recovery.batches().contains(batch)
             || self.homes.values().any(|home| {
                 home.batch_names().any(|name| name == *batch) || home.may_lack_launches_of(batch)
             })

@@ -67,7 +67,7 @@ impl State {
         }
     }
 
-    /// A machine that has been doomed meanwhile, by the loss of its home, stays so.
+    /// A machine that has been cancelled meanwhile, by the loss of its home, stays so.
     pub(super) fn take_back(
         &mut self,
         id: ResidentId,

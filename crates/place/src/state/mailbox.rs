@@ -13,8 +13,8 @@ use waypoint_machine::{Answer, Problem};
 use super::launch::{Effects, Launch};
 use super::loan::Woken;
 use crate::ids::{AgentId, PlaceId, Timestamp};
-use crate::letter::{Address, Awaited, Doom, End, Loan};
-use crate::look::{Cause, Seen, Waited};
+use crate::inspect::{Cause, Seen, Waited};
+use crate::letter::{Address, Awaited, Cancellation, End, Loan};
 use crate::resident::Wakeup;
 
 /// A receiver is handed up to this much at once, to spare it a round trip for each message.
@@ -191,8 +191,10 @@ impl Launch {
         self.untimed_waiters += u64::from(waiter.is_untimed());
         let earlier = member.waiter.replace(waiter);
         self.untimed_waiters -= u64::from(earlier.is_some_and(|it| it.is_untimed()));
-        if let Some(doom) = self.doom.or(member.has_overflowed.then_some(Doom::MailboxFull)) {
-            return self.wake(agent, Wakeup::Doomed(doom), effects);
+        if let Some(cancellation) =
+            self.cancellation.or(member.has_overflowed.then_some(Cancellation::MailboxFull))
+        {
+            return self.wake(agent, Wakeup::Cancelled(cancellation), effects);
         }
         match awaited {
             Awaited::Message { .. } | Awaited::Call => self.hand_over(agent, effects),
@@ -248,8 +250,8 @@ impl Launch {
         {
             member.has_overflowed = true;
             match member.is_waiting() {
-                true => self.wake(to, Wakeup::Doomed(Doom::MailboxFull), effects),
-                false => effects.dooms.push((Some(to), Doom::MailboxFull)),
+                true => self.wake(to, Wakeup::Cancelled(Cancellation::MailboxFull), effects),
+                false => effects.cancellations.push((Some(to), Cancellation::MailboxFull)),
             }
         }
     }

@@ -6,16 +6,16 @@
 mod backlog;
 mod batch;
 mod by_place;
-mod census;
+mod cancellation;
 mod claims;
-mod doom;
 mod fence;
 mod home;
 mod inbound;
-mod inquest;
 mod launch;
 mod leases;
 mod loan;
+mod loss_check;
+mod loss_recovery;
 mod mailbox;
 mod outbox;
 mod outcomes;
@@ -31,24 +31,24 @@ use serde::{Deserialize, Serialize};
 use waypoint_machine::ProgramHash;
 
 use backlog::Backlogged;
-use census::Census;
-pub use census::{CensusOrder, Phase, Sightings};
+use cancellation::Cancellations;
 pub use claims::{ClaimedLaunch, KnownLaunch};
-use doom::Dooms;
 pub use home::Home;
 pub use inbound::{Inbound, Known};
 use leases::Leases;
 pub use leases::{Lease, LeaseState};
 use loan::WokenLoans;
+use loss_recovery::LossRecovery;
+pub use loss_recovery::{LiveAgents, LossRecoveryOrder, Phase};
 pub use outbox::{Item, Outbox};
 pub use queue::{Queue, Queued};
 use residents::Residents;
-pub use retire::{Estate, Lifecycle};
+pub use retire::{HandoverState, Lifecycle};
 pub use session::{Recalled, Sessions};
 
 use crate::command::Document;
 use crate::ids::{AgentId, LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId, Timestamp};
-use crate::letter::{Doom, Letter, Target};
+use crate::letter::{Cancellation, Letter, Target};
 use crate::record::Change;
 use crate::resident::Wakeup;
 
@@ -75,8 +75,8 @@ pub struct State {
     pub(crate) homes: BTreeMap<PlaceId, Home>,
     pub(crate) woken: WokenLoans,
     pub(crate) queue: Queue,
-    pub(crate) dooms: Dooms,
-    pub(crate) census: Census,
+    pub(crate) cancellations: Cancellations,
+    pub(crate) loss_recovery: LossRecovery,
     /// It knows that it has forgotten its past, and does nothing more.
     pub(crate) is_halted: bool,
     pub(crate) forgotten: imbl::OrdSet<Name>,
@@ -98,13 +98,13 @@ pub enum Event {
     /// There is something new in the outbox.
     Outbound { to: PlaceId, sequence: Sequence },
     /// These agents are to be stopped, and may be at any place.
-    Doomed(Box<Target>, Doom),
+    Cancelled(Box<Target>, Cancellation),
     /// A launch has printed or ended.
     News,
     /// A launch has ended.
     Ended { has_failed: bool },
     /// A block of this batch's outcomes is full.
-    Sealed { home: PlaceId, batch: Name },
+    BlockFull { home: PlaceId, batch: Name },
 }
 
 /// A place in numbers.
@@ -154,8 +154,8 @@ impl State {
             homes: BTreeMap::from([(id, Home::default())]),
             woken: WokenLoans::new(),
             queue: Queue::default(),
-            dooms: Dooms::default(),
-            census: Census::default(),
+            cancellations: Cancellations::default(),
+            loss_recovery: LossRecovery::default(),
             is_halted: false,
             forgotten: imbl::OrdSet::new(),
             sessions: Sessions::default(),
@@ -252,13 +252,13 @@ impl State {
             Change::WallOffset { micros } => self.wall_offset_micros = micros,
             Change::Write(write) => self.tables.write(write),
             Change::Put { id, resident } => self.put(id, resident, events),
-            Change::Revise { id, revision } => {
+            Change::PutDelta { id, resident_delta } => {
                 let earlier = self.residents.get(id).expect("only a resident is revised");
-                self.put(id, Box::new(revision.apply(earlier)), events);
+                self.put(id, Box::new(resident_delta.apply(earlier)), events);
             }
             Change::Remove { id } => drop(self.take(id)),
             Change::Mail { to, letter } => {
-                self.census.notice_letter(to, &letter);
+                self.loss_recovery.notice_letter(to, &letter);
                 self.outbox.push(to, Item::Letter(letter), events);
             }
             Change::StepAtHome(posts) => self.step_at_home(posts, events),
@@ -283,12 +283,14 @@ impl State {
                 self.forget(batch, events)
             }
             Change::Announce(places) => self.announce(&places, events),
-            Change::StopSleeper { id, doom } => self.wake(id, Wakeup::Doomed(doom), events),
+            Change::StopSleeper { id, cancellation } => {
+                self.wake(id, Wakeup::Cancelled(cancellation), events)
+            }
             Change::Retire(lifecycle) => self.set_lifecycle(lifecycle, events),
-            Change::Bequeath => self.bequeath(events),
+            Change::HandOver => self.hand_over(events),
             Change::Fence(losses) => self.fence(losses, events),
             Change::Halt => self.is_halted = true,
-            Change::Census(order) => self.take_census(order, events),
+            Change::LossRecovery(order) => self.take_loss_recovery(order, events),
             Change::SetCapacity { capacity, session } => {
                 (self.capacity, self.capacity_session) = (capacity, session)
             }
@@ -312,10 +314,10 @@ impl State {
                     launch.hear_of_stranded(agent, *report)
                 });
             }
-            Letter::Sightings(all) => {
-                for (launch, sightings) in all {
+            Letter::LiveAgents(all) => {
+                for (launch, live_agents) in all {
                     self.with_launch(at, &launch, events, |launch, _| {
-                        launch.hear_of_sightings(sightings)
+                        launch.handle_live_agents(live_agents)
                     });
                 }
             }
@@ -341,10 +343,10 @@ impl State {
                 transaction.into_writes().into_iter().for_each(|write| tables.write(write));
                 self.outbox.answer(reply_to, Wakeup::Answer(answer), events);
             }
-            Letter::Estate(estate) => self.inherit(*estate, events),
-            Letter::Dooms { version, predecessors, dooms } => {
-                self.dooms.hear(from, version, &predecessors, dooms);
-                self.wake_the_doomed(events);
+            Letter::HandoverState(handover_state) => self.take_over(*handover_state, events),
+            Letter::Cancellations { version, predecessors, cancellations } => {
+                self.cancellations.hear(from, version, &predecessors, cancellations);
+                self.wake_cancelled(events);
             }
         }
     }

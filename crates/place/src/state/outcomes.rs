@@ -1,7 +1,7 @@
 //! The outcomes of one batch at one home, in the order in which its launches ended.
 //!
 //! They may wait here by the million until the batch is forgotten, and every checkpoint holds them
-//! all. So they are sealed in blocks, and the first checkpoint to meet a block compresses it, for
+//! all. So they are frozen in blocks, and the first checkpoint to meet a block compresses it, for
 //! good and for every copy of the state that shares it. That happens on the checkpoint's thread, and
 //! usually after the owner has read them, so a place's own thread pays for neither direction.
 //!
@@ -16,7 +16,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::command::{Outcome, Report};
 use crate::ids::Name;
 
-/// A block is sealed once it has reached this. Larger ones compress hardly any better.
+/// A block is frozen once it has reached this. Larger ones compress hardly any better.
 const BLOCK_BYTES_MIN: usize = 64 << 10;
 /// A larger block is left as it is, since to read it again would hold up the place.
 const COMPRESSED_BLOCK_BYTES_MAX: usize = 1 << 20;
@@ -25,7 +25,7 @@ const COMPRESSION_LEVEL: i32 = 1;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Outcomes {
     /// Each with the position of its first outcome.
-    sealed: Vec<(u64, Arc<Block>)>,
+    full_blocks: Vec<(u64, Arc<Block>)>,
     open: Vec<Arc<Outcome>>,
     open_bytes: u64,
     #[serde(deserialize_with = "crate::maps::read")]
@@ -85,18 +85,20 @@ impl Outcomes {
     fn with_states_from(&self, position: u64) -> impl Iterator<Item = Arc<Outcome>> {
         let open_start = self.len().saturating_sub(self.open.len() as u64);
         let passed = match position < open_start {
-            true => self.sealed.partition_point(|(start, _)| *start <= position).saturating_sub(1),
-            false => self.sealed.len(),
+            true => {
+                self.full_blocks.partition_point(|(start, _)| *start <= position).saturating_sub(1)
+            }
+            false => self.full_blocks.len(),
         };
         let skipped = move |start| position.saturating_sub(start) as usize;
         let of_block = move |(start, block): &(u64, Arc<Block>)| {
             block.outcomes().into_iter().skip(skipped(*start))
         };
         let open = self.open.iter().skip(skipped(open_start)).cloned();
-        self.sealed[passed..].iter().flat_map(of_block).chain(open)
+        self.full_blocks[passed..].iter().flat_map(of_block).chain(open)
     }
 
-    /// Says whether it has sealed a block.
+    /// Says whether it has frozen a block.
     pub fn push(&mut self, outcome: Outcome) -> bool {
         let bytes = (outcome_bytes(&outcome) + saved_bytes(&outcome)) as u64;
         self.bytes += outcome.id.len() as u64 + bytes;
@@ -107,15 +109,15 @@ impl Outcomes {
         if is_full {
             let start = self.len().saturating_sub(self.open.len() as u64);
             let contents = Contents::Plain(std::mem::take(&mut self.open));
-            self.sealed.push((start, Arc::new(Block(Mutex::new(contents)))));
+            self.full_blocks.push((start, Arc::new(Block(Mutex::new(contents)))));
             self.open_bytes = 0;
         }
         is_full
     }
 
-    /// Gives up its own copies of the blocks that `earlier` has lately sealed, for that one's.
+    /// Gives up its own copies of the blocks that `earlier` has lately frozen, for that one's.
     pub fn share_blocks_of(&mut self, earlier: &Outcomes) {
-        for (own, other) in self.sealed.iter_mut().zip(&earlier.sealed).rev() {
+        for (own, other) in self.full_blocks.iter_mut().zip(&earlier.full_blocks).rev() {
             if Arc::ptr_eq(&own.1, &other.1) || own != other {
                 return;
             }
@@ -235,7 +237,7 @@ mod tests {
     fn a_state_that_is_ahead_shares_the_blocks_of_the_one_behind() {
         let (behind, mut ahead) = (filled(200), filled(300));
         ahead.share_blocks_of(&behind);
-        assert!(behind.sealed.iter().all(|(_, block)| Arc::strong_count(block) == 2));
+        assert!(behind.full_blocks.iter().all(|(_, block)| Arc::strong_count(block) == 2));
         assert_eq!(ahead, filled(300));
     }
 }

@@ -87,11 +87,11 @@ impl Residents {
 
 impl State {
     /// Drops the images of the residents that have left by the time of a later committed state.
-    pub fn thin(&mut self, later: &State) {
+    pub fn elide(&mut self, later: &State) {
         self.hollow_out(|id| later.residents.has_left(id));
     }
 
-    /// Whether the states are equal, but for images that have been thinned out of either.
+    /// Whether the states are equal, but for images that have been elided out of either.
     pub fn agrees_with(&self, other: &State) -> bool {
         let hollow: Vec<_> = self.hollow_residents().chain(other.hollow_residents()).collect();
         let hollowed = |state: &State| {
@@ -103,7 +103,7 @@ impl State {
     }
 
     /// Whether it lacks the image of a resident that has not left by this or a later committed state.
-    pub fn is_too_thin_for(&self, later: &State) -> bool {
+    pub fn lacks_payload_for(&self, later: &State) -> bool {
         self.hollow_residents().any(|id| later.residents.get(id).is_some())
     }
 
@@ -133,14 +133,14 @@ impl State {
         );
         resident.begin_wait(self.clock);
         if let Wait::Sleep { until } = resident.wait
-            && (until <= self.clock || self.doom_of(&resident).is_some())
+            && (until <= self.clock || self.cancellation_of(&resident).is_some())
         {
             resident.wait = Wait::Over(Wakeup::Answer(Answer::Done));
         }
-        if matches!(resident.wait, Wait::Hop { to, .. } if self.census.is_lost(to)) {
+        if matches!(resident.wait, Wait::Hop { to, .. } if self.loss_recovery.is_lost(to)) {
             resident.wait = Wait::Over(Wakeup::Answer(Answer::Refused(RefusalReason::Retired)));
         }
-        self.census.notice(&resident);
+        self.loss_recovery.notice(&resident);
         match resident.wait {
             Wait::Over(_) => events.push(Event::Runnable(id)),
             Wait::Hop { to, .. } => self.outbox.push(to, Item::Hop(id), events),

@@ -18,21 +18,21 @@ const LEAD_MAX_MICROS: u64 = 2_000_000;
 pub struct AgentClock {
     time_of_day: Timestamp,
     /// The agent's last reading before this step, unless that is too far ahead.
-    floor: Timestamp,
+    earliest: Timestamp,
     readings: u64,
 }
 
 impl AgentClock {
     pub fn new(time_of_day: Timestamp, last_reading: Option<Timestamp>) -> AgentClock {
         let is_near = |last: &Timestamp| last.0.saturating_sub(time_of_day.0) <= LEAD_MAX_MICROS;
-        let floor = last_reading.filter(is_near).unwrap_or_default();
-        AgentClock { time_of_day, floor, readings: 0 }
+        let earliest = last_reading.filter(is_near).unwrap_or_default();
+        AgentClock { time_of_day, earliest, readings: 0 }
     }
 
     pub fn read(&mut self, fuel_spent: u64) -> Timestamp {
         let by_fuel = self.time_of_day.0.saturating_add(fuel_spent / FUEL_PER_MICROSECOND);
         let by_calls =
-            self.floor.0.saturating_add(self.readings.div_ceil(READINGS_PER_MICROSECOND));
+            self.earliest.0.saturating_add(self.readings.div_ceil(READINGS_PER_MICROSECOND));
         self.readings += 1;
         Timestamp(by_fuel.max(by_calls))
     }

@@ -1,4 +1,4 @@
-//! Failing an agent without running it: when it is doomed, or when its step has been dropped. The
+//! Failing an agent without running it: when it is cancelled, or when its step has been dropped. The
 //! report holds its state as it last stood.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -7,7 +7,7 @@ use waypoint_machine::{Answer, Encoding, Failure, Machine, SavedState};
 
 use super::{AgentStep, Dropped, Effects};
 use crate::command::Report;
-use crate::letter::{Doom, End, Letter, Post};
+use crate::letter::{Cancellation, End, Letter, Post};
 use crate::resident::{Form, Wait, Wakeup};
 
 /// Many agents inside one machine can fail in one step, and each may reach all of its data. Once their
@@ -19,25 +19,25 @@ pub(super) fn dropped(kind: &str, message: &str) -> Dropped {
 }
 
 impl AgentStep {
-    pub(super) fn doomed(&self, doom: Doom) -> Effects {
-        let (kind, message) = doom.describe();
-        let spares_others = doom == Doom::MailboxFull;
-        let mut effects = self.fail(spares_others, |machine, is_server| match machine {
-            _ if is_server && !spares_others => None,
+    pub(super) fn cancelled(&self, cancellation: Cancellation) -> Effects {
+        let (kind, message) = cancellation.describe();
+        let exempts_others = cancellation == Cancellation::MailboxFull;
+        let mut effects = self.fail(exempts_others, |machine, is_server| match machine {
+            _ if is_server && !exempts_others => None,
             Some(machine) => Some(machine.failure(kind, message)),
             None => Some(self.without_machine(Report::bare(kind, message, self.place).failure)),
         });
-        if doom == Doom::Cancelled {
+        if cancellation == Cancellation::Requested {
             effects.posts.insert(0, Post::Cancelled);
         }
         effects
     }
 
-    /// Whether the agent is lost is for the census to say. To any caller it has left either way.
+    /// Whether the agent is lost is for the loss recovery to say. To any caller it has left either way.
     pub(super) fn stranded(&self) -> Effects {
         let mut effects = self.no_effects();
         let Some(boundary) = effects.resident.boundaries.pop() else { return effects };
-        let (kind, message) = Doom::PlaceLost.describe();
+        let (kind, message) = Cancellation::PlaceLost.describe();
         let bare = Report::bare(kind, message, self.place).failure;
         let mut report = Report::new(bare, self.place, &boundary);
         let describe = || {
@@ -103,10 +103,10 @@ impl AgentStep {
     /// Fails the innermost boundary, and unless its callers are spared, each of those in turn.
     fn fail(
         &self,
-        spares_callers: bool,
+        exempts_callers: bool,
         describe: impl Fn(Option<&Machine>, bool) -> Option<Failure>,
     ) -> Effects {
-        let with_state = || self.fail_from(self.machine_before(), spares_callers, &describe);
+        let with_state = || self.fail_from(self.machine_before(), exempts_callers, &describe);
         catch_unwind(AssertUnwindSafe(with_state))
             .unwrap_or_else(|_| self.fail_from(None, false, &describe))
     }
@@ -114,7 +114,7 @@ impl AgentStep {
     fn fail_from(
         &self,
         mut machine: Option<Machine>,
-        spares_callers: bool,
+        exempts_callers: bool,
         describe: impl Fn(Option<&Machine>, bool) -> Option<Failure>,
     ) -> Effects {
         let (mut effects, mut saved_bytes) = (self.no_effects(), 0);
@@ -136,7 +136,7 @@ impl AgentStep {
             let Some(machine) = machine.as_mut().filter(|machine| machine.has_caller()) else {
                 continue;
             };
-            if spares_callers && let Ok(image) = machine.save() {
+            if exempts_callers && let Ok(image) = machine.save() {
                 effects.resident.form = Form::Image(image);
                 effects.resident.wait = Wait::Over(Wakeup::Answer(Answer::Ended));
                 break;

@@ -20,7 +20,7 @@ pub use self::lend::HOME_FUEL;
 use crate::backstop::Fault;
 use crate::directory::Directory;
 use crate::ids::{AgentId, PlaceId, ResidentId, Timestamp};
-use crate::letter::{Doom, Letter, Post};
+use crate::letter::{Cancellation, Letter, Post};
 use crate::resident::{Resident, Wait, Wakeup};
 use crate::tables::{Tables, Transaction, Write, answer_bytes};
 
@@ -36,7 +36,7 @@ pub struct AgentStep {
     pub(crate) clock: Timestamp,
     pub(crate) time_of_day: Timestamp,
     pub(crate) seed: [u8; 32],
-    pub(crate) doom: Option<Doom>,
+    pub(crate) cancellation: Option<Cancellation>,
     /// The machine is lent, and this is its home's attempt. `place` is still the machine's own.
     pub(crate) is_at_home: bool,
     /// What the host can give, which may be less than the agent's budget.
@@ -111,7 +111,7 @@ impl Reads {
 
 /// Why a step has no effects of its own.
 enum Dropped {
-    /// It has used up a trial allowance of fuel, not its budget. Or it is at home, and needs its place.
+    /// It has used up an inline attempt's allowance of fuel, not its budget. Or it is at home, and needs its place.
     Unfinished,
     Failed(Box<waypoint_machine::Failure>),
 }
@@ -119,22 +119,23 @@ enum Dropped {
 impl AgentStep {
     /// Runs it with all the fuel of its budget.
     pub fn run(self) -> AgentStepped {
-        let (effects, reads) = self.attempt(u64::MAX).expect("only a trial is left unfinished");
+        let (effects, reads) =
+            self.attempt(u64::MAX).expect("only an inline attempt is left unfinished");
         AgentStepped { id: self.id, effects, reads }
     }
 
     /// Runs it with at most so much fuel, or gives `None` if that is too little.
     pub(crate) fn attempt(&self, fuel: u64) -> Option<(Effects, Reads)> {
-        let doom = match self.resident.wait {
-            Wait::Over(Wakeup::Doomed(doom)) => Some(doom),
-            _ => self.doom,
+        let cancellation = match self.resident.wait {
+            Wait::Over(Wakeup::Cancelled(cancellation)) => Some(cancellation),
+            _ => self.cancellation,
         };
         let unread = Reads { version: 0, calls: Some(Vec::new()) };
         if self.resident.wait == Wait::Over(Wakeup::Stranded) {
             return Some((self.stranded(), unread));
         }
-        if let Some(doom) = doom {
-            return Some((self.doomed(doom), unread));
+        if let Some(cancellation) = cancellation {
+            return Some((self.cancelled(cancellation), unread));
         }
         if let Some(fault) = self.fault {
             return Some((self.blamed(fault), unread));

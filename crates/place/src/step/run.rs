@@ -24,8 +24,8 @@ pub(super) const HOP_BYTES_MAX: usize = 16 << 20;
 /// What one step may ask its place to store, whatever its budget.
 const EFFECT_BYTES_MAX: u64 = 256 << 20;
 const READS_KEPT_BYTES_MAX: usize = 8 << 20;
-/// A trial that has saved this much of failed agents leaves any further one to another thread.
-const TRIAL_SAVED_BYTES_MAX: usize = 64 << 10;
+/// An inline attempt that has saved this much of failed agents leaves any further one to another thread.
+const INLINE_SAVED_BYTES_MAX: usize = 64 << 10;
 /// What a request costs, in instructions, besides its bytes.
 const REQUEST_FUEL: u64 = 100;
 const BYTES_PER_FUEL: usize = 8;
@@ -36,7 +36,7 @@ pub(super) struct Run<'a> {
     fuel: u64,
     clock: AgentClock,
     /// Whether it is on the place's own thread.
-    pub is_trial: bool,
+    pub is_inline: bool,
     /// Whether all its requests so far could have been made anywhere.
     is_placeless: bool,
     pub effects: Effects,
@@ -68,19 +68,19 @@ pub(super) fn run(step: &AgentStep, allowance: u64) -> Result<(Effects, Reads), 
     let fuel = allowance.min(step.resident.terms.limits.fuel);
     let mut effects = step.no_effects();
     let machine = start(step, &mut effects.resident, step.budget(fuel))?;
-    let is_trial = allowance < u64::MAX;
+    let is_inline = allowance < u64::MAX;
     let mut run = Run {
         step,
         machine,
         fuel,
         clock: AgentClock::new(step.time_of_day, step.resident.last_reading),
-        is_trial,
+        is_inline,
         is_placeless: true,
         first_depth: effects.resident.boundaries.len(),
         effects,
         transaction: Transaction::new(&step.tables),
-        // Nothing comes between a trial and its commit, so its reads need not be kept.
-        reads: Reads { version: step.tables.version(), calls: (!is_trial).then(Vec::new) },
+        // Nothing comes between an inline attempt and its commit, so its reads need not be kept.
+        reads: Reads { version: step.tables.version(), calls: (!is_inline).then(Vec::new) },
         read_bytes: 0,
         posted_bytes: 0,
         saved_bytes: 0,
@@ -97,7 +97,7 @@ pub(super) fn run(step: &AgentStep, allowance: u64) -> Result<(Effects, Reads), 
 
 fn start(step: &AgentStep, resident: &mut Resident, budget: Budget) -> Result<Machine, Dropped> {
     let (program, handle) = (step.program.clone(), resident.outermost().to_handle());
-    // Starting copies no more than it was given, so it is not held against a trial's fuel.
+    // Starting copies no more than it was given, so it is not held against an inline attempt's fuel.
     let unhurried = Budget { fuel: u64::MAX, ..budget };
     let mut machine = match &resident.form {
         Form::Arguments(json) => {
@@ -204,7 +204,7 @@ impl Run<'_> {
         if !failure.is_exception && failure.kind != "Unsupported" {
             return Err(Dropped::Failed(Box::new(failure)));
         }
-        if self.is_trial && self.saved_bytes > TRIAL_SAVED_BYTES_MAX {
+        if self.is_inline && self.saved_bytes > INLINE_SAVED_BYTES_MAX {
             return Err(Dropped::Unfinished);
         }
         if self.saved_bytes <= SAVED_BYTES_MAX || !self.machine.has_caller() {
@@ -334,7 +334,7 @@ impl Run<'_> {
         if !self.may_use(&name) {
             return Ok(no_such_table(&name));
         }
-        let answer = match self.is_trial {
+        let answer = match self.is_inline {
             true => self
                 .transaction
                 .perform_within(&name, &operation, QUICK_SCAN_BYTES_MAX)

@@ -9,8 +9,8 @@ use super::Dropped;
 use super::run::{Run, unusable};
 use crate::resident::{Wait, Wakeup};
 
-/// In values looked at. About a trial's time.
-const TRIAL_WORK_MAX: usize = 20_000;
+/// In values looked at. About an inline attempt's time.
+const INLINE_WORK_MAX: usize = 20_000;
 /// More than the default budget of memory can hold, and about a step's time.
 const WORK_MAX: usize = 32 << 20;
 
@@ -23,9 +23,9 @@ impl Run<'_> {
         machine: &Machine,
         extent: Extent,
     ) -> Result<Box<MemoryReport>, Dropped> {
-        let work_max = if self.is_trial { TRIAL_WORK_MAX } else { WORK_MAX };
+        let work_max = if self.is_inline { INLINE_WORK_MAX } else { WORK_MAX };
         let report = machine.memory_report(extent, work_max);
-        if self.is_trial && !report.is_complete {
+        if self.is_inline && !report.is_complete {
             return Err(Dropped::Unfinished);
         }
         Ok(Box::new(report))

@@ -1,4 +1,4 @@
-//! Boundaries inside boundaries, when they are refused, dropped or doomed.
+//! Boundaries inside boundaries, when they are refused, dropped or cancelled.
 
 use serde_json::json;
 use waypoint_place::{Command, Limits};

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use serde_json::json;
 use waypoint_place::{
-    CensusOrder, Command, Era, LaunchKey, Limits, NewLaunch, Outcome, Phase, PlaceId, Rejection,
-    Reply, Standing, Terms,
+    Command, Era, LaunchKey, Limits, LossRecoveryOrder, NewLaunch, Outcome, Phase, PlaceId,
+    Rejection, Reply, Standing, Terms,
 };
 
 use crate::world::{A, B, HOME as REGISTRAR, World, failures, result, the_launch};
@@ -32,7 +32,7 @@ fn outcomes(world: &mut World, home: PlaceId) -> Vec<Arc<Outcome>> {
     }
 }
 
-/// Declares places lost, and holds the census. `B` answers for them from then on.
+/// Declares places lost, and holds the loss recovery. `B` answers for them from then on.
 fn lose(world: &mut World, lost: &[PlaceId]) {
     lose_with(world, lost, |_, _| {});
 }
@@ -50,14 +50,15 @@ fn lose_with(world: &mut World, lost: &[PlaceId], mut before: impl FnMut(&mut Wo
         before(world, phase);
         let lost = lost.iter().map(|place| (*place, B)).collect();
         let order =
-            CensusOrder { era: Era(1), phase, lost, registrars: 1, batches: batches.clone() };
+            LossRecoveryOrder { era: Era(1), phase, lost, registrars: 1, batches: batches.clone() };
         for place in survivors.clone() {
             world.work(place);
-            world.ask(place, Command::Census(order.clone()));
+            world.ask(place, Command::LossRecovery(order.clone()));
         }
         world.pass(3.0);
         for place in survivors.clone() {
-            let Reply::Batches(known) = world.ask(place, Command::Census(order.clone())) else {
+            let Reply::Batches(known) = world.ask(place, Command::LossRecovery(order.clone()))
+            else {
                 panic!("{place:?} has not finished {phase:?}")
             };
             batches.extend(known);
@@ -180,7 +181,7 @@ fn a_batch_that_left_no_trace_does_not_run_again_if_its_input_is_repeated() {
 }
 
 #[test]
-fn a_launch_that_a_stand_in_refuses_during_the_census_gets_one_outcome() {
+fn a_launch_that_a_stand_in_refuses_during_the_loss_recovery_gets_one_outcome() {
     let mut world = World::new();
     lose_with(&mut world, &[A], |world, phase| {
         if phase == Phase::Report {
@@ -217,8 +218,8 @@ fn claims_count_towards_the_size_of_what_a_retiring_place_hands_over() {
         let launch = starting_at(&mut world, A, &id.to_string(), COUNT_A_RUN);
         assert_eq!(world.submit(NewLaunch { arguments, ..launch }), Reply::Done);
     }
-    let Reply::Occupancy(occupancy) = world.ask(REGISTRAR, Command::Inspect) else { panic!() };
-    assert!(occupancy.estate_bytes >= 10_000, "{occupancy:?}");
+    let Reply::Occupancy(occupancy) = world.ask(REGISTRAR, Command::GetOccupancy) else { panic!() };
+    assert!(occupancy.handover_bytes >= 10_000, "{occupancy:?}");
 }
 
 #[test]
@@ -278,11 +279,11 @@ fn cancelling_one_launch_commits_nothing_at_other_places_unless_the_hints_are_lo
                 format!("def main(_):\n    travel('b')\n    while True:\n        {wait}\n");
             launch(&mut world, A, "launch", &source);
             world.pass(1.0);
-            let records = world.thinned(REGISTRAR).len();
+            let records = world.elided(REGISTRAR).len();
             world.loses_hints = are_hints_lost;
             assert_eq!(world.ask(A, Command::Cancel(the_launch())), Reply::Done);
             assert_eq!(failures(&outcomes(&mut world, A)[0]), ["Cancelled"]);
-            assert_eq!(world.thinned(REGISTRAR).len() > records, are_hints_lost);
+            assert_eq!(world.elided(REGISTRAR).len() > records, are_hints_lost);
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Machines that are lent to their home, and take their steps there.
 
 use serde_json::json;
-use waypoint_place::{CensusOrder, Command, Era, Limits, Phase, PlaceId, Reply, Standing};
+use waypoint_place::{Command, Era, Limits, LossRecoveryOrder, Phase, PlaceId, Reply, Standing};
 
 use crate::world::{A, B, HOME, World, failures, result, the_launch};
 
@@ -222,18 +222,22 @@ def main():
     assert!(variables.any(|(name, value)| name == "turn" && value == "6"));
 }
 
-/// Does the steward's part, for a place that is out of reach.
+/// Does the coordinator's part, for a place that is out of reach.
 pub fn lose(world: &mut World, lost: PlaceId, successor: PlaceId) {
     use Phase::{Fence, Judge, List, Part, Report, Watch};
     world.set_standing(lost, Standing::Lost { successor, era: Era(1) });
     for phase in [Fence, Watch, List, Part, Report, Judge] {
         let lost = vec![(lost, successor)];
-        let order = CensusOrder { era: Era(1), phase, lost, registrars: 1, batches: Vec::new() };
+        let order =
+            LossRecoveryOrder { era: Era(1), phase, lost, registrars: 1, batches: Vec::new() };
         for place in [HOME, successor] {
             world.work(place);
-            world.ask(place, Command::Census(order.clone()));
+            world.ask(place, Command::LossRecovery(order.clone()));
             world.pass(1.0);
-            assert!(matches!(world.ask(place, Command::Census(order.clone())), Reply::Batches(_)));
+            assert!(matches!(
+                world.ask(place, Command::LossRecovery(order.clone())),
+                Reply::Batches(_)
+            ));
         }
         world.fail_over(HOME);
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use waypoint_machine::{FrameReport, SavedState};
-use waypoint_place::{Command, Limits, Look, Outcome, Reply, Report, View};
+use waypoint_place::{Command, InspectQuery, Limits, Outcome, Reply, Report, View};
 
 use crate::loans::lose;
 use crate::world::{A, B, HOME, World, failures, result, the_launch};
@@ -11,8 +11,8 @@ use crate::world::{A, B, HOME, World, failures, result, the_launch};
 /// Far more than a report shows of a variable.
 const FINDINGS: &str = "findings = ['finding %d' % n for n in range(100_000)]";
 
-fn look(world: &mut World, look: Look) -> View {
-    let Reply::View(view) = world.ask(HOME, Command::Look(Box::new(look))) else {
+fn inspect(world: &mut World, query: InspectQuery) -> View {
+    let Reply::View(view) = world.ask(HOME, Command::Inspect(Box::new(query))) else {
         panic!("there is no view")
     };
     *view
@@ -21,8 +21,9 @@ fn look(world: &mut World, look: Look) -> View {
 fn saved_state(world: &mut World, child: Option<u64>) -> Option<SavedState> {
     let mut bytes = Vec::new();
     loop {
-        let wanted = Look::SavedState { launch: the_launch(), child, from: bytes.len() as u64 };
-        let View::SavedState(part) = look(world, wanted) else { panic!() };
+        let wanted =
+            InspectQuery::SavedState { launch: the_launch(), child, from: bytes.len() as u64 };
+        let View::SavedState(part) = inspect(world, wanted) else { panic!() };
         let (part, bytes_left) = part?;
         bytes.extend_from_slice(&part.bytes);
         if bytes_left == 0 {
@@ -69,7 +70,7 @@ fn lose_b(world: &mut World) {
 /// The lost place still holds what it held, so `World::finish` would object.
 fn outcome(world: &mut World) -> Option<Arc<Outcome>> {
     world.pass(60.0);
-    match look(world, Look::Launch { launch: the_launch(), agents: Vec::new() }) {
+    match inspect(world, InspectQuery::Launch { launch: the_launch(), agents: Vec::new() }) {
         View::Ended(outcome) => Some(outcome),
         _ => None,
     }
@@ -181,10 +182,11 @@ def main(order):
         );
         let mut world = launched(Limits::default(), &source);
         assert_eq!(outcome(&mut world), None, "it would wait on machines that never fail, too");
-        let running = look(&mut world, Look::Launch { launch: the_launch(), agents: Vec::new() });
+        let running =
+            inspect(&mut world, InspectQuery::Launch { launch: the_launch(), agents: Vec::new() });
         let View::Running { failures, .. } = running else { panic!() };
         assert_eq!(failures[0].failure.kind, "KeyError");
-        let listed = look(&mut world, Look::Failures("batch".into()));
+        let listed = inspect(&mut world, InspectQuery::Failures("batch".into()));
         let View::Failures { count: 0, failed_children: 1, children_of_running, .. } = listed
         else {
             panic!("{listed:?}")

@@ -47,7 +47,7 @@ def main():
 }
 
 #[test]
-fn a_place_is_not_sealed_while_its_estate_is_too_large_to_send() {
+fn a_place_is_not_sealed_while_its_handover_is_too_large_to_send() {
     let mut world = World::new();
     let source = "
 def fail():
@@ -65,14 +65,14 @@ def main():
     let [first, .., last] = &outcome.failures[..] else { panic!() };
     assert_eq!([first, last].map(|report| report.failure.message.len()), [16_000, 80]);
 
-    let seal = Command::Seal { attempt: 1, successor: A, drops_tables: true };
-    let Reply::Occupancy(occupancy) = world.ask(HOME, seal) else { panic!("it was sealed") };
-    assert!(occupancy.estate_bytes > Occupancy::ESTATE_BYTES_MAX);
+    let freeze = Command::Freeze { attempt: 1, successor: A, drops_tables: true };
+    let Reply::Occupancy(occupancy) = world.ask(HOME, freeze) else { panic!("it was frozen") };
+    assert!(occupancy.handover_bytes > Occupancy::HANDOVER_BYTES_MAX);
     assert_eq!(world.ask(HOME, Command::Forget("batch".into())), Reply::Done);
-    let seal = Command::Seal { attempt: 2, successor: A, drops_tables: true };
-    world.ask(HOME, seal.clone());
+    let freeze = Command::Freeze { attempt: 2, successor: A, drops_tables: true };
+    world.ask(HOME, freeze.clone());
     world.pass(5.0);
-    assert_eq!(world.ask(HOME, seal), Reply::Done);
+    assert_eq!(world.ask(HOME, freeze), Reply::Done);
 }
 
 /// Both places have long been idle by then, so neither's last record says what time it is.

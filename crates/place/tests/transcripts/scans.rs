@@ -38,7 +38,7 @@ fn a_dump_is_one_view_while_the_place_goes_on() {
 }
 
 #[test]
-fn an_agents_long_scan_ends_its_trial() {
+fn an_agents_long_scan_ends_its_inline() {
     let mut world = stocked(A);
     world.launch(Limits::default(), "def main():\n    return len(stock.scan())\n");
     world.pass(1.0);

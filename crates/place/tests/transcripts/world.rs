@@ -242,9 +242,9 @@ impl World {
     }
 
     /// The place's records, as they would be sent to a replica now.
-    pub fn thinned(&self, at: PlaceId) -> Vec<Bytes> {
+    pub fn elided(&self, at: PlaceId) -> Vec<Bytes> {
         let records = self.records.iter().filter(|(place, _)| *place == at);
-        records.map(|(_, record)| self.places[at.0 as usize].thin(record).record).collect()
+        records.map(|(_, record)| self.places[at.0 as usize].elide(record).record).collect()
     }
 
     /// A replica that has applied only these takes the lead, and is the place from now on.
@@ -372,12 +372,12 @@ impl World {
         assert_eq!(self.ask(at, Command::SetCapacity { capacity, session }), Reply::Done);
     }
 
-    /// Does the steward's part, for a place that is empty, and then tells every place the news.
+    /// Does the coordinator's part, for a place that is empty, and then tells every place the news.
     pub fn retire(&mut self, place: PlaceId, successor: PlaceId) {
-        let seal = Command::Seal { attempt: 1, successor, drops_tables: true };
-        self.ask(place, seal.clone());
+        let freeze = Command::Freeze { attempt: 1, successor, drops_tables: true };
+        self.ask(place, freeze.clone());
         self.pass(5.0);
-        assert_eq!(self.ask(place, seal), Reply::Done);
+        assert_eq!(self.ask(place, freeze), Reply::Done);
         self.set_standing(place, Standing::Retired { successor });
     }
 

@@ -65,7 +65,7 @@ thread_local! {
 /// `restart` is called on a thread of its own, and must not return.
 pub fn start(restart: impl FnOnce(&LaunchKey, Fault) + Send + 'static) -> io::Result<()> {
     let (mut reader, reports) = io::pipe()?;
-    process::spawn_vital("backstop", move || {
+    process::spawn_critical("backstop", move || {
         let mut report = [0; 1 + 2 * (size_of::<usize>() + NAME_BYTES_MAX)];
         while reader.read(&mut report).is_err() {}
         let (launch, fault) = decode(&report).expect("a signal handler wrote it whole");

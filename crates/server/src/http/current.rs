@@ -14,7 +14,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use tokio::time::sleep;
 use waypoint_client::api::{Code, Problem};
-use waypoint_node::KEEPER;
+use waypoint_node::METADATA_GROUP;
 use waypoint_place::{Command, Directory, PlaceId, Reply};
 
 use super::gateway::Call;
@@ -35,7 +35,7 @@ impl Call {
             self.tell_everywhere(Command::Ping).await
         };
         tokio::select! {
-            Ok(Reply::Done) = self.ask(KEEPER, Command::Ping) => {}
+            Ok(Reply::Done) = self.ask(METADATA_GROUP, Command::Ping) => {}
             answered = ask_all_places => answered?,
         }
         Ok(self.directory())

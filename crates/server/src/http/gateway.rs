@@ -119,16 +119,16 @@ impl Call {
     pub async fn edit_map(&self, edit: Edit) -> Result<Arc<ClusterMap>, Problem> {
         match timeout(self.timeout, self.gateway.node.request(Request::EditMap(edit))).await {
             Ok(Response::Map(map)) => Ok(map),
-            // A census ends by itself, so the client should try again.
-            Ok(Response::EditRefused(error @ EditError::CensusUnderWay)) => {
+            // A loss recovery ends by itself, so the client should try again.
+            Ok(Response::EditRefused(error @ EditError::LossRecoveryUnderWay)) => {
                 Err(Problem::new(Code::Unavailable, error.to_string()))
             }
             Ok(Response::EditRefused(error)) => Err(Problem::new(Code::Invalid, error.to_string())),
-            _ => Err(self.no_answer_from_keeper()),
+            _ => Err(self.no_answer_from_metadata_group()),
         }
     }
 
-    pub fn no_answer_from_keeper(&self) -> Problem {
+    pub fn no_answer_from_metadata_group(&self) -> Problem {
         let message = format!("{} has no answer from the nodes that keep the map", self.gateway.me);
         Problem::new(Code::Unavailable, message)
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures_util::future::{pending, select_ok};
 use tokio::time::{sleep, timeout};
 use waypoint_client::api::Problem;
-use waypoint_place::{Command, LaunchKey, Look, NewLaunch, PlaceId, Rejection, Reply};
+use waypoint_place::{Command, InspectQuery, LaunchKey, NewLaunch, PlaceId, Rejection, Reply};
 
 use super::gateway::{Call, rejected, unexpected};
 
@@ -60,8 +60,8 @@ impl Call {
     async fn search_for_home(&self, launch: &LaunchKey) -> PlaceId {
         sleep(REGISTRAR_TIMEOUT).await;
         let ask = async |place| {
-            let look = Look::Launch { launch: launch.clone(), agents: Vec::new() };
-            self.ask(place, Command::Look(Box::new(look))).await.map(|_| place)
+            let look = InspectQuery::Launch { launch: launch.clone(), agents: Vec::new() };
+            self.ask(place, Command::Inspect(Box::new(look))).await.map(|_| place)
         };
         match select_ok(self.directory().places().map(|place| Box::pin(ask(place)))).await {
             Ok((home, _)) => home,

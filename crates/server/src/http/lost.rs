@@ -1,4 +1,4 @@
-//! Declaring a place lost, and saying how far the census has got.
+//! Declaring a place lost, and saying how far the loss recovery has got.
 //!
 //! The request only edits the map, so it can be repeated at any node, and that is how a client waits.
 
@@ -21,7 +21,7 @@ const PING_TIMEOUT: Duration = Duration::from_secs(2);
     tag = "members", responses((status = OK, body = Loss)))]
 pub async fn declare(call: Call, Path(name): Path<String>) -> Answered {
     let map = call.edit_map(Edit::DeclareLost(call.place(&name).await?)).await?;
-    if map.census.is_none() {
+    if map.loss_recovery.is_none() {
         return Ok(json(&Loss::Counted));
     }
     let (directory, mut call) = (map.directory(), call);

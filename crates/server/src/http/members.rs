@@ -1,6 +1,6 @@
 //! Adding and removing nodes, and adding places.
 //!
-//! The steward moves the replicas. So each request can be repeated at any node, and that is also
+//! The coordinator moves the replicas. So each request can be repeated at any node, and that is also
 //! how a client waits.
 
 use std::collections::BTreeSet;
@@ -9,7 +9,8 @@ use axum::extract::Path;
 use tokio::time::timeout;
 use waypoint_client::api::{AtRisk, Code, NewPlace, Problem, Removal, Remove, check_name};
 use waypoint_node::{
-    ClusterMap, Edit, EditError, KEEPER, Membership, NodeEntry, NodeId, Request, Response, Status,
+    ClusterMap, Edit, EditError, METADATA_GROUP, Membership, NodeEntry, NodeId, Request, Response,
+    Status,
 };
 use waypoint_place::{Command, PlaceId, Reply};
 
@@ -96,7 +97,7 @@ pub async fn remove_node(call: Call, Path(name): Path<String>, mut body: Payload
     }
 }
 
-/// The removal of a node that is up goes through the keeper, so that two such removals cannot each
+/// The removal of a node that is up goes through the metadata group, so that two such removals cannot each
 /// count on the other's node. One that is down has been counted as gone by every other removal.
 async fn force_removal(
     call: &Call,
@@ -115,7 +116,7 @@ async fn force_removal(
             Err(Problem::new(Code::Busy, error.to_string()))
         }
         Ok(Response::EditRefused(error)) => Err(Problem::new(Code::Invalid, error.to_string())),
-        _ => Err(call.no_answer_from_keeper()),
+        _ => Err(call.no_answer_from_metadata_group()),
     }
 }
 
@@ -129,7 +130,7 @@ fn name_groups(map: &ClusterMap, groups: impl IntoIterator<Item = PlaceId>) -> A
     let mut named = AtRisk::default();
     for place in groups {
         match place {
-            KEEPER => named.map = true,
+            METADATA_GROUP => named.map = true,
             _ => named.places.push(map.places[place.0 as usize].listing.name.clone()),
         }
     }
@@ -148,7 +149,7 @@ fn progress(map: &ClusterMap, views: &[Option<Status>], node: NodeId) -> Removal
     let removed = map.removed();
     let is_led = |place| views.iter().flatten().flat_map(|it| &it.led).any(|it| it.place == place);
     let is_lost =
-        |it: &PlaceId| *it != KEEPER && map.is_beyond_repair(*it, &removed) && !is_led(*it);
+        |it: &PlaceId| *it != METADATA_GROUP && map.is_beyond_repair(*it, &removed) && !is_led(*it);
     let (lost, moving): (Vec<_>, Vec<_>) = map.groups().filter(is_unfinished).partition(is_lost);
     let staying: Vec<NodeId> = map.node_ids().filter(|it| map.membership(*it).stays()).collect();
     let has_nowhere_to_go = |place: &PlaceId| {

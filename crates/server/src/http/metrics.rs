@@ -13,8 +13,8 @@ use prometheus::proto::{
 };
 use prometheus::{TEXT_FORMAT, TextEncoder};
 use waypoint_client::api::{Code, Problem};
-use waypoint_node::{Counters, Histogram, Vitals};
-use waypoint_place::Glance;
+use waypoint_node::{Counters, Histogram, NodeMetrics};
+use waypoint_place::PlaceSummary;
 
 use super::gateway::{Call, Gateway};
 use super::guard::Answered;
@@ -44,12 +44,12 @@ const BUCKETS_MICROS: [u64; 15] = [
     tag = "cluster", responses((status = OK, body = String, content_type = "text/plain")))]
 pub async fn metrics(Call { gateway, .. }: Call) -> Answered {
     let silent = || Problem::new(Code::Unavailable, "the node's thread does not answer");
-    let vitals = gateway.node.vitals().await.ok_or_else(silent)?;
+    let metrics = gateway.node.metrics().await.ok_or_else(silent)?;
     let mut page = Page::default();
-    page.add_counters(&vitals.counters);
-    page.add_places(&vitals);
-    page.add_health(&vitals);
-    page.add_process(&gateway.node, &vitals);
+    page.add_counters(&metrics.counters);
+    page.add_places(&metrics);
+    page.add_health(&metrics);
+    page.add_process(&gateway.node, &metrics);
     page.add_disk(&gateway).await;
     let text = TextEncoder::new().encode_to_string(&page.0);
     let text = text.map_err(|error| Problem::new(Code::Internal, error.to_string()))?;
@@ -77,9 +77,9 @@ impl Page {
         }
     }
 
-    fn add_places(&mut self, vitals: &Vitals) {
-        let glances = || vitals.led.iter().map(|led| led.glance);
-        let sum = |pick: fn(Glance) -> u64| glances().map(pick).sum::<u64>();
+    fn add_places(&mut self, metrics: &NodeMetrics) {
+        let place_summaries = || metrics.led.iter().map(|led| led.place_summary);
+        let sum = |pick: fn(PlaceSummary) -> u64| place_summaries().map(pick).sum::<u64>();
         for (name, help, count) in [
             ("places_led", "Places led here.", sum(|_| 1)),
             (
@@ -93,14 +93,16 @@ impl Page {
         ] {
             self.gauge(&format!("waypoint_{name}"), help, count as f64);
         }
-        let oldest = glances().filter_map(|glance| Some(glance.oldest_doubt?.age)).max();
+        let oldest = place_summaries()
+            .filter_map(|place_summary| Some(place_summary.oldest_doubt?.age))
+            .max();
         let help = "How long this leader has waited for its oldest verdict, or 0.";
         self.gauge("waypoint_oldest_doubt_seconds", help, oldest.unwrap_or_default().as_secs_f64());
         let help = "From the first offer of an agent until its source hears that it was accepted.";
-        self.histogram("waypoint_hop_duration_seconds", help, &vitals.hop_times);
+        self.histogram("waypoint_hop_duration_seconds", help, &metrics.hop_times);
     }
 
-    fn add_health(&mut self, of: &Vitals) {
+    fn add_health(&mut self, of: &NodeMetrics) {
         for (name, help, count) in [
             ("replicas", "Replicas here.", of.replicas),
             ("replicas_recovering", "Those that have yet to catch up.", of.recovering),
@@ -121,10 +123,10 @@ impl Page {
         }
     }
 
-    fn add_process(&mut self, node: &NodeHandle, vitals: &Vitals) {
+    fn add_process(&mut self, node: &NodeHandle, metrics: &NodeMetrics) {
         let used = node.usage();
         let seconds = |micros| Duration::from_micros(micros).as_secs_f64();
-        let (cpu, started) = (seconds(used.cpu_micros), seconds(vitals.history.started.0));
+        let (cpu, started) = (seconds(used.cpu_micros), seconds(metrics.history.started.0));
         self.counter("process_cpu_seconds_total", "User and system time.", cpu);
         self.gauge("process_start_time_seconds", "When it started, since 1970.", started);
         self.gauge("process_resident_memory_bytes", "Resident memory.", used.memory_bytes as f64);

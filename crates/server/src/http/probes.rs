@@ -36,7 +36,7 @@ pub async fn ready(State(gateway): State<Arc<Gateway>>) -> Verdict {
 /// Why the node is not ready, or `None` if it does not answer.
 async fn readiness(gateway: &Gateway) -> Option<Option<&'static str>> {
     let node = gateway.node.clone();
-    let asking = async move { Some(node.vitals().await?.why_not_ready()) };
+    let asking = async move { Some(node.metrics().await?.why_not_ready()) };
     gateway.readiness.get(SHARED_FOR, asking).await?
 }
 

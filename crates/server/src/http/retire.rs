@@ -1,6 +1,6 @@
 //! Asking for a place to retire, and saying how far that has got.
 //!
-//! The request only edits the map, and the steward does the rest. So it can be repeated at any node,
+//! The request only edits the map, and the coordinator does the rest. So it can be repeated at any node,
 //! and that is also how a client waits.
 
 use axum::extract::Path;
@@ -21,8 +21,8 @@ pub async fn retire(call: Call, Path(name): Path<String>, mut body: Payload) -> 
     let place = call.place(&name).await?;
     let map = call.edit_map(Edit::Nothing).await?;
     if map.standing(place) == Some(Standing::Open) {
-        let occupancy = occupancy(&call, place, Command::Inspect).await?;
-        check_estate(&name, &occupancy, "it stays open")?;
+        let occupancy = occupancy(&call, place, Command::GetOccupancy).await?;
+        check_handover(&name, &occupancy, "it stays open")?;
         let rows = occupancy.rows;
         if rows > 0 && !drop_tables {
             let message = format!("the tables of {name} hold rows ({rows}), so it stays open");
@@ -44,11 +44,11 @@ async fn progress(call: &Call, map: &ClusterMap, place: PlaceId) -> Result<Retir
         let successor = directory.name(handover.successor).to_owned();
         return Ok(Retirement::HandingOver { successor });
     }
-    // The steward closes it too, but may be busy with another place's handover.
+    // The coordinator closes it too, but may be busy with another place's handover.
     let occupancy = occupancy(call, place, Command::Close).await?;
-    check_estate(directory.name(place), &occupancy, "it refuses arrivals, but cannot end yet")?;
+    check_handover(directory.name(place), &occupancy, "it refuses arrivals, but cannot end yet")?;
     let drops_tables = map.places[place.0 as usize].drops_tables;
-    if occupancy.allows_sealing(drops_tables)
+    if occupancy.allows_freezing(drops_tables)
         && let Ok(successor) = map.successor_for(place)
     {
         return Ok(Retirement::HandingOver { successor: directory.name(successor).to_owned() });
@@ -63,12 +63,12 @@ async fn progress(call: &Call, map: &ClusterMap, place: PlaceId) -> Result<Retir
     Ok(Retirement::Occupied { agents, servers, launches })
 }
 
-fn check_estate(name: &str, occupancy: &Occupancy, consequence: &str) -> Result<(), Problem> {
-    if !occupancy.is_estate_too_large() {
+fn check_handover(name: &str, occupancy: &Occupancy, consequence: &str) -> Result<(), Problem> {
+    if !occupancy.is_handover_too_large() {
         return Ok(());
     }
-    let [held, most] =
-        [occupancy.estate_bytes, Occupancy::ESTATE_BYTES_MAX].map(|bytes| bytes.div_ceil(1 << 20));
+    let [held, most] = [occupancy.handover_bytes, Occupancy::HANDOVER_BYTES_MAX]
+        .map(|bytes| bytes.div_ceil(1 << 20));
     let message = format!(
         "{name} holds {held} MiB of results and messages and can hand over {most}, so {consequence}"
     );

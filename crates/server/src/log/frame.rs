@@ -42,7 +42,7 @@ pub enum Change {
         last: Key,
     },
     /// The value is a recipe that quotes earlier frames.
-    PutAbridged {
+    PutDeduplicated {
         key: Key,
         value: Digest,
         sources: Sources,
@@ -53,13 +53,13 @@ impl Change {
     /// What it has among the frame's values.
     pub fn value(&self) -> Option<Digest> {
         match *self {
-            Change::Put { value, .. } | Change::PutAbridged { value, .. } => Some(value),
+            Change::Put { value, .. } | Change::PutDeduplicated { value, .. } => Some(value),
             Change::Remove { .. } => None,
         }
     }
 }
 
-/// What the index must know of an abridged value.
+/// What the index must know of a deduplicated value.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Sources {
     pub oldest_segment: u64,
@@ -132,14 +132,18 @@ fn encode_exactly(value: &impl Serialize) -> Vec<u8> {
 pub struct Header {
     pub sequence: Sequence,
     /// Nothing in the frames before this one is needed any more.
-    pub floor: Sequence,
+    pub oldest_needed: Sequence,
 }
 
 impl Header {
     pub fn stamp(self, head: &mut [u8], salt: u64) {
         let (header, changes) = head.split_at_mut(HEADER_BYTES);
-        let words =
-            [self.sequence.0, self.floor.0, changes.len() as u64, XxHash3_64::oneshot(changes)];
+        let words = [
+            self.sequence.0,
+            self.oldest_needed.0,
+            changes.len() as u64,
+            XxHash3_64::oneshot(changes),
+        ];
         let words = words.map(u64::to_le_bytes);
         let (fields, checksum) = header.split_at_mut(HEADER_BYTES - WORD_BYTES);
         fields.copy_from_slice(words.as_flattened());
@@ -167,11 +171,12 @@ pub fn find(bytes: &[u8], salt: u64) -> Found {
     let Some((header, _)) = bytes.as_chunks::<WORD_BYTES>().0.split_first_chunk::<5>() else {
         return Found::Nothing;
     };
-    let [sequence, floor, changes_bytes, checksum, seal] = header.map(u64::from_le_bytes);
-    if seal != XxHash3_64::oneshot_with_seed(salt, &bytes[..HEADER_BYTES - WORD_BYTES]) {
+    let [sequence, oldest_needed, changes_bytes, checksum, add_end_marker] =
+        header.map(u64::from_le_bytes);
+    if add_end_marker != XxHash3_64::oneshot_with_seed(salt, &bytes[..HEADER_BYTES - WORD_BYTES]) {
         return Found::Nothing;
     }
-    let header = Header { sequence: Sequence(sequence), floor: Sequence(floor) };
+    let header = Header { sequence: Sequence(sequence), oldest_needed: Sequence(oldest_needed) };
     let changes = bytes[HEADER_BYTES..].get(..changes_bytes as usize);
     let changes = changes.filter(|changes| XxHash3_64::oneshot(changes) == checksum);
     let frame = changes.and_then(|changes| check_values(header, changes, bytes));

@@ -13,7 +13,7 @@ pub struct Location {
     pub segment: u64,
     pub offset: usize,
     pub value: Digest,
-    /// Only if it is abridged.
+    /// Only if it is deduplicated.
     pub sources: Option<Sources>,
 }
 
@@ -53,7 +53,7 @@ impl Index {
                     self.put(key, Location { segment, offset, value, sources: None });
                     offset += value.size_bytes;
                 }
-                Change::PutAbridged { key, value, sources } => {
+                Change::PutDeduplicated { key, value, sources } => {
                     self.put(key, Location { segment, offset, value, sources: Some(sources) });
                     offset += value.size_bytes;
                 }
@@ -72,7 +72,7 @@ impl Index {
         }
     }
 
-    pub fn abridged(&self) -> impl Iterator<Item = (Key, Location)> {
+    pub fn deduplicated(&self) -> impl Iterator<Item = (Key, Location)> {
         let items = self.locations.iter().filter(|(_, location)| location.sources.is_some());
         items.map(|(key, location)| (*key, *location))
     }

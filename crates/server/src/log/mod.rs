@@ -12,14 +12,14 @@
 //! | `item` | the node's writes as changes to an ordered map |
 //! | `frame`, `segment` | the bytes, the names and the checksums |
 //! | `store`, `index` | adding a frame, and knowing where each item lies |
-//! | `abridge`, `anchors` | quoting earlier frames in place of bytes that they hold already |
+//! | `deduplicate`, `anchors` | quoting earlier frames in place of bytes that they hold already |
 //! | `reclaim` | freeing segments, and minding the room on the disk |
 //! | `recover` | reading it all back, and telling a torn tail from damage |
 //! | `writer` | the thread, and what it does about a disk that is full or fails |
 //! | `files` | the file system, behind a trait so that tests can be cruel to the rest |
 
-mod abridge;
 mod anchors;
+mod deduplicate;
 mod files;
 mod frame;
 mod index;

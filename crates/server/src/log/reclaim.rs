@@ -8,8 +8,8 @@ use std::collections::BTreeSet;
 
 use waypoint_node::{GroupId, Room};
 
-use super::abridge::read_value;
 use super::anchors::Anchors;
+use super::deduplicate::read_value;
 use super::files::Files;
 use super::frame::Draft;
 use super::{Log, LogError};
@@ -93,9 +93,9 @@ impl<F: Files> Log<F> {
     }
 
     /// The position of the oldest segment that a new entry may quote. That entry will be the cause
-    /// of a checkpoint when the segment is due, so it must not be due soon. Nothing is quoted on a
+    /// of a checkpoint when the segment is due, so it must not be due soon. Nothing is referenced on a
     /// disk that is short, where there might be no room for whole copies.
-    pub(super) fn first_quotable(&self) -> usize {
+    pub(super) fn first_referable(&self) -> usize {
         let reach_bytes = if self.space.is_short { 0 } else { self.budget_bytes() / 2 };
         let mut newer_bytes = 0;
         let too_old = self.segments.iter().rposition(|segment| {
@@ -195,12 +195,12 @@ impl<F: Files> Log<F> {
             let (value, bytes) = read_value(&mut self.files, self.segments.iter(), location)?;
             draft.put_again(key, value, bytes);
         }
-        self.append(&draft, oldest.end.max(self.next.floor))?;
-        self.release_below_floor()
+        self.append(&draft, oldest.end.max(self.next.oldest_needed))?;
+        self.release_unneeded()
     }
 
-    pub(super) fn release_below_floor(&mut self) -> Result<(), LogError> {
-        while let Some(old) = self.segments.pop_front_if(|old| old.end <= self.next.floor) {
+    pub(super) fn release_unneeded(&mut self) -> Result<(), LogError> {
+        while let Some(old) = self.segments.pop_front_if(|old| old.end <= self.next.oldest_needed) {
             if self.used_bytes() + self.spare_bytes() > self.limit_bytes() {
                 self.files.remove(&old.name)?;
                 continue;

@@ -14,7 +14,7 @@ use bytes::Bytes;
 use waypoint_node::Stored;
 
 use super::LogError;
-use super::abridge::read_value;
+use super::deduplicate::read_value;
 use super::files::{BLOCK_BYTES, Files};
 use super::frame::{self, Change, Found, Frame, Sequence};
 use super::index::Index;
@@ -25,7 +25,7 @@ use super::segment::Segment;
 pub struct Replay {
     pub segments: Vec<Segment>,
     pub index: Index,
-    pub floor: Sequence,
+    pub oldest_needed: Sequence,
     pub next: Sequence,
     values: BTreeMap<Key, Bytes>,
     /// Where the unbroken run that ends at `next` begins.
@@ -46,7 +46,7 @@ pub fn recover(files: &mut impl Files) -> Result<(Replay, Stored), LogError> {
     }
     replay.check()?;
     // Only now, since the dead ones may quote segments that have been freed.
-    for (key, location) in replay.index.abridged() {
+    for (key, location) in replay.index.deduplicated() {
         replay.values.insert(key, read_value(files, replay.segments.iter(), location)?.1);
     }
     let stored = item::stored_of(std::mem::take(&mut replay.values));
@@ -81,7 +81,7 @@ impl Replay {
             (self.index, self.values) = Default::default();
             self.run_start = sequence;
         }
-        (self.next, self.floor) = (sequence.next(), frame.header.floor);
+        (self.next, self.oldest_needed) = (sequence.next(), frame.header.oldest_needed);
         self.begun = self.begun.max(sequence);
         self.index.apply(&frame.changes, segment, offset);
         for change in &frame.changes {
@@ -92,7 +92,7 @@ impl Replay {
                     self.values.insert(key, copy);
                     offset += value.size_bytes;
                 }
-                Change::PutAbridged { value, .. } => offset += value.size_bytes,
+                Change::PutDeduplicated { value, .. } => offset += value.size_bytes,
                 Change::Remove { first, last } => {
                     self.values.extract_if(first..=last, |_, _| true).for_each(drop);
                 }
@@ -101,7 +101,7 @@ impl Replay {
     }
 
     fn check(&self) -> Result<(), LogError> {
-        let missing = if self.run_start > self.floor {
+        let missing = if self.run_start > self.oldest_needed {
             self.run_start.0 - 1
         } else if self.begun > self.next {
             self.next.0

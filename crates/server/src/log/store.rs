@@ -5,8 +5,8 @@ use std::io::{self, ErrorKind};
 
 use waypoint_node::{Stored, Write};
 
-use super::abridge::READ_BYTES_MAX;
 use super::anchors::Anchors;
+use super::deduplicate::READ_BYTES_MAX;
 use super::files::{BLOCK_BYTES, Files};
 use super::frame::{Draft, Header, Sequence};
 use super::index::Index;
@@ -78,7 +78,7 @@ pub struct Log<F> {
     /// next one must go over it, and not to another segment.
     pub(super) must_overwrite: bool,
     /// Whether the last frame is one whose loss would not matter.
-    is_sealed: bool,
+    has_end_marker: bool,
     are_names_synced: bool,
     last_number: u64,
     salts: fastrand::Rng,
@@ -88,7 +88,8 @@ pub struct Log<F> {
 impl<F: Files> Log<F> {
     /// Reads all of it, and needs no room on the disk. The seed must be one that nobody can guess.
     pub fn open(mut files: F, space: Space, seed: u64) -> Result<(Log<F>, Stored), LogError> {
-        let (Replay { mut segments, index, floor, next, .. }, stored) = recover(&mut files)?;
+        let (Replay { mut segments, index, oldest_needed, next, .. }, stored) =
+            recover(&mut files)?;
         let last_number = segments.last().map_or(0, |segment| segment.number);
         let last_used = segments.iter().rposition(|segment| segment.used_bytes > 0);
         let spares = segments.split_off(last_used.map_or(0, |position| position + 1));
@@ -104,26 +105,26 @@ impl<F: Files> Log<F> {
             anchors: Anchors::default(),
             compared: vec![0; READ_BYTES_MAX],
             space,
-            next: Header { sequence: next, floor },
+            next: Header { sequence: next, oldest_needed },
             must_overwrite: false,
-            is_sealed: true,
+            has_end_marker: true,
             are_names_synced: false,
             last_number,
             salts: fastrand::Rng::with_seed(seed),
             written_bytes: 0,
         };
         log.find_reserve()?;
-        log.release_below_floor()?;
+        log.release_unneeded()?;
         Ok((log, stored))
     }
 
     /// Stores all of the writes or none.
     pub fn write_and_sync(&mut self, writes: &[Write]) -> Result<(), LogError> {
         let mut draft = item::draft_of(writes);
-        let anchors = self.abridge(&mut draft);
-        let (segment, values_offset) = self.append(&draft, self.next.floor)?;
+        let anchors = self.deduplicate(&mut draft);
+        let (segment, values_offset) = self.append(&draft, self.next.oldest_needed)?;
         self.anchors.note(&anchors, segment, values_offset);
-        self.is_sealed = false;
+        self.has_end_marker = false;
         Ok(())
     }
 
@@ -135,15 +136,15 @@ impl<F: Files> Log<F> {
         }
     }
 
-    pub fn is_sealed(&self) -> bool {
-        self.is_sealed
+    pub fn has_end_marker(&self) -> bool {
+        self.has_end_marker
     }
 
     /// Adds an empty frame, so that damage to the one before it is not taken for a tear.
-    pub fn seal(&mut self) -> Result<(), LogError> {
-        if !self.is_sealed {
-            self.append(&Draft::default(), self.next.floor)?;
-            self.is_sealed = true;
+    pub fn add_end_marker(&mut self) -> Result<(), LogError> {
+        if !self.has_end_marker {
+            self.append(&Draft::default(), self.next.oldest_needed)?;
+            self.has_end_marker = true;
         }
         Ok(())
     }
@@ -157,7 +158,7 @@ impl<F: Files> Log<F> {
     pub(super) fn append(
         &mut self,
         draft: &Draft,
-        floor: Sequence,
+        oldest_needed: Sequence,
     ) -> Result<(u64, usize), LogError> {
         let mut head = draft.head();
         let content_bytes = head.len() + draft.parts.iter().map(|part| part.len()).sum::<usize>();
@@ -168,7 +169,7 @@ impl<F: Files> Log<F> {
         let grows = end > segment.size_bytes && frame_bytes <= SMALL_FRAME_BYTES_MAX;
         let ahead_bytes = if grows && !self.space.is_short { GROWTH_BYTES } else { 0 };
 
-        Header { floor, ..self.next }.stamp(&mut head, segment.salt);
+        Header { oldest_needed, ..self.next }.stamp(&mut head, segment.salt);
         let zeros = vec![0; frame_bytes - content_bytes + ahead_bytes];
         let mut parts = vec![head.as_slice()];
         parts.extend(draft.parts.iter().map(|part| &part[..]));
@@ -181,7 +182,7 @@ impl<F: Files> Log<F> {
         self.files.sync(&segment.name).map_err(LogError::Sync)?;
         self.must_overwrite = false;
 
-        self.next = Header { sequence: self.next.sequence.next(), floor };
+        self.next = Header { sequence: self.next.sequence.next(), oldest_needed };
         (segment.used_bytes, segment.end) = (end, self.next.sequence);
         segment.size_bytes = segment.size_bytes.max(end + ahead_bytes);
         self.index.apply(&draft.changes, segment.number, offset + head.len());

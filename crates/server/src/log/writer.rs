@@ -49,7 +49,7 @@ impl LogWriter {
         let (batches, queue) = mpsc::channel();
         let progress = log.files.progress.clone();
         let run = move || write_or_halt(log, queue, inbox, meters);
-        Ok(LogWriter { batches, thread: process::spawn_vital("log", run)?, progress })
+        Ok(LogWriter { batches, thread: process::spawn_critical("log", run)?, progress })
     }
 
     /// The inbox hears when it is durable.
@@ -99,7 +99,9 @@ impl<F: Files> Writer<F> {
             let next = match self.wait_for_writes()? {
                 Ok(batch) => Some(batch),
                 Err(RecvTimeoutError::Timeout) => self.tidy()?,
-                Err(RecvTimeoutError::Disconnected) => return unless_full(self.log.seal()),
+                Err(RecvTimeoutError::Disconnected) => {
+                    return unless_full(self.log.add_end_marker());
+                }
             };
             if let Some(first) = next {
                 self.commit(first)?;
@@ -129,7 +131,7 @@ impl<F: Files> Writer<F> {
     fn patience(&self) -> Duration {
         if self.room != Room::Plenty {
             MEASURE_INTERVAL
-        } else if self.log.is_mostly_garbage() || !self.log.is_sealed() {
+        } else if self.log.is_mostly_garbage() || !self.log.has_end_marker() {
             IDLE_AFTER
         } else {
             memory::patience()
@@ -208,7 +210,7 @@ impl<F: Files> Writer<F> {
                 next.is_none()
             }))?;
         }
-        unless_full(self.log.seal())?;
+        unless_full(self.log.add_end_marker())?;
         self.busy_at = Instant::now();
         Ok(next)
     }

@@ -1,9 +1,9 @@
 //! What a node says on standard error, as text or as a JSON object on each line.
 //!
-//! The node itself has no IO, and logs nothing. `diary.rs` looks at it, and tells what has changed.
+//! The node itself has no IO, and logs nothing. `event_log.rs` looks at it, and tells what has changed.
 //! Every line leaves through `outlet.rs`, so logging never blocks.
 
-mod diary;
+mod event_log;
 mod news;
 mod outlet;
 
@@ -16,7 +16,7 @@ use tracing::Level;
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::writer::BoxMakeWriter;
 
-pub use self::diary::Diary;
+pub use self::event_log::EventLog;
 pub use self::news::tell_of_reach;
 use self::outlet::Outlet;
 

@@ -62,7 +62,7 @@ fn tell_of_peers(before: &Outlook, after: &Outlook, map: &ClusterMap) {
     }
 }
 
-/// The node says this itself, since it concerns peers that its vitals leave out.
+/// The node says this itself, since it concerns peers that its metrics leave out.
 pub fn tell_of_reach(map: &ClusterMap, detoured: BTreeSet<NodeId>, silent: BTreeSet<NodeId>) {
     if let Some((count, peers)) = peers(map, detoured) {
         let message = "peers answer only by a detour: check the network";

@@ -47,7 +47,7 @@ impl Write for Outlet {
 }
 
 pub fn start() -> io::Result<()> {
-    process::spawn_vital("stderr", write_for_ever).map(drop)
+    process::spawn_critical("stderr", write_for_ever).map(drop)
 }
 
 /// Returns when all has been written, or patience has run out.

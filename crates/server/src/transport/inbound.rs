@@ -40,7 +40,7 @@ thread_local! {
 /// The right to read one lane of one peer. The newest connection has it, and waits for the one
 /// before to stop, which keeps the lane in order and leaves a peer no way to pile up connections.
 #[derive(Default)]
-pub(super) struct Seat {
+pub(super) struct InboundLane {
     newest: watch::Sender<u64>,
     occupied: Mutex<()>,
 }
@@ -133,10 +133,10 @@ impl<P: Payload> Connection<P> {
     /// Connections are numbered in the order in which they were accepted.
     async fn run(mut self, number: u64) {
         let peer = self.peer.clone();
-        let seat = peer.seat(self.lane);
-        seat.newest.send_modify(|newest| *newest = number.max(*newest));
-        let mut newest = seat.newest.subscribe();
-        let _occupied = seat.occupied.lock().await;
+        let inbound_lane = peer.inbound_lane(self.lane);
+        inbound_lane.newest.send_modify(|newest| *newest = number.max(*newest));
+        let mut newest = inbound_lane.newest.subscribe();
+        let _occupied = inbound_lane.occupied.lock().await;
         peer.returned.notify_waiters();
         let outcome = tokio::select! {
             biased;

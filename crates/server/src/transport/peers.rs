@@ -6,7 +6,7 @@ use foldhash::HashMap;
 use tokio::sync::{Notify, SetOnce};
 use waypoint_node::{Lane, NodeId};
 
-use super::inbound::Seat;
+use super::inbound::InboundLane;
 use super::outbox::Outbox;
 
 pub(super) struct Peers<P> {
@@ -21,7 +21,7 @@ pub(super) struct Peer<P> {
     /// Signalled when it dials us: it is back, so there is no need to wait before dialling it.
     pub returned: Notify,
     outboxes: [OnceLock<Arc<Outbox<P>>>; Lane::ALL.len()],
-    seats: [OnceLock<Seat>; Lane::ALL.len()],
+    inbound_lanes: [OnceLock<InboundLane>; Lane::ALL.len()],
 }
 
 impl<P> Peers<P> {
@@ -63,7 +63,7 @@ impl<P> Peer<P> {
             removed: SetOnce::new(),
             returned: Notify::new(),
             outboxes: Default::default(),
-            seats: Default::default(),
+            inbound_lanes: Default::default(),
         })
     }
 
@@ -72,7 +72,7 @@ impl<P> Peer<P> {
         self.outboxes[lane as usize].get_or_init(open)
     }
 
-    pub fn seat(&self, lane: Lane) -> &Seat {
-        self.seats[lane as usize].get_or_init(Seat::default)
+    pub fn inbound_lane(&self, lane: Lane) -> &InboundLane {
+        self.inbound_lanes[lane as usize].get_or_init(InboundLane::default)
     }
 }

@@ -1,13 +1,13 @@
-//! The promises, checked. Nothing here looks inside a node except [`replicas`], [`thinning`],
+//! The promises, checked. Nothing here looks inside a node except [`replicas`], [`elision`],
 //! [`regions`], [`failover`] and [`doubt`]: the rest judges what clients sent and what they got back.
 
 pub mod doubt;
+pub mod elision;
 pub mod failover;
 pub mod launch;
 pub mod losses;
 pub mod regions;
 pub mod replicas;
-pub mod thinning;
 pub mod tickets;
 
 /// What was promised and not kept.

@@ -1,4 +1,4 @@
-//! Where a map with regions may seat replicas.
+//! Where a map with regions may slot replicas.
 
 use std::collections::BTreeSet;
 
@@ -7,7 +7,7 @@ use waypoint_node::ClusterMap;
 use super::{Checked, require};
 
 /// This holds of every map, in the middle of any change.
-pub fn check_seats(map: &ClusterMap) -> Checked {
+pub fn check_slots(map: &ClusterMap) -> Checked {
     for place in map.groups() {
         let Some(region) = map.region_of_place(place) else { continue };
         let replicas = map.replicas(place);

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use waypoint_node::{ClusterMap, KEEPER, NodeId};
+use waypoint_node::{ClusterMap, METADATA_GROUP, NodeId};
 use waypoint_place::{PlaceId, Standing, State};
 
 use super::{Checked, require};
@@ -11,43 +11,43 @@ use crate::world::Host;
 
 #[derive(Default)]
 pub struct Replicas {
-    /// The states that replicas have had at each index. They differ only in how they were thinned.
+    /// The states that replicas have had at each index. They differ only in how they were elided.
     states: BTreeMap<(PlaceId, u64), Vec<(NodeId, State)>>,
     /// The life of each replica's node, and its index, when it was last checked.
     checked: BTreeMap<(PlaceId, NodeId), (u64, u64)>,
     /// By the map of some node, and so by a committed one.
     retired: BTreeSet<PlaceId>,
-    seats: BTreeMap<PlaceId, Seats>,
+    slots: BTreeMap<PlaceId, SlotHistory>,
 }
 
-/// Who has sat in each of a group's seats, as of the newest epoch that any node has seen.
-struct Seats {
+/// Who has sat in each of a group's slots, as of the newest epoch that any node has seen.
+struct SlotHistory {
     epoch: u64,
-    /// For each seat, its occupants in turn.
-    occupants: Vec<Vec<NodeId>>,
+    /// For each slot, its replicas in turn.
+    replicas: Vec<Vec<NodeId>>,
 }
 
-impl Seats {
-    fn new(map: &ClusterMap, place: PlaceId) -> Seats {
-        let occupants = map.replicas(place).iter().map(|node| vec![*node]).collect();
-        Seats { epoch: map.seating(place).epoch, occupants }
+impl SlotHistory {
+    fn new(map: &ClusterMap, place: PlaceId) -> SlotHistory {
+        let replicas = map.replicas(place).iter().map(|node| vec![*node]).collect();
+        SlotHistory { epoch: map.slot_assignment(place).epoch, replicas }
     }
 
     fn follow(&mut self, map: &ClusterMap, place: PlaceId) {
-        if map.seating(place).epoch <= self.epoch {
+        if map.slot_assignment(place).epoch <= self.epoch {
             return;
         }
-        self.epoch = map.seating(place).epoch;
+        self.epoch = map.slot_assignment(place).epoch;
         let replicas = map.replicas(place);
         for node in replicas {
-            if self.occupants.iter().any(|seat| seat.last() == Some(node)) {
+            if self.replicas.iter().any(|slot| slot.last() == Some(node)) {
                 continue;
             }
             let is_vacant =
-                |seat: &&mut Vec<NodeId>| seat.last().is_some_and(|last| !replicas.contains(last));
-            match self.occupants.iter_mut().find(is_vacant) {
-                Some(seat) => seat.push(*node),
-                None => self.occupants.push(vec![*node]),
+                |slot: &&mut Vec<NodeId>| slot.last().is_some_and(|last| !replicas.contains(last));
+            match self.replicas.iter_mut().find(is_vacant) {
+                Some(slot) => slot.push(*node),
+                None => self.replicas.push(vec![*node]),
             }
         }
     }
@@ -57,17 +57,19 @@ impl Replicas {
     pub fn check(&mut self, hosts: &[Host], id: NodeId) -> Checked {
         let host = &hosts[id.0 as usize];
         let (Some(node), Some(life)) = (host.node(), host.life()) else { return Ok(()) };
-        // A keeper that is founded again counts its entries from the start.
-        let keeper = (node.map().seating(KEEPER).founded == 0).then_some(KEEPER);
-        for place in node.map().place_ids().chain(keeper) {
+        // A metadata group that is founded again counts its entries from the start.
+        let metadata_group =
+            (node.map().slot_assignment(METADATA_GROUP).founded == 0).then_some(METADATA_GROUP);
+        for place in node.map().place_ids().chain(metadata_group) {
             if matches!(
                 node.map().standing(place),
                 Some(Standing::Retired { .. } | Standing::Lost { .. })
             ) {
                 self.retired.insert(place);
             }
-            let seats = self.seats.entry(place).or_insert_with(|| Seats::new(node.map(), place));
-            seats.follow(node.map(), place);
+            let slots =
+                self.slots.entry(place).or_insert_with(|| SlotHistory::new(node.map(), place));
+            slots.follow(node.map(), place);
             let Some((index, state)) = node.replica(place) else {
                 self.checked.remove(&(place, id));
                 continue;
@@ -79,8 +81,8 @@ impl Replicas {
             require!(before < Some((life, index)), "{id} went back to {index} of {place:?}");
             if self.states.range((place, index)..=(place, u64::MAX)).next().is_none() {
                 let map = node.map();
-                match seats.epoch > 0 {
-                    true => check_was_durable(map, seats, hosts, place, index)?,
+                match slots.epoch > 0 {
+                    true => check_was_durable(map, slots, hosts, place, index)?,
                     false => {
                         check_is_durable(map, hosts, place, index, self.retired.contains(&place))?
                     }
@@ -102,7 +104,7 @@ impl Replicas {
     ) -> Checked {
         let newest = self.states.range((place, index)..=(place, u64::MAX)).next_back();
         require!(
-            !state.is_too_thin_for(newest.map_or(state, |(_, states)| &states[0].1)),
+            !state.lacks_payload_for(newest.map_or(state, |(_, states)| &states[0].1)),
             "{id} lacks the image of an agent that is still there, at {index} of {place:?}"
         );
         check_agreement(self.states.entry((place, index)).or_default(), id, state)
@@ -147,11 +149,11 @@ fn check_is_durable(
     Ok(())
 }
 
-/// The same for a group whose seats have changed hands. A seat counts once, if any of those who
-/// have sat in it had the entry. The majority is of the seats that the applying node knows.
+/// The same for a group whose slots have changed hands. A slot counts once, if any of those who
+/// have sat in it had the entry. The majority is of the slots that the applying node knows.
 fn check_was_durable(
     map: &ClusterMap,
-    seats: &Seats,
+    slots: &SlotHistory,
     hosts: &[Host],
     place: PlaceId,
     index: u64,
@@ -160,10 +162,11 @@ fn check_was_durable(
         let disk = &hosts[node.0 as usize].disk;
         disk.is_bad || disk.last_index_kept(place.into()) >= index
     };
-    let holders = seats.occupants.iter().filter(|seat| seat.iter().any(has_held)).count();
-    // What was committed just before a seat was added may be applied just after.
-    let is_growing = map.seating(place).arrival.is_some_and(|arrival| arrival.from.is_none());
+    let holders = slots.replicas.iter().filter(|slot| slot.iter().any(has_held)).count();
+    // What was committed just before a slot was added may be applied just after.
+    let is_growing =
+        map.slot_assignment(place).arrival.is_some_and(|arrival| arrival.from.is_none());
     let is_majority = 2 * holders > map.replicas(place).len() - usize::from(is_growing);
-    require!(is_majority, "entry {index} of {place:?} was applied while in {holders} seats");
+    require!(is_majority, "entry {index} of {place:?} was applied while in {holders} slots");
     Ok(())
 }

@@ -5,12 +5,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use waypoint_machine::{Answer, TableOperation};
-use waypoint_node::{KEEPER, NodeId, Request, Response, Status};
+use waypoint_node::{METADATA_GROUP, NodeId, Request, Response, Status};
 use waypoint_place::{Command, PlaceId, Reply, Summary};
 
 use super::batches::{CANCELLED_BATCH, KEPT_BATCH};
 use super::clerk::read_counter;
-use super::looker::look_at_rest;
+use super::inspector::look_at_rest;
 use super::{Client, Ledger};
 use crate::check::launch::Mark;
 use crate::check::{Checked, losses, require};
@@ -62,7 +62,7 @@ pub async fn audit(sim: &Sim, ledger: &Ledger) -> Checked {
     if sim.scenario.member_changes > 0 {
         sim.tell(format_args!("the audit waits for removed nodes to stop, and old replicas to go"));
         sim.map().removed().into_iter().try_for_each(|node| sim.world().start(node))?;
-        wait_until(sim, |_| sim.map().node_ids().all(|node| has_only_its_seats(sim, node))).await;
+        wait_until(sim, |_| sim.map().node_ids().all(|node| has_only_its_slots(sim, node))).await;
     }
     Ok(())
 }
@@ -126,7 +126,7 @@ async fn wait_until(sim: &Sim, condition: impl Fn(&[Status]) -> bool) {
 fn is_at_rest(sim: &Sim, statuses: &[Status]) -> bool {
     let (map, mut led_places) = (sim.map(), 0);
     for status in statuses {
-        for led in status.led.iter().filter(|led| led.place != KEEPER) {
+        for led in status.led.iter().filter(|led| led.place != METADATA_GROUP) {
             if !is_empty(led.summary) || map.replicas(led.place).first() != Some(&status.node) {
                 return false;
             }
@@ -150,7 +150,7 @@ fn has_committed_its_rest(sim: &Sim) -> bool {
     })
 }
 
-fn has_only_its_seats(sim: &Sim, node: NodeId) -> bool {
+fn has_only_its_slots(sim: &Sim, node: NodeId) -> bool {
     let (map, mut world) = (sim.map(), sim.world());
     let host = world.host(node);
     match map.removed().contains(&node) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use waypoint_machine::TableOperation;
-use waypoint_node::{ClusterMap, Edit, KEEPER, Membership, NodeEntry, NodeId, Request};
+use waypoint_node::{ClusterMap, Edit, METADATA_GROUP, Membership, NodeEntry, NodeId, Request};
 use waypoint_place::{Command, PlaceId, Reply};
 
 use super::{Client, operators};
@@ -95,7 +95,7 @@ pub async fn check_table(client: &mut Client<'_>, place: PlaceId, name: String) 
 
 async fn drain_node(sim: &Sim, client: &mut Client<'_>) -> Checked {
     let (node, map) = (client.random.pick(&sim.nodes()), sim.map());
-    if can_spare(&map, &[node]) {
+    if can_lose(&map, &[node]) {
         sim.tell(format_args!("{node} is to hand over and leave"));
         sim.reach("members: live node drained");
         client.edit_map(Edit::DrainNode(node)).await?;
@@ -103,19 +103,23 @@ async fn drain_node(sim: &Sim, client: &mut Client<'_>) -> Checked {
     Ok(())
 }
 
-/// Gives up one disk by force, or those of two keepers that share no place.
+/// Gives up one disk by force, or those of two metadata replicas that share no place.
 async fn remove_nodes(sim: &Sim, client: &mut Client<'_>) -> Checked {
     let map = sim.map();
-    let keepers = map.keepers.iter().copied().take(2).collect::<Vec<_>>();
-    let is_shared = |it| it != KEEPER && keepers.iter().all(|node| map.replicas(it).contains(node));
+    let metadata_replicas = map.metadata_replicas.iter().copied().take(2).collect::<Vec<_>>();
+    let is_shared = |it| {
+        it != METADATA_GROUP && metadata_replicas.iter().all(|node| map.replicas(it).contains(node))
+    };
     let victims = match map.needs_arranging() || map.groups().any(is_shared) {
         true => vec![client.random.pick(&sim.nodes())],
-        false => keepers,
+        false => metadata_replicas,
     };
-    if !can_spare(&map, &victims) || !sim.may_lose_a_disk() {
+    if !can_lose(&map, &victims) || !sim.may_lose_a_disk() {
         return Ok(());
     }
-    sim.reach(["members: node removed", "members: two keepers removed"][victims.len() - 1]);
+    sim.reach(
+        ["members: node removed", "members: two metadata replicas removed"][victims.len() - 1],
+    );
     for node in &victims {
         sim.tell(format_args!("{node} is to be removed"));
         sim.world().host(*node).disk.is_bad = true;
@@ -127,7 +131,7 @@ async fn remove_nodes(sim: &Sim, client: &mut Client<'_>) -> Checked {
     while !victims.iter().all(|node| is_replaced(&sim.map(), *node)) {
         for node in victims.iter().copied() {
             let gateway = client.random.pick(&sim.nodes());
-            let may_lose = BTreeSet::from_iter((victims.len() > 1).then_some(KEEPER));
+            let may_lose = BTreeSet::from_iter((victims.len() > 1).then_some(METADATA_GROUP));
             sim.ask(gateway, Request::ForceRemoval { node, may_lose }, LOOK_EVERY).await;
             // It comes back from the dead, at any stage.
             if client.random.percent(5) {
@@ -141,7 +145,7 @@ async fn remove_nodes(sim: &Sim, client: &mut Client<'_>) -> Checked {
     Ok(())
 }
 
-fn can_spare(map: &ClusterMap, nodes: &[NodeId]) -> bool {
+fn can_lose(map: &ClusterMap, nodes: &[NodeId]) -> bool {
     let remaining = map.node_ids().filter(|it| map.membership(*it).stays() && !nodes.contains(it));
     let is_allowed = |node: &NodeId| {
         let others = nodes.iter().copied().filter(|other| other != node).collect();
@@ -151,9 +155,10 @@ fn can_spare(map: &ClusterMap, nodes: &[NodeId]) -> bool {
 }
 
 pub fn is_replaced(map: &ClusterMap, node: NodeId) -> bool {
-    let is_keeper_whole = map.keepers.len() == 3 && map.seating(KEEPER).arrival.is_none();
+    let is_metadata_group_whole =
+        map.metadata_replicas.len() == 3 && map.slot_assignment(METADATA_GROUP).arrival.is_none();
     map.membership(node) == Membership::Removed
-        && is_keeper_whole
+        && is_metadata_group_whole
         && map.groups_at(node).next().is_none()
         && map.arrivals().all(|(_, arrival)| arrival.from != Some(node))
 }

@@ -28,10 +28,10 @@ pub async fn lose_places(sim: &Sim) -> Checked {
     });
     try_join_all(ends).await?;
     let mut client = Client::new(sim);
-    while client.edit_map(Edit::Nothing).await?.census.is_some() {
+    while client.edit_map(Edit::Nothing).await?.loss_recovery.is_some() {
         sim.sleep(client.random.millis(20..=1000)).await;
     }
-    sim.tell(format_args!("the last census is over"));
+    sim.tell(format_args!("the last loss recovery is over"));
     Ok(())
 }
 
@@ -57,9 +57,9 @@ async fn lose(sim: &Sim, place: PlaceId, delay: Duration) -> Checked {
         sim.sleep(notice).await;
         sim.tell(format_args!("place {} is to be declared lost", place.0));
         let map = client.edit_map(Edit::DeclareLost(place)).await?;
-        sim.tell(format_args!("place {} is declared lost: {:?}", place.0, map.census));
-        if map.census.as_ref().is_some_and(|census| census.lost.len() > 1) {
-            sim.reach("loss: one census for several places");
+        sim.tell(format_args!("place {} is declared lost: {:?}", place.0, map.loss_recovery));
+        if map.loss_recovery.as_ref().is_some_and(|loss_recovery| loss_recovery.lost.len() > 1) {
+            sim.reach("loss: one loss recovery for several places");
         }
         Ok(())
     };

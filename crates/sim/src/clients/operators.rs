@@ -53,7 +53,7 @@ async fn add_place(sim: &Sim, client: &mut Client<'_>) -> Checked {
         let edit = Edit::AddPlace { name: name.clone(), region: region.clone(), up };
         match client.try_edit(&edit).await {
             Ok(map) => break map,
-            Err(EditError::CensusUnderWay) => sim.sleep(LOOK_EVERY).await,
+            Err(EditError::LossRecoveryUnderWay) => sim.sleep(LOOK_EVERY).await,
             Err(error) => return Err(format!("{edit:?} was refused: {error}")),
         }
     };

@@ -1,5 +1,5 @@
 //! The operator who retires places. Each is the successor of the one before it, for as long as it is
-//! open, so estates are inherited more than once.
+//! open, so handover states are inherited more than once.
 
 use std::time::Duration;
 

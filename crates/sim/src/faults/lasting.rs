@@ -75,8 +75,8 @@ fn is_any_recovering(sim: &Sim) -> bool {
 
 fn is_bearable(map: &ClusterMap, broken: &BTreeSet<Pair>) -> bool {
     let can_talk = |a, b| !broken.contains(&pair(a, b));
-    let has_quorum = |seats: &[NodeId]| {
-        broken.iter().filter(|(a, b)| seats.contains(a) && seats.contains(b)).count() <= 1
+    let has_quorum = |slots: &[NodeId]| {
+        broken.iter().filter(|(a, b)| slots.contains(a) && slots.contains(b)).count() <= 1
     };
     let circle = |node| {
         map.neighbours_of(node).into_iter().chain([node]).filter(move |it| can_talk(node, *it))

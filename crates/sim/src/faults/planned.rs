@@ -50,7 +50,7 @@ async fn stop_and_start(sim: &Sim, node: NodeId, down_for: Duration) -> Checked 
         taken += if sim.world().is_paused(node) { Duration::ZERO } else { LOOK_EVERY };
         require!(taken <= STOPS_WITHIN, "{node} was asked to stop {taken:?} ago");
     }
-    // The keeper's lead is not enough to have handed over, but it too must not be left.
+    // The metadata group's lead is not enough to have handed over, but it too must not be left.
     let led_after = sim.world().host(node).status().map_or(0, |status| status.led.len());
     sim.reach(match (led_before, led_after) {
         (0, 0) => "planned stop: nothing to hand over",

@@ -3,14 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use waypoint_node::{ClusterMap, KEEPER, Node, NodeId, StartError, Status};
+use waypoint_node::{ClusterMap, METADATA_GROUP, Node, NodeId, StartError, Status};
 use waypoint_place::PlaceId;
 
 use super::clock::Clock;
 use super::disk::Disk;
 use super::{Input, World};
 use crate::Detail::Story;
-use crate::check::{Checked, require, thinning};
+use crate::check::{Checked, elision, require};
 use crate::random::Random;
 
 pub struct Host {
@@ -82,9 +82,13 @@ impl Host {
         self.process.as_ref().map(|process| &process.node)
     }
 
-    /// Without the keeper, whose lead alone would not show that a place's was handed over.
+    /// Without the metadata group, whose lead alone would not show that a place's was handed over.
     pub fn places_led(&self) -> usize {
-        self.status().iter().flat_map(|status| &status.led).filter(|it| it.place != KEEPER).count()
+        self.status()
+            .iter()
+            .flat_map(|status| &status.led)
+            .filter(|it| it.place != METADATA_GROUP)
+            .count()
     }
 
     pub fn status(&self) -> Option<Status> {
@@ -120,7 +124,7 @@ impl World {
                 node.map_err(|error| format!("{id} cannot start from what it wrote: {error}"))?
             }
         };
-        thinning::note_start(&node, &mut self.log);
+        elision::note_start(&node, &mut self.log);
         host.starts += 1;
         host.process = Some(Process {
             node,
@@ -148,10 +152,11 @@ impl World {
         let first = self.maps.entry(map.version).or_insert_with(|| map.clone());
         require!(*first == map, "{node} has another map of version {}", map.version);
         if map.version > self.newest_map.version {
-            let keepers = (&map.keepers, &map.seatings);
-            self.log.note(Story, format_args!("{node} has map {}: {keepers:?}", map.version));
+            let metadata_replicas = (&map.metadata_replicas, &map.slot_assignments);
+            self.log
+                .note(Story, format_args!("{node} has map {}: {metadata_replicas:?}", map.version));
             self.hosts.resize_with(map.nodes.len(), || Host::new(&mut self.random, None));
-            crate::check::regions::check_seats(&map)?;
+            crate::check::regions::check_slots(&map)?;
             // No simulated operator agrees to lose a place in this way.
             let lost = map.place_ids().find(|it| map.is_beyond_repair(*it, &map.removed()));
             require!(lost.is_none(), "removals have destroyed the quorum of {lost:?}");

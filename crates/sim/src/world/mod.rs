@@ -26,8 +26,8 @@ pub use self::host::{Host, Stop, Traffic};
 pub use self::log::Log;
 pub use self::network::{Network, Weather};
 use crate::check::Checked;
+use crate::check::elision::Elision;
 use crate::check::replicas::Replicas;
-use crate::check::thinning::Thinning;
 use crate::random::Random;
 use crate::scenario::{Pace, Scenario};
 use crate::{Detail, Run};
@@ -49,7 +49,7 @@ pub struct World {
     requests: BTreeMap<RequestId, (NodeId, oneshot::Sender<Response>)>,
     requests_sent: u64,
     replicas: Replicas,
-    thinning: Thinning,
+    elision: Elision,
 }
 
 #[derive(Default)]
@@ -114,7 +114,7 @@ impl World {
             log: Log::new(detail),
             forger: None,
             is_observed: true,
-            thinning: Thinning::default(),
+            elision: Elision::default(),
             newest_map: scenario.map.clone(),
             maps: BTreeMap::new(),
             settings: scenario.settings.clone(),

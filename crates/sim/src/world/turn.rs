@@ -106,7 +106,7 @@ impl World {
             Output::Store { number, writes } => {
                 self.log.note(Everything, format_args!("{node} writes {} {writes:?}", number.0));
                 self.check_code_is_cached(node, &writes)?;
-                self.note_thinning(node, &writes);
+                self.note_elision(node, &writes);
                 self.host(node).disk.write(number, writes);
             }
             Output::Map(map) => self.note_map(node, map)?,
@@ -135,10 +135,10 @@ impl World {
         Ok(())
     }
 
-    fn note_thinning(&mut self, id: NodeId, writes: &[Write]) {
+    fn note_elision(&mut self, id: NodeId, writes: &[Write]) {
         let Some(node) = self.hosts[id.0 as usize].node() else { return };
         for write in writes {
-            self.thinning.note_write(id, node, write, &mut self.log);
+            self.elision.note_write(id, node, write, &mut self.log);
         }
     }
 
@@ -207,14 +207,15 @@ impl World {
 
     fn observe(&mut self, node: NodeId) -> Checked {
         self.replicas.check(&self.hosts, node)?;
-        self.thinning.check(node, &mut self.replicas, &mut self.log)?;
+        self.elision.check(node, &mut self.replicas, &mut self.log)?;
         let host = &mut self.hosts[node.0 as usize];
         let Some(process) = &mut host.process else { return Ok(()) };
-        self.thinning.note_leads(node, &process.node, &mut self.log);
+        self.elision.note_leads(node, &process.node, &mut self.log);
         // The node is taken at its word, as an operator would take it.
         // With an old map it may not know all that it has to recover.
-        let knows_its_seats = process.node.map().seatings == self.newest_map.seatings;
-        let may_recover = host.disk.is_bad && !host.is_written_off && knows_its_seats;
+        let knows_its_slots =
+            process.node.map().slot_assignments == self.newest_map.slot_assignments;
+        let may_recover = host.disk.is_bad && !host.is_written_off && knows_its_slots;
         if may_recover && process.node.status().recovering == 0 {
             host.disk.is_bad = false;
             for (place, index) in std::mem::take(&mut host.disk.owed) {

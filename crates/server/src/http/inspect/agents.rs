@@ -1,7 +1,7 @@
 //! Finding a launch's agents.
 //!
 //! The places answer at different moments, so a moving agent may be seen twice or not at all. Of two
-//! sightings, that with more hops is kept. The home knows how many agents there are, so while some are
+//! liveness reports, that with more hops is kept. The home knows how many agents there are, so while some are
 //! missing the places are asked again, and any that are still missing are counted as such.
 
 use std::collections::BTreeMap;
@@ -11,7 +11,7 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 use waypoint_client::api::{Agent, Code, Ending, Inspection, LaunchStatus, Problem, SourceFile};
 use waypoint_machine::ProgramHash;
-use waypoint_place::{AgentId, Cause, Directory, LaunchKey, Look, PlaceId, Seen, View};
+use waypoint_place::{AgentId, Cause, Directory, InspectQuery, LaunchKey, PlaceId, Seen, View};
 
 use super::{full, waits};
 use crate::http::body::{json, on_a_thread};
@@ -101,7 +101,8 @@ impl Search {
     }
 
     async fn ask_places(&mut self) -> Result<(), Problem> {
-        let look = |from| Look::Agents { launch: self.launch.clone(), only: self.only, from };
+        let look =
+            |from| InspectQuery::Agents { launch: self.launch.clone(), only: self.only, from };
         let sweep = self.call.sweep_everywhere(&self.silent, look).await?;
         self.silent.extend(sweep.silent);
         for (place, view) in sweep.views {
@@ -122,7 +123,7 @@ impl Search {
             return Ok(None);
         }
         let agents = self.found.keys().copied().collect();
-        let look = Look::Launch { launch: self.launch.clone(), agents };
+        let look = InspectQuery::Launch { launch: self.launch.clone(), agents };
         let mut view = self.call.look(self.home, look).await?;
         match &mut view {
             Some(View::Running { waiting, ended, .. }) => {
@@ -141,7 +142,8 @@ impl Search {
 
     async fn sources(&self) -> Result<Vec<SourceFile>, Problem> {
         let Some((place, program)) = self.program else { return Ok(Vec::new()) };
-        let Some(View::Sources(files)) = self.call.look(place, Look::Sources(program)).await?
+        let Some(View::Sources(files)) =
+            self.call.look(place, InspectQuery::Sources(program)).await?
         else {
             return Ok(Vec::new());
         };
@@ -151,7 +153,7 @@ impl Search {
     async fn publish(&mut self, standing: Option<View>) -> Result<Inspection, Problem> {
         let directory = self.call.directory();
         let (live, stopping, outcome) = match &standing {
-            Some(View::Running { live, is_doomed, .. }) => (*live, *is_doomed, None),
+            Some(View::Running { live, is_cancelled, .. }) => (*live, *is_cancelled, None),
             Some(View::Ended(outcome)) => (0, false, Some(outcomes::publish(&directory, outcome)?)),
             _ => (self.found.len() as u64, false, None),
         };
@@ -171,7 +173,7 @@ impl Search {
         };
         let mut found: Vec<Seen> = std::mem::take(&mut self.found).into_values().collect();
         found.sort_by_key(|seen| {
-            (seen.agent != AgentId::FIRST, seen.wait.cause, seen.portrait.is_none())
+            (seen.agent != AgentId::FIRST, seen.wait.cause, seen.dump.is_none())
         });
         found.truncate(AGENTS_MAX);
         self.silent.sort_unstable();
@@ -225,7 +227,7 @@ fn combine(known: Option<Seen>, at_home: Seen) -> Seen {
     // A source may not have heard yet that its offer was accepted.
     let has_moved = known.place != at_home.place || known.wait.cause == Cause::NotStarted;
     match known.wait.cause {
-        _ if has_moved || at_home.portrait.is_some() => {
+        _ if has_moved || at_home.dump.is_some() => {
             Seen { hops: known.hops, trail: known.trail, ..at_home }
         }
         Cause::Home => Seen { wait: at_home.wait, is_stale: at_home.is_stale, ..known },
@@ -234,17 +236,17 @@ fn combine(known: Option<Seen>, at_home: Seen) -> Seen {
 }
 
 fn publish_agent(directory: &Directory, seen: Seen) -> Agent {
-    let portrait = seen.portrait.unwrap_or_default();
+    let dump = seen.dump.unwrap_or_default();
     Agent {
         id: outcomes::agent_id(seen.agent),
         server: seen.is_server,
         place: directory.name(seen.place).to_owned(),
         hops: seen.hops,
         wait: waits::publish(directory, seen.wait),
-        stale: seen.is_stale && !portrait.frames.is_empty(),
-        frames: portrait.frames.into_iter().map(outcomes::frame).collect(),
+        stale: seen.is_stale && !dump.frames.is_empty(),
+        frames: dump.frames.into_iter().map(outcomes::frame).collect(),
         path: outcomes::path(directory, &seen.trail, seen.hops, seen.place),
-        bytes: portrait.image_bytes,
-        memory: portrait.memory.as_ref().map(outcomes::memory),
+        bytes: dump.image_bytes,
+        memory: dump.memory.as_ref().map(outcomes::memory),
     }
 }

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep};
 use waypoint_client::api::{Code, Problem, State, owner_of_batch};
 use waypoint_machine::{Module, Program, ProgramHash, SavedState};
 use waypoint_node::{Request, Response};
-use waypoint_place::{Command, LaunchKey, Look, PlaceId, Reply, View, unmetered_time};
+use waypoint_place::{Command, InspectQuery, LaunchKey, PlaceId, Reply, View, unmetered_time};
 
 use crate::backstop::{OPERATOR, isolate};
 use crate::http::body::on_a_thread;
@@ -23,7 +23,7 @@ use crate::http::outcomes;
 const ANSWER_BYTES_MAX: usize = 256 << 20;
 /// Values that are shared are written out each time, unless that takes more than the floor plus so many
 /// times the size of the saved state.
-const EXPANDED_BYTES_FLOOR: usize = 64 << 20;
+const EXPANDED_BYTES_BASE: usize = 64 << 20;
 const EXPANSION_MAX: usize = 8;
 const CODE_PAUSE: Duration = Duration::from_millis(10);
 
@@ -54,7 +54,7 @@ impl<'a> Reader<'a> {
         let (batch, id) = (self.launch.batch.clone(), self.launch.id.clone());
         let rendered = on_a_thread(move || {
             let _turn = turn;
-            let bytes_max = EXPANDED_BYTES_FLOOR + EXPANSION_MAX * saved.bytes.len();
+            let bytes_max = EXPANDED_BYTES_BASE + EXPANSION_MAX * saved.bytes.len();
             let render = || saved.frames(program.clone(), bytes_max);
             let fault =
                 isolate(unmetered_time(bytes_max / EXPANSION_MAX), render).map_err(|error| {
@@ -90,7 +90,7 @@ impl<'a> Reader<'a> {
         let mut bytes = Vec::new();
         loop {
             let (launch, from) = (self.launch.clone(), bytes.len() as u64);
-            let look = Command::Look(Box::new(Look::SavedState { launch, child, from }));
+            let look = Command::Inspect(Box::new(InspectQuery::SavedState { launch, child, from }));
             let Reply::View(view) = self.call.ask(self.home, look).await? else {
                 return Err(unexpected());
             };

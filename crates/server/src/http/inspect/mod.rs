@@ -14,7 +14,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use tokio::time::Instant;
 use waypoint_client::api::{Code, FailedChild, Problem, full_batch_name};
-use waypoint_place::{Bookmark, Command, Failed, Look, Name, PlaceId, Reply, View};
+use waypoint_place::{Bookmark, Command, Failed, InspectQuery, Name, PlaceId, Reply, View};
 
 use super::gateway::{Call, unexpected};
 use super::outcomes::agent_id;
@@ -44,8 +44,8 @@ impl Call {
     }
 
     /// Gives `None` if the place is silent.
-    async fn look(&self, place: PlaceId, look: Look) -> Result<Option<View>, Problem> {
-        match self.briefly().ask(place, Command::Look(Box::new(look))).await {
+    async fn look(&self, place: PlaceId, look: InspectQuery) -> Result<Option<View>, Problem> {
+        match self.briefly().ask(place, Command::Inspect(Box::new(look))).await {
             Ok(Reply::View(view)) => Ok(Some(*view)),
             Ok(_) => Err(unexpected()),
             Err(problem) if problem.code == Code::Unavailable => Ok(None),
@@ -56,7 +56,7 @@ impl Call {
     async fn sweep(
         &self,
         places: impl Iterator<Item = PlaceId>,
-        look: impl Fn(Bookmark) -> Look,
+        look: impl Fn(Bookmark) -> InspectQuery,
     ) -> Result<Sweep, Problem> {
         let mut sweep = Sweep::default();
         for part in join_all(places.map(|place| self.walk(place, &look))).await {
@@ -69,7 +69,7 @@ impl Call {
     async fn sweep_everywhere(
         &self,
         skipped: &[PlaceId],
-        look: impl Fn(Bookmark) -> Look,
+        look: impl Fn(Bookmark) -> InspectQuery,
     ) -> Result<Sweep, Problem> {
         let (mut sweep, mut asked) = (Sweep::default(), skipped.iter().copied().collect());
         while let Some(places) = self.places_not_asked(&mut asked) {
@@ -79,7 +79,7 @@ impl Call {
     }
 
     /// Looks at every home, including any that the first answers tell of.
-    async fn sweep_homes(&self, look: impl Fn(Bookmark) -> Look) -> Result<Sweep, Problem> {
+    async fn sweep_homes(&self, look: impl Fn(Bookmark) -> InspectQuery) -> Result<Sweep, Problem> {
         let (mut sweep, mut asked) = (Sweep::default(), 0);
         while let Some(homes) = self.homes_not_asked(&mut asked) {
             sweep.absorb(self.sweep(homes, &look).await?);
@@ -90,7 +90,7 @@ impl Call {
     async fn walk(
         &self,
         place: PlaceId,
-        look: &impl Fn(Bookmark) -> Look,
+        look: &impl Fn(Bookmark) -> InspectQuery,
     ) -> Result<Sweep, Problem> {
         let (mut sweep, deadline) = (Sweep::default(), Instant::now() + WALK_TIME_MAX);
         let mut next = Some(Bookmark::Start);

@@ -6,7 +6,7 @@ use axum::extract::{Path, Query};
 use serde::Deserialize;
 use utoipa::IntoParams;
 use waypoint_client::api::{BatchProgress, Batches, Code, FailedLaunch, Failures};
-use waypoint_place::{Look, Name, Tally, Timestamp, View};
+use waypoint_place::{InspectQuery, Name, Tally, Timestamp, View};
 
 use crate::clock::wall_clock;
 use crate::http::body::json;
@@ -30,7 +30,7 @@ pub struct After {
     tag = "launches", params(After), responses((status = OK, body = Batches)))]
 pub async fn batches(call: Call, Query(After { after }): Query<After>) -> Answered {
     let after = after.map(|name| call.batch_name(&name)).transpose()?.unwrap_or_default();
-    let look = |_| Look::Batches { prefix: call.prefix(), after: after.clone() };
+    let look = |_| InspectQuery::Batches { prefix: call.prefix(), after: after.clone() };
     let sweep = call.sweep_homes(look).await?;
     let (mut sums, mut cuts) = (BTreeMap::new(), Vec::new());
     for (_, view) in sweep.views {
@@ -83,7 +83,7 @@ fn publish(name: String, sum: &Tally) -> BatchProgress {
     tag = "launches", responses((status = OK, body = Failures)))]
 pub async fn failures(call: Call, Path(batch): Path<String>) -> Answered {
     let batch = call.batch_name(&batch)?;
-    let mut sweep = call.sweep_homes(|_| Look::Failures(batch.clone())).await?;
+    let mut sweep = call.sweep_homes(|_| InspectQuery::Failures(batch.clone())).await?;
     let directory = call.directory();
     let (mut failed, mut listed) = (0, Vec::new());
     let (mut all_failed_children, mut children) = (0, Vec::new());

@@ -10,7 +10,7 @@ use futures_util::future::join_all;
 use serde::Deserialize;
 use utoipa::IntoParams;
 use waypoint_client::api::{self, Code, Problem, Stuck, Waiting};
-use waypoint_place::{Cause, Example, Look, PlaceId, Undelivered, View, WaitGroup, Waited};
+use waypoint_place::{Cause, Example, InspectQuery, PlaceId, Undelivered, View, WaitGroup, Waited};
 
 use super::{Sweep, waits};
 use crate::http::body::json;
@@ -45,7 +45,7 @@ pub async fn list(call: Call, Query(threshold): Query<Threshold>) -> Answered {
     let seconds = threshold.older_than.unwrap_or(DEFAULT_OLDER_THAN_SECONDS);
     let older_than = Duration::try_from_secs_f64(seconds)
         .map_err(|_| Problem::new(Code::Invalid, "`older_than` must be seconds"))?;
-    let look = |from| Look::Waits { prefix: call.prefix(), older_than, from };
+    let look = |from| InspectQuery::Waits { prefix: call.prefix(), older_than, from };
     let mut sweep = call.sweep_everywhere(&[], look).await?;
     let addressees = find_addressees(&call, &sweep).await?;
     sweep.absorb(addressees);
@@ -86,7 +86,8 @@ async fn find_addressees(call: &Call, sweep: &Sweep) -> Result<Sweep, Problem> {
         answers.sort_unstable_by_key(|answer| answer.resident);
         answers.dedup_by_key(|answer| answer.resident);
         for answers in answers.chunks(Undelivered::COUNT_MAX) {
-            let look = Look::Addressees { prefix: call.prefix(), answers: answers.to_vec() };
+            let look =
+                InspectQuery::Addressees { prefix: call.prefix(), answers: answers.to_vec() };
             walks.push(call.sweep([*place].into_iter(), move |_| look.clone()));
         }
     }

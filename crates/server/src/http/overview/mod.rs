@@ -1,6 +1,6 @@
 //! The cluster at a glance, for consoles that ask every second or two.
 //!
-//! One round asks every node for its vitals, and for the steps of its history that are new to this one.
+//! One round asks every node for its metrics, and for the steps of its history that are new to this one.
 //! Its answer is then shared for a while, so that the cluster pays the same for one console as for
 //! many, and nothing at all for none.
 //!
@@ -25,7 +25,7 @@ use waypoint_client::api::{
     Code, NodeHealth, NodeOverview, Overview, PlaceHealth, PlaceOverview, Problem,
 };
 use waypoint_node::{
-    ClusterMap, Membership, NodeEntry, NodeId, PlaceEntry, PlaceVitals, STEP, Vitals,
+    ClusterMap, Membership, NodeEntry, NodeId, NodeMetrics, PlaceEntry, PlaceMetrics, STEP,
 };
 use waypoint_place::Standing;
 
@@ -74,9 +74,9 @@ async fn gather(gateway: &Gateway) -> Overview {
     let leaders = find_leaders(&map, &by_node, deadline, ask).await;
 
     let describe = |(id, node): (NodeId, &NodeEntry)| {
-        let vitals = by_node[id.0 as usize].as_ref();
-        let leads = vitals.map(|vitals| vitals.led.len() as u64);
-        NodeOverview { name: node.name.clone(), health: node_health(vitals), leads }
+        let metrics = by_node[id.0 as usize].as_ref();
+        let leads = metrics.map(|metrics| metrics.led.len() as u64);
+        NodeOverview { name: node.name.clone(), health: node_health(metrics), leads }
     };
     let nodes: Vec<NodeOverview> = members().map(describe).collect();
     let silent = nodes.iter().filter(|node| node.health == NodeHealth::Unreachable);
@@ -92,15 +92,15 @@ async fn gather(gateway: &Gateway) -> Overview {
     }
 }
 
-/// Takes as much of the node's history as there is time for, and gives its latest vitals.
-async fn visit(gateway: &Gateway, node: NodeId, deadline: Instant) -> Option<Vitals> {
+/// Takes as much of the node's history as there is time for, and gives its latest metrics.
+async fn visit(gateway: &Gateway, node: NodeId, deadline: Instant) -> Option<NodeMetrics> {
     let (past, mut latest) = (&gateway.overviews.past, None);
     while Instant::now() < deadline {
         let since = past.lock().next_step_of(node);
-        let asking = timeout_at(deadline, gateway.node.vitals_of(node, since));
-        let Ok(Some(vitals)) = asking.await else { break };
-        let is_up_to_date = past.lock().add(node, &vitals.history, wall_clock());
-        latest = Some(vitals);
+        let asking = timeout_at(deadline, gateway.node.metrics_of(node, since));
+        let Ok(Some(metrics)) = asking.await else { break };
+        let is_up_to_date = past.lock().add(node, &metrics.history, wall_clock());
+        latest = Some(metrics);
         if is_up_to_date {
             break;
         }
@@ -108,23 +108,23 @@ async fn visit(gateway: &Gateway, node: NodeId, deadline: Instant) -> Option<Vit
     latest
 }
 
-fn node_health(vitals: Option<&Vitals>) -> NodeHealth {
-    match vitals {
+fn node_health(metrics: Option<&NodeMetrics>) -> NodeHealth {
+    match metrics {
         None => NodeHealth::Unreachable,
-        Some(vitals) if vitals.is_disk_full => NodeHealth::DiskFull,
-        Some(vitals) if vitals.is_disk_hung => NodeHealth::DiskHung,
-        Some(vitals) if vitals.is_stopping => NodeHealth::Stopping,
-        Some(vitals) if vitals.recovering > 0 => NodeHealth::Recovering,
+        Some(metrics) if metrics.is_disk_full => NodeHealth::DiskFull,
+        Some(metrics) if metrics.is_disk_hung => NodeHealth::DiskHung,
+        Some(metrics) if metrics.is_stopping => NodeHealth::Stopping,
+        Some(metrics) if metrics.recovering > 0 => NodeHealth::Recovering,
         Some(_) => NodeHealth::Up,
     }
 }
 
-type Leader = Option<(NodeId, PlaceVitals)>;
+type Leader = Option<(NodeId, PlaceMetrics)>;
 
 /// By place.
-async fn find_leaders<Asking: Future<Output = Option<Vitals>>>(
+async fn find_leaders<Asking: Future<Output = Option<NodeMetrics>>>(
     map: &ClusterMap,
-    by_node: &[Option<Vitals>],
+    by_node: &[Option<NodeMetrics>],
     deadline: Instant,
     ask: impl Fn(NodeId) -> Asking,
 ) -> Vec<Leader> {
@@ -147,10 +147,10 @@ async fn find_leaders<Asking: Future<Output = Option<Vitals>>>(
 
 fn note_leaders<'a>(
     leaders: &mut [Leader],
-    answers: impl Iterator<Item = (NodeId, &'a Option<Vitals>)>,
+    answers: impl Iterator<Item = (NodeId, &'a Option<NodeMetrics>)>,
 ) {
-    for (node, vitals) in answers {
-        for led in vitals.iter().flat_map(|vitals| &vitals.led) {
+    for (node, metrics) in answers {
+        for led in metrics.iter().flat_map(|metrics| &metrics.led) {
             // A deposed leader may not know it yet.
             if let Some(leader) = leaders.get_mut(led.place.0 as usize)
                 && leader.is_none_or(|(_, other)| other.term < led.term)
@@ -174,28 +174,33 @@ fn describe_place(
     map: &ClusterMap,
     place: &PlaceEntry,
     leader: Leader,
-    by_node: &[Option<Vitals>],
+    by_node: &[Option<NodeMetrics>],
 ) -> PlaceOverview {
-    let glance = leader.map(|(_, led)| led.glance);
-    let oldest_doubt = glance.map(|it| it.oldest_doubt.map_or(Duration::ZERO, |doubt| doubt.age));
+    let place_summary = leader.map(|(_, led)| led.place_summary);
+    let oldest_doubt =
+        place_summary.map(|it| it.oldest_doubt.map_or(Duration::ZERO, |doubt| doubt.age));
     PlaceOverview {
         name: place.listing.name.clone(),
         health: place_health(place, leader, by_node),
         leader: leader.map(|(node, _)| map.nodes[node.0 as usize].name.clone()),
-        agents: glance.map(|glance| glance.agents),
-        capacity: glance.map(|glance| glance.capacity),
-        in_doubt: glance.map(|glance| glance.in_doubt),
+        agents: place_summary.map(|place_summary| place_summary.agents),
+        capacity: place_summary.map(|place_summary| place_summary.capacity),
+        in_doubt: place_summary.map(|place_summary| place_summary.in_doubt),
         oldest_doubt_seconds: oldest_doubt.map(|age| age.as_secs_f64()),
         hops_per_second: leader
             .map(|(_, led)| (f64::from(led.hops_per_second) * 10.0).round() / 10.0),
-        launches_running: glance.map(|glance| glance.launches_running),
+        launches_running: place_summary.map(|place_summary| place_summary.launches_running),
     }
 }
 
-fn place_health(place: &PlaceEntry, leader: Leader, by_node: &[Option<Vitals>]) -> PlaceHealth {
+fn place_health(
+    place: &PlaceEntry,
+    leader: Leader,
+    by_node: &[Option<NodeMetrics>],
+) -> PlaceHealth {
     let is_up = |node: &NodeId| health_of(*node, by_node) == NodeHealth::Up;
     match leader {
-        Some((_, led)) if led.glance.is_halted => PlaceHealth::Halted,
+        Some((_, led)) if led.place_summary.is_halted => PlaceHealth::Halted,
         // A leader that has lost its followers still takes itself for one.
         _ if leader.is_none() || lacks_quorum(place, by_node) => PlaceHealth::Unavailable,
         _ if place.replicas.iter().all(is_up) => PlaceHealth::Healthy,
@@ -203,7 +208,7 @@ fn place_health(place: &PlaceEntry, leader: Leader, by_node: &[Option<Vitals>]) 
     }
 }
 
-fn lacks_quorum(place: &PlaceEntry, by_node: &[Option<Vitals>]) -> bool {
+fn lacks_quorum(place: &PlaceEntry, by_node: &[Option<NodeMetrics>]) -> bool {
     let is_absent = |node: &&NodeId| {
         matches!(
             health_of(**node, by_node),
@@ -213,6 +218,6 @@ fn lacks_quorum(place: &PlaceEntry, by_node: &[Option<Vitals>]) -> bool {
     2 * place.replicas.iter().filter(is_absent).count() >= place.replicas.len()
 }
 
-fn health_of(node: NodeId, by_node: &[Option<Vitals>]) -> NodeHealth {
+fn health_of(node: NodeId, by_node: &[Option<NodeMetrics>]) -> NodeHealth {
     node_health(by_node.get(node.0 as usize).and_then(Option::as_ref))
 }

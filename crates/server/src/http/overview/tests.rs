@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::future::ready;
 
 use waypoint_node::HistoryPage;
-use waypoint_place::{Glance, PlaceId};
+use waypoint_place::{PlaceId, PlaceSummary};
 
 use super::*;
 
@@ -22,8 +22,8 @@ fn two_places_on_three_nodes() -> ClusterMap {
     ClusterMap::new((0..3).map(node).collect(), 2, 10)
 }
 
-fn leading(places: &[u32]) -> Option<Vitals> {
-    let glance = Glance {
+fn leading(places: &[u32]) -> Option<NodeMetrics> {
+    let place_summary = PlaceSummary {
         capacity: 10,
         agents: 0,
         in_doubt: 0,
@@ -31,10 +31,14 @@ fn leading(places: &[u32]) -> Option<Vitals> {
         launches_running: 0,
         is_halted: false,
     };
-    let lead =
-        |place: &u32| PlaceVitals { place: PlaceId(*place), term: 1, glance, hops_per_second: 0.0 };
+    let lead = |place: &u32| PlaceMetrics {
+        place: PlaceId(*place),
+        term: 1,
+        place_summary,
+        hops_per_second: 0.0,
+    };
     let (started, now, from, until, tallies) = Default::default();
-    Some(Vitals {
+    Some(NodeMetrics {
         replicas: 2,
         recovering: 0,
         leaderless: Vec::new(),
@@ -53,9 +57,9 @@ fn leading(places: &[u32]) -> Option<Vitals> {
 }
 
 async fn healths(
-    by_node: [Option<Vitals>; 3],
+    by_node: [Option<NodeMetrics>; 3],
     patience: Duration,
-    ask: impl Fn(NodeId) -> Option<Vitals>,
+    ask: impl Fn(NodeId) -> Option<NodeMetrics>,
 ) -> Vec<PlaceHealth> {
     let (map, deadline) = (two_places_on_three_nodes(), Instant::now() + patience);
     let leaders = find_leaders(&map, &by_node, deadline, |node| ready(ask(node))).await;

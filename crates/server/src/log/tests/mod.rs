@@ -1,7 +1,7 @@
 //! The log must read back as [`Stored::apply`] folds, whatever happened in between; or, if its files
 //! were altered, say so.
 
-mod abridged;
+mod deduplicated;
 mod disk;
 mod failed_sync;
 mod model;
@@ -27,7 +27,7 @@ fn open<F: Files>(files: F, model: &mut Model) -> Result<(Log<F>, Stored), LogEr
 fn upkeep(log: &mut Log<impl Files>, model: &mut Model) -> Result<(), LogError> {
     match model.random.u8(..100) {
         0 => log.shrink(|| model.random.u8(..8) > 0)?,
-        1 => log.seal()?,
+        1 => log.add_end_marker()?,
         2..10 => _ = log.measure_room()?,
         _ => _ = log.ask_for_checkpoints(),
     }
@@ -121,7 +121,7 @@ fn notice_damage(seeds: Range<u64>) -> usize {
             write_batches(&mut log, &mut model, 1);
             history.push(model.stored.clone());
         }
-        log.seal().unwrap();
+        log.add_end_marker().unwrap();
         let may_roll_back = damage(&disk, &mut model);
         // Freeing a segment must not give what is damaged in it a new checksum.
         if !may_roll_back && model.random.bool() && log.shrink(|| true).is_ok() {
@@ -169,8 +169,9 @@ fn nonsense_with_the_right_checksums_causes_no_panic() {
             let position = random.usize(..bytes.len());
             bytes[position] = [random.u8(..), random.u8(..4), 0xff][random.usize(..3)];
         }
-        let [sequence, floor] = [(); 2].map(|()| Sequence([0, 0, 1, u64::MAX][random.usize(..4)]));
-        Header { sequence, floor }.stamp(&mut bytes, 0);
+        let [sequence, oldest_needed] =
+            [(); 2].map(|()| Sequence([0, 0, 1, u64::MAX][random.usize(..4)]));
+        Header { sequence, oldest_needed }.stamp(&mut bytes, 0);
         bytes.extend(draft.parts.concat());
         bytes.resize(bytes.len().next_multiple_of(BLOCK_BYTES), 0);
         assert!(!matches!(frame::find(&bytes, 0), frame::Found::Nothing));

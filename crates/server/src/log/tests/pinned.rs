@@ -6,7 +6,7 @@ use waypoint_machine::ProgramHash;
 use waypoint_node::{BlobKey, Entry, GroupId, NodeId, Write};
 
 use crate::data_directory::FORMAT;
-use crate::log::abridge::Recipe;
+use crate::log::deduplicate::Recipe;
 use crate::log::frame::{Change, Header, Sequence};
 use crate::log::item::draft_of;
 use crate::log::segment::Segment;
@@ -22,7 +22,7 @@ fn frame_with_every_kind_of_value() -> Vec<u8> {
         Write::PutBlob { key: BlobKey::Map, data: data() },
     ]);
     let mut head = draft.head();
-    Header { sequence: Sequence(11), floor: Sequence(10) }.stamp(&mut head, 12);
+    Header { sequence: Sequence(11), oldest_needed: Sequence(10) }.stamp(&mut head, 12);
     [head, draft.parts.concat()].concat()
 }
 

@@ -1,0 +1,177 @@
+//! Carrying out what the map says is to happen: retirements, and the loss recovery after a loss.
+//!
+//! The node that leads the map's own group does it, so an operator's command may be interrupted
+//! without leaving anything half done. It keeps nothing that matters: every task can be repeated,
+//! and the next coordinator starts again from the map. Two at once would only repeat each other.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use waypoint_place::{
+    Command, Era, LossRecoveryOrder, Moment, Name, Phase, PlaceId, Reply, Standing,
+};
+
+use crate::map::{ClusterMap, Edit};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum CoordinatorTask {
+    Close(PlaceId),
+    /// A handover cannot be taken back, so a place that is handing over is lost if its successor is.
+    /// None is therefore begun until the successor has answered.
+    PingSuccessor {
+        place: PlaceId,
+        successor: PlaceId,
+    },
+    Freeze {
+        attempt: u64,
+    },
+    LossRecovery {
+        era: Era,
+        phase: Phase,
+        place: PlaceId,
+    },
+}
+
+#[derive(Default)]
+pub struct Coordinator {
+    pub due: Moment,
+    loss_recovery: Progress,
+    /// The retiring places that were ready to hand over when they last answered.
+    ready: BTreeSet<PlaceId>,
+}
+
+#[derive(Default)]
+struct Progress {
+    era: Era,
+    phase: Phase,
+    finished: BTreeSet<PlaceId>,
+    batches: BTreeSet<Name>,
+}
+
+impl Coordinator {
+    pub fn has_work(map: &ClusterMap) -> bool {
+        map.loss_recovery.is_some() || retiring(map).next().is_some()
+    }
+
+    /// All that should be under way now.
+    pub fn tasks(&mut self, map: &ClusterMap) -> BTreeMap<CoordinatorTask, (PlaceId, Command)> {
+        let mut tasks = self.loss_recovery_tasks(map);
+        match map.handover {
+            Some(handover) => {
+                let (attempt, successor) = (handover.attempt, handover.successor);
+                let drops_tables = map.places[handover.place.0 as usize].drops_tables;
+                let freeze = Command::Freeze { attempt, successor, drops_tables };
+                tasks.insert(CoordinatorTask::Freeze { attempt }, (handover.place, freeze));
+            }
+            None => {
+                for place in retiring(map) {
+                    tasks.insert(CoordinatorTask::Close(place), (place, Command::Close));
+                    if self.ready.contains(&place)
+                        && let Ok(successor) = map.successor_for(place)
+                    {
+                        let task = CoordinatorTask::PingSuccessor { place, successor };
+                        tasks.insert(task, (successor, Command::Ping));
+                    }
+                }
+            }
+        }
+        tasks
+    }
+
+    fn loss_recovery_tasks(
+        &mut self,
+        map: &ClusterMap,
+    ) -> BTreeMap<CoordinatorTask, (PlaceId, Command)> {
+        let Some(loss_recovery) = &map.loss_recovery else { return BTreeMap::new() };
+        if self.loss_recovery.era != loss_recovery.era {
+            self.loss_recovery = Progress { era: loss_recovery.era, ..Progress::default() };
+        }
+        let Progress { era, phase, ref finished, ref batches } = self.loss_recovery;
+        // A handover state must not change hands while its launches are being counted. Fencing comes
+        // first, because the handover may be waiting for a verdict from the lost place.
+        if phase != Phase::Fence && map.handover.is_some() {
+            return BTreeMap::new();
+        }
+        let directory = map.directory();
+        let order = LossRecoveryOrder {
+            era,
+            phase,
+            lost: loss_recovery.lost.iter().map(|lost| (*lost, directory.resolve(*lost))).collect(),
+            registrars: map.registrars,
+            batches: if phase == Phase::Judge {
+                batches.iter().cloned().collect()
+            } else {
+                Vec::new()
+            },
+        };
+        let remaining = directory.living().filter(|place| !finished.contains(place));
+        remaining
+            .map(|place| {
+                (
+                    CoordinatorTask::LossRecovery { era, phase, place },
+                    (place, Command::LossRecovery(order.clone())),
+                )
+            })
+            .collect()
+    }
+
+    /// Gives the edit that the reply calls for, if any.
+    pub fn handle_reply(
+        &mut self,
+        map: &ClusterMap,
+        task: CoordinatorTask,
+        reply: Reply,
+    ) -> Option<Edit> {
+        match (task, reply) {
+            (CoordinatorTask::Close(place), Reply::Occupancy(occupancy)) => {
+                let drops_tables = map.places[place.0 as usize].drops_tables;
+                match occupancy.allows_freezing(drops_tables) {
+                    true => self.ready.insert(place),
+                    false => self.ready.remove(&place),
+                };
+                None
+            }
+            (CoordinatorTask::PingSuccessor { place, .. }, Reply::Done) => {
+                self.ready.take(&place).map(Edit::BeginHandover)
+            }
+            (CoordinatorTask::Freeze { attempt }, Reply::Done) => {
+                Some(Edit::FinishHandover { attempt })
+            }
+            (CoordinatorTask::Freeze { attempt }, Reply::Occupancy(_)) => {
+                Some(Edit::AbandonHandover { attempt })
+            }
+            (CoordinatorTask::LossRecovery { era, phase, place }, Reply::Batches(batches))
+                if (era, phase) == (self.loss_recovery.era, self.loss_recovery.phase) =>
+            {
+                self.loss_recovery.finished.insert(place);
+                self.loss_recovery.batches.extend(batches);
+                self.review_loss_recovery(map)
+            }
+            _ => None,
+        }
+    }
+
+    /// Moves on if every place has finished the phase.
+    pub fn review_loss_recovery(&mut self, map: &ClusterMap) -> Option<Edit> {
+        let loss_recovery = &mut self.loss_recovery;
+        let is_over =
+            |place| map.replicas(place).is_empty() || loss_recovery.finished.contains(&place);
+        if map.loss_recovery.as_ref()?.era != loss_recovery.era || !map.place_ids().all(is_over) {
+            return None;
+        }
+        loss_recovery.phase = match loss_recovery.phase {
+            Phase::Fence => Phase::Watch,
+            Phase::Watch => Phase::List,
+            Phase::List => Phase::Part,
+            Phase::Part => Phase::Report,
+            Phase::Report => Phase::Judge,
+            Phase::Judge => return Some(Edit::FinishLossRecovery { era: loss_recovery.era }),
+        };
+        loss_recovery.finished.clear();
+        self.due = Moment::default();
+        None
+    }
+}
+
+fn retiring(map: &ClusterMap) -> impl Iterator<Item = PlaceId> {
+    map.place_ids().filter(|place| map.standing(*place) == Some(Standing::Retiring))
+}

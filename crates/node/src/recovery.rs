@@ -1,0 +1,180 @@
+//! The rule by which a replica rejoins its group after any start, whatever its disk has forgotten.
+//!
+//! Raft trusts a replica to remember its votes and the entries that it acknowledged. A disk that was
+//! emptied or rolled back breaks that trust, and looks healthy. But every vote was given to a peer
+//! that had stored the term first, and every entry came from a peer that had it. So *all* the peers
+//! together know a bound on what this replica ever promised, and it asks them.
+//!
+//! 1. **Asking.** It takes no part in Raft until every peer has answered.
+//! 2. **Catching up.** It takes the highest term reported, as if it had voted in it, and
+//!    acknowledges appends. It does not stand, nor vote for a candidate that is behind the highest
+//!    position reported.
+//! 3. **Done**, once its own log has reached that position.
+//!
+//! The caller must see to it that an answer was given after this start, and that the peer had synced
+//! what it reports. This module knows nothing else of the node, so that `crates/model` can check it.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::map::NodeId;
+
+/// The end of a log. The derived order, term first, is Raft's "more up to date".
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Position {
+    pub term: u64,
+    pub index: u64,
+}
+
+/// What a peer has on its disk. One that is itself rejoining answers too.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Answer {
+    pub term: u64,
+    pub position: Position,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Recovery {
+    /// Empty once it is done.
+    peers: BTreeMap<NodeId, Heard>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Heard {
+    Nothing,
+    Current(Answer),
+    /// The peer has restarted since. The answer still binds, until a new one replaces it.
+    Outdated(Answer),
+}
+
+impl Heard {
+    fn answer(self) -> Option<Answer> {
+        match self {
+            Heard::Nothing => None,
+            Heard::Current(answer) | Heard::Outdated(answer) => Some(answer),
+        }
+    }
+}
+
+impl Recovery {
+    pub fn new(peers: impl IntoIterator<Item = NodeId>) -> Recovery {
+        Recovery { peers: peers.into_iter().map(|peer| (peer, Heard::Nothing)).collect() }
+    }
+
+    pub fn wants_answer_from(&self, peer: NodeId) -> bool {
+        matches!(self.peers.get(&peer), Some(Heard::Nothing | Heard::Outdated(_)))
+    }
+
+    /// Once all have answered, gives the term that the replica must take if its own is lower, and in
+    /// which it must count itself as having voted, before it handles any message of Raft's.
+    #[must_use]
+    pub fn handle_answer(&mut self, peer: NodeId, answer: Answer) -> Option<u64> {
+        if !self.wants_answer_from(peer) {
+            return None;
+        }
+        self.peers.insert(peer, Heard::Current(answer));
+        self.highest(|answer| answer.term)
+    }
+
+    /// The highest position that the peers other than this one have reported. `None` unless it is
+    /// among the peers, there are others, and they have all answered.
+    pub fn highest_position_without(&self, peer: NodeId) -> Option<Position> {
+        let mut others = self.clone();
+        others.peers.remove(&peer).filter(|_| !others.is_done())?;
+        others.highest(|answer| answer.position)
+    }
+
+    /// Goes on without the peer, which is safe only if no other disk of the group is bad. Gives the
+    /// same as [`Recovery::handle_answer`].
+    #[must_use]
+    pub fn excuse(&mut self, peer: NodeId) -> Option<u64> {
+        self.highest_position_without(peer)?;
+        self.peers.remove(&peer);
+        self.highest(|answer| answer.term)
+    }
+
+    /// The peer may have lost the position that it reported, which then nobody could ever reach.
+    /// Taking a lower one is safe: only one disk is bad at a time, so if the peer's is, ours is not.
+    pub fn handle_peer_restarted(&mut self, peer: NodeId) {
+        if let Some(heard) = self.peers.get_mut(&peer)
+            && let Heard::Current(answer) = *heard
+        {
+            *heard = Heard::Outdated(answer);
+        }
+    }
+
+    /// Call it whenever the replica's own log or the answers may have changed.
+    pub fn handle_own_position(&mut self, position: Position) {
+        if self.may_vote_for(position) {
+            self.peers.clear();
+        }
+    }
+
+    pub fn may_acknowledge(&self) -> bool {
+        self.peers.values().all(|heard| *heard != Heard::Nothing)
+    }
+
+    /// This is in addition to Raft's own conditions, and holds for pre-votes too.
+    pub fn may_vote_for(&self, candidate: Position) -> bool {
+        self.highest(|answer| answer.position).is_some_and(|highest| candidate >= highest)
+    }
+
+    /// Only then may it stand for election.
+    pub fn is_done(&self) -> bool {
+        self.peers.is_empty()
+    }
+
+    /// `None` until all have answered.
+    fn highest<T: Ord + Default>(&self, part: impl Fn(Answer) -> T) -> Option<T> {
+        let mut heard = self.peers.values();
+        heard.try_fold(T::default(), |highest, heard| Some(highest.max(part(heard.answer()?))))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const A: NodeId = NodeId(1);
+    const B: NodeId = NodeId(2);
+
+    fn at(term: u64, index: u64) -> Position {
+        Position { term, index }
+    }
+
+    #[test]
+    fn one_answer_is_not_enough() {
+        let mut recovery = Recovery::new([A, B]);
+        assert_eq!(recovery.handle_answer(A, Answer { term: 3, position: at(3, 9) }), None);
+        recovery.handle_own_position(at(9, 99));
+        assert!(
+            !recovery.may_acknowledge() && !recovery.may_vote_for(at(9, 99)) && !recovery.is_done()
+        );
+    }
+
+    #[test]
+    fn a_longer_log_of_an_older_term_is_behind() {
+        let mut recovery = Recovery::new([A, B]);
+        assert_eq!(recovery.handle_answer(A, Answer { term: 5, position: at(2, 50) }), None);
+        assert_eq!(recovery.handle_answer(B, Answer { term: 3, position: at(3, 9) }), Some(5));
+        assert!(recovery.may_acknowledge());
+        assert!(!recovery.may_vote_for(at(2, 50)) && recovery.may_vote_for(at(3, 9)));
+        recovery.handle_own_position(at(3, 8));
+        assert!(!recovery.is_done());
+        recovery.handle_own_position(at(3, 9));
+        assert!(recovery.is_done());
+    }
+
+    #[test]
+    fn a_restarted_peer_is_asked_again_and_its_old_answer_binds_meanwhile() {
+        let mut recovery = Recovery::new([A]);
+        assert_eq!(recovery.handle_answer(A, Answer { term: 3, position: at(3, 9) }), Some(3));
+        recovery.handle_peer_restarted(A);
+        assert!(recovery.wants_answer_from(A) && !recovery.may_vote_for(at(3, 8)));
+        assert_eq!(recovery.handle_answer(A, Answer::default()), Some(0));
+        assert!(recovery.may_vote_for(at(3, 8)));
+    }
+}

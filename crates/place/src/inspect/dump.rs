@@ -1,0 +1,118 @@
+//! Reading an agent's frames and variables out of its image. The machine is restored, and never run.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use waypoint_machine::{Budget, Extent, FrameReport, Machine, MemoryReport, Program};
+
+use super::View;
+use crate::backstop::unmetered_time;
+use crate::ids::LaunchKey;
+
+const DUMPS_MAX: usize = 8;
+/// No more images are taken on once they come to this.
+const IMAGES_BYTES_MAX: usize = 32 << 20;
+/// Of images, and of the sources in which their lines are sought. More is too much for the place's own thread.
+const QUICK_BYTES_MAX: usize = 64 << 10;
+/// Some tens of milliseconds.
+const MEASURED_VALUES_MAX: usize = 1 << 20;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct AgentDump {
+    pub frames: Vec<FrameReport>,
+    pub image_bytes: u64,
+    /// Not for an agent that has another inside it.
+    pub memory: Option<MemoryReport>,
+}
+
+/// A view whose dumps have yet to be made. It holds the images, so the agents may move on.
+pub struct PendingDump {
+    view: View,
+    agents_to_dump: Vec<AgentToDump>,
+    /// The one that all the images belong to.
+    launch: Option<LaunchKey>,
+}
+
+struct AgentToDump {
+    /// Among the view's agents.
+    index: usize,
+    program: Arc<Program>,
+    image: Bytes,
+    /// Which of the machine's boundaries it is, counting from the outermost.
+    depth: usize,
+}
+
+impl PendingDump {
+    pub fn new(view: View) -> PendingDump {
+        PendingDump { view, agents_to_dump: Vec::new(), launch: None }
+    }
+
+    pub fn of_launch(self, launch: Option<LaunchKey>) -> PendingDump {
+        PendingDump { launch, ..self }
+    }
+
+    /// It is left out if there is no room.
+    pub fn invite(
+        &mut self,
+        index: usize,
+        program: Option<&Arc<Program>>,
+        image: &Bytes,
+        depth: usize,
+    ) {
+        let has_room = self.agents_to_dump.len() < DUMPS_MAX && self.bytes() < IMAGES_BYTES_MAX;
+        if let Some(program) = program.filter(|_| has_room).cloned() {
+            self.agents_to_dump.push(AgentToDump { index, program, image: image.clone(), depth });
+        }
+    }
+
+    fn bytes(&self) -> usize {
+        self.agents_to_dump.iter().map(|agent_to_dump| agent_to_dump.image.len()).sum()
+    }
+
+    /// See [`Step::owners_work`](crate::Step::owners_work).
+    pub fn owners_work(&self) -> Option<(&LaunchKey, Duration)> {
+        let launch = self.launch.as_ref().filter(|_| !self.agents_to_dump.is_empty())?;
+        Some((launch, unmetered_time(self.bytes())))
+    }
+
+    pub fn drop_images(&mut self) {
+        self.agents_to_dump.clear();
+    }
+
+    pub fn is_quick(&self) -> bool {
+        let sources =
+            self.agents_to_dump.iter().flat_map(|agent_to_dump| agent_to_dump.program.sources());
+        self.bytes() + sources.map(|(_, text)| text.len()).sum::<usize>() <= QUICK_BYTES_MAX
+    }
+
+    pub fn finish(mut self) -> View {
+        let is_home = matches!(self.view, View::Running { .. });
+        if let View::Agents { agents, .. } | View::Running { waiting: agents, .. } = &mut self.view
+        {
+            for agent_to_dump in self.agents_to_dump {
+                // A bug in the machine must not let a look stop the node.
+                let dump = catch_unwind(AssertUnwindSafe(|| agent_to_dump.dump_agent()));
+                let seen = &mut agents[agent_to_dump.index];
+                seen.dump = dump.ok().flatten().map(Box::new);
+                seen.is_stale &= !(is_home && seen.dump.is_some());
+            }
+        }
+        self.view
+    }
+}
+
+impl AgentToDump {
+    fn dump_agent(&self) -> Option<AgentDump> {
+        // The image was within the agent's own budget when it was saved.
+        let budget = Budget { fuel: u64::MAX, memory_bytes: u64::MAX };
+        let machine = Machine::restore(self.program.clone(), self.image.clone(), budget).ok()?;
+        let frames = machine.boundary_reports(self.depth);
+        let is_innermost = machine.handles().len() == self.depth + 1;
+        let memory =
+            is_innermost.then(|| machine.memory_report(Extent::Agent, MEASURED_VALUES_MAX));
+        Some(AgentDump { frames, image_bytes: self.image.len() as u64, memory })
+    }
+}

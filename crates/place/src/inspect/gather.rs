@@ -1,0 +1,239 @@
+//! Answering each kind of look, within its bounds.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use waypoint_machine::{Program, ProgramHash};
+
+use super::walk::Stop;
+use super::{
+    Bookmark, Cause, Example, Failed, InspectQuery, PendingDump, Seen, Undelivered, View,
+    WaitGroup, Waited,
+};
+use crate::command::{Rejection, Report};
+use crate::ids::{AgentId, LaunchKey, Name, PlaceId, Sequence, Timestamp};
+use crate::resident::{Form, Resident};
+use crate::state::{Home, State};
+
+/// For one look. It comes to a millisecond or two.
+const STOPS_MAX: usize = 8192;
+const AGENTS_MAX: usize = 64;
+const SOURCES_BYTES_MAX: usize = 1 << 20;
+const SAVED_BYTES_MAX: usize = 512 << 10;
+
+#[derive(Clone, Copy)]
+pub struct Inspector<'a> {
+    pub state: &'a State,
+    pub programs: &'a HashMap<ProgramHash, Arc<Program>>,
+    pub now: Timestamp,
+    /// For how long this leader has been offering an item of the outbox, if it has no verdict.
+    pub offered_for: &'a dyn Fn(PlaceId, Sequence) -> Option<Duration>,
+}
+
+impl<'a> Inspector<'a> {
+    pub fn inspect(self, at: PlaceId, query: InspectQuery) -> Result<PendingDump, Rejection> {
+        let view = match query {
+            InspectQuery::Waits { .. }
+            | InspectQuery::Agents { .. }
+            | InspectQuery::Addressees { .. }
+                if at != self.state.id =>
+            {
+                return Err(Rejection::Retired);
+            }
+            InspectQuery::Waits { prefix, older_than, from } => {
+                self.waits(&prefix, older_than, &from)
+            }
+            InspectQuery::Agents { launch, only, from } => {
+                return Ok(self.agents(&launch, only, &from));
+            }
+            InspectQuery::Addressees { prefix, answers } => self.addressees(&prefix, answers),
+            InspectQuery::Sources(program) => self.sources(program),
+            InspectQuery::Launch { launch, agents } => return self.launch(at, &launch, agents),
+            InspectQuery::Batches { prefix, after } => {
+                let home = self.state.homes.get(&at).ok_or(Rejection::Busy)?;
+                home.tallies(&prefix, &after, |batch| self.state.forgotten.contains(batch))?
+            }
+            InspectQuery::Failures(batch) => self.state.home_for(at, &batch)?.failures(&batch),
+            InspectQuery::SavedState { launch, child, from } => {
+                self.saved_state(at, &launch, child, from)?
+            }
+        };
+        Ok(PendingDump::new(view))
+    }
+
+    fn waits(self, prefix: &str, older_than: Duration, from: &Bookmark) -> View {
+        let (mut groups, mut writers) = (Groups::new(), BTreeSet::new());
+        let mut undelivered = Vec::new();
+        let stops = self.walk_agents(from).chain(self.walk_mailboxes(from));
+        let stops = stops.inspect(|(bookmark, _)| {
+            undelivered.extend(self.undelivered(bookmark).filter(|(_, it)| it.length >= older_than))
+        });
+        let next = take_a_part(stops, |bookmark, launch, Seen { agent, place, wait, .. }| {
+            // Such a resident is counted at its mailbox, or by its letter until that has arrived.
+            let is_counted_elsewhere =
+                wait.cause == Cause::Home && matches!(bookmark, Bookmark::Resident(_));
+            let is_of_note = wait.cause != Cause::Call && wait.length >= Some(older_than);
+            if !is_of_note || is_counted_elsewhere || !launch.batch.starts_with(prefix) {
+                return;
+            }
+            let example = Example { launch, place, wait };
+            match bookmark {
+                // An agent's oldest letter stands for all of them.
+                Bookmark::Outbox(..) if !writers.insert((example.launch.clone(), agent)) => {}
+                _ => count_in(&mut groups, example),
+            }
+        });
+        let is_full = self.state.residents.agents() >= self.state.capacity;
+        let failed_children =
+            if *from == Bookmark::Start { self.failed_children(prefix) } else { Vec::new() };
+        let groups = groups.into_values().collect();
+        View::Waits { groups, undelivered, is_full, failed_children, next }
+    }
+
+    fn failed_children(self, prefix: &str) -> Vec<(Name, Arc<Failed>)> {
+        let batches = self.state.homes.values().flat_map(|home| home.batches_under(prefix));
+        let children = batches.take(STOPS_MAX).flat_map(|(name, batch)| {
+            batch.failed_children_of_running().map(|child| (name.clone(), child))
+        });
+        children.take(AGENTS_MAX).collect()
+    }
+
+    fn saved_state(
+        self,
+        at: PlaceId,
+        key: &LaunchKey,
+        child: Option<u64>,
+        from: u64,
+    ) -> Result<View, Rejection> {
+        let batch = self.state.home_for(at, &key.batch)?.batch(&key.batch);
+        let saved = batch.and_then(|it| it.saved_state(&key.id, child.map(|index| index as usize)));
+        Ok(View::SavedState(saved.map(|mut saved| {
+            let mut rest = saved.bytes.split_off(saved.bytes.len().min(from as usize));
+            saved.bytes = rest.split_to(rest.len().min(SAVED_BYTES_MAX));
+            (saved, rest.len() as u64)
+        })))
+    }
+
+    fn addressees(self, prefix: &str, answers: Vec<Undelivered>) -> View {
+        let mut groups = Groups::new();
+        let waiting =
+            answers.into_iter().take(Undelivered::COUNT_MAX).filter_map(|it| self.addressee(it));
+        for example in waiting.filter(|example| example.launch.batch.starts_with(prefix)) {
+            count_in(&mut groups, example);
+        }
+        let groups = groups.into_values().collect();
+        View::Waits {
+            groups,
+            undelivered: Vec::new(),
+            is_full: false,
+            failed_children: Vec::new(),
+            next: None,
+        }
+    }
+
+    fn agents(self, key: &LaunchKey, only: Option<u32>, from: &Bookmark) -> PendingDump {
+        let mut found: Vec<(Seen, Option<(&Resident, usize)>)> = Vec::new();
+        let next = take_a_part(self.walk_agents(from), |bookmark, launch, seen| match bookmark {
+            _ if launch != *key => {}
+            Bookmark::Resident(id) => {
+                let Some(resident) = self.state.residents.get(id) else { return };
+                let agents = self.callers(resident).chain([seen]).enumerate();
+                found.extend(agents.map(|(depth, seen)| (seen, Some((resident, depth)))));
+            }
+            // The resident that waits for that letter says as much, and more.
+            _ if seen.wait.cause == Cause::Home => {}
+            _ => found.push((seen, None)),
+        });
+        found.retain(|(seen, _)| only.is_none_or(|tag| seen.agent.tag() == tag));
+        found.sort_unstable_by_key(|(seen, _)| interest(seen));
+        found.truncate(AGENTS_MAX);
+        let (agents, residents): (Vec<_>, Vec<_>) = found.into_iter().unzip();
+        let program = residents.iter().flatten().next().map(|(it, _)| it.terms.program);
+        let mut pending_dump = PendingDump::new(View::Agents { agents, program, next });
+        for (index, resident) in residents.into_iter().enumerate() {
+            if let Some((Resident { form: Form::Image(image), terms, .. }, depth)) = resident {
+                pending_dump.invite(index, self.programs.get(&terms.program), image, depth);
+            }
+        }
+        pending_dump
+    }
+
+    fn callers(self, resident: &'a Resident) -> impl Iterator<Item = Seen> {
+        let callers = resident.boundaries.split_last().map_or(&[][..], |(_, callers)| callers);
+        let wait = Waited::new(Cause::Inner, None, self.now);
+        callers.iter().map(move |boundary| Seen::of(boundary, self.state.id, wait))
+    }
+
+    fn launch(
+        self,
+        at: PlaceId,
+        key: &LaunchKey,
+        mut agents: Vec<AgentId>,
+    ) -> Result<PendingDump, Rejection> {
+        let home: &Home = self.state.home_for(at, &key.batch)?;
+        let Some(launch) = home.launch(key) else {
+            let outcome = home.outcome(key).ok_or_else(|| home.no_such_launch(&key.batch))?;
+            return Ok(PendingDump::new(View::Ended(outcome)));
+        };
+        agents.truncate(STOPS_MAX);
+        let ended = agents.iter().copied().filter(|agent| launch.has_seen_end_of(*agent)).collect();
+        let is_waiting = |agent: &AgentId| launch.waiter(*agent, self.now).is_some();
+        let others = launch.members_from(AgentId::FIRST).take(STOPS_MAX).filter(is_waiting);
+        let others = others.take(AGENTS_MAX).filter(|agent| !agents.contains(agent));
+        let all = agents.iter().copied().chain(others);
+        let (waiting, loans): (Vec<_>, Vec<_>) =
+            all.filter_map(|agent| launch.waiter(agent, self.now)).unzip();
+        let mut pending_dump = PendingDump::new(View::Running {
+            live: launch.live(),
+            is_cancelled: launch.is_cancelled(),
+            waiting,
+            ended,
+            main_failure: launch.main_failure().map(|report| Box::new(report.short())),
+            failures: launch.failures().iter().take(AGENTS_MAX).map(Report::short).collect(),
+            failures_count: launch.failures().len() as u64,
+        });
+        for (index, loan) in loans.into_iter().enumerate() {
+            if let Some(loan) = loan {
+                pending_dump.invite(index, self.programs.get(&loan.program), &loan.image, 0);
+            }
+        }
+        Ok(pending_dump)
+    }
+
+    fn sources(self, program: ProgramHash) -> View {
+        let mut bytes = 0;
+        let files = self.programs.get(&program).into_iter().flat_map(|program| program.sources());
+        let fitting = files.take_while(|(_, text)| {
+            bytes += text.len();
+            bytes <= SOURCES_BYTES_MAX
+        });
+        View::Sources(fitting.map(|(file, text)| (file.to_owned(), text.to_owned())).collect())
+    }
+}
+
+type Groups = BTreeMap<(Cause, Option<PlaceId>), WaitGroup>;
+
+fn count_in(groups: &mut Groups, example: Example) {
+    groups.entry((example.wait.cause, example.wait.towards)).or_default().add(example);
+}
+
+/// Gives where the next part begins.
+fn take_a_part(
+    mut stops: impl Iterator<Item = Stop>,
+    mut visit: impl FnMut(Bookmark, LaunchKey, Seen),
+) -> Option<Bookmark> {
+    for (bookmark, waiting) in stops.by_ref().take(STOPS_MAX) {
+        if let Some((launch, seen)) = waiting {
+            visit(bookmark, launch, seen);
+        }
+    }
+    stops.next().map(|(bookmark, _)| bookmark)
+}
+
+/// Lowest first. A place cannot tell what an agent wants of its home, and it is usually a message.
+fn interest(seen: &Seen) -> impl Ord + use<> {
+    let cause = if seen.wait.cause == Cause::Home { Cause::Message } else { seen.wait.cause };
+    (seen.agent != AgentId::FIRST, cause, seen.agent)
+}

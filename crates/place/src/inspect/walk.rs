@@ -1,0 +1,159 @@
+//! Going through all that waits at a place, a part at a time, and saying what each waits for.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Cause, Example, Inspector, Seen, Undelivered, Waited};
+use crate::ids::{AgentId, LaunchKey, PlaceId, ResidentId, Sequence};
+use crate::letter::{Letter, Post, Posts};
+use crate::resident::{Resident, Wait};
+use crate::state::{Item, Queued};
+
+/// An agent that tries again after a refusal counts as running, or in doubt, only after this long.
+const RETRY_TIME_MAX: Duration = Duration::from_secs(2);
+
+/// Where a walk is. It goes through the variants in their order.
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Bookmark {
+    #[default]
+    Start,
+    Resident(ResidentId),
+    Outbox(PlaceId, Sequence),
+    Queue(u64),
+    Mailbox(PlaceId, LaunchKey, AgentId),
+}
+
+/// What is not an agent's wait is a stop all the same, since it takes time to pass.
+pub type Stop = (Bookmark, Option<(LaunchKey, Seen)>);
+
+impl<'a> Inspector<'a> {
+    /// Machines, and what is on its way from them or has yet to become one.
+    pub(super) fn walk_agents(self, from: &Bookmark) -> impl Iterator<Item = Stop> + use<'a> {
+        let (resident, item, queued) = match *from {
+            Bookmark::Start => Default::default(),
+            Bookmark::Resident(id) => (id, Default::default(), Default::default()),
+            Bookmark::Outbox(to, sequence) => (PAST_RESIDENTS, (to, sequence), Default::default()),
+            Bookmark::Queue(order) => (PAST_RESIDENTS, PAST_OUTBOX, order),
+            Bookmark::Mailbox(..) => (PAST_RESIDENTS, PAST_OUTBOX, u64::MAX),
+        };
+        let residents = self.state.residents.starting_at(resident);
+        let residents = residents.map(move |(id, it)| (Bookmark::Resident(id), self.resident(it)));
+        let items = self.state.outbox.starting_at(item).map(move |(&(to, sequence), item)| {
+            (Bookmark::Outbox(to, sequence), self.item(to, sequence, item))
+        });
+        let queue = self
+            .state
+            .queue
+            .starting_at(queued)
+            .map(move |(&order, queued)| (Bookmark::Queue(order), Some(self.queued(queued))));
+        residents.chain(items).chain(queue)
+    }
+
+    /// The agents that wait at this home, wherever they are.
+    pub(super) fn walk_mailboxes(self, from: &Bookmark) -> impl Iterator<Item = Stop> + use<'a> {
+        let (first_home, first_key, first_agent) = match from.clone() {
+            Bookmark::Mailbox(home, key, agent) => (home, Some(key), agent),
+            _ => Default::default(),
+        };
+        self.state.homes.range(first_home..).flat_map(move |(&id, home)| {
+            let first_key = first_key.clone().filter(|_| id == first_home);
+            home.running_from(first_key.clone()).flat_map(move |(key, launch)| {
+                let first = if first_key.as_ref() == Some(&key) { first_agent } else { AgentId(0) };
+                let itself = (Bookmark::Mailbox(id, key.clone(), first), None);
+                let members = launch.members_from(first).map(move |agent| {
+                    let seen = launch.waiter(agent, self.now).map(|(seen, _)| (key.clone(), seen));
+                    (Bookmark::Mailbox(id, key.clone(), agent), seen)
+                });
+                std::iter::once(itself).chain(members)
+            })
+        })
+    }
+
+    /// Its innermost agent, which is the only one that can be waiting for anything outside it.
+    fn resident(self, resident: &Resident) -> Option<(LaunchKey, Seen)> {
+        let boundary = resident.boundaries.last()?;
+        let seen = Seen {
+            is_stale: matches!(resident.wait, Wait::Home { is_lent: true, .. }),
+            ..Seen::of(boundary, self.state.id, self.wait_of(resident))
+        };
+        Some((resident.terms.launch.clone(), seen))
+    }
+
+    fn wait_of(self, resident: &Resident) -> Waited {
+        let waited = |cause| Waited::new(cause, resident.since, self.now);
+        let is_brief = waited(Cause::Running).length < Some(RETRY_TIME_MAX);
+        let is_in_a_loop = resident.refusals.as_ref().is_some_and(|it| it.is_in_a_loop());
+        let (wait, is_retrying) = match resident.wait {
+            Wait::Over(_) => (waited(Cause::Running), is_brief && is_in_a_loop),
+            Wait::Hop { to, .. } => (waited(Cause::InDoubt).towards(to), is_brief),
+            Wait::Sleep { until } => {
+                let wait = Waited { left: Some(until.since(self.now)), ..waited(Cause::Timer) };
+                (wait, is_in_a_loop)
+            }
+            Wait::Home { home, .. } => (waited(Cause::Home).towards(home), false),
+            Wait::Table { place } => (waited(Cause::Table).towards(place), false),
+        };
+        match resident.refusals.as_ref().filter(|_| is_retrying) {
+            Some(refusals) => Waited {
+                refusals: refusals.count,
+                ..Waited::new(Cause::Refused, refusals.since, self.now).towards(refusals.by)
+            },
+            None => wait,
+        }
+    }
+
+    fn item(self, to: PlaceId, sequence: Sequence, item: &Item) -> Option<(LaunchKey, Seen)> {
+        match item {
+            // Such a launch is not acknowledged yet, and its client says what it waits for.
+            Item::Hop(_) | Item::Launch(_) => None,
+            Item::Letter(letter) => match &**letter {
+                Letter::Posts(letter) => self.letter(to, sequence, letter),
+                _ => None,
+            },
+        }
+    }
+
+    /// Any letter holds up its launch, for the home reads none of that machine's later ones before it.
+    fn letter(self, to: PlaceId, sequence: Sequence, letter: &Posts) -> Option<(LaunchKey, Seen)> {
+        let (agent, cause) = match letter.posts.last()? {
+            Post::Ended { agent, .. } => (*agent, Cause::Reporting),
+            _ => (letter.machine, Cause::Home),
+        };
+        let wait = Waited::at_least(cause, (self.offered_for)(to, sequence)?).towards(to);
+        Some((letter.launch.clone(), Seen::new(agent, self.state.id, wait)))
+    }
+
+    /// The answer at this stop, if it is one. It does not say whose it is: only its place knows that.
+    pub(super) fn undelivered(self, bookmark: &Bookmark) -> Option<(PlaceId, Undelivered)> {
+        let Bookmark::Outbox(to, sequence) = *bookmark else { return None };
+        let Item::Letter(letter) = self.state.outbox.get(to, sequence)? else { return None };
+        let (Letter::Wakeup { resident, .. } | Letter::GiveBack { resident, .. }) = **letter else {
+            return None;
+        };
+        Some((to, Undelivered { resident, length: (self.offered_for)(to, sequence)? }))
+    }
+
+    /// Whoever still waits for that answer. A wait that is younger than the answer is a later one.
+    pub(super) fn addressee(self, answer: Undelivered) -> Option<Example> {
+        let resident = self.state.residents.get(answer.resident)?;
+        let Wait::Home { home, .. } = resident.wait else { return None };
+        let wait = Waited::at_least(Cause::Home, answer.length).towards(home);
+        let is_as_old = self.now.since(resident.since?) >= answer.length;
+        is_as_old.then(|| Example {
+            launch: resident.terms.launch.clone(),
+            place: self.state.id,
+            wait,
+        })
+    }
+
+    fn queued(self, queued: &Queued) -> (LaunchKey, Seen) {
+        let wait = Waited::new(Cause::NotStarted, Some(queued.since), self.now);
+        let seen = Seen::new(AgentId::FIRST, self.state.id, wait.towards(self.state.id));
+        (queued.launch.terms.launch.clone(), seen)
+    }
+}
+
+const PAST_PLACES: PlaceId = PlaceId(u32::MAX);
+const PAST_RESIDENTS: ResidentId = ResidentId(u64::MAX);
+const PAST_OUTBOX: (PlaceId, Sequence) = (PAST_PLACES, Sequence(0));

@@ -1,0 +1,85 @@
+//! Answering looks. They have a line of their own, so that a place that can commit nothing, which is
+//! when it is most wanted, can still be looked at.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use super::Leader;
+use crate::command::{Rejection, Reply, Ticket};
+use crate::ids::PlaceId;
+use crate::inspect::{InspectQuery, Inspector, View};
+use crate::long::Work;
+use crate::place::{Context, Output};
+use crate::state::State;
+
+/// Beyond either of these a look is turned away, and its sender tries again.
+const WAITING_MAX: usize = 64;
+const PENDING_DUMPS_AT_ONCE_MAX: usize = 1;
+
+#[derive(Default)]
+pub struct InspectQueue {
+    waiting: VecDeque<(Ticket, PlaceId, InspectQuery)>,
+    /// Those that other threads are finishing.
+    pending_dumps: usize,
+}
+
+impl InspectQueue {
+    pub fn has_work(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+}
+
+impl Leader {
+    pub(super) fn handle_inspect(&mut self, ticket: Ticket, at: PlaceId, query: InspectQuery) {
+        match self.inspect_queue.waiting.len() < WAITING_MAX && !self.is_halted() {
+            true => self.inspect_queue.waiting.push_back((ticket, at, query)),
+            false => self.reply_at_once(ticket, Reply::Rejected(Rejection::Busy)),
+        }
+    }
+
+    /// One a turn, so that the place's own work goes on between them.
+    pub(super) fn run_inspect(&mut self, committed: &State, context: Context<'_>) {
+        let Some((ticket, at, query)) = self.inspect_queue.waiting.pop_front() else { return };
+        let offered_for = |to, sequence| self.transmitter.offered_for(context.now, to, sequence);
+        let (programs, now) = (context.programs, self.clock.now());
+        let inspector = Inspector { state: committed, programs, now, offered_for: &offered_for };
+        let launch = match &query {
+            InspectQuery::Agents { launch, .. } | InspectQuery::Launch { launch, .. } => {
+                Some(launch.clone())
+            }
+            _ => None,
+        };
+        let is_isolated = launch.as_ref().is_some_and(|it| context.backstop.is_isolated(it));
+        let pending_dump =
+            inspector.inspect(at, query).map(|pending_dump| pending_dump.of_launch(launch.clone()));
+        let reply = match pending_dump {
+            // It is asked again, and by then the successor answers.
+            _ if committed.lifecycle.is_frozen() => Reply::Rejected(Rejection::Busy),
+            Ok(pending_dump) if pending_dump.is_quick() && !is_isolated => {
+                Reply::View(Box::new(match launch {
+                    Some(launch) => {
+                        context.backstop.run(&launch, Duration::ZERO, || pending_dump.finish())
+                    }
+                    None => pending_dump.finish(),
+                }))
+            }
+            Ok(pending_dump) if self.inspect_queue.pending_dumps < PENDING_DUMPS_AT_ONCE_MAX => {
+                self.inspect_queue.pending_dumps += 1;
+                return self
+                    .run_elsewhere(Work::Dump { ticket, pending_dump: Box::new(pending_dump) });
+            }
+            Ok(_) => Reply::Rejected(Rejection::Busy),
+            Err(rejection) => Reply::Rejected(rejection),
+        };
+        self.reply_at_once(ticket, reply);
+    }
+
+    pub(super) fn finish_inspect(&mut self, ticket: Ticket, view: Box<View>) {
+        self.inspect_queue.pending_dumps -= 1;
+        self.reply_at_once(ticket, Reply::View(view));
+    }
+
+    fn reply_at_once(&mut self, ticket: Ticket, reply: Reply) {
+        self.outputs.push_back(Output::Reply { ticket, reply });
+    }
+}

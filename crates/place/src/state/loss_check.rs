@@ -1,0 +1,172 @@
+//! A launch's part in a loss recovery: deciding, at its home, which of its agents were lost.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+
+use super::launch::{Effects, Launch};
+use super::loss_recovery::LiveAgents;
+use crate::command::Report;
+use crate::ids::{AgentId, PlaceId};
+use crate::letter::{Address, Cancellation, End, Loan, Post};
+use crate::resident::Wakeup;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LossCheck {
+    unseen: BTreeSet<AgentId>,
+    /// How many letters each machine that was seen had sent.
+    letters_sent: BTreeMap<AgentId, u64>,
+    /// The newest state that survives of each agent that was in doubt towards a lost place, or lent.
+    stranded: BTreeMap<AgentId, Report>,
+}
+
+impl Launch {
+    pub fn hear_of_stranded(&mut self, agent: AgentId, report: Report) {
+        let stranded = &mut self.loss_check.get_or_insert_default().stranded;
+        if stranded.get(&agent).is_none_or(|earlier| earlier.hops <= report.hops) {
+            stranded.insert(agent, report);
+        }
+    }
+
+    pub fn list_the_living(&mut self, is_unstarted: bool) {
+        self.meet_first_agent();
+        let living =
+            self.members.iter().filter(|(_, member)| member.has_mailbox() && !is_unstarted);
+        let unseen = living.map(|(agent, _)| *agent).collect();
+        // A machine whose birth was lost may have ended long since, and left only these.
+        let unread =
+            self.machines.iter().filter_map(|(id, each)| Some((*id, each.last_unread()? + 1)));
+        let letters_sent = unread.collect();
+        let loss_check = self.loss_check.get_or_insert_default();
+        (loss_check.unseen, loss_check.letters_sent) = (unseen, letters_sent);
+    }
+
+    pub fn handle_live_agents(&mut self, live_agents: LiveAgents) {
+        let Some(loss_check) = &mut self.loss_check else { return };
+        for (machine, live_agent) in live_agents {
+            self.limits = live_agent.limits.unwrap_or(self.limits);
+            live_agent.agents.iter().for_each(|agent| _ = loss_check.unseen.remove(agent));
+            if let Some(sent) = live_agent.letters_sent {
+                let letters_sent = loss_check.letters_sent.entry(machine).or_default();
+                *letters_sent = sent.max(*letters_sent);
+            }
+        }
+    }
+
+    /// A letter that was lost may have held a message or a birth, so nothing after it can be
+    /// trusted to mean what its source says. The launch is then written off as a whole.
+    fn has_gap(&self, loss_check: &LossCheck) -> bool {
+        self.has_lost_letters
+            || loss_check
+                .letters_sent
+                .iter()
+                .any(|(machine, sent)| self.lacks_letters(*machine, *sent))
+            || loss_check.unseen.iter().any(|agent| self.has_unread_letters(*agent))
+    }
+
+    /// The copies of those whom `judge` would fail, where they are newer than any report so far.
+    pub fn unreported_loans(&self) -> impl Iterator<Item = (AgentId, PlaceId, &Loan)> {
+        self.loss_check.iter().flat_map(move |loss_check| {
+            let has_gap = self.has_gap(loss_check);
+            let members = self.members.iter();
+            let failing =
+                members.filter(move |(agent, _)| has_gap || loss_check.unseen.contains(agent));
+            failing.filter_map(|(agent, member)| {
+                let (place, loan) = member.newest_loan()?;
+                // Of two states at one place, that of the departure is the later.
+                let is_newer = loss_check.stranded.get(agent).is_none_or(|it| it.hops < loan.hops);
+                is_newer.then_some((*agent, place, loan))
+            })
+        })
+    }
+
+    pub fn judge(&mut self, lost_place: PlaceId, effects: &mut Effects) {
+        let Some(loss_check) = &self.loss_check else { return };
+        let (has_gap, unseen) = (self.has_gap(loss_check), loss_check.unseen.clone());
+        let cancellation = match (std::mem::take(&mut self.is_rebuilt), has_gap) {
+            (true, _) => Cancellation::HomeLost,
+            (false, true) => Cancellation::LettersLost,
+            (false, false) => Cancellation::PlaceLost,
+        };
+        if has_gap {
+            self.has_lost_letters = true;
+            self.cancel(cancellation, effects);
+            effects.cancellations.push((None, cancellation));
+            effects.leaves_orphans = true;
+            for (address, posts) in self.take_unread() {
+                self.read_after_gap(address, posts, effects);
+            }
+        }
+        for agent in unseen {
+            self.has_lost_an_agent |= !self.has_seen_end_of(agent);
+            self.end_as_lost(agent, cancellation, None, lost_place, effects);
+        }
+        // An agent that got away may be lost another day, and leave nothing newer.
+        let stranded = self.loss_check.take().map(|it| it.stranded).filter(|it| !it.is_empty());
+        self.loss_check =
+            stranded.map(|stranded| Box::new(LossCheck { stranded, ..LossCheck::default() }));
+        self.close_servers_if_alone(effects);
+        self.stop_if_deadlocked_by_loss(effects);
+    }
+
+    /// Fails an agent with the newest state that survives: its own last report if it has sent one, or
+    /// else a copy that it left behind. Without either, it gets the launch's arguments.
+    fn end_as_lost(
+        &mut self,
+        agent: AgentId,
+        cancellation: Cancellation,
+        own: Option<Report>,
+        place: PlaceId,
+        effects: &mut Effects,
+    ) {
+        let (kind, message) = cancellation.describe();
+        let mut report = Report::bare(kind, message, place);
+        let copy =
+            self.loss_check.as_mut().and_then(|loss_check| loss_check.stranded.remove(&agent));
+        if let Some(mut known) = own.or(copy) {
+            if !known.may_be_stale() {
+                known.failure.traceback = report.failure.traceback;
+            }
+            known.failure.kind = report.failure.kind;
+            known.failure.message = report.failure.message;
+            (known.failure.is_exception, known.failure.help) = (false, None);
+            report = known;
+        }
+        self.end(agent, End::Failed(Box::new(report)), effects);
+    }
+
+    /// Reads a letter of a launch that has lost others. Its messages and output cannot be trusted, so all
+    /// that counts is which agents have stopped, and in what state. Each of them fails as lost.
+    pub(super) fn read_after_gap(
+        &mut self,
+        address: Address,
+        posts: Vec<Post>,
+        effects: &mut Effects,
+    ) {
+        // Agents whose births were lost may still be about when the last known one has ended.
+        effects.leaves_orphans = true;
+        for post in posts {
+            match post {
+                Post::Await { .. } => {
+                    effects.wakeups.push((address, Wakeup::Cancelled(Cancellation::LettersLost)))
+                }
+                Post::Ended { agent, end, .. } => {
+                    let own = if let End::Failed(report) = end { Some(*report) } else { None };
+                    self.end_as_lost(agent, Cancellation::LettersLost, own, address.place, effects);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// A lost agent may have been about to send what the others wait for. On machines that never fail
+    /// they would have gone on, so they must not wait for ever in silence.
+    ///
+    /// Only an agent of the launch can end a wait that has no timeout, and a machine that waits here
+    /// has no letter on its way. So once every machine waits like that, none can ever go on.
+    pub(super) fn stop_if_deadlocked_by_loss(&mut self, effects: &mut Effects) {
+        if self.has_lost_an_agent && self.untimed_waiters == self.machines.len() as u64 {
+            self.cancel(Cancellation::WaitsForLostAgent, effects);
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! That entries are in fact deduplicated, which the model cannot see, and what they then depend on.
+
+use bytes::Bytes;
+use waypoint_node::{Entry, GroupId, Write};
+
+use super::{Disk, Log, LogError, Model, open};
+
+const IMAGE_BYTES: usize = 40_000;
+
+fn random_image(model: &mut Model) -> Vec<u8> {
+    let mut image = vec![0; IMAGE_BYTES];
+    model.random.fill(&mut image);
+    image
+}
+
+/// Makes it the group's only entry, and gives the bytes that this took.
+fn write(log: &mut Log<Disk>, model: &mut Model, group: u32, image: &[u8]) -> usize {
+    let entry = Entry { index: 1, term: 1, data: Bytes::copy_from_slice(image), programs: vec![] };
+    let write = Write::Entries { group: GroupId(group), entries: vec![entry] };
+    model.stored.apply(write.clone());
+    log.write_and_sync(&[write]).unwrap();
+    let deduplicated = log.index.deduplicated().map(|(_, location)| location.value.size_bytes);
+    deduplicated.last().unwrap_or(image.len())
+}
+
+#[test]
+fn an_image_that_has_shifted_and_changed_is_mostly_referenced() {
+    let (disk, mut model) = (Disk::default(), Model::new(0));
+    let (mut log, _) = open(disk.clone(), &mut model).unwrap();
+    let mut image = random_image(&mut model);
+    write(&mut log, &mut model, 0, &image);
+    image.splice(0..0, [1; 333]);
+    image.splice(20_000..20_010, [2; 77]);
+    assert!(write(&mut log, &mut model, 1, &image) < IMAGE_BYTES / 8);
+    assert!(open(disk, &mut model).unwrap().1 == model.stored);
+}
+
+#[test]
+fn an_entry_outlives_the_entry_and_the_segment_that_it_quotes() {
+    let (disk, mut model) = (Disk::default(), Model::new(0));
+    let (mut log, _) = open(disk.clone(), &mut model).unwrap();
+    let [image, other] = [(); 2].map(|()| random_image(&mut model));
+    write(&mut log, &mut model, 0, &image);
+    write(&mut log, &mut model, 0, &other);
+    log.begin_segment().unwrap();
+    assert!(write(&mut log, &mut model, 1, &image) < IMAGE_BYTES / 8);
+    while log.segments[0].number == 1 {
+        let other = random_image(&mut model);
+        write(&mut log, &mut model, 0, &other);
+        log.reclaim().unwrap();
+    }
+    assert!(open(disk, &mut model).unwrap().1 == model.stored);
+}
+
+#[test]
+fn referenced_bytes_that_are_altered_are_never_copied_as_sound() {
+    let (disk, mut model) = (Disk::default(), Model::new(0));
+    let (mut log, _) = open(disk.clone(), &mut model).unwrap();
+    let image = random_image(&mut model);
+    write(&mut log, &mut model, 0, &image);
+    write(&mut log, &mut model, 0, &image);
+    disk.contents().files[0][IMAGE_BYTES / 2] ^= 1;
+    assert!(matches!(log.shrink(|| true), Err(LogError::Damaged(_))));
+}

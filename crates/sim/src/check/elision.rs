@@ -1,0 +1,87 @@
+//! What a node writes without images. A checkpoint is judged as it is written, for few are ever read
+//! again, and one that is too thin would otherwise pass unless its node crashed at the right moment.
+//!
+//! The rest only counts, to show that runs do reach hollow states, and go on from them.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use waypoint_node::{Entry, GroupId, METADATA_GROUP, Node, NodeId, Write};
+use waypoint_place::{PlaceId, State};
+
+use super::Checked;
+use super::replicas::Replicas;
+use crate::world::Log;
+
+#[derive(Default)]
+pub struct Elision {
+    /// Written in this turn, and judged once the states that they were elided by have been seen.
+    checkpoints: Vec<(PlaceId, u64, Bytes)>,
+    /// Of each entry's first copy, by its group, term and index.
+    entry_bytes: BTreeMap<(GroupId, u64, u64), usize>,
+    /// The term in which a replica last voted for itself, if it was hollow then.
+    hollow_candidates: BTreeMap<(NodeId, PlaceId), u64>,
+}
+
+fn is_hollow(state: &State) -> bool {
+    state.lacks_payload_for(state)
+}
+
+fn has_hollow_replica(node: &Node, place: PlaceId) -> bool {
+    node.replica(place).is_some_and(|(_, state)| is_hollow(state))
+}
+
+/// A node that has just started has applied nothing after its checkpoints.
+pub fn note_start(node: &Node, log: &mut Log) {
+    let hollow = node.map().place_ids().filter(|place| has_hollow_replica(node, *place));
+    log.count("payload elision: restart from a hollow checkpoint", hollow.count() as u64);
+}
+
+impl Elision {
+    pub fn note_write(&mut self, id: NodeId, node: &Node, write: &Write, log: &mut Log) {
+        match write {
+            Write::Entries { group, entries } => {
+                let elided = entries.iter().filter(|entry| self.is_elided(*group, entry));
+                log.count("payload elision: elided entry stored", elided.count() as u64);
+            }
+            // A metadata group has no agents, and when it is founded again its indexes start afresh.
+            Write::Checkpoint { group, index, data, .. } if PlaceId(group.0) != METADATA_GROUP => {
+                self.checkpoints.push((PlaceId(group.0), *index, data.clone()));
+            }
+            Write::HardState { group, term, vote, .. } => {
+                let place = PlaceId(group.0);
+                self.hollow_candidates.remove(&(id, place));
+                if *vote == Some(id) && has_hollow_replica(node, place) {
+                    self.hollow_candidates.insert((id, place), *term);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn is_elided(&mut self, group: GroupId, entry: &Entry) -> bool {
+        let first = self.entry_bytes.entry((group, entry.term, entry.index));
+        entry.data.len() < *first.or_insert(entry.data.len())
+    }
+
+    /// For the end of a node's turn.
+    pub fn check(&mut self, id: NodeId, replicas: &mut Replicas, log: &mut Log) -> Checked {
+        for (place, index, data) in self.checkpoints.drain(..) {
+            let failure = |error| format!("in a checkpoint of {place:?}: {error}");
+            let state = State::decode(&data).map_err(|error| failure(error.to_string()))?;
+            log.count("payload elision: hollow checkpoint written", u64::from(is_hollow(&state)));
+            replicas.check_state(id, place, index, &state).map_err(failure)?;
+        }
+        Ok(())
+    }
+
+    pub fn note_leads(&mut self, id: NodeId, node: &Node, log: &mut Log) {
+        if self.hollow_candidates.keys().all(|(candidate, _)| *candidate != id) {
+            return;
+        }
+        for led in node.status().led {
+            let was_hollow = self.hollow_candidates.remove(&(id, led.place)) == Some(led.term);
+            log.count("payload elision: election won by a hollow replica", u64::from(was_hollow));
+        }
+    }
+}
