@@ -9,8 +9,8 @@ def main(table, plan):
     job = plan["job"]
     if "tour" in job:
         return tour(rebind(table), plan["id"], plan["variant"], **job["tour"])
-    if "throng" in job:
-        return throng(rebind(table), plan["id"], plan["variant"], **job["throng"])
+    if "fanout" in job:
+        return fanout(rebind(table), plan["id"], plan["variant"], **job["fanout"])
     return relay(plan["variant"], **job["relay"])
 
 
@@ -63,12 +63,12 @@ def member(table, key, route, cargo_bytes):
     return counts
 
 
-def throng(table, launch, variant, route, cargoes):
+def fanout(table, launch, variant, route, cargoes):
     """Many agents at once. Each begins at another point of the route."""
     members = []
     for n, cargo_bytes in enumerate(cargoes):
         turn = n % len(route)
-        members.append(spawn(member, table, f"throng/{launch}/{n}", route[turn:] + route[:turn], cargo_bytes))
+        members.append(spawn(member, table, f"fanout/{launch}/{n}", route[turn:] + route[:turn], cargo_bytes))
     return {"variant": variant, "counts": [each.join() for each in members]}
 
 

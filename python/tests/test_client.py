@@ -161,7 +161,7 @@ class ClusterWithTls(Cluster):
 
 def test_tls_trusts_only_the_clusters_own_authority(cluster, tmp_path):
     with ClusterWithTls(places=2) as secure:
-        assert all(node.uses_tls for node in secure.client._nodes.chart.nodes)
+        assert all(node.uses_tls for node in secure.client._nodes.map_cache.nodes)
         large = "x" * (5 << 20)
         assert secure.run(ECHO, large) == [large]
         secure.nodes[1].freeze()

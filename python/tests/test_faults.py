@@ -45,7 +45,7 @@ def check_visits(client, outcomes, count):
 
 
 @pytest.fixture
-def setbacks(monkeypatch):
+def failed_attempts(monkeypatch):
     """The codes that the client has ridden out, so that a test can show that its faults told."""
     seen, suffer = Counter(), route.Route.suffer
 
@@ -70,7 +70,7 @@ def break_each_node(cluster):
 
 
 @pytest.mark.waypoint(nodes=3, places=6, timeout=120)
-def test_writes_and_launches_apply_once_while_nodes_are_killed_and_frozen(cluster, setbacks):
+def test_writes_and_launches_apply_once_while_nodes_are_killed_and_frozen(cluster, failed_attempts):
     client, over = cluster.client, threading.Event()
 
     def until_over():
@@ -95,11 +95,11 @@ def test_writes_and_launches_apply_once_while_nodes_are_killed_and_frozen(cluste
         assert sums == list(range(1, client.table(place, "inventory").get("sum") + 1))
     assert len(acknowledged) == launching.result()
     check_visits(client, list(client.results("b")), launching.result() // 3)
-    assert setbacks["silent"] >= 2 * len(cluster.nodes)
+    assert failed_attempts["silent"] >= 2 * len(cluster.nodes)
 
 
 @pytest.mark.waypoint(nodes=3, places=6, timeout=120)
-def test_results_come_once_while_nodes_are_killed_and_frozen(cluster, setbacks):
+def test_results_come_once_while_nodes_are_killed_and_frozen(cluster, failed_attempts):
     source = "from waypoint import sleep\ndef main(seconds):\n    sleep(seconds)\n"
     sleepers = [(str(n), cluster.places[n % 6], [n / 100]) for n in range(2000)]
     cluster.client.launch(Program.from_source(source), "b", sleepers)
@@ -108,11 +108,11 @@ def test_results_come_once_while_nodes_are_killed_and_frozen(cluster, setbacks):
         break_each_node(cluster)
     for reader in readers:
         assert sorted(int(outcome.id) for outcome in reader.result()) == list(range(2000))
-    assert setbacks["silent"] >= len(readers)
+    assert failed_attempts["silent"] >= len(readers)
 
 
 @pytest.mark.waypoint(nodes=5, places=5, timeout=120)
-def test_a_home_that_is_down_holds_up_only_its_own_launches(cluster, setbacks):
+def test_a_home_that_is_down_holds_up_only_its_own_launches(cluster, failed_attempts):
     client, acknowledged, outcomes = cluster.client, [], []
     command(cluster, "status", "--wait-healthy")
     # Two places of the five have replicas on both, and so two launches in five must wait.
@@ -128,7 +128,7 @@ def test_a_home_that_is_down_holds_up_only_its_own_launches(cluster, setbacks):
             time.sleep(0.05)
         results = client.results("b")
         outcomes += itertools.islice(results, 500)
-        while not setbacks["unavailable"] and not launching.done():
+        while not failed_attempts["unavailable"] and not launching.done():
             time.sleep(0.05)
         assert not launching.done()
         for node in down:
@@ -177,13 +177,13 @@ def client_that_loses_answers(cluster, directory):
 
 
 @pytest.mark.waypoint(nodes=3, places=6)
-def test_a_request_whose_answer_is_lost_applies_once(cluster, tmp_path, setbacks):
+def test_a_request_whose_answer_is_lost_applies_once(cluster, tmp_path, failed_attempts):
     with client_that_loses_answers(cluster, tmp_path) as client:
         table = client.table("depot-1", "inventory")
         for expected in range(1, 101):
             assert table.add("sum", 1) == expected
             client.close()
-        assert setbacks["silent"] > 10
+        assert failed_attempts["silent"] > 10
         client.launch(VISIT, "b", visits(range(3000), cluster.places))
         check_visits(cluster.client, list(client.results("b")), 3000)
 
@@ -207,7 +207,7 @@ def test_a_stream_of_launches_outlasts_restarts_of_every_node(cluster):
 
 
 @pytest.mark.waypoint(places=1)
-def test_a_node_that_has_lost_the_program_is_given_it_again(cluster, setbacks):
+def test_a_node_that_has_lost_the_program_is_given_it_again(cluster, failed_attempts):
     def after_a_restart():
         # A restart alone is not enough: the upload may have reached the disk.
         with cluster.make_unreachable("depot-0"):
@@ -216,20 +216,20 @@ def test_a_node_that_has_lost_the_program_is_given_it_again(cluster, setbacks):
 
     cluster.client.launch(VISIT, "b", after_a_restart())
     check_visits(cluster.client, list(cluster.client.results("b")), 3)
-    assert setbacks["unknown_program"]
+    assert failed_attempts["unknown_program"]
 
 
 @pytest.mark.waypoint(places=2, timeout=120)
-def test_a_busy_cluster_slows_the_input_down(cluster, setbacks, monkeypatch):
+def test_a_busy_cluster_slows_the_input_down(cluster, failed_attempts, monkeypatch):
     monkeypatch.setattr(launches, "WINDOW_MAX", 4096)
     cluster.make_full("depot-1")
-    numbers = itertools.takewhile(lambda _: setbacks["busy"] < 20, itertools.count())
+    numbers = itertools.takewhile(lambda _: failed_attempts["busy"] < 20, itertools.count())
     stream = (Launch(str(number), "depot-1") for number in numbers)
     with ThreadPoolExecutor(1) as threads:
         launching = threads.submit(
             cluster.client.launch, Program.from_source("def main(): pass"), "b", stream
         )
-        while setbacks["busy"] < 20 and not launching.done():
+        while failed_attempts["busy"] < 20 and not launching.done():
             time.sleep(0.05)
         cluster.make_room("depot-1")
     ids = sorted(int(outcome.id) for outcome in cluster.client.results("b"))

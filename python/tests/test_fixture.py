@@ -163,7 +163,7 @@ def test_closing_stops_a_node_that_a_command_started():
     with Cluster(places=1, nodes=3) as cluster:
         command(cluster, "node", "add")
         cluster.client.places()
-        port = int(cluster.client._nodes.chart.nodes[3].address.split(":")[1])
+        port = int(cluster.client._nodes.map_cache.nodes[3].address.split(":")[1])
         assert is_listening(port)
     assert not is_listening(port) and not cluster.directory.parent.exists()
 
@@ -173,7 +173,7 @@ import time
 
 def test_for_ever(cluster):
     cluster.nodes[1].freeze()
-    ports = [node.address.split(":")[1] for node in cluster.client._nodes.chart.nodes]
+    ports = [node.address.split(":")[1] for node in cluster.client._nodes.map cache.nodes]
     print("\\nstarted", cluster.directory.parent, *ports, flush=True)
     time.sleep(600)
 """

@@ -2,7 +2,7 @@
 //!
 //! A thread reads and parses. It hands over what it has whenever the next line would mean waiting,
 //! so a fast writer costs few wake-ups and a slow one is never held back. The queue is short, so a
-//! cluster that asks for patience slows the writer down.
+//! cluster that asks it to wait slows the writer down.
 
 use std::io::{self, BufRead, BufReader, IsTerminal, Read};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};

@@ -3,8 +3,8 @@
 use futures_util::stream::BoxStream;
 use hyper::Method;
 
-use crate::agenda::produce;
 use crate::api::{Progress, check_name};
+use crate::due_queue::produce;
 use crate::request::Request;
 use crate::route::Route;
 use crate::{Client, Result};

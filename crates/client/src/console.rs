@@ -14,18 +14,18 @@ impl Client {
     /// The console at the first node that answers, if any does. The client's token is in the fragment,
     /// which a browser keeps to itself, so the link is as secret as the token.
     pub async fn console_link(&self) -> Result<Option<String>> {
-        let chart = self.nodes.chart();
+        let map_cache = self.nodes.map_cache();
         let ask = async |node: NodeId| -> Result<_> {
             Ok(self.ask::<IgnoredAny>(node, "health").await?.map(|_| node))
         };
         // In order, so that a browser meets the same address, and certificate, each time.
-        let mut answers = stream::iter(chart.map.node_ids()).map(ask).buffered(REQUESTS_MAX);
+        let mut answers = stream::iter(map_cache.map.node_ids()).map(ask).buffered(REQUESTS_MAX);
         while let Some(answer) = answers.try_next().await? {
             if let Some(node) = answer {
                 let token = utf8_percent_encode(self.token.expose(), ESCAPED);
                 return Ok(Some(format!(
                     "{}/console/#token={token}",
-                    chart.origins[node.0 as usize]
+                    map_cache.origins[node.0 as usize]
                 )));
             }
         }

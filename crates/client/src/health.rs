@@ -12,7 +12,7 @@ use waypoint_node::{ClusterMap, Membership};
 use crate::api::{NodeStatus, Status, name_some};
 use crate::{Client, Result};
 
-const LOOK_INTERVAL: Duration = Duration::from_millis(200);
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// An ordinary restart is over by then.
 const REPORT_AFTER: Duration = Duration::from_secs(2);
 
@@ -27,7 +27,7 @@ impl Client {
                 Some(awaited) => self.report_waiting(&awaited),
                 None => return self.wait_for_service().await.map(|()| status),
             }
-            sleep(LOOK_INTERVAL).await;
+            sleep(POLL_INTERVAL).await;
         }
     }
 }

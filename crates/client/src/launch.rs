@@ -23,11 +23,11 @@ use tokio::task::JoinSet;
 use waypoint_node::NodeId;
 use waypoint_place::{Name, PlaceId};
 
-use crate::agenda::{Agenda, Outlet, Party, produce};
 use crate::api::{
     Code, Launch, Launches, Limits, Problem, Tracing, Verdict, check_name, name_some,
 };
-use crate::request::{Request, Setback};
+use crate::due_queue::{DuePlaces, DueQueue, Outlet, produce};
+use crate::request::{Request, RetryReason};
 use crate::route::time_to_store;
 use crate::{Client, Error, Program, Result};
 
@@ -68,14 +68,14 @@ struct Pending {
 }
 
 /// Why a launch was not acknowledged, and in which queue it is to wait.
-type Failure = (Setback, Role);
+type Failure = (RetryReason, Role);
 
 /// How some launches fared at one node.
 type News = (NodeId, Vec<(Pending, std::result::Result<(), Failure>)>);
 
 /// What every request of a stream needs.
 #[derive(Clone)]
-struct Courier {
+struct LaunchSender {
     client: Client,
     program: Program,
     batch: Name,
@@ -86,8 +86,8 @@ struct Courier {
 }
 
 struct Launcher {
-    courier: Courier,
-    agenda: Agenda<Role>,
+    launch_sender: LaunchSender,
+    due_queue: DueQueue<Role>,
     queues: BTreeMap<Role, Queue>,
     /// For each id in the window, the numbers of the later lines that repeat it.
     repeats: HashMap<String, Vec<u64>>,
@@ -103,14 +103,14 @@ struct Launcher {
 #[derive(Default)]
 struct Queue {
     waiting: VecDeque<Pending>,
-    /// Whether it is on the agenda, or has a request out.
+    /// Whether it is on the due queue, or has a request out.
     is_active: bool,
     /// How many are in a request, and have no verdict yet.
     out: usize,
     /// Why some of that request must be sent again.
-    setback: Option<Setback>,
+    retry_reason: Option<RetryReason>,
     accepted: usize,
-    /// After a setback, the next request offers twice what the last got in, so that little is sent in
+    /// After a failed attempt, the next request offers twice what the last got in, so that little is sent in
     /// vain to a busy place.
     quota: Option<usize>,
     /// Of those that wait and those that are out.
@@ -149,8 +149,8 @@ impl Client {
         let (news, inbox) = mpsc::unbounded_channel();
         let (client, program, batch) = (self.clone(), program.clone(), batch.into());
         let launcher = Launcher {
-            courier: Courier { client, program, batch, limits, trace, news },
-            agenda: Agenda::new(self, GATHER_PAUSE),
+            launch_sender: LaunchSender { client, program, batch, limits, trace, news },
+            due_queue: DueQueue::new(self, GATHER_PAUSE),
             queues: BTreeMap::new(),
             repeats: HashMap::new(),
             refused: Vec::new(),
@@ -170,7 +170,7 @@ impl Launcher {
         mut inbox: mpsc::UnboundedReceiver<News>,
         outlet: Outlet<Acknowledged>,
     ) -> Result<()> {
-        check_name("a batch's name", &self.courier.batch)?;
+        check_name("a batch's name", &self.launch_sender.batch)?;
         let mut input = pin!(input);
         // How the input ended, once it has.
         let mut ending: Option<Result<()>> = None;
@@ -187,8 +187,8 @@ impl Launcher {
                     let _ = outlet.send(Ok(acknowledged)).await;
                     settled?;
                 }
-                parties = self.agenda.next() => {
-                    parties.into_iter().for_each(|(node, party)| self.dispatch(node, party));
+                due_by_node = self.due_queue.next() => {
+                    due_by_node.into_iter().for_each(|(node, due_places)| self.dispatch(node, due_places));
                 }
                 launch = input.next(), if has_room && ending.is_none() => match launch {
                     Some(launch) => ending = self.admit(launch).await.err().map(Err),
@@ -206,7 +206,7 @@ impl Launcher {
 
     async fn admit(&mut self, launch: Launch) -> Result<()> {
         self.read += 1;
-        let (client, number) = (&self.courier.client, self.read);
+        let (client, number) = (&self.launch_sender.client, self.read);
         let home = launch.check().and(client.find_place(&launch.place).await);
         let home = home.map_err(|problem| Error::BadLine { number, problem })?;
         if let Some(repeats) = self.repeats.get_mut(&launch.id) {
@@ -216,7 +216,7 @@ impl Launcher {
             return Ok(());
         }
         self.repeats.insert(launch.id.clone(), Vec::new());
-        let registrar = client.registrar_of(&self.courier.batch, &launch.id);
+        let registrar = client.registrar_of(&self.launch_sender.batch, &launch.id);
         let pending =
             Pending { number, registrar, home, queue: Role::Registrar(registrar), launch };
         self.held.add(&pending);
@@ -236,23 +236,23 @@ impl Launcher {
         queue.count_in(&pending, &mut self.parked);
         queue.waiting.push_back(Pending { queue: role, ..pending });
         if !std::mem::replace(&mut queue.is_active, true) {
-            self.agenda.add(role);
+            self.due_queue.add(role);
         }
     }
 
-    fn dispatch(&mut self, node: NodeId, party: Party<Role>) {
+    fn dispatch(&mut self, node: NodeId, due_places: DuePlaces<Role>) {
         let (mut request, mut size) = (Vec::new(), Size::default());
-        for role in party.homes {
+        for role in due_places.homes {
             let share = self.take_share(role);
             share.iter().for_each(|pending| size.add(pending));
             request.extend(share);
             if size.is_a_full_request() {
-                self.send(node, std::mem::take(&mut request), party.patience);
+                self.send(node, std::mem::take(&mut request), due_places.timeout);
                 size = Size::default();
             }
         }
         if !request.is_empty() {
-            self.send(node, request, party.patience);
+            self.send(node, request, due_places.timeout);
         }
     }
 
@@ -283,9 +283,9 @@ impl Launcher {
         self.queues.entry(role).or_default()
     }
 
-    fn send(&mut self, node: NodeId, request: Vec<Pending>, patience: Duration) {
+    fn send(&mut self, node: NodeId, request: Vec<Pending>, timeout: Duration) {
         while self.requests.try_join_next().is_some() {}
-        self.requests.spawn(self.courier.clone().carry(node, request, patience));
+        self.requests.spawn(self.launch_sender.clone().carry(node, request, timeout));
     }
 
     fn settle(&mut self, (node, fates): News, acknowledged: &mut Vec<Acknowledged>) -> Result<()> {
@@ -298,17 +298,19 @@ impl Launcher {
                 Ok(()) => {
                     queue.accepted += 1;
                     queue.set_parked(false, &mut self.parked);
-                    self.agenda.succeed(role);
+                    self.due_queue.succeed(role);
                     let numbers = self.release(&pending);
                     let id = pending.launch.id;
                     acknowledged
                         .extend(numbers.map(|number| Acknowledged { number, id: id.clone() }));
                 }
-                Err((setback, _)) if setback.code() == Some(Code::PlaceLost) => {
+                Err((retry_reason, _)) if retry_reason.code() == Some(Code::PlaceLost) => {
                     drop(self.release(&pending));
                     self.refused.push(pending.launch.id);
                 }
-                Err((setback, culprit)) => self.put_back(node, pending, setback, culprit)?,
+                Err((retry_reason, culprit)) => {
+                    self.put_back(node, pending, retry_reason, culprit)?
+                }
             }
             if self.queue(role).out == 0 {
                 self.end_request(node, role)?;
@@ -330,11 +332,11 @@ impl Launcher {
         &mut self,
         node: NodeId,
         mut pending: Pending,
-        setback: Setback,
+        retry_reason: RetryReason,
         culprit: Role,
     ) -> Result<()> {
-        if let Setback::Refused(problem) = &setback
-            && !setback.is_transient()
+        if let RetryReason::Refused(problem) = &retry_reason
+            && !retry_reason.is_transient()
         {
             return Err(problem.clone().into());
         }
@@ -346,16 +348,18 @@ impl Launcher {
             }
         }
         let queue = self.queues.entry(culprit).or_default();
-        queue
-            .set_parked(matches!(setback.code(), None | Some(Code::Unavailable)), &mut self.parked);
+        queue.set_parked(
+            matches!(retry_reason.code(), None | Some(Code::Unavailable)),
+            &mut self.parked,
+        );
         queue.count_in(&pending, &mut self.parked);
         let is_its_own = pending.queue == culprit;
         queue.waiting.push_front(Pending { queue: culprit, ..pending });
         if is_its_own {
-            queue.setback = Some(setback);
+            queue.retry_reason = Some(retry_reason);
         } else if !std::mem::replace(&mut queue.is_active, true) {
             queue.quota = Some(QUOTA_MIN);
-            self.agenda.add_again(culprit, node, setback)?;
+            self.due_queue.add_again(culprit, node, retry_reason)?;
         }
         Ok(())
     }
@@ -363,15 +367,15 @@ impl Launcher {
     fn end_request(&mut self, node: NodeId, role: Role) -> Result<()> {
         let queue = self.queues.entry(role).or_default();
         let earned = QUOTA_MIN.max(2 * std::mem::take(&mut queue.accepted));
-        if let Some(setback) = queue.setback.take() {
+        if let Some(retry_reason) = queue.retry_reason.take() {
             queue.quota = Some(earned);
-            return self.agenda.add_again(role, node, setback);
+            return self.due_queue.add_again(role, node, retry_reason);
         }
         queue.quota = queue.quota.map(|quota| quota.max(earned));
         queue.is_active = !queue.waiting.is_empty();
         queue.is_parked &= queue.is_active;
         if queue.is_active {
-            self.agenda.add(role);
+            self.due_queue.add(role);
         }
         Ok(())
     }
@@ -428,15 +432,15 @@ impl Queue {
     }
 }
 
-impl Courier {
+impl LaunchSender {
     /// Makes one request, and reports the fate of each of its launches exactly once.
-    async fn carry(self, node: NodeId, request: Vec<Pending>, patience: Duration) {
+    async fn carry(self, node: NodeId, request: Vec<Pending>, timeout: Duration) {
         let mut open: Vec<Option<Pending>> = request.into_iter().map(Some).collect();
-        let ended = self.exchange(node, &mut open, patience).await;
-        let setback = ended.err().unwrap_or_else(Setback::cut_short);
+        let ended = self.exchange(node, &mut open, timeout).await;
+        let retry_reason = ended.err().unwrap_or_else(RetryReason::cut_short);
         let fail = |pending: Pending| {
             let queue = pending.queue;
-            (pending, Err((setback.clone(), queue)))
+            (pending, Err((retry_reason.clone(), queue)))
         };
         let fates: Vec<_> = open.into_iter().flatten().map(fail).collect();
         if !fates.is_empty() {
@@ -448,15 +452,15 @@ impl Courier {
         &self,
         node: NodeId,
         open: &mut [Option<Pending>],
-        patience: Duration,
-    ) -> std::result::Result<(), Setback> {
-        self.program.make_known_at(&self.client, node, patience).await?;
+        timeout: Duration,
+    ) -> std::result::Result<(), RetryReason> {
+        self.program.make_known_at(&self.client, node, timeout).await?;
         let launches = open.iter().flatten().map(|pending| &pending.launch).collect();
         let (program, limits) = (self.program.hash().to_owned(), self.limits);
         let request = Request::new(Method::POST, &["batches", &self.batch, "launches"])
             .with(&Launches { program, limits, trace: self.trace, launches });
-        let patience = patience + time_to_store(&request);
-        let mut response = self.client.nodes.send(node, &request, patience).await?;
+        let timeout = timeout + time_to_store(&request);
+        let mut response = self.client.nodes.send(node, &request, timeout).await?;
         drop(request);
         loop {
             let verdicts: Vec<Verdict> = response.lines().await?;
@@ -474,8 +478,8 @@ impl Courier {
                         |name: String| self.client.directory().find(&name).unwrap_or(pending.home);
                     let culprit =
                         held_up_by.map(find).map_or(Role::Registrar(pending.registrar), Role::Home);
-                    let fate =
-                        error.map_or(Ok(()), |problem| Err((Setback::Refused(problem), culprit)));
+                    let fate = error
+                        .map_or(Ok(()), |problem| Err((RetryReason::Refused(problem), culprit)));
                     Some((pending, fate))
                 });
             let _ = self.news.send((node, fates.collect()));

@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 use waypoint_node::NodeId;
 
 use crate::api::{Lease, LeaseState, LeaseStore, Leases};
-use crate::request::{Request, Setback};
+use crate::request::{Request, RetryReason};
 use crate::{Client, Error, Result};
 
 const RENEW_INTERVAL: Duration = Duration::from_secs(1);
@@ -23,7 +23,7 @@ const RENEW_INTERVAL: Duration = Duration::from_secs(1);
 const WRITE_HEDGE_INTERVAL: Duration = Duration::from_millis(50);
 const READ_HEDGE_INTERVAL: Duration = Duration::from_millis(200);
 /// Long enough for a very slow cluster. It delays nothing, since other nodes are asked meanwhile.
-const PATIENCE: Duration = Duration::from_secs(16);
+const TIMEOUT: Duration = Duration::from_secs(16);
 /// A lease that cannot be ended in this time is left to expire.
 const END_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -127,7 +127,9 @@ impl Client {
                 loop {
                     match tries.next().await {
                         Some(Ok(answer)) => return Ok(answer),
-                        Some(Err(Setback::Refused(problem))) if !problem.code.is_transient() => {
+                        Some(Err(RetryReason::Refused(problem)))
+                            if !problem.code.is_transient() =>
+                        {
                             return Err(problem.into());
                         }
                         Some(Err(_)) => {}
@@ -146,9 +148,9 @@ impl Client {
         &self,
         node: NodeId,
         request: Request,
-    ) -> std::result::Result<T, Setback> {
-        let response = self.nodes.send(node, &request, PATIENCE).await;
-        if let Err(Setback::Silent(_)) = response {
+    ) -> std::result::Result<T, RetryReason> {
+        let response = self.nodes.send(node, &request, TIMEOUT).await;
+        if let Err(RetryReason::Silent(_)) = response {
             self.nodes.suspect(node);
         }
         response?.whole().await

@@ -6,20 +6,20 @@
 //! mend, such as bad input or a wrong token.
 //!
 //! `nodes` carries one request to one node, and knows which nodes are alive. `route` decides where
-//! and when to try next, and `agenda` does so for hundreds of homes at once, with several to a
-//! request. `chart` follows the cluster map. The other modules are the calls themselves.
+//! and when to try next, and `due_queue` does so for hundreds of homes at once, with several to a
+//! request. `map_cache` follows the cluster map. The other modules are the calls themselves.
 
-mod agenda;
 pub mod api;
 mod batch;
-mod chart;
 mod console;
+mod due_queue;
 mod error;
 mod health;
 mod inspect;
 mod launch;
 mod lease;
 mod lost;
+mod map_cache;
 mod members;
 mod nodes;
 mod program;
@@ -81,7 +81,7 @@ impl Client {
     /// The names of the places that take arrivals, for choosing where to launch. A launch must not wait
     /// for the metadata group, so if the list cannot be confirmed in a few seconds it may be old.
     pub async fn open_places(&self) -> Vec<String> {
-        let _ = tokio::time::timeout(chart::REFRESH_TIMEOUT, self.current_directory()).await;
+        let _ = tokio::time::timeout(map_cache::REFRESH_TIMEOUT, self.current_directory()).await;
         let directory = self.directory();
         let open = directory.living().filter(|place| directory.standing(*place) == Standing::Open);
         open.map(|place| directory.name(place).to_owned()).collect()
@@ -94,13 +94,13 @@ impl Client {
     }
 
     pub fn region_of(&self, place: &str) -> Option<String> {
-        let chart = self.nodes.chart();
-        chart.map.places.get(chart.directory.find(place)?.0 as usize)?.region.clone()
+        let map_cache = self.nodes.map_cache();
+        map_cache.map.places.get(map_cache.directory.find(place)?.0 as usize)?.region.clone()
     }
 
     /// In the order of [`Client::usage`].
     pub fn node_names(&self) -> Vec<String> {
-        self.nodes.chart().map.nodes.iter().map(|node| node.name.clone()).collect()
+        self.nodes.map_cache().map.nodes.iter().map(|node| node.name.clone()).collect()
     }
 
     fn registrar_of(&self, batch: &str, id: &str) -> PlaceId {

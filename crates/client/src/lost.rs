@@ -10,7 +10,7 @@ use crate::request::Request;
 use crate::route::Route;
 use crate::{Client, Result};
 
-const LOOK_INTERVAL: Duration = Duration::from_millis(100);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A look that finds a place silent takes 2 s, so together they outlast an election.
 const SILENT_LOOKS_MAX: u32 = 3;
 
@@ -35,7 +35,7 @@ impl Client {
                     ));
                 }
             }
-            sleep(LOOK_INTERVAL).await;
+            sleep(POLL_INTERVAL).await;
         }
     }
 }

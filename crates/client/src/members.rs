@@ -9,18 +9,18 @@ use tokio::time::{Instant, sleep};
 use waypoint_node::{ClusterMap, Membership, NodeEntry, NodeId};
 
 use crate::api::{AtRisk, Code, Condition, NewPlace, Problem, Removal, Remove, check_name};
-use crate::request::{Request, Setback};
+use crate::request::{Request, RetryReason};
 use crate::route::Route;
 use crate::{Client, Result};
 
-const LOOK_INTERVAL: Duration = Duration::from_millis(200);
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// A roll call asks every node, which a short wait is not worth.
 const LOOKS_PER_ROLL_CALL: u32 = 10;
 /// How long a node that is leaving may wait for the metadata replicas of the map.
-const LEAVER_PATIENCE: Duration = Duration::from_secs(4);
+const LEAVER_TIMEOUT: Duration = Duration::from_secs(4);
 /// How long the removal of a dead node waits, if it would lose data and every node that could prevent
 /// that is being removed as dead too.
-const LOSS_PATIENCE: Duration = Duration::from_secs(30);
+const LOSS_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// What a removal could not put right.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -35,13 +35,14 @@ impl Client {
     /// That of the first node to answer, or else the one in hand.
     pub async fn map(&self) -> ClusterMap {
         self.refresh_map().await;
-        self.nodes.chart().map.clone()
+        self.nodes.map_cache().map.clone()
     }
 
     /// The one that this very node has, if it answers.
     pub async fn map_of(&self, node: &str) -> Option<ClusterMap> {
-        let chart = self.nodes.chart();
-        let (id, _) = chart.map.node_ids().zip(&chart.map.nodes).find(|(_, it)| it.name == node)?;
+        let map_cache = self.nodes.map_cache();
+        let (id, _) =
+            map_cache.map.node_ids().zip(&map_cache.map.nodes).find(|(_, it)| it.name == node)?;
         self.nodes.ask_for_map(id).await
     }
 
@@ -55,7 +56,7 @@ impl Client {
     pub async fn wait_until_joined(&self, node: NodeId) {
         let mut looks = 0;
         while !self.has_joined(node).await {
-            sleep(LOOK_INTERVAL).await;
+            sleep(POLL_INTERVAL).await;
             looks += 1;
             if looks % LOOKS_PER_ROLL_CALL == 0 {
                 self.report_absent_nodes(node).await;
@@ -109,14 +110,13 @@ impl Client {
                 Removal::WouldLose { lose, down } => {
                     let (message, remedy) = explain_loss(node, &lose, &down);
                     let since = *held_up_since.get_or_insert_with(Instant::now);
-                    if was_down && since.elapsed() > LOSS_PATIENCE && self.are_presumed_dead(&down)
-                    {
+                    if was_down && since.elapsed() > LOSS_TIMEOUT && self.are_presumed_dead(&down) {
                         return Err(Problem { code: Code::Unavailable, message, remedy }.into());
                     }
                     self.report_waiting(&format!("a node to return, because {message}: {remedy}"));
                 }
             }
-            sleep(LOOK_INTERVAL).await;
+            sleep(POLL_INTERVAL).await;
             if may_be_up {
                 own_word = self.ask_to_leave(node, &request).await?;
             }
@@ -132,7 +132,7 @@ impl Client {
                 "{node}, which has stopped answering ({left}); if it is dead and this count stops \
                  falling, give the command again"
             ));
-        } else if replicas == 0 && self.nodes.chart().map.loss_recovery.is_some() {
+        } else if replicas == 0 && self.nodes.map_cache().map.loss_recovery.is_some() {
             self.report_waiting(&format!(
                 "the loss recovery of lost agents to end, so that {node} can report what it knows"
             ));
@@ -141,7 +141,7 @@ impl Client {
 
     /// Nobody is going to bring such nodes back, so there is no point in waiting for them.
     fn are_presumed_dead(&self, nodes: &[String]) -> bool {
-        let map = &self.nodes.chart().map;
+        let map = &self.nodes.map_cache().map;
         let membership = |name: &String| map.find_node(name).map(|node| map.membership(node));
         nodes.iter().all(|name| membership(name) == Some(Membership::PresumedDead))
     }
@@ -169,7 +169,7 @@ impl Client {
                     }
                 }
             }
-            sleep(LOOK_INTERVAL).await;
+            sleep(POLL_INTERVAL).await;
         }
     }
 
@@ -185,18 +185,18 @@ impl Client {
                 return Ok(None);
             };
             let asking =
-                async { self.nodes.send(node, request, LEAVER_PATIENCE).await?.whole().await };
+                async { self.nodes.send(node, request, LEAVER_TIMEOUT).await?.whole().await };
             match asking.await {
                 Ok(removal) => return Ok(Some(removal)),
-                Err(Setback::Refused(problem)) if !problem.code.is_transient() => {
+                Err(RetryReason::Refused(problem)) if !problem.code.is_transient() => {
                     return Err(problem.into());
                 }
-                Err(Setback::Refused(_)) => self.report_waiting(&format!(
+                Err(RetryReason::Refused(_)) => self.report_waiting(&format!(
                     "{name}, which is up, to reach the others (stop it, to remove it without its help)"
                 )),
-                Err(Setback::Silent(_)) => {}
+                Err(RetryReason::Silent(_)) => {}
             }
-            sleep(LOOK_INTERVAL).await;
+            sleep(POLL_INTERVAL).await;
         }
     }
 

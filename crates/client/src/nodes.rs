@@ -26,9 +26,9 @@ use waypoint_node::{ClusterMap, Membership, NodeId, PROTOCOL_VERSION};
 use crate::api::{
     CLUSTER_HEADER, Code, MAP_HEADER, PROTOCOL_HEADER, Problem, Refusal, TIMEOUT_HEADER,
 };
-use crate::chart::Chart;
 use crate::error::Result;
-use crate::request::{Request, Response, Setback};
+use crate::map_cache::MapCache;
+use crate::request::{Request, Response, RetryReason};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// Shorter than a node's own, so that a request does not race with the closing of its connection.
@@ -42,7 +42,7 @@ const GRACE: Duration = Duration::from_secs(5);
 const BYTES_PER_SECOND_MIN: f64 = 256_000.0;
 
 pub struct Nodes {
-    chart: RwLock<Arc<Chart>>,
+    map_cache: RwLock<Arc<MapCache>>,
     /// Held while a newer map is fetched, so that one request does it for all.
     catching_up: tokio::sync::Mutex<()>,
     /// It connects directly, whatever proxies the environment names.
@@ -70,14 +70,14 @@ impl Nodes {
             cluster: cluster.id().to_string(),
             authorization: format!("Bearer {}", token.expose()),
             health: Mutex::default(),
-            chart: RwLock::new(Arc::new(Chart::new(cluster.map().clone())?)),
+            map_cache: RwLock::new(Arc::new(MapCache::new(cluster.map().clone())?)),
             catching_up: Default::default(),
         })
     }
 
-    /// Nodes and places keep their ids, so one from an older chart is good in a newer one.
-    pub fn chart(&self) -> Arc<Chart> {
-        self.chart.read().unwrap_or_else(PoisonError::into_inner).clone()
+    /// Nodes and places keep their ids, so one from an older map cache is good in a newer one.
+    pub fn map_cache(&self) -> Arc<MapCache> {
+        self.map_cache.read().unwrap_or_else(PoisonError::into_inner).clone()
     }
 
     pub async fn ask_for_map(&self, node: NodeId) -> Option<ClusterMap> {
@@ -91,23 +91,26 @@ impl Nodes {
 
     /// Says whether the node gave its map.
     pub async fn fetch_map(&self, node: NodeId) -> bool {
-        let Some(Ok(fetched)) = self.ask_for_map(node).await.map(Chart::new) else { return false };
+        let Some(Ok(fetched)) = self.ask_for_map(node).await.map(MapCache::new) else {
+            return false;
+        };
         self.adopt(fetched);
         true
     }
 
     /// Keeps it if it is newer than the one in hand.
-    pub fn adopt(&self, fetched: Chart) {
-        let mut chart = self.chart.write().unwrap_or_else(PoisonError::into_inner);
-        if fetched.map.version > chart.map.version && fetched.map.nodes.len() >= chart.origins.len()
+    pub fn adopt(&self, fetched: MapCache) {
+        let mut map_cache = self.map_cache.write().unwrap_or_else(PoisonError::into_inner);
+        if fetched.map.version > map_cache.map.version
+            && fetched.map.nodes.len() >= map_cache.origins.len()
         {
-            *chart = Arc::new(fetched);
+            *map_cache = Arc::new(fetched);
         }
     }
 
     async fn catch_up(&self, node: NodeId, headers: &HeaderMap) {
         let version = headers.get(MAP_HEADER).and_then(|value| value.to_str().ok()?.parse().ok());
-        if version > Some(self.chart().map.version)
+        if version > Some(self.map_cache().map.version)
             && let Ok(_turn) = self.catching_up.try_lock()
         {
             self.fetch_map(node).await;
@@ -116,11 +119,11 @@ impl Nodes {
 
     /// Every node that has not been removed, from a random one on.
     pub fn shuffled(&self) -> impl Iterator<Item = NodeId> + use<> {
-        let chart = self.chart();
-        let count = chart.map.nodes.len() as u32;
+        let map_cache = self.map_cache();
+        let count = map_cache.map.nodes.len() as u32;
         let first = fastrand::u32(..count);
         let nodes = (0..count).map(move |step| NodeId((first + step) % count));
-        nodes.filter(move |node| chart.map.membership(*node) != Membership::Removed)
+        nodes.filter(move |node| map_cache.map.membership(*node) != Membership::Removed)
     }
 
     pub fn seems_alive(self: &Arc<Self>, node: NodeId) -> bool {
@@ -135,24 +138,24 @@ impl Nodes {
         self.with_health(node, |health| health.is_suspect = true);
     }
 
-    /// `patience` is how long the node may wait for a place.
+    /// `place_timeout` is how long the node may wait for a place.
     pub async fn send(
         self: &Arc<Self>,
         node: NodeId,
         request: &Request,
-        patience: Duration,
-    ) -> std::result::Result<Response, Setback> {
+        place_timeout: Duration,
+    ) -> std::result::Result<Response, RetryReason> {
         if let Some(problem) = self.with_health(node, |health| health.refusal.take()) {
-            return Err(Setback::Refused(problem));
+            return Err(RetryReason::Refused(problem));
         }
         let travel = Duration::from_secs_f64(request.body.len() as f64 / BYTES_PER_SECOND_MIN);
         // A request may need two commands, one after the other.
-        let longest = 2 * patience + travel + GRACE;
+        let longest = 2 * place_timeout + travel + GRACE;
         tokio::select! {
             biased;
-            response = self.exchange(node, request, patience) => response,
+            response = self.exchange(node, request, place_timeout) => response,
             _ = timeout(longest, self.until_a_probe_fails(node)) => {
-                Err(Setback::Silent("it does not answer".to_owned()))
+                Err(RetryReason::Silent("it does not answer".to_owned()))
             }
         }
     }
@@ -162,9 +165,9 @@ impl Nodes {
         &self,
         node: NodeId,
         request: &Request,
-        patience: Duration,
-    ) -> std::result::Result<Response, Setback> {
-        let response = self.transmit(node, request, patience).await?;
+        place_timeout: Duration,
+    ) -> std::result::Result<Response, RetryReason> {
+        let response = self.transmit(node, request, place_timeout).await?;
         self.catch_up(node, response.headers()).await;
         let status = response.status();
         let response = Response::new(response.into_body());
@@ -172,11 +175,11 @@ impl Nodes {
             self.with_health(node, |health| health.is_suspect = false);
             return Ok(response);
         }
-        let origin = &self.chart().origins[node.0 as usize];
+        let origin = &self.map_cache().origins[node.0 as usize];
         Err(match response.whole().await {
             Ok(Refusal { error }) if error.code == Code::WrongCluster => another_cluster(origin),
-            Ok(Refusal { error }) => Setback::Refused(error),
-            Err(_) => Setback::Silent(format!("something at {origin} says {status}")),
+            Ok(Refusal { error }) => RetryReason::Refused(error),
+            Err(_) => RetryReason::Silent(format!("something at {origin} says {status}")),
         })
     }
 
@@ -184,18 +187,20 @@ impl Nodes {
         &self,
         node: NodeId,
         request: &Request,
-        patience: Duration,
-    ) -> std::result::Result<hyper::Response<Incoming>, Setback> {
-        let origin = &self.chart().origins[node.0 as usize];
+        place_timeout: Duration,
+    ) -> std::result::Result<hyper::Response<Incoming>, RetryReason> {
+        let origin = &self.map_cache().origins[node.0 as usize];
         let request = hyper::Request::builder()
             .method(&request.method)
             .uri(format!("{origin}{}", request.path))
             .header(AUTHORIZATION, &self.authorization)
             .header(CLUSTER_HEADER, &self.cluster)
             .header(PROTOCOL_HEADER, u16::from(PROTOCOL_VERSION))
-            .header(TIMEOUT_HEADER, format!("{:.3}", patience.as_secs_f64()))
+            .header(TIMEOUT_HEADER, format!("{:.3}", place_timeout.as_secs_f64()))
             .body(Full::new(request.body.clone()))
-            .map_err(|error| Setback::Refused(Problem::new(Code::Invalid, error.to_string())))?;
+            .map_err(|error| {
+                RetryReason::Refused(Problem::new(Code::Invalid, error.to_string()))
+            })?;
         let response = self.http.request(request).await.map_err(|error| explain(origin, &error))?;
         check_protocol(response.headers())?;
         Ok(response)
@@ -225,12 +230,12 @@ impl Nodes {
     async fn probe(self: Arc<Self>, node: NodeId) {
         let request = Request::new(Method::GET, &["health"]);
         let answer = timeout(PROBE_TIMEOUT, self.exchange(node, &request, PROBE_TIMEOUT)).await;
-        let has_failed = matches!(answer, Err(_) | Ok(Err(Setback::Silent(_))));
+        let has_failed = matches!(answer, Err(_) | Ok(Err(RetryReason::Silent(_))));
         self.with_health(node, |health| {
             (health.is_being_probed, health.is_suspect) = (false, has_failed);
             health.failed_probes += u64::from(has_failed);
             health.refusal = match answer {
-                Ok(Err(Setback::Refused(problem))) => Some(problem),
+                Ok(Err(RetryReason::Refused(problem))) => Some(problem),
                 _ => None,
             };
         });
@@ -256,22 +261,22 @@ fn connection_pool(tls: rustls::ClientConfig) -> Http<HttpsConnector<HttpConnect
 
 /// A node with an incompatible binary is cut off from its peers, but still answers clients, and would
 /// refuse their programs as invalid. So it counts as down. The first releases named no protocol.
-fn check_protocol(headers: &HeaderMap) -> std::result::Result<(), Setback> {
+fn check_protocol(headers: &HeaderMap) -> std::result::Result<(), RetryReason> {
     let theirs = headers.get(PROTOCOL_HEADER);
     let is_compatible = theirs.is_some_and(|theirs| *theirs == PROTOCOL_VERSION.to_string());
     if is_compatible || !headers.contains_key(MAP_HEADER) {
         return Ok(());
     }
-    Err(Setback::Silent(format!(
+    Err(RetryReason::Silent(format!(
         "it does not speak version {PROTOCOL_VERSION} of the protocol; run the same release on both"
     )))
 }
 
-fn explain(origin: &str, error: &legacy::Error) -> Setback {
+fn explain(origin: &str, error: &legacy::Error) -> RetryReason {
     let cause = root_cause(error);
     match cause.downcast_ref() {
         Some(rustls::Error::InvalidCertificate(_)) => another_cluster(origin),
-        _ => Setback::Silent(cause.to_string()),
+        _ => RetryReason::Silent(cause.to_string()),
     }
 }
 
@@ -283,7 +288,7 @@ fn root_cause<'a>(error: &'a (dyn StdError + 'static)) -> &'a (dyn StdError + 's
     }
 }
 
-fn another_cluster(origin: &str) -> Setback {
+fn another_cluster(origin: &str) -> RetryReason {
     let message = format!("the node at {origin} belongs to another cluster");
-    Setback::Refused(Problem::new(Code::WrongCluster, message))
+    RetryReason::Refused(Problem::new(Code::WrongCluster, message))
 }

@@ -12,7 +12,7 @@ use waypoint_machine::Module;
 use waypoint_node::NodeId;
 
 use crate::api::{Upload, Uploaded};
-use crate::request::{Request, Setback};
+use crate::request::{Request, RetryReason};
 use crate::route::Route;
 use crate::{Client, Result};
 
@@ -51,8 +51,8 @@ impl Program {
         &self,
         client: &Client,
         node: NodeId,
-        patience: Duration,
-    ) -> std::result::Result<(), Setback> {
+        timeout: Duration,
+    ) -> std::result::Result<(), RetryReason> {
         let is_at = self.is_at(node);
         let was_under_way = is_at.try_lock().is_err();
         let mut is_at = is_at.lock().await;
@@ -61,9 +61,9 @@ impl Program {
         }
         // Or each request in the queue would time out in turn at a frozen node.
         if was_under_way && !client.nodes.seems_alive(node) {
-            return Err(Setback::Silent("it did not take the program".to_owned()));
+            return Err(RetryReason::Silent("it did not take the program".to_owned()));
         }
-        let response = client.nodes.send(node, &self.0.upload, patience).await?;
+        let response = client.nodes.send(node, &self.0.upload, timeout).await?;
         response.whole::<Uploaded>().await?;
         *is_at = true;
         Ok(())

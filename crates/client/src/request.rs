@@ -25,7 +25,7 @@ pub struct Request {
 
 /// Why one try came to nothing.
 #[derive(Clone, Debug)]
-pub enum Setback {
+pub enum RetryReason {
     /// The node is dead, frozen or out of reach.
     Silent(String),
     Refused(Problem),
@@ -61,13 +61,13 @@ impl Response {
         Response { body, buffer: BytesMut::new(), searched: 0 }
     }
 
-    pub async fn whole<T: DeserializeOwned>(mut self) -> Result<T, Setback> {
+    pub async fn whole<T: DeserializeOwned>(mut self) -> Result<T, RetryReason> {
         while self.read_more().await? {}
         decode(&self.buffer)
     }
 
     /// The whole lines that have arrived: one at least, unless the response has ended.
-    pub async fn lines<T: DeserializeOwned>(&mut self) -> Result<Vec<T>, Setback> {
+    pub async fn lines<T: DeserializeOwned>(&mut self) -> Result<Vec<T>, RetryReason> {
         while self.read_more().await? {
             let last = memchr::memrchr(b'\n', &self.buffer[self.searched..]);
             let whole = self.buffer.split_to(last.map_or(0, |last| self.searched + last + 1));
@@ -81,33 +81,33 @@ impl Response {
         Ok(Vec::new())
     }
 
-    async fn read_more(&mut self) -> Result<bool, Setback> {
+    async fn read_more(&mut self) -> Result<bool, RetryReason> {
         let frame = match timeout(SILENCE_MAX, self.body.frame()).await {
             Ok(None) => return Ok(false),
             Ok(Some(Ok(frame))) => frame,
-            Ok(Some(Err(_))) => return Err(Setback::cut_short()),
-            Err(_) => return Err(Setback::Silent("it fell silent".to_owned())),
+            Ok(Some(Err(_))) => return Err(RetryReason::cut_short()),
+            Err(_) => return Err(RetryReason::Silent("it fell silent".to_owned())),
         };
         self.buffer.extend_from_slice(&frame.into_data().unwrap_or_default());
         Ok(true)
     }
 }
 
-impl Setback {
-    pub fn cut_short() -> Setback {
-        Setback::Silent("its response was cut short".to_owned())
+impl RetryReason {
+    pub fn cut_short() -> RetryReason {
+        RetryReason::Silent("its response was cut short".to_owned())
     }
 
     /// No retry would mend a node that breaks the API's rules.
-    pub fn nonsense(what: impl std::fmt::Display) -> Setback {
+    pub fn nonsense(what: impl std::fmt::Display) -> RetryReason {
         let message = format!("a node's response makes no sense: {what}");
-        Setback::Refused(Problem::new(Code::Internal, message))
+        RetryReason::Refused(Problem::new(Code::Internal, message))
     }
 
     pub fn code(&self) -> Option<Code> {
         match self {
-            Setback::Silent(_) => None,
-            Setback::Refused(problem) => Some(problem.code),
+            RetryReason::Silent(_) => None,
+            RetryReason::Refused(problem) => Some(problem.code),
         }
     }
 
@@ -116,6 +116,6 @@ impl Setback {
     }
 }
 
-fn decode<T: DeserializeOwned>(text: &[u8]) -> Result<T, Setback> {
-    serde_json::from_slice(text).map_err(Setback::nonsense)
+fn decode<T: DeserializeOwned>(text: &[u8]) -> Result<T, RetryReason> {
+    serde_json::from_slice(text).map_err(RetryReason::nonsense)
 }

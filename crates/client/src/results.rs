@@ -15,12 +15,12 @@ use tokio::time::sleep;
 use waypoint_node::NodeId;
 use waypoint_place::PlaceId;
 
-use crate::agenda::{Agenda, Outlet, Party, produce};
 use crate::api::{
     Code, Cursors, ITEMS_MAX, LeaseWatch, Losses, Outcome, Page, Problem, Read, Until, check_name,
 };
+use crate::due_queue::{DuePlaces, DueQueue, Outlet, produce};
 use crate::lease::BatchLeases;
-use crate::request::{Request, Setback};
+use crate::request::{Request, RetryReason};
 use crate::{Client, Result};
 
 /// Long, because requests last, and homes that failed together should share the next one.
@@ -32,7 +32,7 @@ const PAGES_WAITING_MAX: usize = 16;
 
 enum News {
     Page(PlaceId, Page),
-    Setback(PlaceId, NodeId, Setback),
+    RetryReason(PlaceId, NodeId, RetryReason),
 }
 
 struct Reader {
@@ -45,7 +45,7 @@ struct Reader {
 }
 
 /// One request, and the homes that it is still reading.
-struct Visit {
+struct PageRequest {
     client: Client,
     node: NodeId,
     homes: BTreeSet<PlaceId>,
@@ -140,9 +140,9 @@ impl Reader {
     /// Dropping the future ends its requests, and leaves the cursors right.
     async fn read(&mut self, until: Until) -> Result<()> {
         check_name("a batch's name", &self.batch)?;
-        let mut agenda = Agenda::new(&self.client, GATHER_PAUSE);
+        let mut due_queue = DueQueue::new(&self.client, GATHER_PAUSE);
         let (news, mut inbox) = mpsc::channel(PAGES_WAITING_MAX);
-        let mut visits = JoinSet::new();
+        let mut page_requests = JoinSet::new();
         let (mut asked, mut unfinished) = (0, 0);
         loop {
             // Any place can be a home, so the reading is over only when none can have been missed.
@@ -153,25 +153,25 @@ impl Reader {
                 self.client.directory()
             };
             for home in directory.places().skip(asked) {
-                agenda.add(home);
+                due_queue.add(home);
                 (asked, unfinished) = (asked + 1, unfinished + 1);
             }
             if unfinished == 0 {
                 break;
             }
             tokio::select! {
-                parties = agenda.next() => {
-                    while visits.try_join_next().is_some() {}
-                    for (node, party) in parties {
-                        self.visit(node, party, until, &news, &mut visits);
+                due_by_node = due_queue.next() => {
+                    while page_requests.try_join_next().is_some() {}
+                    for (node, due_places) in due_by_node {
+                        self.page_request(node, due_places, until, &news, &mut page_requests);
                     }
                 }
                 Some(news) = inbox.recv() => match news {
-                    News::Setback(home, node, setback) => agenda.add_again(home, node, setback)?,
+                    News::RetryReason(home, node, retry_reason) => due_queue.add_again(home, node, retry_reason)?,
                     News::Page(home, mut page) => {
                         self.has_launches |= page.shows_launches();
                         self.losses.note(&mut page);
-                        agenda.succeed(home);
+                        due_queue.succeed(home);
                         unfinished -= usize::from(page.finished);
                         self.deliver(page).await;
                     }
@@ -185,21 +185,22 @@ impl Reader {
         self.losses.problem(&self.batch).map_or(Ok(()), |problem| Err(problem.into()))
     }
 
-    fn visit(
+    fn page_request(
         &self,
         node: NodeId,
-        party: Party,
+        due_places: DuePlaces,
         until: Until,
         news: &mpsc::Sender<News>,
-        visits: &mut JoinSet<()>,
+        page_requests: &mut JoinSet<()>,
     ) {
         let cursor = |home: &PlaceId| self.cursors.of(self.client.directory().name(*home));
-        for homes in party.homes.chunks(ITEMS_MAX) {
+        for homes in due_places.homes.chunks(ITEMS_MAX) {
             let request = Request::new(Method::POST, &["batches", &self.batch, "pages"])
                 .with(&Read { cursors: homes.iter().map(cursor).collect(), until });
             let homes = homes.iter().copied().collect();
-            let visit = Visit { client: self.client.clone(), node, homes, news: news.clone() };
-            visits.spawn(visit.run(request, party.patience));
+            let page_request =
+                PageRequest { client: self.client.clone(), node, homes, news: news.clone() };
+            page_requests.spawn(page_request.run(request, due_places.timeout));
         }
     }
 
@@ -213,21 +214,22 @@ impl Reader {
     }
 }
 
-impl Visit {
-    /// For each home, the last news is a finished page or a setback.
-    async fn run(mut self, request: Request, patience: Duration) {
-        let setback = self.relay(request, patience).await.err().unwrap_or_else(Setback::cut_short);
+impl PageRequest {
+    /// For each home, the last news is a finished page or a failed attempt.
+    async fn run(mut self, request: Request, timeout: Duration) {
+        let retry_reason =
+            self.relay(request, timeout).await.err().unwrap_or_else(RetryReason::cut_short);
         for home in self.homes {
-            let _ = self.news.send(News::Setback(home, self.node, setback.clone())).await;
+            let _ = self.news.send(News::RetryReason(home, self.node, retry_reason.clone())).await;
         }
     }
 
     async fn relay(
         &mut self,
         request: Request,
-        patience: Duration,
-    ) -> std::result::Result<(), Setback> {
-        let mut response = self.client.nodes.send(self.node, &request, patience).await?;
+        timeout: Duration,
+    ) -> std::result::Result<(), RetryReason> {
+        let mut response = self.client.nodes.send(self.node, &request, timeout).await?;
         loop {
             let pages: Vec<Page> = response.lines().await?;
             if pages.is_empty() {
@@ -240,15 +242,15 @@ impl Visit {
         }
     }
 
-    fn interpret(&mut self, mut page: Page) -> std::result::Result<News, Setback> {
+    fn interpret(&mut self, mut page: Page) -> std::result::Result<News, RetryReason> {
         let home =
             self.client.directory().find(&page.home).filter(|home| self.homes.contains(home));
-        let home = home.ok_or_else(|| Setback::nonsense("a page that was not asked for"))?;
+        let home = home.ok_or_else(|| RetryReason::nonsense("a page that was not asked for"))?;
         if page.finished || page.error.is_some() {
             self.homes.remove(&home);
         }
         Ok(match page.error.take_if(|problem| problem.code != Code::PlaceLost) {
-            Some(problem) => News::Setback(home, self.node, Setback::Refused(problem)),
+            Some(problem) => News::RetryReason(home, self.node, RetryReason::Refused(problem)),
             None => News::Page(home, page),
         })
     }

@@ -10,7 +10,7 @@ use crate::request::Request;
 use crate::route::Route;
 use crate::{Client, Result};
 
-const LOOK_INTERVAL: Duration = Duration::from_millis(100);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Client {
     /// Returns once nothing depends on the place. If it is dropped, the retirement still goes on.
@@ -30,7 +30,7 @@ impl Client {
                     self.report_waiting(&format!("{place} to hand over to {successor}"));
                 }
             }
-            sleep(LOOK_INTERVAL).await;
+            sleep(POLL_INTERVAL).await;
         }
     }
 }

@@ -9,15 +9,15 @@ use waypoint_node::NodeId;
 use waypoint_place::PlaceId;
 
 use crate::api::Code;
-use crate::request::{Request, Setback};
+use crate::request::{Request, RetryReason};
 use crate::{Client, Result};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(5);
 const PAUSE_MAX: Duration = Duration::from_millis(500);
 /// How long a node may wait for a place. It doubles with each timeout, or a cluster that is merely
 /// slow would never get to answer.
-const FIRST_PATIENCE: Duration = Duration::from_secs(2);
-const PATIENCE_DOUBLINGS_MAX: u32 = 3;
+const FIRST_TIMEOUT: Duration = Duration::from_secs(2);
+const TIMEOUT_DOUBLINGS_MAX: u32 = 3;
 /// The slowest that a place is expected to make a request's bytes durable.
 const BYTES_PER_SECOND_MIN: f64 = 4e6;
 /// A node that could not reach the place gets another chance after this.
@@ -31,7 +31,7 @@ pub struct Route {
     /// How many nodes have been passed over because they could not reach the place, and when last.
     detour: Option<(usize, Instant)>,
     /// Since the last success.
-    setbacks: u32,
+    failed_attempts: u32,
     timeouts: u32,
     held_up_since: Option<Instant>,
     doublings_max: u32,
@@ -53,63 +53,68 @@ impl Route {
         Route {
             place: None,
             detour: None,
-            setbacks: 0,
+            failed_attempts: 0,
             timeouts: 0,
             held_up_since: None,
-            doublings_max: PATIENCE_DOUBLINGS_MAX,
+            doublings_max: TIMEOUT_DOUBLINGS_MAX,
         }
     }
 
     /// For a request whose answer may be hundreds of megabytes.
     pub fn for_a_large_answer(self) -> Route {
-        Route { doublings_max: 2 * PATIENCE_DOUBLINGS_MAX, ..self }
+        Route { doublings_max: 2 * TIMEOUT_DOUBLINGS_MAX, ..self }
     }
 
     /// For a request on which a node may have to work for many seconds before it answers.
     pub fn for_a_slow_answer(self) -> Route {
-        Route { timeouts: 2 * PATIENCE_DOUBLINGS_MAX, ..self.for_a_large_answer() }
+        Route { timeouts: 2 * TIMEOUT_DOUBLINGS_MAX, ..self.for_a_large_answer() }
     }
 
     /// The place's own nodes come first, since one of them leads it. After each round of them comes
     /// any other node, which may reach what this client cannot.
     pub fn pick(&self, client: &Client) -> NodeId {
         let nodes = &client.nodes;
-        let chart = nodes.chart();
-        let living = self.place.map(|place| chart.directory.resolve(place));
-        let replicas = living.map_or(&[][..], |place| chart.map.replicas(place));
+        let map_cache = nodes.map_cache();
+        let living = self.place.map(|place| map_cache.directory.resolve(place));
+        let replicas = living.map_or(&[][..], |place| map_cache.map.replicas(place));
         let own = replicas.iter().copied().skip(self.passed_over() % (replicas.len() + 1));
         let alive = own.chain(nodes.shuffled()).find(|node| nodes.seems_alive(*node));
         alive.or_else(|| nodes.shuffled().next()).expect("a cluster has a node")
     }
 
-    pub fn patience(&self) -> Duration {
-        FIRST_PATIENCE * (1 << self.timeouts.min(self.doublings_max))
+    pub fn timeout(&self) -> Duration {
+        FIRST_TIMEOUT * (1 << self.timeouts.min(self.doublings_max))
     }
 
     pub fn succeed(&mut self) {
-        (self.setbacks, self.timeouts, self.held_up_since) = (0, 0, None);
+        (self.failed_attempts, self.timeouts, self.held_up_since) = (0, 0, None);
     }
 
     /// Returns how long to pause before the next try, or the error if there should be none.
-    pub fn suffer(&mut self, client: &Client, node: NodeId, setback: Setback) -> Result<Duration> {
-        let is_transient = setback.is_transient();
-        let reason = match setback {
-            Setback::Refused(problem) if !is_transient => return Err(problem.into()),
-            Setback::Refused(problem) => {
+    pub fn suffer(
+        &mut self,
+        client: &Client,
+        node: NodeId,
+        retry_reason: RetryReason,
+    ) -> Result<Duration> {
+        let is_transient = retry_reason.is_transient();
+        let reason = match retry_reason {
+            RetryReason::Refused(problem) if !is_transient => return Err(problem.into()),
+            RetryReason::Refused(problem) => {
                 if problem.code == Code::Unavailable {
                     self.detour = Some((self.passed_over() + 1, Instant::now()));
                     self.timeouts = self.timeouts.saturating_add(1);
                 }
                 problem.message
             }
-            Setback::Silent(reason) => {
+            RetryReason::Silent(reason) => {
                 client.nodes.suspect(node);
                 format!("cannot reach {node}: {reason}")
             }
         };
         self.report(client, &reason);
-        let pause = FIRST_PAUSE.saturating_mul(2u32.saturating_pow(self.setbacks));
-        self.setbacks = self.setbacks.saturating_add(1);
+        let pause = FIRST_PAUSE.saturating_mul(2u32.saturating_pow(self.failed_attempts));
+        self.failed_attempts = self.failed_attempts.saturating_add(1);
         Ok(pause.min(PAUSE_MAX))
     }
 
@@ -143,7 +148,7 @@ impl Reporter {
     }
 }
 
-/// The patience that a request needs on top of its route's, for its size.
+/// The timeout that a request needs on top of its route's, for its size.
 pub fn time_to_store(request: &Request) -> Duration {
     Duration::from_secs_f64(request.body.len() as f64 / BYTES_PER_SECOND_MIN)
 }
@@ -163,16 +168,16 @@ impl Client {
     ) -> Result<T> {
         loop {
             let node = route.pick(self);
-            let patience = route.patience() + time_to_store(request);
-            let trying = async { self.nodes.send(node, request, patience).await?.whole().await };
-            let setback = match trying.await {
+            let timeout = route.timeout() + time_to_store(request);
+            let trying = async { self.nodes.send(node, request, timeout).await?.whole().await };
+            let retry_reason = match trying.await {
                 Ok(answer) => {
                     route.succeed();
                     return Ok(answer);
                 }
-                Err(setback) => setback,
+                Err(retry_reason) => retry_reason,
             };
-            sleep(route.suffer(self, node, setback)?).await;
+            sleep(route.suffer(self, node, retry_reason)?).await;
         }
     }
 

@@ -10,7 +10,7 @@ use tokio::time::{sleep, timeout};
 use waypoint_node::NodeId;
 
 use crate::api::{Capacity, Condition, NodeStatus, Session, Status, Usage};
-use crate::request::{Request, Setback};
+use crate::request::{Request, RetryReason};
 use crate::route::Route;
 use crate::{Client, Result};
 
@@ -33,7 +33,7 @@ impl Client {
         let nodes = self.nodes.shuffled().zip(1u32..);
         let mut tries: FuturesUnordered<_> =
             nodes.map(|(node, rank)| self.status_at(node, rank, &turn)).collect();
-        let mut best = Status::gather(&self.nodes.chart().map, &[]);
+        let mut best = Status::gather(&self.nodes.map_cache().map, &[]);
         let mut refusal = None;
         let searching = async {
             while let Some(answer) = tries.next().await {
@@ -60,7 +60,7 @@ impl Client {
     }
 
     async fn ask_if_full(&self, node: &mut NodeStatus) {
-        let Some(id) = self.nodes.chart().map.find_node(&node.name) else { return };
+        let Some(id) = self.nodes.map_cache().map.find_node(&node.name) else { return };
         if let Ok(Some(Condition { disk_full: true, .. })) = self.ask(id, "condition").await {
             (node.up, node.disk_full) = (true, true);
         }
@@ -68,12 +68,12 @@ impl Client {
 
     /// By node, with `None` for one that does not answer.
     pub async fn usage(&self) -> Result<Vec<Option<Usage>>> {
-        let chart = self.nodes.chart();
+        let map_cache = self.nodes.map_cache();
         let ask = async |node: NodeId| self.ask(node, "usage").await.map(|usage| (node, usage));
         // Out of order, so that a silent node holds up no other's turn.
         let mut answers =
-            stream::iter(chart.map.node_ids()).map(ask).buffer_unordered(REQUESTS_MAX);
-        let mut by_node = vec![None; chart.map.nodes.len()];
+            stream::iter(map_cache.map.node_ids()).map(ask).buffer_unordered(REQUESTS_MAX);
+        let mut by_node = vec![None; map_cache.map.nodes.len()];
         while let Some((node, usage)) = answers.try_next().await? {
             by_node[node.0 as usize] = usage;
         }
@@ -139,7 +139,7 @@ impl Client {
             async { self.nodes.exchange(node, &request, NODE_TIMEOUT).await?.whole().await };
         match timeout(NODE_TIMEOUT, asking).await {
             Ok(Ok(answer)) => Ok(Some(answer)),
-            Ok(Err(Setback::Refused(problem))) if !problem.code.is_transient() => {
+            Ok(Err(RetryReason::Refused(problem))) if !problem.code.is_transient() => {
                 Err(problem.into())
             }
             _ => Ok(None),

@@ -1,7 +1,7 @@
 //! The fault harness: does a cluster of real processes keep its promises to its clients?
 //!
 //! A [`run`] has two halves. Clients launch agents and use tables, and write all that they send and
-//! get back to a [`history`]: `owner` and `clerk` use the Rust client, and `script` runs the
+//! get back to a [`history`]: `owner` and `table_client` use the Rust client, and `script` runs the
 //! `waypoint` binary. Meanwhile [`faults`] kills, pauses and cuts off nodes, spoils, fills and hangs
 //! their disks, and adds and removes nodes and places. On a cluster that the harness did not start,
 //! that half is left to someone else.
@@ -11,7 +11,6 @@
 //! Left out: a kill does not drop unsynced writes, and the clock is never wrong. The simulator does both.
 
 pub mod check;
-mod clerk;
 pub mod command;
 pub mod faults;
 pub mod history;
@@ -19,5 +18,6 @@ mod owner;
 pub mod plan;
 mod run;
 mod script;
+mod table_client;
 
 pub use run::{Options, Target, run};

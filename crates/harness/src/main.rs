@@ -41,11 +41,11 @@ struct Run {
     #[arg(long, default_value_t = 20)]
     owners: usize,
     /// How many clients use the tables from outside
-    #[arg(long, default_value_t = 24)]
-    clerks: usize,
+    #[arg(long, default_value_t = 24, alias = "clerks")]
+    table_clients: usize,
     /// How many launches of 100 agents each, some of them large, are under way besides
-    #[arg(long, default_value_t = 0)]
-    throngs: usize,
+    #[arg(long, default_value_t = 0, alias = "throngs")]
+    fanouts: usize,
     #[arg(long, default_value_t = 5, value_parser = clap::value_parser!(u8).range(3..))]
     nodes: u8,
     #[arg(long, default_value_t = 10)]
@@ -103,7 +103,7 @@ impl Run {
             },
         };
         let duration = Duration::from_secs(self.seconds.into());
-        let Run { seed, owners, clerks, throngs, .. } = self;
-        Ok(Options { target, seed, duration, owners, clerks, throngs })
+        let Run { seed, owners, table_clients, fanouts, .. } = self;
+        Ok(Options { target, seed, duration, owners, table_clients, fanouts })
     }
 }

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 pub const NOWHERE: &str = "nowhere";
 pub const KEYS: [&str; 2] = ["a", "b"];
-const THRONG_MEMBERS: usize = 100;
-const THRONG_STOPS: usize = 40;
+const FANOUT_MEMBERS: usize = 100;
+const FANOUT_STOPS: usize = 40;
 /// A log quotes only entries of this size or more.
 pub const LARGE_BYTES: usize = 64 << 10;
 
@@ -54,7 +54,7 @@ pub struct Plan {
 pub enum Job {
     Tour(Tour),
     Relay(Relay),
-    Throng(Throng),
+    Fanout(Fanout),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -84,7 +84,7 @@ pub struct Relay {
 
 /// Enough agents that they queue, and leaders move. Some are large enough for a log to quote them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Throng {
+pub struct Fanout {
     pub route: Vec<String>,
     /// In bytes, one for each member.
     pub cargoes: Vec<usize>,
@@ -128,9 +128,9 @@ pub struct Step {
     pub refusal: Option<String>,
 }
 
-/// A throng's result.
+/// A fanout's result.
 #[derive(Debug, Serialize, Deserialize)]
-pub struct Thronged {
+pub struct FanoutResult {
     pub variant: u32,
     /// By member and step, how often the place's table said that the member had been there.
     pub counts: Vec<Vec<usize>>,
@@ -174,16 +174,16 @@ impl Places {
         Plan { id, variant: 0, start: self.draw_open(rng), job }
     }
 
-    pub fn draw_throng(&self, id: String, rng: &mut Rng) -> Plan {
+    pub fn draw_fanout(&self, id: String, rng: &mut Rng) -> Plan {
         // The first places get the most visits, so that the nodes are not equally busy.
         let mut draw_skewed = || rng.usize(..self.open.len()).min(rng.usize(..self.open.len()));
-        let route = (0..THRONG_STOPS).map(|_| self.open[draw_skewed()].clone()).collect();
+        let route = (0..FANOUT_STOPS).map(|_| self.open[draw_skewed()].clone()).collect();
         let mut draw_cargo = || match rng.u32(..25) {
             0 => rng.usize(LARGE_BYTES..300 << 10),
             _ => rng.usize(..4000),
         };
-        let cargoes = (0..THRONG_MEMBERS).map(|_| draw_cargo()).collect();
-        let job = Job::Throng(Throng { route, cargoes });
+        let cargoes = (0..FANOUT_MEMBERS).map(|_| draw_cargo()).collect();
+        let job = Job::Fanout(Fanout { route, cargoes });
         Plan { id, variant: 0, start: self.draw_open(rng), job }
     }
 

@@ -21,10 +21,10 @@ use crate::faults::{Disks, Kind, Nemesis, Rig, cut_off_by_half};
 use crate::history::{Event, Listing, Recorder};
 use crate::plan::Places;
 use crate::script::Scripts;
-use crate::{clerk, owner, script};
+use crate::{owner, script, table_client};
 
 /// How long a cluster without faults may take to do anything, before it counts as stuck.
-pub(crate) const PATIENCE: Duration = Duration::from_secs(90);
+pub(crate) const TIMEOUT: Duration = Duration::from_secs(90);
 
 pub struct Options {
     pub target: Target,
@@ -32,9 +32,9 @@ pub struct Options {
     pub duration: Duration,
     /// Each has one launch under way.
     pub owners: usize,
-    pub clerks: usize,
-    /// More owners, each of whose launches is a throng.
-    pub throngs: usize,
+    pub table_clients: usize,
+    /// More owners, each of whose launches is a fanout.
+    pub fanouts: usize,
 }
 
 pub enum Target {
@@ -119,7 +119,7 @@ fn conclude(stage: &Stage, performed: Result<()>, rig: Option<&Rig>, path: &Path
 }
 
 async fn set_stage(options: &Options, directory: &Path, path: &Path) -> Result<Arc<Stage>> {
-    let setting = timeout(PATIENCE, Stage::set(options, directory, path));
+    let setting = timeout(TIMEOUT, Stage::set(options, directory, path));
     Ok(Arc::new(setting.await.context("the cluster does not serve")??))
 }
 
@@ -130,8 +130,8 @@ async fn perform(
     mut rng: Rng,
 ) -> Result<()> {
     let before = stage.client.status().await?;
-    let closing = clerk::set_capacity(stage, &stage.places.closed, 0);
-    timeout(PATIENCE, closing).await.context("a capacity could not be set")?;
+    let closing = table_client::set_capacity(stage, &stage.places.closed, 0);
+    timeout(TIMEOUT, closing).await.context("a capacity could not be set")?;
 
     let (mut clients, mut lister) = (start_clients(stage, options, &mut rng), JoinSet::new());
     let (launched, launching) = oneshot::channel::<()>();
@@ -140,7 +140,7 @@ async fn perform(
 
     let until = Instant::now() + options.duration;
     match &mut nemesis {
-        Some(nemesis) => nemesis.rage(until, options.throngs > 0).await?,
+        Some(nemesis) => nemesis.rage(until, options.fanouts > 0).await?,
         None => sleep_until(until).await,
     }
     stage.is_closing.store(true, Ordering::Relaxed);
@@ -152,7 +152,7 @@ async fn perform(
     if let Some(nemesis) = &mut nemesis {
         nemesis.restart_all().await?;
     }
-    timeout(PATIENCE, read_back(stage, &before)).await.context("the last reads did not end")?
+    timeout(TIMEOUT, read_back(stage, &before)).await.context("the last reads did not end")?
 }
 
 fn start_clients(stage: &Arc<Stage>, options: &Options, rng: &mut Rng) -> JoinSet<()> {
@@ -160,12 +160,12 @@ fn start_clients(stage: &Arc<Stage>, options: &Options, rng: &mut Rng) -> JoinSe
     for number in 0..options.owners {
         clients.spawn(owner::work(stage.clone(), number, Places::draw_plan, rng.fork()));
     }
-    for number in 0..options.clerks {
-        clients.spawn(clerk::work(stage.clone(), number, rng.fork()));
+    for number in 0..options.table_clients {
+        clients.spawn(table_client::work(stage.clone(), number, rng.fork()));
     }
-    clients.spawn(clerk::open_and_close(stage.clone(), rng.fork()));
-    for number in options.owners..options.owners + options.throngs {
-        clients.spawn(owner::work(stage.clone(), number, Places::draw_throng, rng.fork()));
+    clients.spawn(table_client::open_and_close(stage.clone(), rng.fork()));
+    for number in options.owners..options.owners + options.fanouts {
+        clients.spawn(owner::work(stage.clone(), number, Places::draw_fanout, rng.fork()));
     }
     if let Some(scripts) = &stage.scripts {
         clients.spawn(script::work(stage.clone(), scripts.clone(), rng.fork()));
@@ -174,7 +174,7 @@ fn start_clients(stage: &Arc<Stage>, options: &Options, rng: &mut Rng) -> JoinSe
 }
 
 async fn drain(clients: &mut JoinSet<()>) -> Result<()> {
-    while let Some(ended) = timeout(PATIENCE, clients.join_next()).await.context("stuck clients")? {
+    while let Some(ended) = timeout(TIMEOUT, clients.join_next()).await.context("stuck clients")? {
         ended?;
     }
     Ok(())
@@ -183,17 +183,17 @@ async fn drain(clients: &mut JoinSet<()>) -> Result<()> {
 async fn read_back(stage: &Arc<Stage>, before: &Status) -> Result<()> {
     owner::list(stage.clone(), Listing::Afterwards, stage.client.results(&stage.name, true)).await;
     for cell in stage.places.cells() {
-        clerk::read(stage, &cell).await;
+        table_client::read(stage, &cell).await;
     }
     if let Some(scripts) = &stage.scripts {
         scripts.read_back(stage).await;
     }
     for place in [&stage.places.fickle, &stage.places.closed] {
         let old = before.places.iter().find(|old| old.name == *place).and_then(|old| old.capacity);
-        clerk::set_capacity(stage, place, old.unwrap_or(clerk::AMPLE_CAPACITY)).await;
+        table_client::set_capacity(stage, place, old.unwrap_or(table_client::AMPLE_CAPACITY)).await;
     }
     // A launch's mailboxes and servers are freed only after its outcome is known.
-    let deadline = Instant::now() + PATIENCE / 3;
+    let deadline = Instant::now() + TIMEOUT / 3;
     loop {
         let status = stage.client.status().await?;
         if status.places.iter().all(is_empty) || Instant::now() > deadline {

@@ -61,7 +61,7 @@ pub struct Settings {
     /// How often the follower that trails is sent what has ripened.
     pub lazy_follower_tick: Duration,
     /// The least that the other follower is given to acknowledge, before the two change roles.
-    pub partner_patience_min: Duration,
+    pub partner_timeout_min: Duration,
 
     /// Applied entries stay in memory for followers that lag, up to this size for the whole node.
     pub retained_bytes_max: usize,
@@ -132,7 +132,7 @@ impl Default for Settings {
             relayed_bytes_per_second_max: 1 << 20,
             verdict_wait: Duration::from_millis(25),
             lazy_follower_tick: Duration::from_millis(150),
-            partner_patience_min: Duration::from_millis(8),
+            partner_timeout_min: Duration::from_millis(8),
             retained_bytes_max: 256 << 20,
             retained_age_max: Duration::from_secs(20),
             snapshots_max: 8,

@@ -31,7 +31,7 @@ const LOG_DIRECTORY: &str = "log";
 pub const FORMAT: u32 = 6;
 
 /// A process that was killed a moment ago holds its lock until the kernel has freed its memory.
-const LOCK_PATIENCE: Duration = Duration::from_secs(2);
+const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Whose state a data directory holds.
@@ -208,7 +208,7 @@ fn lock(directory: &File) -> io::Result<bool> {
         match directory.try_lock() {
             Ok(()) => return Ok(true),
             Err(TryLockError::Error(error)) => return Err(error),
-            Err(TryLockError::WouldBlock) if started.elapsed() > LOCK_PATIENCE => return Ok(false),
+            Err(TryLockError::WouldBlock) if started.elapsed() > LOCK_TIMEOUT => return Ok(false),
             Err(TryLockError::WouldBlock) => thread::sleep(LOCK_RETRY_INTERVAL),
         }
     }

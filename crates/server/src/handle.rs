@@ -17,7 +17,7 @@ use crate::usage::{Meters, Usage, bytes_in_use};
 /// Further requests wait until one of these is answered or dropped.
 const OPEN_REQUESTS_MAX: usize = 1 << 16;
 /// For what the node should be able to say at once.
-const LOOK_TIMEOUT: Duration = Duration::from_secs(2);
+const INSPECT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The way to this process's node. It is cheap to clone.
 #[derive(Clone)]
@@ -90,7 +90,7 @@ impl NodeHandle {
 
     /// This node's own, without its history. `None` if its thread does not answer in time.
     pub async fn metrics(&self) -> Option<NodeMetrics> {
-        timeout(LOOK_TIMEOUT, self.metrics_of(self.id(), u64::MAX)).await.ok()?
+        timeout(INSPECT_TIMEOUT, self.metrics_of(self.id(), u64::MAX)).await.ok()?
     }
 
     /// `None` if the node cannot be reached. It waits for one that is only silent.

@@ -29,9 +29,9 @@ fn run_on(nodes: u32, script: impl AsyncFnOnce(&Sim) -> Checked) {
     assert_eq!(told, Ok(()));
 }
 
-async fn is_answered_within(sim: &Sim, patience: Duration) -> bool {
+async fn is_answered_within(sim: &Sim, timeout: Duration) -> bool {
     let request = Request::Command { place: FAR_PLACE, command: Command::OpenSession };
-    matches!(sim.ask(ASKER, request, patience).await, Some(Response::Reply(_)))
+    matches!(sim.ask(ASKER, request, timeout).await, Some(Response::Reply(_)))
 }
 
 fn count_relayed(sim: &Sim) -> u64 {

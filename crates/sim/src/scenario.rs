@@ -58,7 +58,7 @@ pub struct Scenario {
     pub fault_gap_max_ms: u64,
     pub workloads: Vec<Workload>,
     pub launches: u64,
-    pub clerks: u64,
+    pub table_clients: u64,
     /// Faults and clients divide their times by this.
     pub haste: u32,
 }
@@ -101,7 +101,7 @@ impl Scenario {
             fault_gap_max_ms: random.scale(50..=3000),
             workloads: some_of(random, workloads::ALL),
             launches: random.number(4..=40),
-            clerks: random.number(0..=3),
+            table_clients: random.number(0..=3),
             haste: 1,
         }
     }
@@ -168,7 +168,7 @@ impl Scenario {
         let settings = &mut self.settings;
         let times = [
             (&mut settings.lazy_follower_tick, 2..=1000),
-            (&mut settings.partner_patience_min, 1..=500),
+            (&mut settings.partner_timeout_min, 1..=500),
             (&mut settings.checkpoint_ripening, 1..=3000),
         ];
         for (time, range) in times {
@@ -260,7 +260,7 @@ impl Scenario {
         self.haste = FRENZY_HASTE;
         self.storm = self.storm.min(Duration::from_secs(6));
         self.saboteurs += 1;
-        self.clerks += 2;
+        self.table_clients += 2;
         self.pace.packet_us /= 4;
         self.pace.sync_us /= 4;
         let settings = &mut self.settings;

@@ -147,13 +147,8 @@ impl Sim {
     }
 
     /// `None` if the node is down, or does not respond in time.
-    pub async fn ask(
-        &self,
-        node: NodeId,
-        request: Request,
-        patience: Duration,
-    ) -> Option<Response> {
-        let response = self.world().send_request(node, request, patience);
+    pub async fn ask(&self, node: NodeId, request: Request, timeout: Duration) -> Option<Response> {
+        let response = self.world().send_request(node, request, timeout);
         response.await.ok()
     }
 

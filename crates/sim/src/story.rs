@@ -60,11 +60,12 @@ async fn work(sim: &Sim, ledger: &Ledger) -> Checked {
     }
     let orders = clients::draw_orders(sim);
     let owners = try_join_all(orders.iter().map(|order| clients::own(sim, ledger, order)));
-    let clerks = try_join_all((0..sim.scenario.clerks).map(|_| clients::clerk(sim, ledger)));
+    let table_clients =
+        try_join_all((0..sim.scenario.table_clients).map(|_| clients::table_client(sim, ledger)));
     let batches = clients::run_batches(sim, ledger, &orders);
     let operators = try_join(clients::retire_places(sim), clients::change_members(sim));
     let operators = try_join(operators, clients::look_all_along(sim, ledger, &orders));
-    try_join4(owners, clerks, batches, operators).await.map(drop)
+    try_join4(owners, table_clients, batches, operators).await.map(drop)
 }
 
 async fn within(

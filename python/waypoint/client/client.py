@@ -20,7 +20,7 @@ from .values import batch_path, check_name, dump, launch_path, path
 # How long `places` tries to have its list confirmed.
 CONFIRM_SECONDS_MAX = 3.0
 # A node may need this long to write out the whole state of a large agent.
-FULL_STATE_PATIENCE_SECONDS = 128.0
+FULL_STATE_TIMEOUT_SECONDS = 128.0
 
 
 class Client:
@@ -140,7 +140,7 @@ class Client:
             refresh_map(self._nodes, deadline_after(CONFIRM_SECONDS_MAX))
         except (TimeoutError, Unavailable):
             self._nodes.adopt(self._call("GET", "/v1/map"))
-        return list(self._nodes.chart.open_places)
+        return list(self._nodes.map_cache.open_places)
 
     def status(self) -> dict[str, Any]:
         """What `waypoint status --json` prints, with `None` for what cannot be reached.
@@ -159,8 +159,8 @@ class Client:
         agents = launch_path(batch, id, "agents")
         if not full:
             return status.look(self._nodes, agents)
-        patience = FULL_STATE_PATIENCE_SECONDS
-        route = Route(self._nodes, first_patience=patience, patience_max=patience)
+        timeout = FULL_STATE_TIMEOUT_SECONDS
+        route = Route(self._nodes, first_timeout=timeout, timeout_max=timeout)
         inspection: dict[str, Any] = route.call(Request("GET", f"{agents}?full=true"))
         return inspection
 

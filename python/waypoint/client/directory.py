@@ -21,7 +21,7 @@ class Node:
     uses_tls: bool
 
 
-class Chart:
+class MapCache:
     """One version of the cluster map. An old one costs only detours: any node reaches any place."""
 
     def __init__(self, map: dict[str, Any]) -> None:
@@ -54,7 +54,7 @@ class Directory:
                 "`waypoint cluster up DIR` starts one"
             )
         self.path = Path(path).absolute()
-        self.id, self.chart = self._read_description()
+        self.id, self.map_cache = self._read_description()
         self.token = self._find_token(token)
 
     @cached_property
@@ -68,12 +68,12 @@ class Directory:
             raise NoCluster(f"{self.path}/credentials/ca.pem is damaged: {error}") from None
         return context
 
-    def _read_description(self) -> tuple[str, Chart]:
+    def _read_description(self) -> tuple[str, MapCache]:
         try:
             description = json.loads(self._read("cluster.json"))
             if description["format"] != FORMAT:
                 raise ValueError(f"this package reads only format {FORMAT}")
-            return description["id"], Chart(description["map"])
+            return description["id"], MapCache(description["map"])
         except (ValueError, LookupError, TypeError) as error:
             raise NoCluster(f"{self.path}/cluster.json cannot be used: {error!r}") from None
 

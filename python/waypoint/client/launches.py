@@ -1,7 +1,7 @@
 """A stream of launches in, and a verdict for each.
 
-The caller's thread reads the input into a window, and *couriers* carry it to the nodes. What fails
-goes to a second lane, which has couriers of its own, so a home that is down or busy holds up only
+The caller's thread reads the input into a window, and *launch senders* carry it to the nodes. What fails
+goes to a second lane, which has launch senders of its own, so a home that is down or busy holds up only
 its own launches, until they fill the window and no more input is read.
 
 Requests can overtake each other. So a launch whose id is in the window already is never sent, but
@@ -28,7 +28,7 @@ REQUEST_MAX = 2048
 REQUEST_BYTES_MAX = 2 << 20
 # A busy cluster is still offered this many.
 QUOTA_MIN = 8
-LANE_COURIERS_MAX = 8
+LANE_LAUNCH_SENDERS_MAX = 8
 
 
 class Launch(NamedTuple):
@@ -66,11 +66,11 @@ class _Lane:
     has_work: threading.Condition
     route: Route
     queue: deque[_Pending] = field(default_factory=deque)
-    couriers: int = 0
-    idle_couriers: int = 0
+    launch_senders: int = 0
+    idle_launch_senders: int = 0
 
     def is_idle(self) -> bool:
-        return not self.queue and self.idle_couriers == self.couriers
+        return not self.queue and self.idle_launch_senders == self.launch_senders
 
 
 class Launcher:
@@ -153,20 +153,20 @@ class Launcher:
             if lane is self._fresh or lane.is_idle():
                 lane.route.succeed()
             lane.queue.extend(share)
-            if lane.queue and lane.idle_couriers:
+            if lane.queue and lane.idle_launch_senders:
                 lane.has_work.notify()
-            elif lane.queue and lane.couriers < LANE_COURIERS_MAX:
-                lane.couriers += 1
-                lane.idle_couriers += 1
-                threading.Thread(target=self._courier, args=(lane,), daemon=True).start()
+            elif lane.queue and lane.launch_senders < LANE_LAUNCH_SENDERS_MAX:
+                lane.launch_senders += 1
+                lane.idle_launch_senders += 1
+                threading.Thread(target=self._launch_sender, args=(lane,), daemon=True).start()
 
-    def _courier(self, lane: _Lane) -> None:
+    def _launch_sender(self, lane: _Lane) -> None:
         quota = REQUEST_MAX
         try:
             while share := self._take_share(lane, quota):
                 quota = self._deliver(lane.route, share)
                 with self._progress:
-                    lane.idle_couriers += 1
+                    lane.idle_launch_senders += 1
         except Abandoned:
             pass
         except BaseException as failure:
@@ -184,11 +184,11 @@ class Launcher:
             lane.has_work.wait_for(lambda: lane.queue or self._over.is_set())
             if self._over.is_set():
                 return []
-            lane.idle_couriers -= 1
+            lane.idle_launch_senders -= 1
             while lane.queue and len(share) < quota and size < REQUEST_BYTES_MAX:
                 share.append(lane.queue.popleft())
                 size += len(share[-1].text)
-            # What is left is for another courier.
+            # What is left is for another launch sender.
             self._enqueue(lane, [])
         return share
 
@@ -218,7 +218,7 @@ class Launcher:
         body = b'{"program":%s,"limits":%s,"launches":[%s]}' % (program, self._limits, launches)
         request = Request("POST", self._path, body)
         problem: Problem = Silent(f"the response of {node.name} was cut short")
-        with self._nodes.send(node, request, route.patience(request)) as response:
+        with self._nodes.send(node, request, route.timeout(request)) as response:
             for verdict in filter(None, response.lines()):
                 if "error" not in verdict:
                     self._acknowledge(share.pop(verdict["index"]))

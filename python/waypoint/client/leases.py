@@ -24,7 +24,7 @@ RENEW_SECONDS = 1.0
 # A write that has not succeeded by then is sent to another node as well. The interval doubles, up
 # to `RENEW_SECONDS`.
 FIRST_HEDGE_SECONDS = 0.05
-PATIENCE_SECONDS = 2.0
+TIMEOUT_SECONDS = 2.0
 # A lease that cannot be ended in this time is left to expire.
 END_SECONDS_MAX = 2.0
 
@@ -60,7 +60,7 @@ def hold_lease(nodes: Nodes, batch: str) -> Iterator[None]:
 
     def write(state: str, deadline: float | None = None) -> None:
         """Tries until a write settles. A renewal also stops trying when the lease is ended."""
-        candidates = random.sample(nodes.chart.nodes, len(nodes.chart.nodes))
+        candidates = random.sample(nodes.map_cache.nodes, len(nodes.map_cache.nodes))
         candidates.sort(key=nodes.seems_alive, reverse=True)
         settled, interval = threading.Event(), FIRST_HEDGE_SECONDS
         for node in itertools.cycle(candidates):
@@ -96,7 +96,7 @@ def _write_in_background(
     def write() -> None:
         request = Request("POST", batch_path(batch, "leases"), dump(lease._asdict()))
         try:
-            with nodes.send(node, request, PATIENCE_SECONDS) as response:
+            with nodes.send(node, request, TIMEOUT_SECONDS) as response:
                 response.whole()
         except Problem as problem:
             if is_transient(problem):

@@ -15,7 +15,7 @@ from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from typing import Any
 
-from .directory import Chart, Directory, Node
+from .directory import MapCache, Directory, Node
 from .errors import Problem, Silent, is_transient, parse_problem
 from .forks import keep_from_children
 from .wire import Connection, Watch
@@ -106,7 +106,7 @@ class _Pool:
 
 class Nodes:
     def __init__(self, directory: Directory, timeout: float | None) -> None:
-        self.chart = directory.chart
+        self.map_cache = directory.map_cache
         self.timeout = timeout
         self.reported_at = float("-inf")
         self._directory = directory
@@ -132,25 +132,25 @@ class Nodes:
         return False
 
     def adopt(self, map: dict[str, Any]) -> None:
-        chart = Chart(map)
+        map_cache = MapCache(map)
         with self._lock:
-            if chart.version > self.chart.version:
-                self.chart = chart
+            if map_cache.version > self.map_cache.version:
+                self.map_cache = map_cache
 
     @contextmanager
-    def send(self, node: Node, request: Request, patience: float) -> Iterator[Response]:
-        """`patience` is how many seconds the node may wait for a place."""
+    def send(self, node: Node, request: Request, timeout: float) -> Iterator[Response]:
+        """`timeout` is how many seconds the node may wait for a place."""
         started = time.monotonic()
 
         def watch(seconds: float) -> None:
             has_failed = node in self._suspects and self._probed_at.get(node, 0) > started
             # A request may need two commands, one after the other.
-            if has_failed or seconds > 2 * patience + GRACE_SECONDS:
+            if has_failed or seconds > 2 * timeout + GRACE_SECONDS:
                 raise Silent(f"{node.name} does not answer")
             self._probe_if_due(node)
 
         try:
-            with self._exchange(node, request, patience, watch) as response:
+            with self._exchange(node, request, timeout, watch) as response:
                 yield response
         except Silent:
             self._suspects.add(node)
@@ -173,9 +173,9 @@ class Nodes:
 
     @contextmanager
     def _exchange(
-        self, node: Node, request: Request, patience: float, watch: Watch
+        self, node: Node, request: Request, timeout: float, watch: Watch
     ) -> Iterator[Response]:
-        headers = {"Waypoint-Cluster": self._directory.id, "Waypoint-Timeout": f"{patience:.3f}"}
+        headers = {"Waypoint-Cluster": self._directory.id, "Waypoint-Timeout": f"{timeout:.3f}"}
         connection = self._pool.take(node) or Connection(self._directory, node)
         try:
             connection.watch(watch)
@@ -191,7 +191,7 @@ class Nodes:
             self._pool.give_back(node, connection)
 
     def _catch_up(self, node: Node, version: str) -> None:
-        is_newer = version.isdecimal() and int(version) > self.chart.version
+        is_newer = version.isdecimal() and int(version) > self.map_cache.version
         if is_newer and self._catching_up.acquire(blocking=False):
             try:
                 with suppress(Problem):

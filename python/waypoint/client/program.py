@@ -120,8 +120,8 @@ class Upload:
         try:
             name = self._names.get(node)
             if name is None:
-                patience = route.patience(self._request)
-                with route.nodes.send(node, self._request, patience) as response:
+                timeout = route.timeout(self._request)
+                with route.nodes.send(node, self._request, timeout) as response:
                     name = self._names[node] = str(response.whole()["program"])
             return name
         finally:

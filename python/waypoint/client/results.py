@@ -82,7 +82,7 @@ class Reader:
         self._unfinished = set()
         while goes_on() and self._find_homes(asked):
             try:
-                problem = yield from self._visit(until, goes_on)
+                problem = yield from self._page_request(until, goes_on)
             except Problem as error:
                 problem = error
             if problem is not None:
@@ -92,12 +92,12 @@ class Reader:
         """Says whether any home is unfinished, counting the places that have been added."""
         if asked and not self._unfinished:
             refresh_map(self._route.nodes)
-        added = set(self._route.nodes.chart.homes) - asked
+        added = set(self._route.nodes.map_cache.homes) - asked
         asked |= added
         self._unfinished |= added
         return bool(self._unfinished)
 
-    def _visit(
+    def _page_request(
         self, until: str, goes_on: Callable[[], bool]
     ) -> Generator[Outcome, None, Problem | None]:
         """Makes one request, and returns why any of its homes did not finish."""
@@ -106,13 +106,13 @@ class Reader:
         cursors = [{"home": home, **self._cursors.get(home, start)} for home in asked]
         request = Request("POST", self._path, dump({"cursors": cursors, "until": until}))
         route, problem, leave_at = self._route, None, float("inf")
-        patience = route.patience(request)
+        timeout = route.timeout(request)
         # A home that is down has been reported by then, so a later silence is the agents' own.
-        healthy_at = time.monotonic() + patience + LINGER_SECONDS
-        with route.nodes.send(route.pick(), request, patience) as response:
+        healthy_at = time.monotonic() + timeout + LINGER_SECONDS
+        with route.nodes.send(route.pick(), request, timeout) as response:
             for page in response.lines():
-                if page is not None and (setback := self._note_losses(page)):
-                    problem, leave_at = setback, min(leave_at, time.monotonic() + LINGER_SECONDS)
+                if page is not None and (retry_reason := self._note_losses(page)):
+                    problem, leave_at = retry_reason, min(leave_at, time.monotonic() + LINGER_SECONDS)
                 elif page is not None:
                     yield from self._deliver(page)
                 if problem is None and time.monotonic() > healthy_at:

@@ -14,8 +14,8 @@ FIRST_PAUSE_SECONDS = 0.005
 PAUSE_SECONDS_MAX = 0.5
 # How long a node may wait for a place. It doubles with each timeout, or a cluster that is merely
 # slow would never get to answer.
-FIRST_PATIENCE_SECONDS = 2.0
-PATIENCE_SECONDS_MAX = 16.0
+FIRST_TIMEOUT_SECONDS = 2.0
+TIMEOUT_SECONDS_MAX = 16.0
 # The slowest that a place is expected to make a request's bytes durable.
 BYTES_PER_SECOND_MIN = 4e6
 REPORT_AFTER_SECONDS = 1.0
@@ -41,16 +41,16 @@ class Route:
         *,
         abandoned: threading.Event | None = None,
         deadline: float | None = None,
-        first_patience: float = FIRST_PATIENCE_SECONDS,
-        patience_max: float = PATIENCE_SECONDS_MAX,
+        first_timeout: float = FIRST_TIMEOUT_SECONDS,
+        timeout_max: float = TIMEOUT_SECONDS_MAX,
     ) -> None:
         self.nodes = nodes
         self._place = place
         self._abandoned = abandoned or threading.Event()
         self._deadline = deadline
-        self._first_patience = first_patience
-        self._patience_max = patience_max
-        self._first = random.randrange(len(nodes.chart.nodes))
+        self._first_timeout = first_timeout
+        self._timeout_max = timeout_max
+        self._first = random.randrange(len(nodes.map_cache.nodes))
         self._passed_over = 0
         self.succeed()
 
@@ -59,15 +59,15 @@ class Route:
 
         After each round of them comes any other, which may reach what this client cannot.
         """
-        chart = self.nodes.chart
-        own = chart.replicas[self._place] if self._place else []
-        first = (self._first + self._passed_over) % len(chart.nodes)
-        others = chart.nodes[first:] + chart.nodes[:first]
+        map_cache = self.nodes.map_cache
+        own = map_cache.replicas[self._place] if self._place else []
+        first = (self._first + self._passed_over) % len(map_cache.nodes)
+        others = map_cache.nodes[first:] + map_cache.nodes[:first]
         ranked = own[self._passed_over % (len(own) + 1) :] + others
         return next(filter(self.nodes.seems_alive, ranked), None) or random.choice(others)
 
-    def patience(self, request: Request) -> float:
-        seconds = self._patience + len(request.body) / BYTES_PER_SECOND_MIN
+    def timeout(self, request: Request) -> float:
+        seconds = self._timeout + len(request.body) / BYTES_PER_SECOND_MIN
         if self.nodes.timeout is not None:
             seconds = min(seconds, self.nodes.timeout)
         if self._deadline is not None:
@@ -76,7 +76,7 @@ class Route:
 
     def succeed(self) -> None:
         self._pause = FIRST_PAUSE_SECONDS
-        self._patience = self._first_patience
+        self._timeout = self._first_timeout
         self._held_up_since = time.monotonic()
 
     def suffer(self, problem: Problem) -> None:
@@ -86,7 +86,7 @@ class Route:
             raise problem.with_traceback(None)
         if isinstance(problem, Unavailable):
             self._passed_over += 1
-            self._patience = min(2 * self._patience, self._patience_max)
+            self._timeout = min(2 * self._timeout, self._timeout_max)
         self._check_time(f"{self._place or 'the cluster'} ({problem.message})")
         if self._abandoned.wait(self._pause):
             raise Abandoned
@@ -105,7 +105,7 @@ class Route:
         while True:
             node = self.pick()
             try:
-                with self.nodes.send(node, request, self.patience(request)) as response:
+                with self.nodes.send(node, request, self.timeout(request)) as response:
                     return node, response.whole()
             except Problem as error:
                 problem = error
@@ -128,13 +128,13 @@ def deadline_after(timeout: float | None) -> float | None:
 
 
 def refresh_map(nodes: Nodes, deadline: float | None = None) -> None:
-    """Afterwards the chart shows every change to the places that was complete before the call."""
+    """Afterwards the map cache shows every change to the places that was complete before the call."""
     nodes.adopt(Route(nodes, deadline=deadline).call(Request("GET", "/v1/map?current=true")))
 
 
 def check_place(nodes: Nodes, place: str) -> str:
-    if place not in nodes.chart.replicas:
+    if place not in nodes.map_cache.replicas:
         refresh_map(nodes)
-    if place not in nodes.chart.replicas:
+    if place not in nodes.map_cache.replicas:
         raise NoSuchPlace(f"there is no place `{place}`", "`waypoint status` lists the places")
     return place

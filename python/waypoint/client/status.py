@@ -15,7 +15,7 @@ NODE_TIMEOUT_SECONDS = 2.2
 
 
 def status(nodes: Nodes) -> dict[str, Any]:
-    candidates = random.sample(nodes.chart.nodes, len(nodes.chart.nodes))
+    candidates = random.sample(nodes.map_cache.nodes, len(nodes.map_cache.nodes))
     candidates.sort(key=nodes.seems_alive, reverse=True)
     started = time.monotonic()
     views: list[dict[str, Any]] = []
@@ -37,7 +37,7 @@ def status(nodes: Nodes) -> dict[str, Any]:
 def look(nodes: Nodes, path: str) -> dict[str, Any]:
     """A node that reaches only a minority may itself be cut off, so then another is asked too."""
     views: list[dict[str, Any]] = [Route(nodes).call(Request("GET", path))]
-    if 2 * len(views[0]["unreachable"]) > len(nodes.chart.living_places):
+    if 2 * len(views[0]["unreachable"]) > len(nodes.map_cache.living_places):
         views.append(Route(nodes).call(Request("GET", path)))
     return min(views, key=lambda view: len(view["unreachable"]))
 

@@ -12,14 +12,14 @@ from typing import Any, NamedTuple
 from .errors import PlaceRetired, Problem
 from .forks import keep_from_children
 from .nodes import Nodes, Request
-from .route import PATIENCE_SECONDS_MAX, Route, check_place, refresh_map
+from .route import TIMEOUT_SECONDS_MAX, Route, check_place, refresh_map
 from .values import check_name, dump, encode, encode_text, path
 
 # A place forgets its idlest sessions, and a write in a forgotten one has an unknown fate. So only a
 # session that was used moments ago is used again.
 SESSION_IDLE_SECONDS_MAX = 1.0
 # A scan's answer may be hundreds of megabytes.
-SCAN_PATIENCE_SECONDS_MAX = 128.0
+SCAN_TIMEOUT_SECONDS_MAX = 128.0
 # Of rows that `load` has read, and that are not durable yet.
 LOAD_BYTES_MAX = 32 << 20
 LOAD_THREADS_MAX = 32
@@ -88,8 +88,8 @@ class Sessions:
         abandoned: threading.Event | None = None,
     ) -> list[dict[str, Any]]:
         has_scan = any(each._is_scan for each in operations)
-        patience_max = SCAN_PATIENCE_SECONDS_MAX if has_scan else PATIENCE_SECONDS_MAX
-        route = Route(self.nodes, place, abandoned=abandoned, patience_max=patience_max)
+        timeout_max = SCAN_TIMEOUT_SECONDS_MAX if has_scan else TIMEOUT_SECONDS_MAX
+        route = Route(self.nodes, place, abandoned=abandoned, timeout_max=timeout_max)
         once = self._take(place, route) if any(each._is_write for each in operations) else None
         texts = b",".join(each._text for each in operations)
         body = b'{"operations":[%s],"once":%s}' % (texts, dump(once))
@@ -210,7 +210,7 @@ def _writes(puts: list[Operation]) -> Iterator[list[Operation]]:
 
 def dump_everywhere(sessions: Sessions, table: str) -> Iterator[Row]:
     refresh_map(sessions.nodes)
-    for place in sessions.nodes.chart.living_places:
+    for place in sessions.nodes.map_cache.living_places:
         try:
             rows = Table(sessions, place, table).scan()
         except PlaceRetired:

@@ -15,7 +15,7 @@ use crate::start;
 
 const REQUESTS: u64 = 6000;
 /// Only turns a hang into a failure.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 /// A garbled request may be for a stream without end, so only the start of a response is read.
 const RESPONSE_BYTES_MAX: usize = 1 << 16;
 
@@ -102,7 +102,7 @@ impl Fuzzer {
 /// A node may hang up before it has read everything, so a broken connection is no failure.
 fn exchange(address: &str, request: &[u8], is_whole: bool) -> String {
     let mut socket = TcpStream::connect(address).expect("the node is up");
-    socket.set_read_timeout(Some(PATIENCE)).unwrap();
+    socket.set_read_timeout(Some(TIMEOUT)).unwrap();
     socket.write_all(request).ok();
     if !is_whole {
         socket.shutdown(Shutdown::Write).ok();

@@ -13,7 +13,7 @@ use waypoint_local::{Shape, Throwaway};
 pub const BINARY: &str = env!("CARGO_BIN_EXE_waypoint");
 
 /// Only turns a hang into a failure.
-pub const PATIENCE: Duration = Duration::from_secs(120);
+pub const TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Every program of a [`Cluster`] can import this as `gates`.
 const GATES: &str = "
@@ -129,7 +129,7 @@ pub fn run(command: &mut Command, input: &str) -> Run {
 
 pub fn poll<T>(mut attempt: impl FnMut() -> Option<T>) -> Option<T> {
     let start = Instant::now();
-    while start.elapsed() < PATIENCE {
+    while start.elapsed() < TIMEOUT {
         if let Some(value) = attempt() {
             return Some(value);
         }

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use crate::harness::{Cluster, Running, wait_until};
 
 /// Only turns a hang into a failure. The full-size runs take minutes on a busy machine.
-const PATIENCE: Duration = Duration::from_secs(900);
+const TIMEOUT: Duration = Duration::from_secs(900);
 const GLANCE: Duration = Duration::from_millis(50);
 
 /// Input for `launch`: so many agents, all with the same arguments, from the first place.
@@ -42,7 +42,7 @@ impl Storm {
             if self.ends_within_a_spell(&mut results) {
                 return results.finish().succeeds().lines();
             }
-            assert!(start.elapsed() < PATIENCE, "`{batch}` hangs: {}", cluster.status());
+            assert!(start.elapsed() < TIMEOUT, "`{batch}` hangs: {}", cluster.status());
         }
     }
 

@@ -100,7 +100,7 @@ fn lines_that_nobody_reads_are_dropped_and_counted() {
         socket.write_all(b"\0 is not HTTP\r\n\r\n").unwrap();
         let _ = std::io::read_to_string(socket);
     }
-    reader.set_read_timeout(Some(crate::harness::PATIENCE)).unwrap();
+    reader.set_read_timeout(Some(crate::harness::TIMEOUT)).unwrap();
     let lines = BufReader::new(reader).lines().map(Result::unwrap);
     let before = lines.take_while(|line| !line.contains("lines_dropped"));
     let kept = before.filter(|line| line.contains("a client's connection ended")).count();

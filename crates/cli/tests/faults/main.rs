@@ -17,8 +17,14 @@ async fn a_history_under_faults_keeps_every_promise_and_a_doctored_one_does_not(
         places: 5,
         faults: vec![Kind::Pause, Kind::Mute, Kind::KillAll, Kind::Wipe, Kind::RollBack],
     };
-    let options =
-        Options { target, seed: 1, duration: Duration::ZERO, owners: 20, clerks: 8, throngs: 0 };
+    let options = Options {
+        target,
+        seed: 1,
+        duration: Duration::ZERO,
+        owners: 20,
+        table_clients: 8,
+        fanouts: 0,
+    };
     let path = std::path::Path::new(env!("CARGO_TARGET_TMPDIR")).join("faults.jsonl");
     run(&options, &path).await.unwrap();
 
@@ -32,7 +38,7 @@ async fn a_history_under_faults_keeps_every_promise_and_a_doctored_one_does_not(
 async fn everything_finishes_though_a_node_has_lost_most_of_its_peers_for_good() {
     let target = Target::HalfCutOff { binary: env!("CARGO_BIN_EXE_waypoint").into(), nodes: 8 };
     let duration = Duration::from_secs(8);
-    let options = Options { target, seed: 1, duration, owners: 20, clerks: 8, throngs: 0 };
+    let options = Options { target, seed: 1, duration, owners: 20, table_clients: 8, fanouts: 0 };
     let path = std::path::Path::new(env!("CARGO_TARGET_TMPDIR")).join("half-cut-off.jsonl");
     run(&options, &path).await.unwrap();
 
@@ -59,8 +65,14 @@ async fn every_promise_is_kept_while_an_operator_changes_the_cluster() {
     ];
     let binary = env!("CARGO_BIN_EXE_waypoint").into();
     let target = Target::Own { binary, nodes: 5, places: 8, faults };
-    let options =
-        Options { target, seed: 1, duration: Duration::ZERO, owners: 8, clerks: 4, throngs: 0 };
+    let options = Options {
+        target,
+        seed: 1,
+        duration: Duration::ZERO,
+        owners: 8,
+        table_clients: 4,
+        fanouts: 0,
+    };
     let path = std::path::Path::new(env!("CARGO_TARGET_TMPDIR")).join("changes.jsonl");
     run(&options, &path).await.unwrap();
 

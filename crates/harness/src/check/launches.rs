@@ -4,7 +4,7 @@ use waypoint_client::api::{Ending, Outcome};
 
 use super::cells::Access;
 use super::changes::Changes;
-use super::{Promise, Report, Span, Violation, relay, throng, tour};
+use super::{Promise, Report, Span, Violation, fanout, relay, tour};
 use crate::history::Listing;
 use crate::plan::{Finish, Job, Plan, Tour};
 
@@ -70,7 +70,7 @@ impl Launch<'_> {
                 tour::check(plan, job, changes, life, &visits, outcome)
             }),
             Job::Relay(job) => relay::check(job, outcome, report),
-            Job::Throng(job) => throng::check(job, outcome, report),
+            Job::Fanout(job) => fanout::check(job, outcome, report),
         };
         let findings = [
             variant.and_then(|variant| variant.map_or(Ok(()), |it| self.check_winner(it))),

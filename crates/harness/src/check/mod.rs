@@ -2,7 +2,7 @@
 //!
 //! This module pairs calls with their answers. `launches` then judges each launch by its plan, and
 //! draws from its output the writes that it made. `cells` looks for one order of those and the
-//! clerks' operations, and `doubt` times the hops that a fault held up.
+//! table clients' operations, and `doubt` times the hops that a fault held up.
 //!
 //! The runs of the `waypoint` binary are judged by `changes` (the operator's commands), `batches` and
 //! `trip` (the scripts' launches), and `dumps`.
@@ -12,9 +12,9 @@ mod cells;
 mod changes;
 mod doubt;
 mod dumps;
+mod fanout;
 mod launches;
 mod relay;
-mod throng;
 mod tour;
 mod trip;
 

@@ -27,7 +27,7 @@ pub(crate) use self::network::public_host;
 use self::operator::Operator;
 pub(crate) use self::rig::Rig;
 use crate::history::Event;
-use crate::run::{PATIENCE, Stage, pause_ms};
+use crate::run::{Stage, TIMEOUT, pause_ms};
 
 const OVERLAP_MAX: usize = 3;
 /// How many kinds of command an episode has. One of these is drawn.
@@ -359,7 +359,7 @@ impl Nemesis {
     async fn heal(&mut self) -> Result<()> {
         self.rig.heal().await?;
         let healed_us = self.stage.recorder.note(Event::Healed);
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + TIMEOUT;
         loop {
             self.rig.check()?;
             let is_idle = self.operator.as_ref().is_none_or(Operator::is_idle);
@@ -370,7 +370,7 @@ impl Nemesis {
             }
             ensure!(
                 Instant::now() < deadline,
-                "still stuck {PATIENCE:?} after healing: {}",
+                "still stuck {TIMEOUT:?} after healing: {}",
                 serde_json::to_string(&status)?
             );
             self.wait_ms(HEALING_POLL_MS).await?;
@@ -380,7 +380,7 @@ impl Nemesis {
 
 /// Silences every link of n0, but those to the other replicas of the first place.
 pub(crate) async fn cut_off_by_half(rig: &Rig, stage: &Stage) -> Result<()> {
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + TIMEOUT;
     let mut status = stage.client.status().await?;
     // A replica that has just started must hear from both others.
     while status.nodes.iter().any(|node| node.recovering != Some(0)) {

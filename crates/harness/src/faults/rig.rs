@@ -19,7 +19,7 @@ use waypoint_local::{Error, Shape, Throwaway};
 
 use super::disks::Disks;
 use super::network::{Condition, Network, private_host, public_host};
-use crate::run::{PATIENCE, pause_ms};
+use crate::run::{TIMEOUT, pause_ms};
 
 /// What a Rust program exits with after a panic.
 const PANIC_STATUS: i32 = 101;
@@ -194,7 +194,7 @@ impl Rig {
             self.with_disks(|disks| disks.mend(node))?;
             self.signal(node, Throwaway::resume)?;
         }
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + TIMEOUT;
         while let Some(node) = self.stopping.iter().find(|it| self.cluster.pid(**it).is_some()) {
             ensure!(Instant::now() < deadline, "n{node} did not exit after SIGTERM");
             pause_ms(20).await;

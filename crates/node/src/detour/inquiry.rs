@@ -20,7 +20,7 @@ use crate::packet::{Item, Lane};
 use crate::shared::Shared;
 
 /// For a path pong. It is long, for a cluster that is merely overloaded must not take to detours.
-const PATIENCE: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = Duration::from_secs(1);
 /// From the end of that to the next inquiry about the same node.
 const PAUSE: Duration = Duration::from_secs(2);
 /// How many neighbours of each end are tried in one inquiry.
@@ -79,7 +79,7 @@ impl Shared {
         let stage = Stage::TryingKnownWays;
         let inquiry = Inquiry { began_at: now, stage, silent_lanes, has_detour: false };
         self.peers.detours.inquiries.insert(node, inquiry);
-        self.peers.detours.inquiry_timers.set(node, now + PATIENCE);
+        self.peers.detours.inquiry_timers.set(node, now + TIMEOUT);
     }
 
     fn lanes_in_use(&self, node: NodeId) -> Vec<Lane> {
@@ -112,7 +112,7 @@ impl Shared {
                 self.paths_to(node)
                     .into_iter()
                     .for_each(|it| self.send_along(it, path_ping.clone()));
-                (Stage::TryingNewWays, PATIENCE)
+                (Stage::TryingNewWays, TIMEOUT)
             }
             Stage::TryingNewWays => {
                 detours.paths.remove(&node);

@@ -22,7 +22,7 @@ use crate::shared::Shared;
 /// More would write less, but make a restart replay more, and outgrow the budget of the disk's log.
 const LOG_PER_CHECKPOINT: usize = 4;
 /// A group whose log is too small to be worth a checkpoint must be quiet this many times as long.
-const SMALL_LOG_PATIENCE: u32 = 6;
+const SMALL_LOG_TIMEOUT: u32 = 6;
 /// To repack a place whose checkpoint is larger would hold up its node for several milliseconds.
 const REPACKED_BYTES_MAX: usize = 2 << 20;
 
@@ -149,7 +149,7 @@ impl Group {
         } else if log_bytes >= settings.quiet_log_bytes_min.max(bytes / 4) {
             applied_at + settings.quiet_after
         } else {
-            applied_at + settings.quiet_after * SMALL_LOG_PATIENCE
+            applied_at + settings.quiet_after * SMALL_LOG_TIMEOUT
         }
     }
 

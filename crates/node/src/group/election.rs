@@ -18,7 +18,7 @@ use crate::shared::Shared;
 
 /// In a new cluster the first replica is usually just slower to connect. Whoever won in its stead
 /// would only have to hand over, so the others wait this many times as long as after a failure.
-const FIRST_ELECTION_PATIENCE: u32 = 10;
+const FIRST_ELECTION_TIMEOUT: u32 = 10;
 
 #[derive(Default)]
 pub struct Election {
@@ -87,8 +87,8 @@ impl Group {
         let may_campaign =
             |node: &&NodeId| shared.peers.is_alive(**node) && Some(**node) != newcomer;
         let rank = before_me.filter(may_campaign).count() as u32;
-        let patience = if self.raw.raft.term == 0 { FIRST_ELECTION_PATIENCE } else { 1 };
-        let stagger = shared.settings.election_stagger * rank * patience;
+        let timeout = if self.raw.raft.term == 0 { FIRST_ELECTION_TIMEOUT } else { 1 };
+        let stagger = shared.settings.election_stagger * rank * timeout;
         shared.now.moment + stagger + shared.random.jitter(stagger / 4)
     }
 

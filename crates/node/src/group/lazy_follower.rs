@@ -26,7 +26,7 @@ use crate::shared::Shared;
 /// longer to acknowledge it.
 const TICKS_MAX: usize = 4;
 /// A partner is given this many times as long as acknowledgements have lately taken.
-const PATIENCE_FACTOR: u32 = 4;
+const TIMEOUT_FACTOR: u32 = 4;
 /// How many acknowledgements that average is mostly made of.
 const AVERAGED_COUNT: u32 = 256;
 /// How long nobody trails after a follower could not keep up.
@@ -94,8 +94,8 @@ impl Group {
             let (partner, lazy) = if shared.lags.is_slower(a, b) { (b, a) } else { (a, b) };
             self.cast(Roles { partner, lazy });
         }
-        let patience_ends_at = self.tend_partner(shared);
-        [patience_ends_at, self.tend_ticks(shared)].into_iter().flatten().min()
+        let timeout_ends_at = self.tend_partner(shared);
+        [timeout_ends_at, self.tend_ticks(shared)].into_iter().flatten().min()
     }
 
     fn may_be_lazy(&self, shared: &Shared) -> bool {
@@ -143,17 +143,17 @@ impl Group {
     fn tend_partner(&mut self, shared: &mut Shared) -> Option<Moment> {
         let Roles { partner, lazy } = self.lazy_follower.roles?;
         let (now, matched) = (shared.now.moment, self.progress(partner).matched);
-        let patience = shared.promptness.usual * PATIENCE_FACTOR;
-        let patience = patience.max(shared.settings.partner_patience_min);
+        let timeout = shared.promptness.usual * TIMEOUT_FACTOR;
+        let timeout = timeout.max(shared.settings.partner_timeout_min);
         let last_index = self.raw.raft.raft_log.last_index();
-        if let Some(lap) = self.lazy_follower.stopwatch.lap(now, last_index, matched, patience) {
+        if let Some(lap) = self.lazy_follower.stopwatch.lap(now, last_index, matched, timeout) {
             shared.promptness.note(lap.taken);
             if lap.is_overdue {
                 self.change_roles(shared, Roles { partner: lazy, lazy: partner });
                 return self.tend_partner(shared);
             }
         }
-        self.lazy_follower.stopwatch.started_at().map(|since| since + patience)
+        self.lazy_follower.stopwatch.started_at().map(|since| since + timeout)
     }
 
     /// Entries are elided for a follower that is away, too. Its backlog then takes little memory,

@@ -19,10 +19,10 @@ use crate::schedule::Timers;
 /// Further offers rely on their places alone.
 const HEDGED_REQUESTS_MAX: usize = 1024;
 /// Beyond the time that a verdict may wait for company.
-const PATIENCE_SLACK: Duration = Duration::from_millis(15);
+const TIMEOUT_SLACK: Duration = Duration::from_millis(15);
 /// Any later, and the place's own retry is as quick.
-const PATIENCE_MAX: Duration = Duration::from_millis(400);
-/// Patience grows by one part in so many with each late verdict, and shrinks by one in so many with
+const TIMEOUT_MAX: Duration = Duration::from_millis(400);
+/// The timeout grows by one part in so many with each late verdict, and shrinks by one in so many with
 /// each other. It settles where one in 33 is late, so an overloaded cluster does not fill with checks.
 const GROWTH_PARTS: u32 = 16;
 const SHRINKAGE_PARTS: u32 = 512;
@@ -43,8 +43,8 @@ pub struct HedgedRequest {
 pub struct HedgedRequests {
     hedged_requests: BTreeMap<Key, HedgedRequest>,
     timers: Timers<Key>,
-    patience: Duration,
-    patience_min: Duration,
+    timeout: Duration,
+    timeout_min: Duration,
 }
 
 fn offer_key(item: &Item) -> Option<Key> {
@@ -57,8 +57,8 @@ fn offer_key(item: &Item) -> Option<Key> {
 impl HedgedRequests {
     pub fn new(verdict_wait: Duration) -> HedgedRequests {
         let (hedged_requests, timers) = Default::default();
-        let patience = (2 * verdict_wait + PATIENCE_SLACK).min(PATIENCE_MAX);
-        HedgedRequests { hedged_requests, timers, patience, patience_min: patience }
+        let timeout = (2 * verdict_wait + TIMEOUT_SLACK).min(TIMEOUT_MAX);
+        HedgedRequests { hedged_requests, timers, timeout, timeout_min: timeout }
     }
 
     /// Only if it is an offer or a probe.
@@ -72,7 +72,7 @@ impl HedgedRequests {
                 bytes,
                 is_late: false,
             };
-            self.put(hedged, now + self.patience);
+            self.put(hedged, now + self.timeout);
         }
     }
 
@@ -87,7 +87,7 @@ impl HedgedRequests {
         let key = (message.to, message.from, message.sequence);
         self.timers.cancel(key);
         if self.hedged_requests.remove(&key).is_some_and(|hedged| !hedged.is_late) {
-            self.patience = self.patience_min.max(self.patience - self.patience / SHRINKAGE_PARTS);
+            self.timeout = self.timeout_min.max(self.timeout - self.timeout / SHRINKAGE_PARTS);
         }
     }
 
@@ -104,7 +104,7 @@ impl HedgedRequests {
     pub fn pop_due(&mut self, now: Moment) -> Option<HedgedRequest> {
         let hedged = self.hedged_requests.remove(&self.timers.pop_due(now)?)?;
         if !hedged.is_late {
-            self.patience = PATIENCE_MAX.min(self.patience + self.patience / GROWTH_PARTS);
+            self.timeout = TIMEOUT_MAX.min(self.timeout + self.timeout / GROWTH_PARTS);
         }
         Some(hedged)
     }

@@ -18,8 +18,8 @@ const CHECK_SLACK: Duration = Duration::from_millis(20);
 /// not take to dialling everybody.
 const USELESS_DELAY: Duration = Duration::from_secs(2);
 /// A little less than a place waits, so that its first retry already goes another way.
-const FIRST_PATIENCE: Duration = Duration::from_millis(400);
-const LATER_PATIENCE: Duration = Duration::from_millis(1500);
+const FIRST_TIMEOUT: Duration = Duration::from_millis(400);
+const LATER_TIMEOUT: Duration = Duration::from_millis(1500);
 /// Longer than the pause between any retries.
 const FALLBACK_LASTS: Duration = Duration::from_secs(5);
 /// For so long, answers go back the way that the last question came.
@@ -133,12 +133,12 @@ impl Correspondent {
         self.fallback.take_if(|(_, until)| *until <= now);
         let way = self.fallback.map_or(Way::BetterRelay, |(way, _)| way);
         let Some((since, tried)) = self.awaited else { return way };
-        let (patience, next) = match way {
-            Way::BetterRelay => (FIRST_PATIENCE, Way::RelayOtherThan(tried)),
-            Way::RelayOtherThan(_) => (LATER_PATIENCE, Way::Direct),
-            Way::Direct => (LATER_PATIENCE, Way::BetterRelay),
+        let (timeout, next) = match way {
+            Way::BetterRelay => (FIRST_TIMEOUT, Way::RelayOtherThan(tried)),
+            Way::RelayOtherThan(_) => (LATER_TIMEOUT, Way::Direct),
+            Way::Direct => (LATER_TIMEOUT, Way::BetterRelay),
         };
-        if now.since(since) < patience {
+        if now.since(since) < timeout {
             return way;
         }
         self.fall_back(now, next);

@@ -20,7 +20,7 @@ use waypoint_place::{Command, Directory, PlaceId, Reply};
 use super::gateway::Call;
 
 /// How long the metadata group has to answer before all places are asked as well.
-const METADATA_PATIENCE: Duration = Duration::from_millis(500);
+const METADATA_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long `place add` waits for a place that does not answer.
 const ANNOUNCE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -31,7 +31,7 @@ impl Call {
     /// is not for the path of an ordinary launch.
     pub async fn current_directory(&self) -> Result<Arc<Directory>, Problem> {
         let ask_all_places = async {
-            sleep(METADATA_PATIENCE).await;
+            sleep(METADATA_TIMEOUT).await;
             self.tell_everywhere(Command::Ping).await
         };
         tokio::select! {

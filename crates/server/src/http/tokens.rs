@@ -17,7 +17,7 @@ use super::status::views;
 
 /// Being asked for its status tells a node that its map is old, so one that answers soon has the new.
 const SPREAD_TIMEOUT: Duration = Duration::from_secs(3);
-const LOOK_INTERVAL: Duration = Duration::from_millis(20);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// List the owners' tokens that are good now.
 #[utoipa::path(get, path = "/v1/tokens", operation_id = "list_tokens",
@@ -71,7 +71,7 @@ async fn spread(call: &Call, edit: AccessEdit) -> Result<Spread, Problem> {
             let unconfirmed = unconfirmed.map(|(node, _)| node.name.clone()).collect();
             return Ok(Spread { unconfirmed });
         }
-        sleep(LOOK_INTERVAL).await;
+        sleep(POLL_INTERVAL).await;
     }
 }
 

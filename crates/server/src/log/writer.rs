@@ -115,9 +115,9 @@ impl<F: Files> Writer<F> {
 
     /// Answers empty batches while it waits. They do not count as work, or the log would never be idle.
     fn wait_for_writes(&mut self) -> Result<Result<Batch, RecvTimeoutError>, LogError> {
-        let (began, patience) = (Instant::now(), self.patience());
+        let (began, timeout) = (Instant::now(), self.timeout());
         loop {
-            match self.queue.recv_timeout(patience.saturating_sub(began.elapsed())) {
+            match self.queue.recv_timeout(timeout.saturating_sub(began.elapsed())) {
                 Ok(Batch { number, writes }) if writes.is_empty() => {
                     self.log.probe()?;
                     self.inbox.push(Input::Synced(number));
@@ -128,13 +128,13 @@ impl<F: Files> Writer<F> {
     }
 
     /// A log with nothing to do needs upkeep only a few times more, to give back memory.
-    fn patience(&self) -> Duration {
+    fn timeout(&self) -> Duration {
         if self.room != Room::Plenty {
             MEASURE_INTERVAL
         } else if self.log.is_mostly_garbage() || !self.log.has_end_marker() {
             IDLE_AFTER
         } else {
-            memory::patience()
+            memory::timeout()
         }
     }
 

@@ -11,7 +11,7 @@ use waypoint_place::{Moment, PlaceId};
 
 use super::news::{self, Outlook};
 
-const LOOK_EVERY: Duration = Duration::from_secs(1);
+const POLL_EVERY: Duration = Duration::from_secs(1);
 /// For this long after the start, a peer that has not answered yet is no news.
 const GREETING_TIME: Duration = Duration::from_secs(2);
 /// Longer than a failover takes.
@@ -49,11 +49,11 @@ impl EventLog {
 
     /// It is late enough that a node with pings to send always wakes first.
     pub fn next_deadline(&self) -> Option<Moment> {
-        self.is_behind.then(|| self.look_at + LOOK_EVERY)
+        self.is_behind.then(|| self.look_at + POLL_EVERY)
     }
 
     pub fn look(&mut self, now: Moment, node: &mut Node) {
-        self.look_at = now + LOOK_EVERY;
+        self.look_at = now + POLL_EVERY;
         let outlook = self.outlook(now, node.metrics(u64::MAX));
         news::tell(&self.told, &outlook, node.map());
         self.told = outlook;

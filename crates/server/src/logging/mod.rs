@@ -23,9 +23,9 @@ use self::outlet::Outlet;
 /// It takes a level, or one for each module, as in `WAYPOINT_LOG=info,waypoint_server::transport=debug`.
 const FILTER_VARIABLE: &str = "WAYPOINT_LOG";
 /// How long a process that is about to exit waits for its last lines to be taken.
-const EXIT_PATIENCE: Duration = Duration::from_secs(3);
+const EXIT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A panic may be an abort's last word, but also one that is caught on the node's thread.
-const PANIC_PATIENCE: Duration = Duration::from_millis(50);
+const PANIC_TIMEOUT: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum LogFormat {
@@ -69,7 +69,7 @@ pub fn start_logging(format: LogFormat, level: Option<Level>) -> Logging {
 
 /// For the process is about to exit.
 pub fn write_last_lines() {
-    outlet::drain(EXIT_PATIENCE);
+    outlet::drain(EXIT_TIMEOUT);
 }
 
 fn tell_of_panic(format: LogFormat, panic: &PanicHookInfo<'_>) {
@@ -83,5 +83,5 @@ fn tell_of_panic(format: LogFormat, panic: &PanicHookInfo<'_>) {
         LogFormat::Text => drop(Outlet.write_all((text + "\n").as_bytes())),
         LogFormat::Json => tracing::error!(event = "panic", "{text}"),
     }
-    outlet::drain(PANIC_PATIENCE);
+    outlet::drain(PANIC_TIMEOUT);
 }

@@ -50,9 +50,9 @@ pub fn start() -> io::Result<()> {
     process::spawn_critical("stderr", write_for_ever).map(drop)
 }
 
-/// Returns when all has been written, or patience has run out.
-pub fn drain(patience: Duration) {
-    CHANGED.wait_while_for(&mut QUEUE.lock(), |queue| queue.unwritten_bytes > 0, patience);
+/// Returns when all has been written, or the time has run out.
+pub fn drain(timeout: Duration) {
+    CHANGED.wait_while_for(&mut QUEUE.lock(), |queue| queue.unwritten_bytes > 0, timeout);
 }
 
 fn write_for_ever() {

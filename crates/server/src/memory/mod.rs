@@ -111,7 +111,7 @@ fn release_empty_pages() {
 }
 
 /// How long a thread that nothing else would wake may wait before it calls [`tend`] again.
-pub fn patience() -> Duration {
+pub fn timeout() -> Duration {
     if WAS_BUSY.get() {
         return RELEASE_INTERVAL;
     }

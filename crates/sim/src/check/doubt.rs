@@ -14,7 +14,7 @@ use crate::scenario::default_settings_with_relays;
 use crate::sim::Sim;
 
 const RESOLVED_WITHIN: Duration = Duration::from_secs(10);
-const LOOK_EVERY: Duration = Duration::from_millis(20);
+const POLL_EVERY: Duration = Duration::from_millis(20);
 /// Each with its upper bound in milliseconds.
 const BUCKETS: [(u128, &str); 7] = [
     (500, "healed: last doubt resolved in  0 to 0.5 s"),
@@ -46,10 +46,10 @@ pub async fn watch(sim: &Sim) -> Checked {
             has_seen_doubt |= !old.is_empty();
             !old.is_empty()
         });
-        sim.sleep(LOOK_EVERY).await;
+        sim.sleep(POLL_EVERY).await;
     }
     if has_seen_doubt {
-        let waited = sim.now() - healed_at - LOOK_EVERY;
+        let waited = sim.now() - healed_at - POLL_EVERY;
         sim.tell(format_args!("the last hop in doubt resolved {waited:?} after the healing"));
         let bucket = BUCKETS.iter().find(|(bound_ms, _)| waited.as_millis() < *bound_ms);
         sim.reach(bucket.expect("the last has no bound").1);

@@ -15,13 +15,16 @@ pub struct Tickets {
 }
 
 impl Tickets {
-    /// Note it before a request is sent, as the `floor` of its answer.
+    /// Note it before a request is sent, as the `highest_seen` of its answer.
     pub fn highest_seen(&self) -> u64 {
         self.highest_seen
     }
 
-    pub fn taken(&mut self, ticket: u64, floor: u64, holder: &str) -> Checked {
-        require!(ticket > floor, "{holder} took ticket {ticket} after {floor} had been seen");
+    pub fn taken(&mut self, ticket: u64, highest_seen: u64, holder: &str) -> Checked {
+        require!(
+            ticket > highest_seen,
+            "{holder} took ticket {ticket} after {highest_seen} had been seen"
+        );
         self.highest_seen = self.highest_seen.max(ticket);
         match self.holders.insert(ticket, holder.to_owned()) {
             Some(other) => Err(format!("ticket {ticket} went to both `{other}` and `{holder}`")),
@@ -29,8 +32,11 @@ impl Tickets {
         }
     }
 
-    pub fn read(&mut self, ticket: u64, floor: u64) -> Checked {
-        require!(ticket >= floor, "a read gave ticket {ticket} after {floor} had been seen");
+    pub fn read(&mut self, ticket: u64, highest_seen: u64) -> Checked {
+        require!(
+            ticket >= highest_seen,
+            "a read gave ticket {ticket} after {highest_seen} had been seen"
+        );
         self.highest_seen = self.highest_seen.max(ticket);
         Ok(())
     }

@@ -9,15 +9,15 @@ use waypoint_node::{METADATA_GROUP, NodeId, Request, Response, Status};
 use waypoint_place::{Command, PlaceId, Reply, Summary};
 
 use super::batches::{CANCELLED_BATCH, KEPT_BATCH};
-use super::clerk::read_counter;
 use super::inspector::look_at_rest;
+use super::table_client::read_counter;
 use super::{Client, Ledger};
 use crate::check::launch::Mark;
 use crate::check::{Checked, losses, require};
 use crate::sim::Sim;
 use crate::world::Stop;
 
-const LOOK_EVERY: Duration = Duration::from_millis(500);
+const POLL_EVERY: Duration = Duration::from_millis(500);
 
 pub async fn audit(sim: &Sim, ledger: &Ledger) -> Checked {
     // What clients have been told must not need the nodes' memory.
@@ -110,7 +110,7 @@ async fn wait_until(sim: &Sim, condition: impl Fn(&[Status]) -> bool) {
     loop {
         let mut statuses = Vec::new();
         for node in sim.nodes() {
-            if let Some(Response::Status(status)) = sim.ask(node, Request::Status, LOOK_EVERY).await
+            if let Some(Response::Status(status)) = sim.ask(node, Request::Status, POLL_EVERY).await
             {
                 statuses.push(*status);
             }
@@ -118,7 +118,7 @@ async fn wait_until(sim: &Sim, condition: impl Fn(&[Status]) -> bool) {
         if statuses.len() == sim.nodes().len() && condition(&statuses) {
             return;
         }
-        sim.sleep(LOOK_EVERY).await;
+        sim.sleep(POLL_EVERY).await;
     }
 }
 

@@ -12,7 +12,7 @@ use crate::programs::Release;
 use crate::random::Random;
 use crate::sim::Sim;
 
-const STATUS_PATIENCE: Duration = Duration::from_millis(1500);
+const STATUS_TIMEOUT: Duration = Duration::from_millis(1500);
 
 pub struct Client<'a> {
     sim: &'a Sim,
@@ -96,7 +96,7 @@ impl<'a> Client<'a> {
     /// The statuses of the nodes that answer one node in time, which is how a server tells who is up.
     pub async fn statuses(&mut self) -> Vec<Status> {
         let (sim, gateway) = (self.sim, self.random.pick(&self.sim.nodes()));
-        let ask = |node| sim.ask(gateway, Request::PeerStatus(node), STATUS_PATIENCE);
+        let ask = |node| sim.ask(gateway, Request::PeerStatus(node), STATUS_TIMEOUT);
         let responses = join_all(sim.map().node_ids().map(ask)).await;
         let status = |response| match response {
             Some(Response::Status(status)) => Some(*status),
@@ -114,9 +114,9 @@ impl<'a> Client<'a> {
     }
 
     async fn ask(&mut self, request: Request) -> Option<Response> {
-        let patience = if self.random.percent(15) { 1..=300 } else { 300..=8000 };
-        let patience = self.random.millis(patience) / self.sim.scenario.haste;
-        let response = self.sim.ask(self.node, request, patience).await;
+        let timeout = if self.random.percent(15) { 1..=300 } else { 300..=8000 };
+        let timeout = self.random.millis(timeout) / self.sim.scenario.haste;
+        let response = self.sim.ask(self.node, request, timeout).await;
         response.filter(|response| !matches!(response, Response::DiskFull | Response::DiskHung))
     }
 }

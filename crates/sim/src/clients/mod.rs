@@ -3,14 +3,14 @@
 
 mod audit;
 mod batches;
-mod clerk;
 mod client;
-mod fitter;
 mod inspector;
-mod loser;
+mod loss_operator;
+mod membership_operator;
 mod operators;
 mod owner;
 mod retirer;
+mod table_client;
 
 use std::cell::{Cell, RefCell, RefMut};
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,12 +20,12 @@ use waypoint_place::{Name, Outcome, PlaceId};
 
 pub use self::audit::audit;
 pub use self::batches::run_batches;
-pub use self::clerk::clerk;
 pub use self::client::Client;
-pub use self::fitter::change_members;
 pub use self::inspector::look_all_along;
+pub use self::membership_operator::change_members;
 pub use self::owner::{draw_orders, own};
 pub use self::retirer::retire_places;
+pub use self::table_client::table_client;
 use crate::check::tickets::Tickets;
 use crate::check::{Checked, require};
 use crate::scenario::ROOMY;

@@ -11,13 +11,13 @@ use waypoint_node::{Edit, EditError, NodeId, Request, Status};
 use waypoint_place::Standing;
 
 use super::Client;
-use super::fitter::{add_node, check_table, is_replaced};
+use super::membership_operator::{add_node, check_table, is_replaced};
 use crate::check::Checked;
 use crate::faults::restart;
 use crate::sim::Sim;
 use crate::world::Stop;
 
-const LOOK_EVERY: Duration = Duration::from_millis(200);
+const POLL_EVERY: Duration = Duration::from_millis(200);
 
 pub async fn operate(sim: &Sim) -> Checked {
     let (mut client, changes) = (Client::new(sim), sim.scenario.member_changes);
@@ -53,7 +53,7 @@ async fn add_place(sim: &Sim, client: &mut Client<'_>) -> Checked {
         let edit = Edit::AddPlace { name: name.clone(), region: region.clone(), up };
         match client.try_edit(&edit).await {
             Ok(map) => break map,
-            Err(EditError::LossRecoveryUnderWay) => sim.sleep(LOOK_EVERY).await,
+            Err(EditError::LossRecoveryUnderWay) => sim.sleep(POLL_EVERY).await,
             Err(error) => return Err(format!("{edit:?} was refused: {error}")),
         }
     };
@@ -143,7 +143,7 @@ async fn remove(sim: &Sim, node: NodeId) -> bool {
         force_if_told_to(sim, &mut client, node, &statuses).await;
         // Sometimes the command is interrupted, and given again.
         is_first_request = (is_first_request && result.is_none()) || client.random.percent(25);
-        sim.sleep(LOOK_EVERY).await;
+        sim.sleep(POLL_EVERY).await;
     }
     true
 }
@@ -159,6 +159,6 @@ async fn force_if_told_to(sim: &Sim, client: &mut Client<'_>, node: NodeId, stat
         sim.tell(format_args!("{node} is to be removed by force, for the sake of {at_risk:?}"));
         sim.reach("operators: told to force the removal of a dead node");
         let request = Request::ForceRemoval { node, may_lose: BTreeSet::new() };
-        sim.ask(client.random.pick(&sim.nodes()), request, LOOK_EVERY).await;
+        sim.ask(client.random.pick(&sim.nodes()), request, POLL_EVERY).await;
     }
 }

@@ -8,7 +8,7 @@ use waypoint_node::Edit;
 use waypoint_place::{PlaceId, Standing};
 
 use super::Client;
-use super::loser::lose_places;
+use super::loss_operator::lose_places;
 use crate::check::{Checked, require};
 use crate::sim::Sim;
 

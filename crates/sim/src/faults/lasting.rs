@@ -13,7 +13,7 @@ use crate::check::Checked;
 use crate::random::Random;
 use crate::sim::Sim;
 
-const LOOK_EVERY: Duration = Duration::from_millis(20);
+const POLL_EVERY: Duration = Duration::from_millis(20);
 
 /// The lower node first.
 type Pair = (NodeId, NodeId);
@@ -29,7 +29,7 @@ pub async fn cut_links_for_good(sim: &Sim) -> Checked {
     // A replica that starts must hear from both others, so those are parted only if none will.
     let may_part_replicas = sim.scenario.saboteurs == 0;
     while may_part_replicas && is_any_recovering(sim) {
-        sim.sleep(LOOK_EVERY).await;
+        sim.sleep(POLL_EVERY).await;
     }
     let mut broken = BTreeSet::new();
     for _ in 0..random.number(1..=3) {

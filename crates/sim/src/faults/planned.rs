@@ -15,7 +15,7 @@ use crate::world::Stop;
 
 /// A node allows itself three seconds, by a clock that may be slow. Time spent paused does not count.
 const STOPS_WITHIN: Duration = Duration::from_millis(5100);
-const LOOK_EVERY: Duration = Duration::from_millis(1);
+const POLL_EVERY: Duration = Duration::from_millis(1);
 
 pub async fn stop_nodes_on_purpose(sim: &Sim) -> Checked {
     let Some(seed) = sim.scenario.planned_stops_seed else { return Ok(()) };
@@ -42,12 +42,12 @@ async fn stop_and_start(sim: &Sim, node: NodeId, down_for: Duration) -> Checked 
     sim.world().want_stop(node);
     let mut taken = Duration::ZERO;
     while !sim.world().host(node).node().is_some_and(Node::may_stop) {
-        sim.sleep(LOOK_EVERY).await;
+        sim.sleep(POLL_EVERY).await;
         if life.is_none() || sim.world().host(node).life() != life {
             sim.reach("planned stop: overtaken by a crash");
             return Ok(());
         }
-        taken += if sim.world().is_paused(node) { Duration::ZERO } else { LOOK_EVERY };
+        taken += if sim.world().is_paused(node) { Duration::ZERO } else { POLL_EVERY };
         require!(taken <= STOPS_WITHIN, "{node} was asked to stop {taken:?} ago");
     }
     // The metadata group's lead is not enough to have handed over, but it too must not be left.

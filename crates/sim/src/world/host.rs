@@ -115,8 +115,8 @@ impl World {
         let Some(map) = host.first_map.clone().filter(|_| host.process.is_none()) else {
             return Ok(());
         };
-        host.clock.restart(self.agenda.now, &mut self.random);
-        let (stored, now) = (host.disk.durable.clone(), host.clock.read(self.agenda.now));
+        host.clock.restart(self.event_queue.now, &mut self.random);
+        let (stored, now) = (host.disk.durable.clone(), host.clock.read(self.event_queue.now));
         let (settings, seed) = (self.settings.clone(), self.random.seed());
         let node = match Node::new(settings, id, map, stored, seed, now) {
             Err(StartError::Removed(_)) => return self.check_is_removed(id),

@@ -45,7 +45,7 @@ pub struct World {
     settings: Settings,
     pace: Pace,
     random: Random,
-    agenda: Agenda,
+    event_queue: EventQueue,
     requests: BTreeMap<RequestId, (NodeId, oneshot::Sender<Response>)>,
     requests_sent: u64,
     replicas: Replicas,
@@ -53,7 +53,7 @@ pub struct World {
 }
 
 #[derive(Default)]
-struct Agenda {
+struct EventQueue {
     now: Duration,
     events: BTreeMap<(Duration, u64), Event>,
     scheduled: u64,
@@ -95,7 +95,7 @@ enum Input {
     Room(Room),
 }
 
-impl Agenda {
+impl EventQueue {
     fn schedule(&mut self, after: Duration, event: Event) {
         self.scheduled += 1;
         self.events.insert((self.now + after, self.scheduled), event);
@@ -120,7 +120,7 @@ impl World {
             settings: scenario.settings.clone(),
             pace: scenario.pace,
             random,
-            agenda: Agenda::default(),
+            event_queue: EventQueue::default(),
             requests: BTreeMap::new(),
             requests_sent: 0,
             replicas: Replicas::default(),
@@ -128,7 +128,7 @@ impl World {
     }
 
     pub fn now(&self) -> Duration {
-        self.agenda.now
+        self.event_queue.now
     }
 
     /// What a true clock shows.
@@ -142,8 +142,8 @@ impl World {
 
     pub fn take_next_event(&mut self) -> Checked {
         let ((now, _), event) =
-            self.agenda.events.pop_first().ok_or("nothing is left to happen")?;
-        (self.agenda.now, self.log.now) = (now, now);
+            self.event_queue.events.pop_first().ok_or("nothing is left to happen")?;
+        (self.event_queue.now, self.log.now) = (now, now);
         match event {
             Event::Alarm(alarm) => drop(alarm.send(())),
             Event::GiveUp(id) => self.give_up(id),
@@ -160,13 +160,13 @@ impl World {
 
     fn schedule_at(&mut self, node: NodeId, after: Duration, event: Local) {
         if let Some(life) = self.host(node).life() {
-            self.agenda.schedule(after, Event::Local { node, life, event });
+            self.event_queue.schedule(after, Event::Local { node, life, event });
         }
     }
 
     pub fn set_alarm(&mut self, after: Duration) -> oneshot::Receiver<()> {
         let (sender, receiver) = oneshot::channel();
-        self.agenda.schedule(after, Event::Alarm(sender));
+        self.event_queue.schedule(after, Event::Alarm(sender));
         receiver
     }
 
@@ -174,7 +174,7 @@ impl World {
         &mut self,
         node: NodeId,
         request: Request,
-        patience: Duration,
+        timeout: Duration,
     ) -> oneshot::Receiver<Response> {
         let (sender, receiver) = oneshot::channel();
         self.requests_sent += 1;
@@ -183,7 +183,8 @@ impl World {
         let latency = self.random.micros(1..=self.pace.packet_us);
         let is_up = self.host(node).life().is_some();
         self.schedule_at(node, latency, Local::Input(Input::Request(id, request)));
-        self.agenda.schedule(if is_up { latency + patience } else { latency }, Event::GiveUp(id));
+        self.event_queue
+            .schedule(if is_up { latency + timeout } else { latency }, Event::GiveUp(id));
         receiver
     }
 

@@ -62,7 +62,7 @@ impl World {
     fn run_node(&mut self, id: NodeId) -> Result<(Vec<Output>, Option<Duration>), String> {
         let host = &mut self.hosts[id.0 as usize];
         let process = host.process.as_mut().expect("only a running node has turns");
-        let (node, now) = (&mut process.node, host.clock.read(self.agenda.now));
+        let (node, now) = (&mut process.node, host.clock.read(self.event_queue.now));
         let had_inputs = !process.inbox.is_empty();
         for input in process.inbox.drain(..) {
             match input {
@@ -88,7 +88,7 @@ impl World {
         }
         node.advance(now);
         let outputs: Vec<Output> = std::iter::from_fn(|| node.poll_output()).collect();
-        let wait = node.next_deadline().map(|due| host.clock.time_until(self.agenda.now, due));
+        let wait = node.next_deadline().map(|due| host.clock.time_until(self.event_queue.now, due));
         let is_idle = !had_inputs && outputs.is_empty() && wait == Some(Duration::ZERO);
         process.idle_turns = if is_idle { process.idle_turns + 1 } else { 0 };
         require!(process.idle_turns < IDLE_TURNS_MAX, "{id} spins on a deadline that has passed");
@@ -176,12 +176,12 @@ impl World {
         sent.forwarded += packet.forwarded_count(from) as u64;
         sent.bytes += buffer.len() as u64;
         let bytes = Bytes::from(buffer);
-        let copies = self.network.carry(self.agenda.now, (from, to, lane), bytes.len());
+        let copies = self.network.carry(self.event_queue.now, (from, to, lane), bytes.len());
         if copies.is_empty() {
             self.log.note(Everything, format_args!("lost: {to} <- {from} {packet:?}"));
         }
         for delay in copies {
-            self.agenda.schedule(delay, Event::Packet { from, to, bytes: bytes.clone() });
+            self.event_queue.schedule(delay, Event::Packet { from, to, bytes: bytes.clone() });
         }
     }
 

@@ -20,7 +20,7 @@ use super::gateway::{Call, unexpected};
 use super::outcomes::agent_id;
 
 /// Long enough for a look to be sent a second time.
-const LOOK_TIMEOUT: Duration = Duration::from_secs(2);
+const INSPECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A place that has not been gone through by then counts as silent, though what it said is kept.
 const WALK_TIME_MAX: Duration = Duration::from_secs(3);
 
@@ -40,7 +40,7 @@ impl Sweep {
 
 impl Call {
     fn briefly(&self) -> Call {
-        Call { timeout: self.timeout.min(LOOK_TIMEOUT), ..self.clone() }
+        Call { timeout: self.timeout.min(INSPECT_TIMEOUT), ..self.clone() }
     }
 
     /// Gives `None` if the place is silent.

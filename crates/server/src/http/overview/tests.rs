@@ -8,7 +8,7 @@ use waypoint_place::{PlaceId, PlaceSummary};
 
 use super::*;
 
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 
 fn two_places_on_three_nodes() -> ClusterMap {
     let node = |number| NodeEntry {
@@ -58,10 +58,10 @@ fn leading(places: &[u32]) -> Option<NodeMetrics> {
 
 async fn healths(
     by_node: [Option<NodeMetrics>; 3],
-    patience: Duration,
+    timeout: Duration,
     ask: impl Fn(NodeId) -> Option<NodeMetrics>,
 ) -> Vec<PlaceHealth> {
-    let (map, deadline) = (two_places_on_three_nodes(), Instant::now() + patience);
+    let (map, deadline) = (two_places_on_three_nodes(), Instant::now() + timeout);
     let leaders = find_leaders(&map, &by_node, deadline, |node| ready(ask(node))).await;
     watched(&map, &leaders).map(|(place, leader)| place_health(place, leader, &by_node)).collect()
 }
@@ -74,7 +74,7 @@ async fn a_place_whose_lead_is_changing_hands_is_healthy() {
         asked.set(asked.get() + 1);
         leading(if node == NodeId(2) && asked.get() > 3 { &[1] } else { &[] })
     };
-    let found = healths([leading(&[0]), leading(&[]), leading(&[])], PATIENCE, ask).await;
+    let found = healths([leading(&[0]), leading(&[]), leading(&[])], TIMEOUT, ask).await;
     assert_eq!(found, [PlaceHealth::Healthy; 2]);
 }
 
@@ -87,6 +87,6 @@ async fn a_place_that_finds_no_leader_is_unavailable() {
 
 #[tokio::test]
 async fn a_place_without_a_quorum_is_not_waited_for() {
-    let found = healths([leading(&[0]), None, None], PATIENCE, |_| panic!("it asked again")).await;
+    let found = healths([leading(&[0]), None, None], TIMEOUT, |_| panic!("it asked again")).await;
     assert_eq!(found, [PlaceHealth::Unavailable; 2]);
 }

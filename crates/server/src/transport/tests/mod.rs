@@ -21,7 +21,7 @@ const N0: NodeId = NodeId(0);
 const N1: NodeId = NodeId(1);
 const N2: NodeId = NodeId(2);
 /// Only a failing test waits this long.
-const PATIENCE: Duration = Duration::from_secs(20);
+const TIMEOUT: Duration = Duration::from_secs(20);
 
 impl Payload for Bytes {
     fn frames(&self) -> impl Iterator<Item = &[u8]> {
@@ -86,7 +86,7 @@ impl Endpoint {
     }
 
     async fn next_event(&mut self) -> Event<Bytes> {
-        timeout(PATIENCE, self.events.recv()).await.expect("an event in time").unwrap()
+        timeout(TIMEOUT, self.events.recv()).await.expect("an event in time").unwrap()
     }
 
     /// Fails if anything else happens first.

@@ -47,7 +47,7 @@ impl Rig {
 }
 
 async fn expect_closed(mut stream: impl AsyncRead + Unpin) {
-    let _ = timeout(PATIENCE / 4, stream.read_to_end(&mut Vec::new())).await.expect("a close");
+    let _ = timeout(TIMEOUT / 4, stream.read_to_end(&mut Vec::new())).await.expect("a close");
 }
 
 #[tokio::test]
@@ -130,7 +130,7 @@ async fn silent_strangers_cannot_keep_a_peer_out() {
     let limits = Limits {
         accepts: 4,
         handshake_grace: Duration::from_millis(100),
-        handshake_timeout: PATIENCE * 2,
+        handshake_timeout: TIMEOUT * 2,
         ..Limits::default()
     };
     let mut b = rig.start_with(N1, limits);

@@ -16,7 +16,7 @@ use crate::scenario::{node_entry, regional_entry};
 use crate::sim::Sim;
 use crate::world::Stop;
 
-const LOOK_EVERY: Duration = Duration::from_millis(100);
+const POLL_EVERY: Duration = Duration::from_millis(100);
 
 pub async fn change_members(sim: &Sim) -> Checked {
     let changes = sim.scenario.member_changes;
@@ -28,7 +28,7 @@ pub async fn change_members(sim: &Sim) -> Checked {
         count => drop(try_join_all((0..count).map(|_| operators::operate(sim))).await?),
     }
     while sim.map().needs_arranging() {
-        sim.sleep(LOOK_EVERY).await;
+        sim.sleep(POLL_EVERY).await;
     }
     Ok(())
 }
@@ -132,13 +132,13 @@ async fn remove_nodes(sim: &Sim, client: &mut Client<'_>) -> Checked {
         for node in victims.iter().copied() {
             let gateway = client.random.pick(&sim.nodes());
             let may_lose = BTreeSet::from_iter((victims.len() > 1).then_some(METADATA_GROUP));
-            sim.ask(gateway, Request::ForceRemoval { node, may_lose }, LOOK_EVERY).await;
+            sim.ask(gateway, Request::ForceRemoval { node, may_lose }, POLL_EVERY).await;
             // It comes back from the dead, at any stage.
             if client.random.percent(5) {
                 sim.world().start(node)?;
             }
         }
-        sim.sleep(LOOK_EVERY).await;
+        sim.sleep(POLL_EVERY).await;
     }
     victims.iter().for_each(|node| sim.world().host(*node).disk.is_bad = false);
     sim.tell(format_args!("the replicas of {victims:?} have been rebuilt"));

@@ -27,17 +27,17 @@ pub const REFRESH_TIMEOUT: Duration = Duration::from_secs(3);
 const HEDGE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// One version of the map, and what follows from it.
-pub struct Chart {
+pub struct MapCache {
     pub map: ClusterMap,
     pub directory: Arc<Directory>,
     /// By node.
     pub origins: Vec<String>,
 }
 
-impl Chart {
-    pub fn new(map: ClusterMap) -> Result<Chart> {
+impl MapCache {
+    pub fn new(map: ClusterMap) -> Result<MapCache> {
         let origins = map.nodes.iter().map(origin).collect::<Result<_>>()?;
-        Ok(Chart { directory: Arc::new(map.directory()), origins, map })
+        Ok(MapCache { directory: Arc::new(map.directory()), origins, map })
     }
 }
 
@@ -69,12 +69,12 @@ impl Client {
     pub(crate) async fn current_directory(&self) -> Result<Arc<Directory>> {
         let mut request = Request::new(Method::GET, &["map"]);
         request.path += "?current=true";
-        self.nodes.adopt(Chart::new(self.call(&mut Route::anywhere(), &request).await?)?);
+        self.nodes.adopt(MapCache::new(self.call(&mut Route::anywhere(), &request).await?)?);
         Ok(self.directory())
     }
 
     pub(crate) fn directory(&self) -> Arc<Directory> {
-        self.nodes.chart().directory.clone()
+        self.nodes.map_cache().directory.clone()
     }
 
     pub(crate) async fn find_place(&self, name: &str) -> std::result::Result<PlaceId, Problem> {

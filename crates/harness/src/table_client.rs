@@ -15,7 +15,7 @@ pub const AMPLE_CAPACITY: u64 = 100_000;
 const BETWEEN_OPERATIONS_MS: RangeTo<u64> = ..60;
 const BETWEEN_CAPACITIES_MS: RangeTo<u64> = ..200;
 
-/// Half of the clerks only read, so that a deposed leader is still asked while writers are held up.
+/// Half of the table clients only read, so that a deposed leader is still asked while writers are held up.
 pub async fn work(stage: Arc<Stage>, number: usize, mut rng: Rng) {
     let cells = stage.places.cells();
     for serial in (0u64..).take_while(|_| stage.is_open()) {

@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep_until};
 use waypoint_node::NodeId;
 use waypoint_place::PlaceId;
 
-use crate::request::Setback;
+use crate::request::RetryReason;
 use crate::route::Route;
 use crate::{Client, Result};
 
@@ -20,7 +20,7 @@ use crate::{Client, Result};
 const OUTLET_CHUNKS_MAX: usize = 16;
 
 /// A `K` is a place, or one of several queues of work for a place.
-pub struct Agenda<K = PlaceId> {
+pub struct DueQueue<K = PlaceId> {
     client: Client,
     routes: BTreeMap<K, Route>,
     due: BTreeSet<(Instant, K)>,
@@ -29,16 +29,16 @@ pub struct Agenda<K = PlaceId> {
 }
 
 /// The places that are to be asked through one node.
-pub struct Party<K = PlaceId> {
+pub struct DuePlaces<K = PlaceId> {
     pub homes: Vec<K>,
-    pub patience: Duration,
+    pub timeout: Duration,
 }
 
 pub type Outlet<T> = mpsc::Sender<Result<Vec<T>>>;
 
-impl<K: Copy + Ord + Into<PlaceId>> Agenda<K> {
-    pub fn new(client: &Client, pause: Duration) -> Agenda<K> {
-        Agenda {
+impl<K: Copy + Ord + Into<PlaceId>> DueQueue<K> {
+    pub fn new(client: &Client, pause: Duration) -> DueQueue<K> {
+        DueQueue {
             client: client.clone(),
             routes: BTreeMap::new(),
             due: BTreeSet::new(),
@@ -52,10 +52,10 @@ impl<K: Copy + Ord + Into<PlaceId>> Agenda<K> {
         self.due.insert((Instant::now(), home));
     }
 
-    /// Like `add`, but after a pause. It fails if the setback is for good.
-    pub fn add_again(&mut self, home: K, node: NodeId, setback: Setback) -> Result<()> {
+    /// Like `add`, but after a pause. It fails if the failed attempt is for good.
+    pub fn add_again(&mut self, home: K, node: NodeId, retry_reason: RetryReason) -> Result<()> {
         let route = self.routes.entry(home).or_insert_with(|| Route::to(home.into()));
-        let pause = route.suffer(&self.client, node, setback)?;
+        let pause = route.suffer(&self.client, node, retry_reason)?;
         self.due.insert((Instant::now() + pause, home));
         Ok(())
     }
@@ -65,7 +65,7 @@ impl<K: Copy + Ord + Into<PlaceId>> Agenda<K> {
     }
 
     /// Waits until some places are due, and takes them. Dropping the future loses nothing.
-    pub async fn next(&mut self) -> BTreeMap<NodeId, Party<K>> {
+    pub async fn next(&mut self) -> BTreeMap<NodeId, DuePlaces<K>> {
         let Some((first, _)) = self.due.first() else { return std::future::pending().await };
         let start = self.paused_until.max(*first);
         // Even a sleep that is already over would cost a tick of the timer.
@@ -74,19 +74,19 @@ impl<K: Copy + Ord + Into<PlaceId>> Agenda<K> {
         }
         let now = Instant::now();
         self.paused_until = now + self.pause;
-        let mut parties = BTreeMap::new();
+        let mut due_by_node = BTreeMap::new();
         while let Some(&(at, home)) = self.due.first()
             && at <= now
         {
             self.due.pop_first();
             let route = self.routes.entry(home).or_insert_with(|| Route::to(home.into()));
-            let party = parties
+            let due_places = due_by_node
                 .entry(route.pick(&self.client))
-                .or_insert(Party { homes: Vec::new(), patience: Duration::ZERO });
-            party.homes.push(home);
-            party.patience = party.patience.max(route.patience());
+                .or_insert(DuePlaces { homes: Vec::new(), timeout: Duration::ZERO });
+            due_places.homes.push(home);
+            due_places.timeout = due_places.timeout.max(route.timeout());
         }
-        parties
+        due_by_node
     }
 }
 

@@ -10,7 +10,7 @@ use crate::sim::Sim;
 /// Every step that changes one changes both.
 const COUNTERS: [&str; 2] = ["ticket", "twin"];
 
-pub async fn clerk(sim: &Sim, ledger: &Ledger) -> Checked {
+pub async fn table_client(sim: &Sim, ledger: &Ledger) -> Checked {
     let mut client = Client::new(sim);
     let place = client.random.pick(&sim.places());
     let pause_max_ms = client.random.scale(100..=2000);
@@ -39,17 +39,17 @@ async fn take_ticket(
     place: PlaceId,
     once: Once,
 ) -> Checked {
-    let floor = ledger.tickets(place).highest_seen();
+    let highest_seen = ledger.tickets(place).highest_seen();
     let add = |key: &str| TableOperation::Add { key: key.to_owned(), amount: "1".to_owned() };
     let ticket = use_counters(client, place, add, Some(once)).await?;
-    ledger.tickets(place).taken(ticket, floor, &format!("{once:?}"))
+    ledger.tickets(place).taken(ticket, highest_seen, &format!("{once:?}"))
 }
 
 pub async fn read_counter(client: &mut Client<'_>, ledger: &Ledger, place: PlaceId) -> Checked {
-    let floor = ledger.tickets(place).highest_seen();
+    let highest_seen = ledger.tickets(place).highest_seen();
     let get = |key: &str| TableOperation::Get { key: key.to_owned() };
     let ticket = use_counters(client, place, get, None).await?;
-    ledger.tickets(place).read(ticket, floor)
+    ledger.tickets(place).read(ticket, highest_seen)
 }
 
 async fn use_counters(
