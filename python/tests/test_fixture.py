@@ -173,7 +173,7 @@ import time
 
 def test_for_ever(cluster):
     cluster.nodes[1].freeze()
-    ports = [node.address.split(":")[1] for node in cluster.client._nodes.map cache.nodes]
+    ports = [node.address.split(":")[1] for node in cluster.client._nodes.map_cache.nodes]
     print("\\nstarted", cluster.directory.parent, *ports, flush=True)
     time.sleep(600)
 """
