@@ -29,7 +29,7 @@ type Ancestor<'a> = (Value, Option<&'a Class>);
 impl<'a> Iterator for Ancestors<'a> {
     type Item = Result<Ancestor<'a>>;
 
-    #[inline]
+    #[inline(always)]
     fn next(&mut self) -> Option<Self::Item> {
         let Some(class) = self.chained.take() else {
             let class = *self.stored.split_off_first()?;
@@ -40,7 +40,7 @@ impl<'a> Iterator for Ancestors<'a> {
 }
 
 impl<'a> Ancestors<'a> {
-    #[inline]
+    #[inline(always)]
     fn follow(&mut self, class: Value) -> Result<Ancestor<'a>> {
         self.visited += 1;
         if self.visited > ANCESTORS_MAX {
@@ -57,7 +57,7 @@ impl<'a> Ancestors<'a> {
 }
 
 impl Heap {
-    #[inline]
+    #[inline(always)]
     pub fn ancestors(&self, class: Value) -> Ancestors<'_> {
         Ancestors { heap: self, chained: Some(class), stored: &[], visited: 0 }
     }

@@ -242,7 +242,7 @@ impl Dict {
 
 impl Heap {
     /// The position of a key. Raises `TypeError` if it is unhashable. Never calls the program.
-    #[inline]
+    #[inline(always)]
     pub fn find(&self, dict: &Dict, key: Value) -> Result<Option<usize>> {
         if is_simple(key) && !dict.has_complex_keys {
             return Ok(self.find_bits(dict, key));
@@ -346,7 +346,7 @@ impl Heap {
         if dict.is_due_for_compaction() {
             self.charge_for_index(dict)?;
         }
-        let hash = dict.index().map(|_| self.hash_key(hashed)).transpose()?;
+        let hash = if dict.index().is_some() { Some(self.hash_key(hashed)?) } else { None };
         self.grow(ENTRY_BYTES + usize::from(snapshot.is_some()) * VALUE_BYTES)?;
         self.charge(NEW_KEY_FUEL)?;
         self.dict_mut(table)?.push(key, value, hash, snapshot);

@@ -204,7 +204,7 @@ impl Heap {
     }
 
     /// A tuple of all that a key's hash depends on, if that can change.
-    #[inline]
+    #[inline(always)]
     pub(super) fn snapshot_of(&mut self, key: Value) -> Result<Option<Value>> {
         if self.is_usual_key(key) {
             return Ok(None);

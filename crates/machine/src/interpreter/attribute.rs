@@ -77,6 +77,7 @@ impl Machine {
     }
 
     /// What `object.__getattribute__` finds, or `type.__getattribute__` for a class.
+    #[inline(always)]
     fn find_without_hook(&mut self, object: Value, name: Value) -> Result<Found> {
         let long;
         let key = self.heap.plain(name)?;

@@ -196,12 +196,14 @@ impl Machine {
     }
 
     /// The class whose ancestors `super(class, receiver)` searches.
+    #[inline]
     pub(super) fn class_for_super(&self, class: Value, receiver: Value) -> Result<Value> {
         let is_subclass = self.is_class(receiver)? && self.heap.is_subclass(receiver, class)?;
         if is_subclass { Ok(receiver) } else { self.heap.class_of(receiver) }
     }
 
     /// Whether its metaclass has left abstract methods in a class, so that it can have no instances.
+    #[inline(always)]
     pub(super) fn is_abstract(&mut self, class: Value) -> Result<bool> {
         let Some(defined) = self.heap.class(class)?.filter(|it| it.metaclass().is_some()) else {
             return Ok(false);
