@@ -41,3 +41,12 @@ identity is `Unsupported`. One constant for each class would have been a legal h
 Each test method in twelve of CPython's test files (`test_descr`, `test_class`, `test_super`, `test_dict`, `test_set` and others) was run as a program of its
 own, if it passed that way under CPython. Of 264, 193 passed, 65 stopped with `Unsupported`, most often for `complex`, and 6 failed. Two of the six depend on a
 message's wording or on the identity of a string. Two were then fixed, and two made `Unsupported`, so this was not a held-out set.
+
+## Cost to ordinary programs
+
+These are instruction counts of the 15 programs in `benches/interpreter`, in release builds from before journal 82 and after this one. So they include the cost
+of module state.
+
+At first `classes` ran 1.7% more and `comprehensions` 2.7% more, because the compiler had stopped inlining `find`. With that forced, 13 programs are between
+2.5% fewer and 0.7% more. `library` runs 2.5% to 4.7% more, depending on the run, and the largest single part of that is reading attributes on the general path.
+`exceptions` runs 1.6% fewer in one build and 8.4% more in the next, and the profile puts that difference in the C library's allocator.
