@@ -22,8 +22,10 @@ New readers should start with 13 (the place), 11 (the node), 44 (one record for 
 | [09](09-library-modules.md) | Which parts of each library module are Rust, and which are Python. | |
 | [10](10-conformance.md) | Measuring conformance with CPython's own test suite. | |
 | [36](36-the-cost-of-a-visit.md) | The CPU cost of restoring, running and saving an agent. | |
-| [73](73-keys-that-change.md) | A dict key that changed after it was inserted let a program observe a hop. | |
+| [73](73-keys-that-change.md) | A dict key that changed after it was inserted let a program observe a hop. | Extended in [84](84-custom-hashes.md). |
 | [82](82-module-state.md) | Each agent has its own module state, which is copied on write. | |
+| [83](83-multiple-inheritance-and-metaclasses.md) | Multiple inheritance, metaclasses and `__getattribute__`. | |
+| [84](84-custom-hashes.md) | Dict keys whose class defines `__hash__`. | |
 
 ## Places, hops and messages
 
@@ -120,7 +122,7 @@ New readers should start with 13 (the place), 11 (the node), 44 (one record for 
 | [59](59-watching.md) | Metrics, their history, and logs. | |
 | [60](60-the-console.md) | The web console. | |
 
-## Testing
+## Testing and readability
 
 | entry | subject | superseded? |
 |---|---|---|
@@ -131,3 +133,4 @@ New readers should start with 13 (the place), 11 (the node), 44 (one record for 
 | [78](78-changing-the-cluster-under-faults.md) | The harness also adds and removes nodes and places. | |
 | [19](19-night.md) | The main benchmark and its checker. | |
 | [18](18-local-clusters.md) | Local clusters that leave no process or file behind. | |
+| [85](85-standard-names.md) | Renaming the code to the field's standard terms. | |
