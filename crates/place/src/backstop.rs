@@ -1,4 +1,5 @@
-//! What a place asks of its host, so that one agent cannot stop every leader in turn.
+//! The backstop: the host's defence against a step that hangs or crashes the process. Without it, each
+//! new leader would run the same step, and one agent could stop every replica in turn.
 //!
 //! Fuel and the memory budget normally bound a step. If the machine has a bug, such as an operation that
 //! costs too little fuel, a step can hang or crash the process instead. Only the host can notice that,
@@ -10,7 +11,7 @@ use std::time::Duration;
 
 use crate::ids::LaunchKey;
 
-/// The default methods are those of a host without a backstop, which `()` is.
+/// The host's side of the backstop. The default methods give no protection, and `()` uses them.
 pub trait Backstop: Send + Sync {
     /// Does work that runs or decodes the code of this launch. `unmetered` is a generous estimate of
     /// the CPU time that the work may rightly take without spending fuel, because of its size.
@@ -18,7 +19,8 @@ pub trait Backstop: Send + Sync {
         work();
     }
 
-    /// If so, all such work for this launch is handed to the host as a [`Step`](crate::Step).
+    /// Whether the host distrusts this launch. If so, all work on the launch's code is handed to the
+    /// host as a [`Step`](crate::Step), and none runs on the place's own thread.
     fn is_isolated(&self, _launch: &LaunchKey) -> bool {
         false
     }
@@ -48,7 +50,7 @@ pub enum Fault {
     Crash,
 }
 
-/// It completes a sentence whose subject is the step.
+/// The text completes a sentence whose subject is the step.
 impl fmt::Display for Fault {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(match self {
@@ -58,7 +60,8 @@ impl fmt::Display for Fault {
     }
 }
 
-/// For decoding or encoding this many bytes of an image or a program. It is many times the usual cost.
+/// The CPU time that is allowed for decoding or encoding this many bytes of an image or a program. The
+/// allowance is many times the usual cost.
 pub fn unmetered_time(bytes: usize) -> Duration {
     Duration::from_micros(bytes as u64)
 }

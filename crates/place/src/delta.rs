@@ -1,9 +1,9 @@
-//! An image told as its differences from an earlier one.
+//! A delta describes an agent's image by its differences from an earlier image.
 //!
-//! Most steps change little of a large agent, but what they change moves all that follows it. So
-//! some evenly spaced keys of the old image are indexed, the new one is searched for them, and each
-//! find is extended both ways. It runs on the node's own thread, so unlike a general differ it
-//! bounds its search: what it has not matched by then is stored as it is.
+//! Most steps change little of a large agent, but a change in length shifts all the bytes after it. To
+//! find shifted bytes, the search indexes evenly spaced 32-byte *keys* of the old image, looks for them
+//! in the new image, and extends each match in both directions. The search runs on the node's own
+//! thread, so it is bounded: any bytes that are still unmatched at the bound are stored in full.
 
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 const KEY_BYTES: usize = 32;
 const KEYS_MAX: usize = 4096;
 const STRIDE_BYTES_MIN: usize = 128;
-/// About a millisecond.
+/// This many lookups take about a millisecond.
 const LOOKUPS_MAX: usize = 1 << 17;
 /// Equal stretches are compared this much at a time.
 const COMPARED_AT_ONCE: usize = 64;
@@ -42,7 +42,7 @@ impl Delta {
         Delta(pieces)
     }
 
-    /// `old` must be what it was made from.
+    /// Rebuilds the new image. `old` must be the image that the delta was made from.
     pub fn apply(&self, old: &[u8]) -> Bytes {
         let parts = self.0.iter().map(|piece| match piece {
             Piece::Old { start, length } => {
@@ -75,13 +75,15 @@ impl<'a> Search<'a> {
     fn new(old: &'a [u8]) -> Search<'a> {
         let stride = (old.len() / KEYS_MAX).max(STRIDE_BYTES_MIN);
         let keys = old.windows(KEY_BYTES).enumerate().step_by(stride);
-        // Backwards, so that the first of equal keys stands, and a run is matched from its start.
+        // Insert in reverse order, so that the first of several equal keys is kept, and a run of equal
+        // bytes is matched from its start.
         let keys = keys.rev().map(|(at, key)| (key, at)).collect();
         Search { old, keys, stride, lookups_left: LOOKUPS_MAX }
     }
 
-    /// Where some key is in the old image and in `rest`. After a change in place, `rest` goes on
-    /// just as the old image does from `aligned`, so that is tried first.
+    /// Finds a key that is in both the old image and `rest`, and returns its position in each. After a
+    /// change that shifted nothing, `rest` matches the old image from `aligned` on, so that position is
+    /// tried first.
     fn find(&mut self, rest: &[u8], aligned: usize) -> Option<(usize, usize)> {
         let mut start = 0;
         loop {

@@ -1,4 +1,5 @@
-//! What a place knows of the others: their names, and whether they are open. It may be out of date.
+//! The directory: a place's view of the cluster map, with the name and status of every place. The view
+//! may be out of date.
 
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
@@ -14,17 +15,19 @@ pub struct Listing {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Standing {
     Open,
-    /// It refuses arrivals, but still has replicas.
+    /// The place refuses arrivals, but still has replicas.
     Retiring,
-    /// It is gone, and the successor answers for it. A successor is never itself retired: when it
-    /// retires, everything that named it is rewritten.
+    /// The place is gone, and its successor answers for it. `successor` never names a retired place:
+    /// when a successor retires, every listing that named it is rewritten.
     Retired {
         successor: PlaceId,
     },
-    /// It is gone with all that it held. The successor takes the launches that would have been its.
+    /// The place is gone with all its data. Its successor, the stand-in, takes the launches that would
+    /// have gone to it.
     Lost {
         successor: PlaceId,
-        /// It is lost again, in a later era, when its successor is.
+        /// The era of the loss. If the successor is lost too, this place counts as lost again, in that
+        /// later era.
         era: Era,
     },
 }
@@ -75,7 +78,7 @@ impl Directory {
         }
     }
 
-    /// That of the latest loss.
+    /// The era of the latest loss of a place.
     pub fn era(&self) -> Era {
         self.era
     }
@@ -94,7 +97,7 @@ impl Directory {
         (0..self.listings.len() as u32).map(PlaceId)
     }
 
-    /// The places at which ids are claimed, whether or not they have ended.
+    /// The places at which ids are claimed, including any that have retired or been lost.
     pub fn registrars(&self) -> impl ExactSizeIterator<Item = PlaceId> + Clone + use<> {
         (0..self.registrars).map(PlaceId)
     }

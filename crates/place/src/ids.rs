@@ -24,8 +24,8 @@ numbers! {
     PlaceId(u32);
     /// The number of an offer or a letter on the channel from one place to another.
     Sequence(u64);
-    /// One stay of one machine at one place. An agent that comes back has a new one, which is why a
-    /// late verdict on its departure cannot touch it.
+    /// Identifies one stay of one machine at one place. An agent that comes back gets a new id, so a
+    /// late verdict on its earlier departure cannot affect it.
     ResidentId(u64);
     /// An agent or a server, within its launch.
     AgentId(u128);
@@ -58,7 +58,8 @@ impl AgentId {
     /// The agent that runs `main`.
     pub const FIRST: AgentId = AgentId(0);
 
-    /// Derived rather than counted, so that a step needs nothing from its place to name a child.
+    /// The id of this agent's child with the given number. The id is a hash, so that a step needs no
+    /// counter from its place to name a child.
     pub(crate) fn child(self, number: u64) -> AgentId {
         let hash = blake3::Hasher::new()
             .update(&self.0.to_le_bytes())
@@ -67,13 +68,14 @@ impl AgentId {
         AgentId(u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is 32 bytes")))
     }
 
-    /// Enough of it for people to tell a launch's agents apart. The first agent's is 0. It is how its
-    /// handle begins, and so how a report shows that.
+    /// A short form of the id, by which people can tell a launch's agents apart. It is the first four
+    /// bytes of the agent's handle, which is what a report shows. The first agent's tag is 0.
     pub fn tag(self) -> u32 {
         self.to_handle().first_chunk().map_or(0, |start| u32::from_be_bytes(*start))
     }
 
-    /// As the machine holds it. Leading zeros are left out, so the first agent's is empty.
+    /// The id in the form in which the machine holds it. Leading zeros are left out, so the first
+    /// agent's handle is empty.
     pub(crate) fn to_handle(self) -> Bytes {
         Bytes::copy_from_slice(&self.0.to_be_bytes()[self.0.leading_zeros() as usize / 8..])
     }
@@ -112,9 +114,11 @@ impl Add<Duration> for Moment {
     }
 }
 
-/// How many places have been declared lost. A channel towards a lost place begins again in the era
-/// of its loss, with numbers that only its stand-in answers to. So replicas that were given up for
-/// dead, and come back, cannot swallow a letter.
+/// A number that rises whenever a place is declared lost.
+///
+/// The era is stored in the top bits of a sequence number. A channel towards a lost place restarts in
+/// the era of the loss, and only the stand-in accepts numbers of that era. So if the lost place's
+/// replicas come back, they cannot accept a letter that was meant for the stand-in.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Era(pub u16);
 

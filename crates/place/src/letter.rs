@@ -1,5 +1,6 @@
-//! Letters: all that crosses between places other than agents. Each arrives exactly once, in no
-//! particular order.
+//! Letters. A letter is anything other than an agent or a launch that one place hands off to another,
+//! such as an agent's output, a message, or a call on a remote table. Each letter arrives exactly once,
+//! but letters may arrive in any order.
 
 use std::collections::BTreeMap;
 

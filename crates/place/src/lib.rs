@@ -1,16 +1,20 @@
 //! One place: its agents and tables, its end of every handoff, and the launches whose home it is.
 //!
-//! A place is a replicated state machine that knows nothing of how it is replicated. Every replica
-//! applies the same committed *records* to its [`State`]. Only the leader runs agents, and a record
-//! holds the outcomes of their steps, so followers need neither code nor fuel.
+//! A place is a replicated state machine. The crate `node` replicates it with Raft, and this crate
+//! knows nothing about that. A *record* is one entry of the Raft log, and every replica applies the
+//! same committed records to its [`State`]. Only the leader runs agents. A record holds the results of
+//! their steps, so followers never run an agent's code.
 //!
-//! The leader does not wait for one record before it builds the next. It keeps a second, speculative
-//! state that is ahead of the committed one, and throws it away if it is deposed. **Nothing leaves a
-//! place before the record that caused it is committed:** offers and letters are read from the
-//! committed state alone, and verdicts and replies are locked up with their record until it is.
+//! The leader does not wait for one record to commit before it builds the next. It keeps a second,
+//! *speculative* state that includes the uncommitted records, and discards that state if it is deposed.
+//! **Nothing leaves a place before the record that caused it is committed:** offers and letters are
+//! read only from the committed state, and verdicts and replies are held back until their record
+//! commits.
 //!
-//! There is no IO here, and no clock, thread or randomness: inputs are `handle_*`, and outputs are
-//! `poll_*`.
+//! A *machine* in this crate is the interpreter's state for an agent, not a computer.
+//!
+//! This crate has no IO, clock, thread or source of randomness. Inputs are the `handle_*` methods of
+//! [`Place`], and outputs are its `poll_*` methods.
 
 mod backstop;
 mod command;

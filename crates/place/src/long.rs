@@ -1,5 +1,6 @@
-//! Steps that are too long for the place's own thread: an agent's, a read of many rows, or a look at
-//! large agents. Each has its own copy of what it reads, so it sees one view however long it takes.
+//! Work that takes too long for the place's own thread, and that the host runs on a worker thread: an
+//! agent's long step, a read of many rows, or an inspect query on large agents. Each piece of work has
+//! its own copy of the data that it reads, so it sees a consistent view however long it takes.
 
 use std::time::Duration;
 
@@ -17,7 +18,7 @@ use crate::tables::{Tables, Transaction, too_large};
 /// The answer to a scan from another place is stored in a record, and travels as one letter.
 const REMOTE_SCAN_BYTES_MAX: usize = 64 << 20;
 
-/// Call [`Step::run`] on another thread.
+/// A piece of long work. The host calls [`Step::run`] on a worker thread.
 pub struct Step {
     /// Tells one leader's steps from those of an earlier one on the same node.
     pub(crate) tenure: u64,
@@ -65,7 +66,8 @@ pub struct RemoteScan {
 }
 
 impl Step {
-    /// If it runs or decodes an owner's code, the arguments for [`Backstop::watch`](crate::Backstop::watch).
+    /// The arguments for [`Backstop::watch`](crate::Backstop::watch), if the work runs or decodes an
+    /// owner's code.
     pub fn owners_work(&self) -> Option<(&LaunchKey, Duration)> {
         match &self.work {
             Work::Agent(step) => Some((&step.resident.terms.launch, step.unmetered_time())),
@@ -74,8 +76,9 @@ impl Step {
         }
     }
 
-    /// Makes it do without the work that failed in isolation: an agent's step fails its agent, and a
-    /// look shows no frames. What is left may need isolating again, but not after a second call.
+    /// Removes the work that hung or crashed in isolation: an agent's step will fail its agent, and an
+    /// inspect query will show no frames. The remaining work may fail in isolation too, but after a
+    /// second call none of it needs isolating.
     pub fn blame(&mut self, fault: Fault) {
         match &mut self.work {
             Work::Agent(step) => step.blame(fault),

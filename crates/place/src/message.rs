@@ -1,9 +1,13 @@
-//! What places say to each other.
+//! The messages of the handoff protocol, which delivers cargo from one place to another exactly once.
+//! The *cargo* is an agent, a launch or a letter.
 //!
-//! Between each two places runs a channel in each direction. The source numbers each agent or
-//! letter that it has committed to send, and repeats it until it hears a verdict. The destination
-//! commits one verdict for each number, and repeats that until the source's committed floor has
-//! passed it. Messages may be lost, repeated or reordered, and nothing waits for what came before.
+//! Each pair of places has one channel in each direction. The source commits the cargo to its outbox
+//! under the channel's next sequence number, and then *offers* it until it receives a *verdict*:
+//! accepted or refused. The destination commits one verdict for each number, and answers a repeated
+//! offer with the same verdict. Each offer also carries the source's *floor*, the number below which
+//! the source has committed every verdict. The destination can forget the verdicts below the floor.
+//!
+//! Messages may be lost, repeated or reordered, and an offer never waits for an earlier one.
 
 use serde::{Deserialize, Serialize};
 use waypoint_machine::{ProgramHash, RefusalReason};
@@ -16,7 +20,7 @@ use crate::state::ClaimedLaunch;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Message {
     pub from: PlaceId,
-    /// It may be a retired place, for which a successor answers.
+    /// This may be a retired place, for which a successor answers.
     pub to: PlaceId,
     pub sequence: Sequence,
     pub body: Body,
@@ -26,26 +30,30 @@ pub struct Message {
 pub enum Body {
     /// The source has committed the verdicts on everything below `floor`.
     Offer { floor: Sequence, cargo: Cargo },
-    /// An offer without its cargo: every retry is one, and so is the first try of a large cargo.
+    /// An offer without its cargo. Every retry is a probe, and so is the first attempt for a large
+    /// cargo.
     Probe { floor: Sequence, kind: CargoKind, cargo_bytes: u64, attempt: u32 },
-    /// The answer to a probe that is no verdict: send the cargo.
+    /// The answer to a probe that has no verdict yet. It asks the source to send the cargo.
     Want { attempt: u32 },
-    /// The answer that ends the doubt.
+    /// The destination's committed decision on the offer.
     Verdict { verdict: Verdict, advice: Advice },
 }
 
-/// What the destination says of itself, for the pacing of launches and the timing of hops.
+/// What the destination reports about itself along with a verdict. The source uses it to pace launches
+/// and to measure the time of hops.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Advice {
-    /// It is over half full.
+    /// The destination is at least half full.
     pub is_crowded: bool,
-    /// It is slow, and fewer launches would not mend that.
+    /// The destination is slow, and fewer launches would not make it faster.
     pub is_impaired: bool,
-    /// How long the verdict has waited on its way for a packet to ride in, which held up no agent.
+    /// How long the verdict was delayed so that it could share a packet. No agent waited for that
+    /// delay.
     pub held_micros: u32,
 }
 
-/// Boxed, or it would set the size of every item in a node's queues, most of which are Raft's.
+/// What a handoff delivers. The variants are boxed, or they would set the size of every item in a
+/// node's queues, most of which are Raft messages.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Cargo {
     Agent(Box<Traveller>),

@@ -1,4 +1,4 @@
-//! The few figures of a place that are cheap enough to be watched all night.
+//! A few figures about a place, which are cheap enough to compute that they can be polled continuously.
 
 use std::time::Duration;
 
@@ -22,7 +22,7 @@ pub struct PlaceSummary {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct OldestDoubt {
     pub to: PlaceId,
-    /// Since this leader first offered it, or began to lead.
+    /// The time since this leader first offered the hop, or since it became the leader.
     pub age: Duration,
 }
 

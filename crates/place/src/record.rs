@@ -1,8 +1,10 @@
-//! What replicas agree on. A record is a list of changes, applied in order and all at once.
+//! Records, which are the entries of a place's Raft log. A record is a list of changes, which are
+//! applied in order and atomically.
 //!
-//! A plain hop is three changes in one record at each place: the verdict on the arrival, the visit's
-//! writes, and the agent as it stands when it asks to leave. So its image is stored once. An agent
-//! that waits at a place more than once is stored whole the first time, and then as a [`ResidentDelta`].
+//! When an agent passes through a place, the place commits one record with the verdict on the arrival,
+//! the writes that the agent made, and the agent's state when it asked to leave. The agent's image is
+//! therefore stored only once per visit. If a large agent waits at a place more than once, it is stored
+//! whole the first time, and as a [`ResidentDelta`] after that.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -17,10 +19,11 @@ use crate::resident::{Form, Resident, Wait};
 use crate::state::{ClaimedLaunch, KnownLaunch, Lease, Lifecycle, LossRecoveryOrder};
 use crate::tables::Write;
 
-/// Most are small, and each is moved many times, so what is large is boxed.
+/// One change to a place's state. Most changes are small, and each is moved in memory many times, so
+/// large contents are boxed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Change {
-    /// The place's steady clock has reached this, and the alarms up to it go off.
+    /// The place's steady clock has reached this time. All alarms that are due by then fire.
     Clock(Timestamp),
     /// The time of day is now this far ahead of the steady clock.
     WallOffset {
@@ -29,12 +32,13 @@ pub enum Change {
 
     // The outcome of a step.
     Write(Write),
-    /// If it waits for a hop, this is its departure: from here on it is in doubt.
+    /// Stores a resident. If the resident waits for a hop, this change is its departure, and the agent
+    /// is in doubt from here on.
     Put {
         id: ResidentId,
         resident: Box<Resident>,
     },
-    /// A `Put` that replaces a resident, told by what has changed.
+    /// A `Put` that replaces a resident, stored as the differences from the earlier one.
     PutDelta {
         id: ResidentId,
         resident_delta: Box<ResidentDelta>,
@@ -47,7 +51,8 @@ pub enum Change {
         letter: Box<Letter>,
     },
 
-    // The oldest of the lent machines that the last `Read` has woken.
+    // These two apply to the oldest of the lent machines that the last `Read` woke. See
+    // `state/loan.rs`.
     StepAtHome(Vec<Post>),
     GiveBack,
 
@@ -60,7 +65,7 @@ pub enum Change {
         floor: Sequence,
         verdict: Verdict,
     },
-    /// What an accepted letter says.
+    /// Acts on a letter that has been accepted.
     Read {
         at: PlaceId,
         from: PlaceId,
@@ -106,7 +111,7 @@ pub enum Change {
     /// Names every place that has ever been lost.
     Fence(Vec<(PlaceId, Era)>),
     LossRecovery(LossRecoveryOrder),
-    /// Another place has shown that this one has forgotten what it once committed.
+    /// The place has found that it lost committed data, and stops serving.
     Halt,
 
     // Operators and outside clients.
@@ -158,13 +163,13 @@ impl Change {
     }
 }
 
-/// A smaller image is not worth comparing.
+/// An image that is smaller than this is not worth storing as a delta.
 const DELTA_BYTES_MIN: usize = 2 << 10;
 
 /// A resident whose images are given by how they differ from the one that it had before its step.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ResidentDelta {
-    /// Without its images.
+    /// The resident without its images.
     resident: Resident,
     image: Delta,
     traveller: Option<Delta>,
@@ -186,7 +191,8 @@ impl ResidentDelta {
 
     pub fn apply(self, earlier: &Resident) -> Resident {
         let (old, mut resident) = (earlier.form.bytes(), self.resident);
-        // They are for life, and name code that the replica is known to have.
+        // A resident's terms never change, and the earlier ones name code that the replica is known to
+        // have.
         resident.terms = earlier.terms.clone();
         let apply_delta =
             |delta: Delta| if earlier.is_hollow() { Bytes::new() } else { delta.apply(old) };

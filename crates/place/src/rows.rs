@@ -1,11 +1,12 @@
-//! The rows of one table: an ordered map from text to text, which shares all with its copies.
+//! The rows of one table: an ordered map from text to text that is cheap to copy.
 //!
-//! Most rows are a few dozen bytes, and a tree's entry for each would be several times that. So
-//! neighbouring rows lie end to end in a page, and pages are listed in volumes. A copy costs a
-//! pointer for each volume, of some thousands of rows, and a write to it copies one page and one list.
-//! A large row is kept apart, so that its neighbours' writes never move it.
+//! Most rows are a few dozen bytes, and an entry in a tree would take several times that. So
+//! neighbouring rows are packed end to end into a *page*, and pages are listed in *volumes* of some
+//! thousands of rows. Copies of the map share their volumes and pages. A copy costs one pointer per
+//! volume, and a write to a copy duplicates one page and one volume's list. Large rows are stored
+//! separately, so that a write to a neighbouring row never has to move them.
 //!
-//! Where one page ends and the next begins depends on the order of the writes, and means nothing.
+//! The boundaries between pages depend on the order of the writes, and have no meaning.
 
 use std::ops::Bound;
 use std::sync::Arc;
@@ -22,7 +23,8 @@ const PAGE_ROWS_MAX: usize = 32;
 const PAGED_ROW_BYTES_MAX: usize = 256;
 const _: () = assert!(PAGE_ROWS_MAX * PAGED_ROW_BYTES_MAX <= u16::MAX as usize);
 
-/// In order, and none empty. Each but the first is listed with the lowest key that it may hold.
+/// A sorted list of non-empty pages or volumes. Each except the first is listed with the lowest key
+/// that it may hold.
 type Parts<T> = Vec<(Name, Arc<T>)>;
 
 #[derive(Clone, Debug, Default)]
@@ -50,7 +52,7 @@ impl Rows {
         paged.or_else(|| self.large.get(key).map(Name::as_str))
     }
 
-    /// From the one where this key belongs.
+    /// The pages in order, starting with the page where this key belongs.
     fn pages_from<'a>(&'a self, key: &str) -> impl Iterator<Item = &'a Page> + use<'a> {
         let mut volumes = self.volumes[find(&self.volumes, key)..].iter();
         let first = volumes.next().map_or(&[][..], |(_, volume)| &volume[find(volume, key)..]);
@@ -85,7 +87,7 @@ impl Rows {
         }
     }
 
-    /// A copy that shares no page with this one, and has no room to spare.
+    /// A copy that shares no page with this map, and has no unused capacity.
     pub fn repacked(&self) -> Rows {
         let page =
             |(lowest, page): &(Name, Arc<Page>)| (lowest.clone(), Arc::new(Page::clone(page)));
@@ -111,7 +113,8 @@ impl Rows {
                 self.paged_count += 1;
             }
             Err(at) => {
-                // Rows that come in order leave full pages behind them.
+                // When appending, start an empty page, so that rows which arrive in order leave full
+                // pages.
                 let upper =
                     page.split_off(if at == PAGE_ROWS_MAX { at } else { PAGE_ROWS_MAX / 2 });
                 let lowest = upper.rows().next().map_or_else(|| key.clone(), |row| row.0.into());
@@ -201,7 +204,7 @@ impl Page {
     fn splice(&mut self, start: usize, next: usize, text: &str) {
         let (end, length) = (self.start(next), self.text.len());
         if length - (end - start) + text.len() > self.text.capacity() {
-            // To double it would waste a third of all the memory that tables take.
+            // Doubling the capacity would waste a third of all the memory that tables take.
             self.text.reserve_exact(text.len() + length / 8);
         }
         self.text.replace_range(start..end, text);

@@ -4,14 +4,16 @@
 //! version | for each image, its resident and its length | the changes, without images | the images
 //! ```
 //!
-//! Most images are garbage within milliseconds, when their agents have been accepted elsewhere. So a
-//! replica that is sent a record late can be sent it *elided*, without the images of residents that
-//! have left since. That takes no decoding of the changes.
+//! Most images are no longer needed after a few milliseconds, because their agents have been accepted
+//! at another place. So a replica that receives a record late can be sent an *elided* copy, which lacks
+//! the images of the residents that have left since. The layout above allows that without decoding the
+//! changes.
 //!
-//! Such a replica holds a *hollow* resident until it applies the record that removes it. That record
-//! was committed before the payload elision, so every later leader has applied it: no leader ever meets a
-//! hollow resident, and only leaders read images. Applying a change must never look at an image, not
-//! even at its length, or replicas would come to differ in more than their images.
+//! Such a replica holds a *hollow* resident, which has no image, until it applies the later record that
+//! removes the resident. That later record was committed before the image was elided, so every future
+//! leader has applied it. A leader therefore never has a hollow resident, and only leaders read images.
+//! Applying a change must never depend on an image, not even on its length, or replicas would come to
+//! differ in more than their images.
 
 use bytes::Bytes;
 use serde::Deserialize;
@@ -22,7 +24,8 @@ use crate::record::Change;
 use crate::resident::Form;
 use crate::state::{self, Malformed, State};
 
-/// An image is left in its record, and keeps all of it in memory, only if it is this much of it.
+/// A decoded image can share the record's buffer, but that keeps the whole record in memory. So an
+/// image is copied out unless it is at least one part in this many of the record.
 const SHARED_FRACTION_MIN: usize = 4;
 
 type Contents = SmallVec<[(ResidentId, usize); 4]>;
@@ -33,10 +36,10 @@ struct Parts<'a> {
     images: &'a [u8],
 }
 
-/// What can be left out of a committed record.
+/// A committed record without the images that are no longer needed.
 pub struct Elided {
     pub record: Bytes,
-    /// Whether some of its images are still needed, so that a later payload elision may gain more.
+    /// Whether the record still contains images, so that eliding it again later may make it smaller.
     pub has_images: bool,
 }
 
@@ -46,7 +49,7 @@ fn image_of(change: &mut Change) -> Option<(ResidentId, &mut Bytes)> {
     Some((*id, image))
 }
 
-/// The changes are left as they were.
+/// Encodes a record. The images are taken out of the changes during the call, and then put back.
 pub fn encode(changes: &mut [&mut Change]) -> Bytes {
     let size_bytes = changes.iter().map(|change| change.size_bytes()).sum();
     let with_images = changes.iter_mut().filter_map(|change| image_of(change));
@@ -73,7 +76,7 @@ fn mismatch() -> Malformed {
     Malformed("a record's images are not those that it lists".to_owned())
 }
 
-/// Gives each change as it is read, so some may have been given by the time it fails.
+/// Passes each change to `visit` as it is read, so some changes may have been visited before an error.
 pub fn decode(record: &Bytes, visit: impl FnMut(Change)) -> Result<(), Malformed> {
     let keep = |image: &[u8]| match image.len() * SHARED_FRACTION_MIN >= record.len() {
         true => record.slice_ref(image),
@@ -82,7 +85,7 @@ pub fn decode(record: &Bytes, visit: impl FnMut(Change)) -> Result<(), Malformed
     decode_with(record, keep, visit)
 }
 
-/// It fails exactly when [`decode`] would.
+/// Decodes a record, but leaves its images empty. This fails exactly when [`decode`] would.
 pub fn decode_without_images(record: &[u8], visit: impl FnMut(Change)) -> Result<(), Malformed> {
     decode_with(record, |_| Bytes::new(), visit)
 }
@@ -107,7 +110,7 @@ fn decode_with(
     contents.next().map_or(Ok(()), |_| Err(mismatch()))
 }
 
-/// The record must be among those that led to `committed`.
+/// Removes the images of residents that have left. `committed` must already have applied the record.
 pub fn elide(record: &Bytes, committed: &State) -> Elided {
     let Ok(Parts { mut contents, changes, mut images }) = split(record) else {
         return Elided { record: record.clone(), has_images: false };

@@ -1,5 +1,5 @@
-//! A place's tables: persistent maps, so that a copy costs nothing. A step changes a copy, and is
-//! dropped by dropping it.
+//! A place's tables. They are persistent maps, so a copy is cheap. A step works on its own view of the
+//! tables, so the step can be discarded without undoing anything.
 
 use std::collections::BTreeMap;
 
@@ -22,7 +22,8 @@ pub struct Tables {
     /// Values are JSON text.
     #[serde(deserialize_with = "crate::maps::read")]
     tables: OrdMap<Name, Rows>,
-    /// Counts the changes to this copy and those that it came from. Replicas need not agree on it.
+    /// Counts the changes to this copy and to the copies that it came from. Replicas need not agree on
+    /// it.
     #[serde(skip)]
     version: u64,
 }
@@ -64,7 +65,7 @@ impl Tables {
             self.tables.iter().map(|(name, rows)| (name.clone(), rows.repacked())).collect();
     }
 
-    /// Gives up its own pages for those of `other`, which must have the same rows.
+    /// Replaces this copy's pages with those of `other`, to save memory. Both must have the same rows.
     pub fn share_pages_of(&mut self, other: &Tables) {
         debug_assert!(self == other, "tables that differ would share their pages");
         self.tables = other.tables.clone();
@@ -77,13 +78,14 @@ impl Tables {
     }
 }
 
-/// Operations on top of some tables, which stay as they were.
+/// A series of operations whose writes are buffered, so that the underlying tables do not change.
 pub struct Transaction<'a> {
     tables: &'a Tables,
     /// By table and key.
     changed: BTreeMap<(Name, Name), Option<Name>>,
-    /// Each changed table that has been scanned, with the changes made. Merging the two instead
-    /// would pass over every deleted row at every scan, which no fuel pays for.
+    /// A copy of each changed table that has been scanned, with the changes applied. Merging the
+    /// changes with the table during a scan would instead pass over every deleted row on every scan,
+    /// and no fuel pays for that.
     scanned: BTreeMap<Name, Rows>,
     written_bytes: usize,
 }
@@ -101,8 +103,9 @@ impl<'a> Transaction<'a> {
         self.perform_within(name, operation, SCAN_BYTES_MAX).unwrap_or_else(too_large)
     }
 
-    /// A client's operations, or `None` if their scans would return more than this between them.
-    /// A few bytes can ask for one large row many times over, so nothing may follow large answers.
+    /// Performs a client's operations. Returns `None` if their scans would together return more than
+    /// `scan_bytes_max`. A small request can ask for one large row many times, so the transaction also
+    /// fails if another operation follows very large answers.
     pub fn perform_all(
         &mut self,
         name: &str,
@@ -125,12 +128,13 @@ impl<'a> Transaction<'a> {
         Some(answers)
     }
 
-    /// The same, for when there is time for scans of any size.
+    /// Like `perform_all`, for a worker thread, which has time for large scans.
     pub fn read_all(&mut self, name: &str, operations: &[TableOperation]) -> Vec<Answer> {
         self.perform_all(name, operations, SCAN_BYTES_MAX).unwrap_or_else(|| vec![too_large()])
     }
 
-    /// Gives `None` for a scan as soon as it is clear that it would return more than this.
+    /// Performs one operation. Returns `None` as soon as a scan would return more than
+    /// `scan_bytes_max`.
     pub fn perform_within(
         &mut self,
         name: &str,

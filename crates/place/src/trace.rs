@@ -1,8 +1,10 @@
-//! Tracing: a launch that asks for it tells its home where its agents go, and what they wait for.
+//! Tracing. The agents of a traced launch send *notes* to their home about where they go and what they
+//! wait for.
 //!
-//! A step's notes are posts, so like its output they are seen only once the step is durable, exactly
-//! once, and in an order that respects cause. No budget counts them. The home keeps only the latest,
-//! but numbers them all, so a reader that falls behind knows how much it has missed.
+//! Notes travel in the same letters as a step's output. They are therefore seen only after the step is
+//! committed, exactly once, and in causal order. They do not count against any budget. The home keeps
+//! only the latest notes but numbers all of them, so a reader that falls behind knows how many it
+//! missed.
 
 use std::collections::VecDeque;
 
@@ -33,7 +35,7 @@ pub struct Note {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Happening {
-    /// To a name that the agent gave, which may be no place's.
+    /// The agent called `go` with this name, which may not be the name of any place.
     Going {
         to: String,
     },
@@ -42,7 +44,7 @@ pub enum Happening {
     },
     Receiving,
     Joining,
-    /// A server, or a table of some place.
+    /// The agent is calling a server or a remote table.
     Calling,
     Arrived {
         from: PlaceId,
@@ -71,13 +73,13 @@ pub struct Entry {
     pub hops: u64,
 }
 
-/// The latest entries of a launch, or of those the ones that a reader has not seen.
+/// The latest entries of a launch's trace, or only the ones that a reader has not seen yet.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Trace {
-    /// The number of the first that is here.
+    /// The number of the first of `entries`.
     pub from: u64,
     pub entries: VecDeque<Entry>,
-    /// The largest of those that are `Measured`, which are not among the others.
+    /// The largest `Measured` entry. Such entries are not included in `entries`.
     pub peak: Option<Entry>,
     pub(crate) tracing: Tracing,
 }

@@ -1,18 +1,19 @@
-//! The places that an agent has passed, for its failure report and for whoever looks at it.
+//! An agent's trail: the places that it has passed through. Failure reports and inspect queries show
+//! it.
 //!
-//! It goes along on every hop, so it is small: the place where the agent was made, and the last few
-//! that it left. How many are missing between them follows from its count of hops. A trail is an
-//! agent's own, and no capture copies it: one made by `spawn`, `agent` or `ref` begins with none.
+//! The trail travels on every hop, so it holds only the place where the agent was made and the last few
+//! places that it left. The agent's hop count shows how many places are missing in between. A trail is
+//! never inherited: an agent that is made by `spawn`, `agent` or `ref` starts with an empty one.
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::ids::PlaceId;
 
-/// Each takes one byte of a hop, or two in a cluster of over 128 places.
+/// Each place adds one byte to a hop, or two bytes in a cluster of over 128 places.
 const PLACES_MAX: usize = 8;
 
-/// The places that it has left, oldest first. Where it is now is not among them.
+/// The places that an agent has left, oldest first. Its current place is not included.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Trail(SmallVec<[PlaceId; PLACES_MAX]>);
 
@@ -21,7 +22,8 @@ impl Trail {
         &self.0
     }
 
-    /// How many of so many hops left places that are no longer here. They came after the first.
+    /// How many places were dropped from the trail of an agent that has made this many hops. They
+    /// belong right after the first place.
     pub fn left_out(&self, hops: u64) -> u64 {
         hops.saturating_sub(self.0.len() as u64)
     }

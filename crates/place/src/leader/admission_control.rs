@@ -1,10 +1,12 @@
-//! How fast a home starts its waiting launches.
+//! Admission control: how fast a home starts the launches that wait in its queue.
 //!
-//! Overload is met at the home, where waiting costs nothing. A node's count of agents under way includes those
-//! that it has offered to others, so a bottleneck anywhere is soon felt by every home.
+//! Overload is handled at the home, because a launch that has not started costs almost nothing. A node
+//! is *saturated* when it has enough agents under way. That count includes the agents that the node has
+//! offered to other places, so a bottleneck anywhere soon slows every home.
 //!
-//! A launch takes some commits to show in any count. So after saturation the allowance starts small,
-//! and doubles only while it is used up, and no sooner than a queue could have shown.
+//! A home may start a limited number of launches in each period: its *allowance*. A new launch takes
+//! several commits to show in any count. So after saturation the allowance starts small, and doubles
+//! only if it was used up and enough time has passed for a queue to show.
 
 use std::time::Duration;
 
@@ -56,7 +58,7 @@ impl AdmissionControl {
         }
     }
 
-    /// Says whether one more launch may go.
+    /// Uses the allowance for one launch, and returns whether any was left.
     pub fn take(&mut self, context: Context<'_>) -> bool {
         self.renew(context);
         self.left.checked_sub(1).map(|left| self.left = left).is_some()
@@ -71,7 +73,8 @@ impl AdmissionControl {
         self.paused_until.max(now)
     }
 
-    /// All homes together still send one launch a period, so a small job gets in beside a large one.
+    /// The allowance while the node is saturated. All homes together still start one launch per period,
+    /// so that a small job makes progress beside a large one.
     fn trickle(&mut self, context: Context<'_>) -> usize {
         if context.now < self.next_trickle {
             return 0;
@@ -81,7 +84,7 @@ impl AdmissionControl {
     }
 }
 
-/// If each home lets one launch through so often, one goes in each period.
+/// If each home starts one launch per gap, the whole cluster starts one launch per period.
 pub fn trickle_gap(context: Context<'_>) -> Duration {
     PERIOD * context.directory.places().len() as u32
 }

@@ -1,8 +1,9 @@
 //! Telling every place which agents are to be stopped, since a home does not know where they are.
 //!
-//! The home first sends each node a *hint*, which the node only keeps in memory for a few seconds.
-//! That costs no commit, and nearly always stops the agents. Only if a launch is still running a
-//! second later does the home send letters, which cost a commit at every place and cannot be lost.
+//! The home first sends each node a *hint*, which the node keeps in memory for a few seconds. A hint
+//! costs no commit and nearly always stops the agents, but it can be lost. If a cancelled launch is
+//! still running a second later, the home sends letters, which cost a commit at every place and cannot
+//! be lost.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -29,7 +30,7 @@ const HINTS_MAX: usize = 4096;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Hint(Vec<(Target, Cancellation)>);
 
-/// The home's side.
+/// The home's state for announcing cancellations.
 #[derive(Clone, Default)]
 pub struct Announcer {
     /// Committed cancellations for which no hint has been sent yet.
@@ -37,7 +38,8 @@ pub struct Announcer {
     next_hint: Moment,
     /// The version of the cancellations that every place has been sent.
     announced_version: u64,
-    /// How many places there were then. One that has been added since must be sent them too.
+    /// How many places there were at that announcement. A place that was added since must be sent the
+    /// list too.
     announced_places: usize,
     letters_due: Option<Moment>,
 }
@@ -84,7 +86,8 @@ impl Announcer {
         }
     }
 
-    /// A place that has yet to accept one list is sent no other, so a silent place costs one letter.
+    /// A place that has not accepted the previous list is not sent another, so an unresponsive place
+    /// costs only one letter.
     fn send_letters(&mut self, draft: &mut Draft, context: Context<'_>) {
         let state = draft.state();
         let is_cancellations = |(_, item): (_, &Item)| match item {
@@ -125,7 +128,8 @@ impl Hints {
 }
 
 impl Leader {
-    /// Every other wait ends by itself, and the next step sees the hint. Says whether there were any.
+    /// Wakes the sleeping agents that a hint cancels, and returns whether there were any. Every other
+    /// kind of wait ends by itself, and the agent's next step then sees the hint.
     pub fn stop_hinted_sleepers(&mut self, hints: &Hints) -> bool {
         let residents = self.draft.state().residents.iter();
         let sleepers = residents.filter(|(_, it)| matches!(it.wait, Wait::Sleep { .. }));

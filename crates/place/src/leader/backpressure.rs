@@ -1,12 +1,15 @@
-//! How many of the agents that a place has offered are *queueing*, which is what holds launches back.
+//! Backpressure: the count of the agents that a place has offered and that are *queueing* for a
+//! verdict. Admission control delays launches while the count is high.
 //!
 //! An agent that waits for its verdict is a sign of overload only if fewer launches would shorten the
-//! wait. So three kinds are left out:
+//! wait. So the count leaves out:
 //!
-//! - Those still within the time that the journey takes. Over a wide area that is most of them.
-//! - Those bound for a place that has fallen silent, until it next gives a verdict.
-//! - Nearly all of those bound for a place that says it is impaired: slow, and not from overwork.
-//!   They still count a little, since what queues without end must in the end stop launches.
+//! - Agents that have waited less than the network's transit time. Over a wide area, that is most of
+//!   them.
+//! - Agents bound for a place that has stopped answering, until that place next gives a verdict.
+//! - Most of the weight of agents bound for a place that reports that it is *impaired*, which means
+//!   slow for a reason other than load. They still count a little, so that an ever-growing queue
+//!   eventually stops launches.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,14 +17,14 @@ use std::time::Duration;
 use crate::ids::{Moment, PlaceId};
 use crate::place::Context;
 
-/// So many agents bound for an impaired place count as one.
+/// The count is kept in parts of an agent. An agent bound for an impaired place counts as one part.
 const PARTS_PER_AGENT: u16 = 32;
 /// A place is silent once an offer to it has been retried this often.
 const PROBES_BEFORE_SILENCE: u32 = 3;
-/// But for so long after such an offer has had its verdict, silence is taken for a long queue.
-/// Otherwise launches would go on adding to the queue.
+/// For this long after a verdict on such an offer, silence is treated as a long queue and not as a
+/// failure. Otherwise launches would keep adding to the queue.
 const SLOWNESS_MEMORY: Duration = Duration::from_secs(10);
-/// Agents that set out within this of each other begin to count together.
+/// Agents that are offered within the same interval of this length begin to count at the same moment.
 const COHORT_US: u64 = 20_000;
 
 #[derive(Clone, Default)]
@@ -39,7 +42,7 @@ enum Excuse {
     Impaired { said_at: Moment },
 }
 
-/// What one offer has added, to be given back when it is settled or retried.
+/// What one offer added to the count. It is subtracted when the offer is settled or retried.
 #[derive(Clone, Copy, Default)]
 pub struct Share {
     parts: u16,

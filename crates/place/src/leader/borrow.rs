@@ -1,4 +1,4 @@
-//! Taking the steps of machines that have been lent to this home. The state's `loan` tells the story.
+//! Running the steps of machines that have been lent to this home. `state/loan.rs` explains loans.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -17,10 +17,11 @@ use crate::step::{AgentStep, HOME_FUEL};
 use crate::tables::Tables;
 use crate::trace::Tracing;
 
-/// Two lent machines could talk for ever. With [`HOME_FUEL`], this keeps what one letter can cost the
-/// place's thread to about what an arrival can.
+/// Two lent machines could exchange messages for ever. This limit and [`HOME_FUEL`] keep the cost of
+/// one letter to the place's thread about the same as the cost of one arrival.
 const STEPS_PER_LETTER_MAX: usize = 16;
-/// For one request of the loss recovery. It asks again for the rest.
+/// The most reports that are made for one loss recovery command. The coordinator asks again for the
+/// rest.
 const REPORTS_MAX: usize = 512;
 
 impl Leader {
@@ -40,8 +41,9 @@ impl Leader {
         }
     }
 
-    /// Files a report from the home's copy of each agent that the loss recovery is about to fail. Only a
-    /// leader runs code, so `Judge` cannot make them itself. Says whether that was the last of them.
+    /// Files a report from the home's copy of each agent that the loss recovery is about to fail. Only
+    /// a leader can decode images, so applying `Judge` cannot make these reports. Returns whether all
+    /// the reports have been filed.
     pub(super) fn report_from_loans(&mut self, context: Context<'_>) -> bool {
         let homes = self.draft.state().homes.iter();
         let launches = homes.flat_map(|(at, home)| home.running_from(None).map(|it| (*at, it)));
@@ -72,7 +74,8 @@ impl Leader {
         let tracing = launch.trace().map_or(Tracing::Off, |trace| trace.tracing);
         let (hops, trail) = (woken.loan.hops, woken.loan.trail.clone());
         let boundary = Boundary { hops, trail, ..Boundary::new(woken.agent, woken.is_server) };
-        // A step that would notice what is made up here is dropped.
+        // The home lacks some of these fields and fills in placeholders. A step that would depend on
+        // them is discarded.
         let resident = Resident {
             terms: Arc::new(Terms {
                 launch: key.clone(),

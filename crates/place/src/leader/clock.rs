@@ -8,8 +8,8 @@
 //! with their Raft messages, and each keeps it running on its own host. A new leader therefore carries on
 //! where the old one was, however long the place has been idle and whatever its wall clock says.
 //!
-//! Only when all the replicas have restarted is there nobody to ask. The time of day is then the only
-//! evidence of how long they were down, so the state records how far apart the two clocks are.
+//! If all the replicas have restarted, none of them knows the reading. The time of day is then the only
+//! evidence of how long they were down, so the state records the offset between the two clocks.
 
 use std::time::Duration;
 
@@ -83,7 +83,7 @@ impl Clock {
         (has_changed || is_unannounced).then_some(Change::WallOffset { micros })
     }
 
-    /// When to look again, while an alarm is set for `due`.
+    /// When to check the clocks again, given that the next alarm is set for `due`.
     pub fn next_deadline(&self, due: Timestamp) -> Moment {
         self.steady.read_at + due.since(self.now()).min(CHECK_AGAIN_AFTER)
     }

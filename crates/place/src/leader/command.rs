@@ -1,4 +1,4 @@
-//! Obeying outside clients.
+//! Carrying out the commands of outside clients.
 
 use std::time::Duration;
 
@@ -14,14 +14,16 @@ use crate::record::Change;
 use crate::state::{LossRecoveryOrder, Phase, Recalled, State};
 use crate::tables::{Transaction, answer_bytes, is_write, too_many_answers};
 
-/// A client that waits for news is told that there is none after this long.
+/// A long poll gets its reply after this long, even if there is nothing new.
 const WATCH_TIME: Duration = Duration::from_secs(1);
 const WATCHERS_MAX: usize = 4096;
-/// Every replica keeps the last answers of each session.
+/// The limit on the answers to one write, because every replica stores the last answers of each
+/// session.
 const REMEMBERED_BYTES_MAX: usize = 1 << 20;
 
-/// A command that waits for news. It is answered from the committed state, in which output and
-/// outcomes only ever grow, so it needs no proof that this is still the leader.
+/// A long poll: a command that waits for new output or outcomes. It is answered from the committed
+/// state, in which output and outcomes only grow, so the reply is correct even if this leader has been
+/// deposed.
 pub struct Watcher {
     ticket: Ticket,
     at: PlaceId,
@@ -68,7 +70,8 @@ impl Leader {
             command => self.perform(context, at, command),
         };
         match obeyed.unwrap_or_else(Reply::Rejected) {
-            // It says nothing about the state, and a flood of them must not cost a record each.
+            // These rejections say nothing about the state, and a flood of them must not cost a record
+            // each.
             reply @ Reply::Rejected(
                 Rejection::Busy | Rejection::ShortOfDisk | Rejection::HomeBusy(_),
             ) => self.outputs.push_back(Output::Reply { ticket, reply }),
@@ -98,7 +101,7 @@ impl Leader {
                 return self.freeze(at, attempt, successor, drops_tables);
             }
             Command::LossRecovery(order) => return self.take_loss_recovery(context, order),
-            // It is asked again, and by then the successor answers.
+            // The client will retry, and the successor will answer once it has taken over.
             _ if state.lifecycle.is_frozen() => return Err(Rejection::Busy),
             Command::Ping => return Ok(Reply::Done),
             Command::Inspect(_) => unreachable!("looks have a line of their own"),
@@ -178,8 +181,8 @@ impl Leader {
 
     fn take_loss_recovery(&mut self, context: Context<'_>, order: LossRecoveryOrder) -> Obeyed {
         let (loss_recovery, phase) = (&self.draft.state().loss_recovery, order.phase);
-        // A later fence empties channels without verdicts, which an earlier loss recovery must not
-        // take for their having been settled.
+        // A later fence empties channels without verdicts. An earlier loss recovery must not mistake
+        // that for the channels having been settled.
         if order.era != loss_recovery.era() {
             return Err(Rejection::Busy);
         }
@@ -276,8 +279,8 @@ fn progress(state: &State, at: PlaceId, launch: &LaunchKey, from: u64, notes_fro
     home.progress(launch, from, notes_from).ok_or_else(|| home.no_such_launch(&launch.batch))
 }
 
-/// For a command that may wait: its reply as things stand, and whether that is worth sending. Any
-/// rejection is left to the ordinary path, which makes sure that it is current.
+/// For a command that may wait, returns its current reply and whether that reply has anything new.
+/// Rejections are left to the ordinary path, which commits a record to make sure that they are current.
 fn watch(committed: &State, at: PlaceId, command: &Command) -> Option<(Reply, bool)> {
     let reply = match command {
         Command::Results { batch, from, wait: true } => {

@@ -1,9 +1,13 @@
-//! Noticing that a place has lost more disks than it can bear, and has forgotten its past.
+//! Detecting that a place has lost committed data, because too many of its disks were lost or rolled
+//! back.
 //!
-//! Its own replicas cannot tell, for they agree. But other places remember what it told them, and
-//! their messages give it away. It then halts until it is declared lost, since to carry on would
-//! drop and double agents. A leader that has been deposed lacks a part of the past too, so the halt
-//! is a change like any other: only a leader that is current can commit it.
+//! The place's own replicas cannot detect this, because they agree with each other. But other places
+//! remember what this place told them, so their messages can refer to something that it has no record
+//! of. The place then halts until it is declared lost, because continuing would lose or duplicate
+//! agents.
+//!
+//! A deposed leader also lacks some committed records, and could come to the same conclusion wrongly.
+//! So the halt is an ordinary change, which only the current leader can commit.
 
 use super::arrive::inbound;
 use super::{Input, Leader};
@@ -13,7 +17,7 @@ use crate::message::{Body, Message};
 use crate::place::Output;
 use crate::state::{Known, State};
 
-/// Whether the message rests on something that this place committed, and has no trace of.
+/// Whether the message depends on something that this place once committed and no longer has.
 pub(super) fn is_betrayed_by(state: &State, message: &Message) -> bool {
     match message.body {
         Body::Offer { floor, .. } | Body::Probe { floor, .. } => {
@@ -30,8 +34,9 @@ pub(super) fn is_betrayed_by(state: &State, message: &Message) -> bool {
     }
 }
 
-/// A probe that its source has long since settled is a stray copy, or comes from a source that has
-/// forgotten. Repeating the latest verdict does nothing to the first, and tells the second.
+/// A probe for a number that its source has already settled is either a late duplicate, or comes from a
+/// source that has lost data. The answer repeats the latest verdict. That is harmless in the first
+/// case, and makes the source detect its loss in the second.
 pub(super) fn reminder(committed: &State, offer: &Message) -> Option<Output> {
     let inbound = inbound(committed, offer).filter(|_| matches!(offer.body, Body::Probe { .. }))?;
     let is_settled = inbound.known(offer.from, offer.sequence) == Known::Settled;

@@ -1,7 +1,8 @@
-//! The records that are not committed yet, and the state that they will lead to.
+//! The draft: the records that are not committed yet, and the speculative state that results from them.
 //!
-//! This is where "nothing leaves before its record is committed" is kept. What is [`Held`] goes in
-//! with a record, and the only way to get it out is [`Draft::commit`].
+//! Changes collect in the *open* record until it is proposed. This module enforces the rule that
+//! nothing leaves a place before its record is committed: a verdict or a reply is [`Held`] with the
+//! open record, and only [`Draft::commit`] releases it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -18,24 +19,25 @@ use crate::state::{Event, State};
 use crate::stored;
 use crate::tables::Tables;
 
-/// With this many records under way, changes gather in the next one. That is the place's own group
-/// commit: the busier it is, the larger its records.
+/// While this many records are uncommitted, changes collect in the open record. This is group commit:
+/// the busier the place is, the larger its records are.
 const RECORDS_AT_ONCE_MAX: usize = 4;
-/// But a commit that takes long because the replicas are far apart must not be waited for twice. So
-/// further records follow at this distance, up to a bound.
+/// When the replicas are far apart, a change should not have to wait for an earlier commit and then for
+/// its own. So further records are proposed at this interval, up to `RECORDS_UNDER_WAY_MAX`.
 const RECORD_GAP: Duration = Duration::from_millis(5);
-/// Over a wide area the gap is most of what a hop waits beyond its trips, of which a relay adds one.
+/// The interval is shorter over a wide area, where it is most of the time that a hop takes beyond its
+/// network trips.
 const WIDE_AREA_RECORD_GAP: Duration = Duration::from_millis(3);
 const RECORDS_UNDER_WAY_MAX: usize = 16;
 /// No more work is taken on while the open record is over either of these.
 const OPEN_BYTES_MAX: usize = 2 << 20;
 const OPEN_CHANGES_MAX: usize = 4096;
-/// Room for a hop, and for the verdicts that ride along.
+/// Enough for one hop, and for a few verdicts in the same record.
 const USUAL_CHANGES: usize = 6;
-/// How long a change that nobody waits for may wait for a record to ride on.
+/// How long a change that is not urgent may wait to share a record with one that is.
 const RIDE_WAIT: Duration = Duration::from_millis(100);
 
-/// Something that tells the outside what the speculative state says.
+/// An output that reveals the speculative state, and so must wait for a commit.
 pub enum Held {
     Verdict(Message),
     Reply(Ticket, Reply),
@@ -44,10 +46,10 @@ pub enum Held {
 #[derive(Default)]
 struct Record {
     changes: Vec<Change>,
-    /// What is stored instead of some of them, by position. The leader applies the originals, and
-    /// so need not put together an image that it has.
+    /// The deltas that are stored instead of some of the changes, by position. The leader applies the
+    /// original changes, so that it need not rebuild an image that it already has.
     deltas: BTreeMap<usize, Change>,
-    /// Of the changes in full, which is the work of applying them.
+    /// The size of the original changes, which measures the work of applying them.
     bytes: usize,
     programs: BTreeSet<ProgramHash>,
     held: Vec<Held>,
@@ -153,8 +155,9 @@ impl Draft {
         self.open.changes.push(change);
     }
 
-    /// Lets it out once all that has been decided so far is committed. Even if nothing has been, a
-    /// record is committed first, which proves that this is still the leader and makes a read current.
+    /// Holds an output until everything that has been decided so far is committed. Even if there are no
+    /// changes, a record is committed first. That proves that this replica is still the leader, so a
+    /// read cannot be stale.
     pub fn hold(&mut self, held: Held) {
         self.due = Some(Moment(0));
         self.open.held.push(held);
@@ -181,7 +184,7 @@ impl Draft {
         Some(Proposal { record, programs })
     }
 
-    /// Applies the oldest proposal to the committed state, and gives up what it held.
+    /// Applies the oldest proposal to the committed state, and returns the outputs that it held.
     pub fn commit(
         &mut self,
         record: &Bytes,

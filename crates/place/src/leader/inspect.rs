@@ -1,5 +1,5 @@
-//! Answering looks. They have a line of their own, so that a place that can commit nothing, which is
-//! when it is most wanted, can still be looked at.
+//! Answering inspect queries. They have their own queue and need no commit, so a place can be inspected
+//! even when it cannot commit anything, which is when an operator most needs to inspect it.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -12,14 +12,14 @@ use crate::long::Work;
 use crate::place::{Context, Output};
 use crate::state::State;
 
-/// Beyond either of these a look is turned away, and its sender tries again.
+/// Beyond either of these limits a query is rejected as busy, and its sender tries again.
 const WAITING_MAX: usize = 64;
 const PENDING_DUMPS_AT_ONCE_MAX: usize = 1;
 
 #[derive(Default)]
 pub struct InspectQueue {
     waiting: VecDeque<(Ticket, PlaceId, InspectQuery)>,
-    /// Those that other threads are finishing.
+    /// How many queries worker threads are finishing.
     pending_dumps: usize,
 }
 
@@ -37,7 +37,7 @@ impl Leader {
         }
     }
 
-    /// One a turn, so that the place's own work goes on between them.
+    /// Runs one query per call of `advance`, so that the place's own work goes on between queries.
     pub(super) fn run_inspect(&mut self, committed: &State, context: Context<'_>) {
         let Some((ticket, at, query)) = self.inspect_queue.waiting.pop_front() else { return };
         let offered_for = |to, sequence| self.transmitter.offered_for(context.now, to, sequence);
@@ -53,7 +53,7 @@ impl Leader {
         let pending_dump =
             inspector.inspect(at, query).map(|pending_dump| pending_dump.of_launch(launch.clone()));
         let reply = match pending_dump {
-            // It is asked again, and by then the successor answers.
+            // The client will retry, and the successor will answer once it has taken over.
             _ if committed.lifecycle.is_frozen() => Reply::Rejected(Rejection::Busy),
             Ok(pending_dump) if pending_dump.is_quick() && !is_isolated => {
                 Reply::View(Box::new(match launch {

@@ -1,8 +1,8 @@
-//! What only the leader of a place does: decide, run agents, and send.
+//! The work that only a place's leader does: deciding offers, running agents, and sending messages.
 //!
-//! All that is here is lost when it is deposed, and the next leader rebuilds what matters from the
-//! committed state. Every decision goes through [`Draft::change`], so that the speculative state is
-//! always exactly what the committed one will be.
+//! All the state in this module is discarded when the leader is deposed, and the next leader rebuilds
+//! what it needs from the committed state. Every decision goes through [`Draft::change`], so that the
+//! speculative state is always exactly what the committed state will become.
 
 mod admission_control;
 mod announce;
@@ -62,7 +62,7 @@ pub struct Leader {
     queued_offers: BTreeSet<(PlaceId, PlaceId, Sequence)>,
     /// How many of those are launches.
     queued_launches: usize,
-    /// The scans that other threads are running, and the offers that wait for some of them.
+    /// How many scans worker threads are running. `scanned_offers` lists the offers that wait for one.
     long_scans: usize,
     scanned_offers: BTreeSet<(PlaceId, Sequence)>,
     admission: Admission,
@@ -99,7 +99,8 @@ impl Leader {
         heard: Option<SteadyClock>,
     ) -> Leader {
         let mut draft = Draft::new(committed.clone(), !context.transit.is_zero());
-        // The record in which that agent left was committed, so more disks were lost than allowed.
+        // A leader lacks a resident's image only if it also lacks the committed record in which that
+        // resident left. So the place has lost committed data.
         if committed.lacks_payload_for(committed) {
             draft.change(Change::Halt);
         }
@@ -133,8 +134,8 @@ impl Leader {
         self.draft.state()
     }
 
-    /// See [`Place::repack`](crate::Place::repack). A tree that has been emptied keeps its root, and a
-    /// queue keeps the room that it needed at its longest. Their copies do neither.
+    /// See [`Place::repack`](crate::Place::repack). An emptied tree keeps its root node, and a queue
+    /// keeps its largest capacity. Cloning them frees both.
     pub fn repack(&mut self, committed: &State) {
         self.draft.repack(committed);
         self.queued_offers = self.queued_offers.clone();
@@ -147,7 +148,8 @@ impl Leader {
         self.outputs.shrink_to_fit();
     }
 
-    /// Launches on offer do not count: enough of them would refuse each other for ever.
+    /// Offered launches are not counted. Otherwise enough of them would saturate the node and cause
+    /// each other to be refused for ever.
     pub fn agents_under_way(&self) -> usize {
         let arrivals = self.queued_offers.len() - self.queued_launches;
         self.transmitter.queueing_agents() + self.scheduler.len() + arrivals
@@ -174,7 +176,8 @@ impl Leader {
                 self.outputs.extend(data_loss::reminder(committed, &message));
                 self.handle_offer(committed, context, message)
             }
-            // It answers an offer of a retired place, whose numbers mean nothing in this outbox.
+            // This answers an offer of a retired place, whose sequence numbers mean nothing in this
+            // outbox.
             _ if message.to != committed.id => {}
             Body::Want { attempt } => {
                 self.outputs.extend(self.transmitter.handle_want(
@@ -251,7 +254,8 @@ impl Leader {
             }
         }
         if self.draft.state().is_ready_to_hand_over() {
-            // The time left of its timeouts counts from now, however long it has been idle.
+            // Update the clock first, so that the time left on each timeout is right even if the place
+            // has been idle.
             self.draft.change(Change::Clock(self.clock.now()));
             self.draft.change(Change::HandOver);
         }

@@ -1,4 +1,4 @@
-//! The commands that retire a place. The state's `retire` tells the whole story.
+//! The commands that retire a place. `state/retire.rs` explains the stages.
 
 use std::collections::BTreeSet;
 
@@ -43,7 +43,7 @@ impl Leader {
     ) -> Obeyed {
         let state = self.draft.state();
         match state.lifecycle {
-            // This is the successor, so it is all over.
+            // The command has reached the successor, so the retirement is complete.
             _ if at != state.id => Ok(Reply::Done),
             _ if successor == state.id => {
                 Err(Rejection::Invalid("a place cannot succeed itself".to_owned()))

@@ -1,8 +1,9 @@
 //! Reading tables for outside clients and for agents at other places.
 //!
-//! A read is tried on the spot. If it would scan too much, it is run on another thread against a copy
-//! of the tables, and takes effect as of that copy. Its answer leaves with a later record, which
-//! shows that all that it saw was committed, and that this was still the leader.
+//! A read is first tried on the place's own thread. If it would scan too much, it runs on a worker
+//! thread against a copy of the tables, and takes effect at the time of that copy. Its answer is held
+//! until a later record commits. That proves that everything it read was committed, and that this
+//! replica was still the leader.
 
 use waypoint_machine::{Answer, TableOperation};
 
@@ -18,11 +19,11 @@ use crate::record::Change;
 use crate::resident::Wakeup;
 use crate::tables::{QUICK_SCAN_BYTES_MAX, Transaction, is_write};
 
-/// Any more are turned away, and their senders try again.
+/// Further long scans are rejected, and their senders try again.
 const LONG_SCANS_AT_ONCE_MAX: usize = 4;
 
 impl Leader {
-    /// Whether it is a read that nothing forbids.
+    /// Whether the operations only read, from a table that this place has and can serve.
     pub(super) fn can_read(&self, at: PlaceId, name: &str, operations: &[TableOperation]) -> bool {
         let state = self.draft.state();
         at == state.id
@@ -53,8 +54,9 @@ impl Leader {
         self.draft.hold(Held::Reply(ticket, answered(answers).unwrap_or_else(Reply::Rejected)));
     }
 
-    /// Says whether the offer is of a long scan, and so is not to be decided yet. Every replica
-    /// performs a short one for itself, but only the answer to a long one is replicated.
+    /// Returns whether the offer contains a long scan, and so must not be decided yet. Every replica
+    /// performs a short scan itself. A long scan runs once, on a worker thread, and only its answer is
+    /// replicated.
     pub(super) fn put_off_long_scan(&mut self, offer: &Message) -> bool {
         let Body::Offer { cargo: Cargo::Letter(letter), .. } = &offer.body else { return false };
         let Letter::TableCall { reply_to, table, operation } = &**letter else { return false };

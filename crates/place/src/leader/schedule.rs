@@ -1,16 +1,17 @@
-//! Running steps, and turning what they did into changes.
+//! Scheduling agents' steps, and turning their effects into changes.
 //!
-//! A step is first tried on the spot with a little fuel, which is enough for nearly all. One that
-//! needs more is run again on another thread, against a copy of the tables, while the place goes
-//! on. It commits if its table calls would still get the same answers. If not, it is run once more
-//! with the place held still, so that it cannot lose for ever.
+//! A step is first tried *inline*, on the place's own thread, with a little fuel. That is enough for
+//! nearly all steps. A step that needs more is *long*: it runs again on a worker thread against a copy
+//! of the tables, while the place continues. A long step commits if its table calls would still get the
+//! same answers. Otherwise it runs once more while the place starts no other work, so that it cannot be
+//! starved by conflicts.
 //!
-//! The steps that the host's backstop isolates get no inline attempt. They have a queue of their own, and run
-//! one at a time, so that they hold up no other agent's long steps.
+//! Steps that the host's backstop isolates get no inline attempt. They have their own queue and run one
+//! at a time, so that they do not delay other agents' long steps.
 //!
-//! While too many letters wait for a home, a step that would add to them is dropped and its agent
-//! held back, and so is any long step of that home's launches. The agent stays a resident, so the
-//! place's capacity bounds those that are held.
+//! While the outbox holds too many letters for a home, a step that would add to them is discarded and
+//! its agent is held back. So is any long step of that home's launches. A held agent remains a
+//! resident, so the place's capacity limits how many are held.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -36,23 +37,24 @@ pub struct Scheduler {
     tenure: u64,
     seed: [u8; 32],
     steps: u64,
-    /// Of the steps that were not recorded on the spot. Nearly all are, and never touch this tree.
+    /// The random seeds of steps that were not recorded after their inline attempt. Such steps are
+    /// rare.
     seeds: BTreeMap<ResidentId, [u8; 32]>,
     runnable: VecDeque<ResidentId>,
-    /// Those whose inline attempt was too short.
+    /// The residents whose inline attempt did not finish.
     long: VecDeque<ResidentId>,
     isolated: VecDeque<ResidentId>,
-    /// It does not count as `running`.
+    /// The isolated step that is running. It is not counted in `running`.
     running_isolated: Option<ResidentId>,
-    /// Those whose long step lost a race for a table.
+    /// The residents whose long step conflicted with another write to the tables.
     contended: VecDeque<ResidentId>,
-    /// Those that wait for the letters towards their home to drain. No queue is empty.
+    /// The residents that wait for the letters towards their home to drain, by home. No queue is empty.
     held: BTreeMap<PlaceId, VecDeque<ResidentId>>,
     running: usize,
     exclusive: Option<ResidentId>,
 }
 
-/// Why a step was not taken on the spot.
+/// Why a step was not recorded after its inline attempt.
 enum Deferred {
     TooLong,
     BackedUp {
@@ -112,7 +114,7 @@ impl Scheduler {
         self.held.entry(home).or_default().push_back(id);
     }
 
-    /// One at a time, since its step may use up all the room that there is.
+    /// Releases one held resident at a time, because its step may fill the outbox again.
     fn release(&mut self, state: &State) -> Option<ResidentId> {
         let home = self.drained_home(state)?;
         let queue = self.held.get_mut(&home)?;
@@ -155,10 +157,12 @@ impl Scheduler {
         self.can_start_isolated().then(|| self.isolated.pop_front())?.map(|id| (id, true))
     }
 
-    /// No two steps share a seed, and hashing it is left to the few that want randomness.
+    /// Returns the random seed for a step. No two steps share a seed. Only a step that uses randomness
+    /// pays for hashing it.
     ///
-    /// A step that is run again keeps its seed. What it drew may be why it was too long or held back,
-    /// and a second draw would make those outcomes rarer than its source says.
+    /// A step that is run again keeps its seed. The numbers that it drew may be why it was too long or
+    /// was held back, so drawing again would make those outcomes less likely than the agent's source
+    /// says.
     fn seed_for(&mut self, id: ResidentId) -> [u8; 32] {
         self.steps += 1;
         let mut seed = self.seed;
@@ -172,15 +176,17 @@ impl Scheduler {
 }
 
 impl Leader {
-    /// If the arrival's step is short, the agent is stored only as it stands after it.
+    /// Runs the first step of an agent that has arrived. If the step finishes inline, only the state
+    /// after it is stored.
     pub(super) fn receive_agent(&mut self, context: Context<'_>, resident: Resident) {
         let id = self.draft.state().residents.next_id();
         let Err(reason) = self.try_step(context, id, resident.clone()) else { return };
-        // So that it is known since when it has been running.
+        // Update the clock, so that the resident records when it began to run.
         self.draft.change(Change::Clock(self.clock.now()));
         self.take_events();
         self.draft.change(Change::Put { id, resident: Box::new(resident) });
-        // The one event is that it can run, and it has had its inline attempt.
+        // The only event says that the agent is runnable. Discard it, because the inline attempt has
+        // been made.
         self.draft.drain_events().for_each(drop);
         self.scheduler.defer(id, reason);
     }
@@ -246,7 +252,8 @@ impl Leader {
 
     fn backed_up_home(&self, resident: &Resident) -> Option<PlaceId> {
         let home = resident.terms.home;
-        // Letters to a lost home drain only after the loss recovery, which waits for the stranded.
+        // Letters to a lost home drain only after the loss recovery, which waits for stranded agents.
+        // Holding a stranded agent back would therefore deadlock.
         let is_stranded = resident.wait == Wait::Over(Wakeup::Stranded);
         (!is_stranded && self.draft.state().outbox.is_backed_up(home)).then_some(home)
     }
@@ -267,7 +274,7 @@ impl Leader {
 
     fn try_inline(&mut self, context: Context<'_>, step: AgentStep) -> Result<(), Deferred> {
         let (id, attempt) = (step.id, step.watched_attempt(context.backstop, INLINE_FUEL));
-        // The step's copy of the tables is gone by the time they change, so they change in place.
+        // Drop the step's copy of the tables first, so that its writes need not copy any pages.
         drop(step);
         let (effects, _) = attempt.ok_or(Deferred::TooLong)?;
         if !effects.posts.is_empty()

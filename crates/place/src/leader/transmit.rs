@@ -1,10 +1,11 @@
-//! The source's end of a handoff: offering until there is a verdict, and then settling.
+//! The source's end of a handoff: repeating an offer until there is a verdict, and then *settling* the
+//! offer by recording that verdict.
 //!
-//! The transmitter is only ever shown the committed state, so it cannot offer what might be undone.
-//! No timer here ends anything: silence only ever leads to asking again.
+//! The transmitter reads only the committed state, so it cannot offer something that might be undone.
+//! It never gives up on an offer: a timeout only causes another probe.
 //!
-//! Nearly every offer has its verdict long before a retry is due, so a first try sets no timer of
-//! its own. When the oldest of them falls due, those that are still unsettled are given theirs.
+//! Nearly every offer gets its verdict long before a retry is due, so first attempts share one timer.
+//! When that timer fires, each offer that is still unsettled gets a timer of its own.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -21,16 +22,17 @@ use crate::record::Change;
 use crate::resident::Wait;
 use crate::state::{Item, State};
 
-/// A larger cargo is announced first, so that a full place can refuse it unseen.
+/// A larger cargo is preceded by a probe, so that a full place can refuse it without receiving it.
 const UNANNOUNCED_BYTES_MAX: usize = 256 << 10;
 /// The same, towards a place that has just refused an agent.
 const UNANNOUNCED_TO_FULL_BYTES_MAX: usize = 1 << 10;
 const FIRST_RETRY_AFTER: Duration = Duration::from_millis(500);
 const RETRY_AFTER_MAX: Duration = Duration::from_secs(2);
-/// An agent counts once more for each so many bytes. Fewer large ones keep a node busy, and those that
-/// only wait end up in checkpoints and at the third replica.
+/// For backpressure, an agent counts as one more agent for each this many bytes. It takes fewer large
+/// agents to keep a node busy, and the images of those that wait end up in checkpoints and at the lazy
+/// follower.
 const WEIGHT_STEP_BYTES: usize = 4 << 10;
-/// A few of the largest must not look like a crowd.
+/// The weight is capped, so that a few very large agents do not saturate the node.
 const WEIGHT_MAX: usize = 16;
 const RETRIES_PER_TURN_MAX: usize = 256;
 
@@ -40,7 +42,7 @@ type Key = (PlaceId, Sequence);
 pub struct Transmitter {
     unsettled: BTreeMap<Key, Attempts>,
     timers: BTreeSet<(Moment, Key)>,
-    /// No first try that lacks a timer is due before this.
+    /// The shared timer: no offer that lacks a timer of its own is due before this moment.
     untimed_due: Option<Moment>,
     backpressure: Backpressure,
     /// The places whose last verdict on an agent was that they are full.
@@ -68,7 +70,8 @@ fn weight(cargo: &Cargo) -> u8 {
 }
 
 impl Transmitter {
-    /// An earlier leader may or may not have sent what is in the outbox, so all of it is asked about.
+    /// An earlier leader may or may not have sent what is in the outbox, so every item is probed at
+    /// once.
     pub fn new(committed: &State, now: Moment) -> Transmitter {
         let mut transmitter = Transmitter::default();
         for (to, sequence, item) in committed.outbox.iter() {
@@ -151,7 +154,8 @@ impl Transmitter {
         attempt: u32,
     ) -> Option<Output> {
         let key = (to, sequence);
-        // The answer to a probe that went before the cargo says nothing about that cargo.
+        // A `Want` that answers a probe from before the cargo was sent does not mean that the cargo was
+        // lost.
         self.unsettled.get(&key).filter(|attempts| attempt > attempts.probes_before_cargo)?;
         let message = offer(committed, key, cargo(committed, key)?);
         let attempts = self.untrack(key)?;
@@ -270,7 +274,8 @@ impl Leader {
             }
             _ => {}
         }
-        // Whoever waits for this is woken, and then its own step makes the record urgent.
+        // This change is not urgent. If an agent waits for the verdict, its next step makes the record
+        // urgent.
         let change = Change::Settle { to, sequence, verdict };
         self.draft.change_at_leisure(change, now);
     }

@@ -1,11 +1,11 @@
-//! A state's tables, and the writes that have yet to be made to them.
+//! A state's tables, together with a backlog of writes that have not been applied to them yet.
 //!
-//! A write is applied to four states, and only one of them is ever read: the leader's speculative
-//! one. To make a single write is to walk a tree that has left the cache. So the other three let
-//! writes gather, and make them in the order of their keys, each row once. A row is then usually in
-//! the same page as the last.
+//! Each write is applied to four states: the committed state of each replica, and the leader's
+//! speculative state. Agents and clients read only the speculative one. A single write is slow, because
+//! the table has usually left the CPU cache. So the other three states collect writes and apply them in
+//! key order, once per row, which usually puts each row in the same page as the one before.
 //!
-//! How far behind a state is differs between replicas, and nothing can depend on it.
+//! The length of the backlog differs between replicas, so no behaviour may depend on it.
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
@@ -48,7 +48,7 @@ impl Backlogged {
         self.bytes = 0;
     }
 
-    /// For a state that is never left behind.
+    /// The tables of a state that has no backlog. Panics if there is one.
     pub fn current(&self) -> &Tables {
         assert!(self.writes.is_empty(), "tables are read that lack some writes");
         &self.tables

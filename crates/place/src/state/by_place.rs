@@ -1,8 +1,9 @@
-//! A small value for each place, found with one look at memory.
+//! A map from places to small values, in which a lookup takes one memory access.
 //!
-//! A node holds hundreds of these and comes back to each only after it has left the cache, so a
-//! tree's three levels are three misses or more. Places are numbered densely, so here an id is a
-//! position in an array. The array has a bound, since an id may be garbled, and a tree takes the rest.
+//! A node holds hundreds of these maps, and each has usually left the CPU cache by the time it is used
+//! again, so a tree of three levels would cost at least three cache misses. Places are numbered
+//! densely, so an id can be an index into an array. A corrupt id could be huge, so the array's length
+//! is bounded, and higher ids go into a tree.
 
 use std::collections::BTreeMap;
 

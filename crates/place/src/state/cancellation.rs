@@ -1,8 +1,9 @@
-//! Stopping agents whose whereabouts nobody knows.
+//! Cancellation: stopping agents that may be at any place.
 //!
-//! A hop tells its home nothing, so a home that wants an agent stopped tells every place. It sends
-//! its whole list, numbered, and each list replaces the last: a burst of failures is one letter to
-//! each place, and an ended launch drops out of every list by itself.
+//! An agent does not tell its home when it hops, so a home that wants an agent stopped must tell every
+//! place. The home sends its whole list of cancellations with a version number, and each list replaces
+//! the previous one. A burst of failures therefore costs one letter to each place, and a launch that
+//! has ended is simply missing from the next list.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -21,7 +22,7 @@ pub struct Cancellations {
     /// The version that each place was last sent, unless that list was empty.
     announced: BTreeMap<PlaceId, u64>,
     heard_versions: BTreeMap<PlaceId, u64>,
-    /// Each with the place that it came from.
+    /// The cancellations that this place has received, each with the place that sent it.
     heard: BTreeMap<Target, (Cancellation, PlaceId)>,
 }
 
@@ -65,7 +66,8 @@ impl Cancellations {
         }
     }
 
-    /// Takes over a retired place's. The next announcement replaces whatever that place last sent.
+    /// Takes over a retired place's cancellations. The next announcement replaces the list that the
+    /// retired place sent last.
     pub fn absorb(&mut self, other: Cancellations) {
         self.issued.extend(other.issued);
         self.announced.extend(other.announced.into_keys().map(|place| (place, 0)));
@@ -88,14 +90,16 @@ impl State {
         if self.cancellations.cancelled_batches.contains(&launch.batch) {
             return Some(Cancellation::Requested);
         }
-        // An agent can outlive its launch's record, and this is its owner's last word on it.
+        // After a place is lost, an agent can outlive its launch record. If the owner has forgotten the
+        // batch, the agent must stop.
         if self.loss_recovery.has_losses() && self.forgotten.contains(&launch.batch) {
             return Some(Cancellation::Requested);
         }
         Target::find(&self.cancellations.heard, resident).map(|(cancellation, _)| *cancellation)
     }
 
-    /// Cuts their sleep short. Every other wait ends by itself, and the next step sees the cancellation.
+    /// Wakes the sleeping agents that are cancelled. Every other kind of wait ends by itself, and the
+    /// agent's next step then sees the cancellation.
     pub(super) fn wake_cancelled(&mut self, events: &mut Vec<Event>) {
         let sleepers = self
             .residents

@@ -1,8 +1,9 @@
-//! Shutting out a place that has been declared lost, whose replicas may yet come back.
+//! Fencing: ignoring a place that has been declared lost, because its replicas may still come back.
 //!
-//! A place fences as soon as its directory shows the loss. From then on it takes nothing from the
-//! lost one, and what it had on offer there will never have a verdict. A hop in doubt is never
-//! resumed, for the agent may have been accepted and gone on: its copy serves only for a report.
+//! A place fences a lost place as soon as its directory shows the loss. From then on it accepts nothing
+//! from the lost place, and its unsettled offers to that place will never get a verdict. An agent that
+//! was in doubt towards the lost place is *stranded*. It is never resumed, because the lost place may
+//! have accepted it and passed it on. Its copy here is used only for a failure report.
 
 use waypoint_machine::{Answer, Problem};
 
@@ -22,15 +23,18 @@ impl State {
     }
 
     fn shut_out(&mut self, lost: PlaceId, era: Era, events: &mut Vec<Event>) {
-        // It was lost while it retired, and its handover state had come. The letters to it have not.
+        // The place may have been lost while retiring, after its handover state arrived here. That
+        // state is discarded, because it lacks the letters that were still on their way.
         self.homes.remove(&lost);
         self.cancellations.hear(lost, u64::MAX, &[], Vec::new());
         for item in self.outbox.begin_again(lost, era) {
             match item {
                 Item::Hop(id) => self.wake(id, Wakeup::Stranded, events),
-                // It may have started. The loss recovery tells the stand-in of the claim.
+                // The launch may have started, so its claim is kept. Loss recovery tells the stand-in
+                // about it.
                 Item::Launch(claimed) => self.settle_claim(&claimed, Verdict::Accepted),
-                // The stand-in has read nothing, so this may save the launch's result.
+                // The stand-in has read no letters yet, so sending this one again may save the launch's
+                // result.
                 Item::Letter(letter) if is_news_for_home(&letter) => {
                     self.outbox.push(lost, Item::Letter(letter), events)
                 }
@@ -53,7 +57,8 @@ impl State {
     }
 }
 
-/// Whether it tells a home something, and needs no answer. Those who wait for one are stopped.
+/// Whether the letter only informs a home, and needs no answer. Agents that wait for an answer from a
+/// lost home are stopped instead.
 fn is_news_for_home(letter: &Letter) -> bool {
     match letter {
         Letter::Posts(letter) => !matches!(letter.posts.last(), Some(Post::Await { .. })),

@@ -1,9 +1,9 @@
-//! The receiving end of the channels between places: the verdicts that their sources may still ask
-//! for. A mere high-water mark would forget which of them were refusals, and so drop or double an
-//! agent.
+//! The receiving end of the channels between places. It stores the verdicts that a source may still ask
+//! for. Storing only the highest number seen would not be enough: the place would forget which offers
+//! it refused, and could then lose or duplicate an agent.
 //!
-//! Nearly every verdict is an acceptance of a number just above its source's floor, and is one bit
-//! beside that floor. Only the others are kept in a tree, which is usually empty.
+//! Nearly every verdict accepts a number just above its source's floor, and is stored as one bit in a
+//! 64-bit window that starts at the floor. All other verdicts go into a tree, which is usually empty.
 
 use std::collections::BTreeMap;
 
@@ -78,7 +78,7 @@ impl Inbound {
             self.others.extract_if((from, window.floor)..(from, floor), |_, _| true).for_each(drop);
             window.raise(floor);
             if self.others.is_empty() {
-                // An emptied tree keeps its root, and every later look would fetch it.
+                // An emptied tree keeps its root node, which every later lookup would have to fetch.
                 self.others = BTreeMap::new();
             }
         }

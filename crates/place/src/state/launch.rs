@@ -1,9 +1,10 @@
-//! One running launch, at its home.
+//! The launch record: what a home stores about one running launch.
 //!
-//! Everything that its agents say to each other or to their owner passes through here. Each machine
-//! numbers its letters, and the home reads them in that order wherever they were posted. A new
-//! machine's letters are read only after the post that announced it. So the home sees the launch in
-//! an order that respects cause, and knowing when it has ended takes no more than counting.
+//! Everything that the launch's agents send to each other or to their owner passes through the home.
+//! Letters can arrive in any order, so each machine numbers its letters, and the home reads them in
+//! that order, whichever places they came from. The home reads a new machine's letters only after the
+//! post that announced the machine. The home therefore sees events in causal order, and can tell that
+//! the launch has ended by counting the agents that were born and the agents that ended.
 
 use std::collections::BTreeMap;
 

@@ -1,18 +1,21 @@
-//! Loans: a small machine that only talks leaves a copy of itself with its mailbox.
+//! Loans: a small machine that only exchanges messages lends a copy of itself to its home.
 //!
-//! A message that goes from the home to its receiver, and an answer that comes back, cost two commits.
-//! But a step that uses nothing of its place (no table, clock, random number, hop or new agent) does
-//! the same wherever it runs. So after one such step a machine sends its image along with its next wait. When
-//! that wait ends, the home's leader tries the next step there and then, and if it is another of
-//! that kind, commits it in the record that brought the message. Otherwise the attempt is dropped,
-//! and the machine is *given back*: the letter that wakes it carries its newest image.
+//! Mailboxes are at the home, so delivering a message to an agent and getting its answer back takes two
+//! commits. But a step that uses nothing of its place (no table, clock, random number, hop or new
+//! agent) has the same effect wherever it runs. So after one such step, a machine sends its image to
+//! the home along with its next wait. When that wait ends, the home's leader tries the next step
+//! itself. If that step also uses nothing of its place, the leader commits it in the same record as the
+//! message. Otherwise the leader discards the attempt and *gives the machine back*: the letter that
+//! wakes the machine carries its newest image.
 //!
-//! The agent never leaves its place, and is counted, refused room for, and lost there. Its place runs
-//! nothing of it until the one letter that it waits for comes, and the home runs nothing of it once
-//! that letter is posted, so no step can be taken twice. A home is never obliged to run anything.
+//! The agent never leaves its place. It counts towards that place's capacity, and is lost if that place
+//! is lost. No step can run twice, because the place does not run the agent until the home's letter
+//! arrives, and the home does not run it after sending that letter. A home may always give a machine
+//! back without running it.
 //!
-//! If the agent is lost, its report is made from the home's last copy, unless a hop has left a newer
-//! one. So the home keeps that copy after giving it back, and keeps the code of running launches.
+//! If the agent is lost, its report is made from the home's last copy, unless a hop left a newer copy
+//! elsewhere. The home therefore keeps its copy after giving the machine back, and keeps the code of
+//! its running launches.
 
 use std::collections::VecDeque;
 
@@ -34,12 +37,13 @@ pub struct Woken {
     pub wakeup: Wakeup,
 }
 
-/// Oldest first, each with its home and launch. The leader empties it in the record that fills it.
+/// The lent machines whose waits have ended, oldest first, each with its home and launch. The leader
+/// empties this queue in the same record that fills it.
 pub type WokenLoans = VecDeque<(PlaceId, LaunchKey, Woken)>;
 
 impl State {
-    /// The oldest woken machine has taken a step here, and posted this. If none is woken the record
-    /// is false, and every replica alike ignores the step.
+    /// Applies the posts of a step that the oldest woken machine took here. If no machine is woken, the
+    /// record is invalid, and every replica ignores the step.
     pub(super) fn step_at_home(&mut self, posts: Vec<Post>, events: &mut Vec<Event>) {
         let Some((home, key, woken)) = self.woken.pop_front() else { return };
         self.with_launch(home, &key, events, |launch, effects| {
@@ -67,7 +71,8 @@ impl State {
         }
     }
 
-    /// A machine that has been cancelled meanwhile, by the loss of its home, stays so.
+    /// Wakes a lent machine with the image that its home gave back. If the machine was cancelled in the
+    /// meantime because its home was lost, it stays cancelled.
     pub(super) fn take_back(
         &mut self,
         id: ResidentId,

@@ -1,19 +1,21 @@
-//! After a place is declared lost: finding out which agents were lost with it.
+//! Loss recovery: finding out which agents were lost with a place that has been declared lost.
 //!
-//! Nobody knows where an agent is, and the others do not stand still to be counted. So every
-//! surviving place is taken through the [`Phase`]s, each finished everywhere before the next begins.
-//! An agent that is alive is seen somewhere between `Watch` and `Report`, because each place first
-//! waits for the verdicts on all that it had in flight. A home then reports whomever nobody saw.
+//! Nothing tracks where agents are, and the surviving agents keep moving while they are counted. So the
+//! coordinator takes every surviving place through the [`Phase`]s, and each phase finishes everywhere
+//! before the next begins. Every living agent is seen at some place between `Watch` and `Report`,
+//! because each place first waits for the verdicts on everything that it had in flight. Each home then
+//! reports as lost those of its agents that no place saw.
 //!
-//! Letters are lost with a place too, and a home must tell those from letters that are merely late.
-//! So it is told only how many each machine had sent before `List`. By `Judge` all of those have
-//! arrived, unless they never will, and so has the post that announces each of those machines.
+//! Letters are lost with a place too, and a home must distinguish lost letters from late ones. So the
+//! home is told only how many letters each machine had sent before `List`. By `Judge`, each of those
+//! letters has arrived or never will, and the same holds for the post that announces each machine.
 //!
-//! The place that answers for a lost one is its *stand-in*. Every survivor tells it which launches
-//! had their records or their claims at the lost place, and it rebuilds those. A launch whose home and
-//! registrar were both lost may have run and left no trace, so for the batches that existed then, the
-//! stand-in refuses ids that it does not know. That is why each place keeps the name of every batch
-//! that has taken a step there, until it is forgotten.
+//! The place that answers for a lost one is its *stand-in*. Every surviving place tells the stand-in
+//! which launches had their launch records or claims at the lost place, and the stand-in rebuilds them.
+//! A launch whose home and registrar were both lost may have run without leaving any trace. So in the
+//! batches that existed at the time of the loss, the stand-in refuses ids that it does not know. To
+//! find those batches, each place keeps the name of every batch that has taken a step there, until the
+//! batch is forgotten.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -26,25 +28,28 @@ use crate::resident::{Limits, Resident, Wait, Wakeup};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Phase {
-    /// Wait until the place has fenced, and has written home about each agent that this stranded.
+    /// Wait until the place has fenced the lost place, and has sent a letter to the home of each agent
+    /// that the fence stranded.
     #[default]
     Fence,
-    /// Note every agent that is or comes here, and settle all that was in flight.
+    /// Start noting every agent that is here or arrives, and wait for the verdicts on everything in
+    /// flight.
     Watch,
     /// Each home lists the agents that it believes to be alive.
     List,
     /// Wait until each caller whose agent has left has told its home so.
     Part,
-    /// Tell each home whom this place has seen.
+    /// Tell each home which of its agents this place has seen.
     Report,
-    /// Each home fails those on its list whom nobody saw.
+    /// Each home fails the agents on its list that no place saw.
     Judge,
 }
 
-/// One phase of one loss recovery. Every place is given the same.
+/// The order to carry out one phase of one loss recovery. Every place is given the same order.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LossRecoveryOrder {
-    /// Higher for each new loss recovery. One that is interrupted by another loss is simply overtaken.
+    /// Higher for each new loss recovery. If another place is lost meanwhile, the new recovery replaces
+    /// this one.
     pub era: Era,
     pub phase: Phase,
     /// The places that have been lost since the last loss recovery ended, and those that they answered for,
@@ -62,7 +67,8 @@ pub struct LiveAgent {
     pub agents: BTreeSet<AgentId>,
     /// `None` if it was first seen too late for its letters to be waited for.
     pub letters_sent: Option<u64>,
-    /// For a stand-in, which has no other record of them. A letter does not show them.
+    /// The launch's limits. A stand-in needs them, because it has lost the launch record. `None` if the
+    /// machine was seen only through a letter.
     pub limits: Option<Limits>,
 }
 
@@ -74,13 +80,13 @@ pub struct LossRecovery {
     lost: BTreeMap<PlaceId, Era>,
     era: Era,
     reached: (Era, Phase),
-    /// Where each channel stood when the phase began.
+    /// For each channel, the floor that it must reach before the current phase is over.
     marks: BTreeMap<PlaceId, Sequence>,
-    /// By launch and its home.
+    /// The machines that have been seen alive, by launch and home. `None` outside `Watch` to `Report`.
     seen: Option<BTreeMap<(LaunchKey, PlaceId), LiveAgents>>,
-    /// Those that were leaving their callers when `Part` began.
+    /// The agents that were leaving their callers when `Part` began.
     parting: BTreeSet<(LaunchKey, AgentId)>,
-    /// Those that have taken a step here, and those that had a record here at a `Report`.
+    /// The batches that have taken a step here, or that had a launch record here during a `Report`.
     batches: BTreeSet<Name>,
 }
 
@@ -98,7 +104,7 @@ impl LossRecovery {
         self.era
     }
 
-    /// Says whether it is news.
+    /// Records a loss, and returns whether it was new.
     pub fn note_loss(&mut self, place: PlaceId, era: Era) -> bool {
         self.era = self.era.max(era);
         self.lost.insert(place, era) != Some(era)
@@ -113,7 +119,7 @@ impl LossRecovery {
     }
 
     pub fn note_batch(&mut self, batch: &Name) {
-        // Every step comes this way, and nearly none brings a name that is worth a clone.
+        // This runs for every step, and the name is nearly always known already, so avoid the clone.
         if !self.batches.contains(batch) {
             self.batches.insert(batch.clone());
         }
@@ -123,13 +129,15 @@ impl LossRecovery {
         self.batches.remove(batch);
     }
 
-    /// A copy in doubt proves nothing, but a step that ends in doubt does.
+    /// Notes a resident that is being stored. An old copy in doubt does not prove that its agent is
+    /// alive, but a step that has just ended in a hop does.
     pub fn notice(&mut self, resident: &Resident) {
         self.note_batch(&resident.terms.launch.batch);
         self.list_live_agents(resident, resident.boundaries.len());
     }
 
-    /// A machine that ends as it arrives is seen in no other way.
+    /// Notes the sender of a letter. A machine that ends in its first step after arriving is never
+    /// stored, so its letter is the only sign of it.
     pub fn notice_letter(&mut self, to: PlaceId, letter: &Letter) {
         if let Letter::Posts(posts) = letter {
             self.note_batch(&posts.launch.batch);
@@ -167,7 +175,8 @@ impl LossRecovery {
 impl State {
     /// Whether this place has nothing left to do for a phase that it has begun.
     pub(crate) fn is_loss_recovery_phase_over(&self, phase: Phase) -> bool {
-        // A new coordinator begins again. The later phase may be waiting for places that it has yet to tell.
+        // A new coordinator starts again from the first phase. An earlier phase must count as over,
+        // because the later phase may be waiting for places that the coordinator has not told yet.
         if phase < self.loss_recovery.reached.1 {
             return true;
         }

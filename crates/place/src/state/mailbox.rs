@@ -1,8 +1,8 @@
-//! Mailboxes, calls and joins, all at the launch's home.
+//! Mailboxes, calls and joins, which are all handled at the launch's home.
 //!
-//! A handle names an agent and says nothing of where it is. An agent that wants something asks here
-//! and gives its address, and it cannot move until it is answered. So nothing is ever forwarded,
-//! nothing chases an agent, and a hop costs the home nothing.
+//! A handle names an agent, but does not say where the agent is. An agent that wants a message, a reply
+//! or another agent's result asks its home and gives its own address, and it cannot move until the home
+//! answers. So messages never have to be forwarded to a moving agent, and a hop costs the home nothing.
 
 use std::collections::VecDeque;
 
@@ -17,7 +17,7 @@ use crate::inspect::{Cause, Seen, Waited};
 use crate::letter::{Address, Awaited, Cancellation, End, Loan};
 use crate::resident::Wakeup;
 
-/// A receiver is handed up to this much at once, to spare it a round trip for each message.
+/// A receiver is given up to this much at once, to save a round trip for each message.
 const HANDED_MESSAGES_MAX: usize = 32;
 const HANDED_BYTES_MAX: usize = 16 << 10;
 
@@ -28,12 +28,13 @@ pub struct Member {
     messages: VecDeque<Bytes>,
     message_bytes: u64,
     has_overflowed: bool,
-    /// Each with its caller.
+    /// The calls that wait for this server, each with its caller.
     calls: VecDeque<(AgentId, Bytes)>,
     /// The caller of the call that is running.
     serving: Option<AgentId>,
     waiter: Option<Waiter>,
-    /// The last loan that was given back, and to where. It may be all that survives of the agent.
+    /// The last loan that was given back, and the place that it went to. If that place is lost, this
+    /// may be the only surviving copy of the agent.
     given_back: Option<(PlaceId, Box<Loan>)>,
     joiners: Vec<AgentId>,
     /// What `join` gives, once it has ended.
@@ -55,7 +56,7 @@ enum Wants {
         due: Option<Timestamp>,
     },
     Call,
-    /// The end of another agent, or a reply. That other member remembers it.
+    /// The end of another agent, or a server's reply. That other member records who is waiting for it.
     Other,
 }
 
@@ -82,7 +83,7 @@ impl Member {
         self.end.is_none()
     }
 
-    /// The newest copy of it that the home has, and the place where it then was.
+    /// The home's newest copy of the agent, and the place where the agent was at the time.
     pub fn newest_loan(&self) -> Option<(PlaceId, &Loan)> {
         let lent =
             self.waiter.as_ref().and_then(|it| Some((it.address.place, it.loan.as_deref()?)));
@@ -275,7 +276,7 @@ impl Launch {
         call: Bytes,
         effects: &mut Effects,
     ) {
-        // No cycle is ever let in, so this walk ends.
+        // A call that would form a cycle is always rejected, so this walk ends.
         let mut chain =
             std::iter::successors(Some(server), |each| self.machines.get(each)?.calling);
         if chain.any(|each| each == machine) {

@@ -1,5 +1,5 @@
-//! The sending end of the channels between places. What it remembers grows with the peers and with
-//! what is in flight, never with what has been.
+//! The outbox: the sending end of the channels between places. Its size depends on the number of peers
+//! and on what is in flight, and does not grow with past traffic.
 
 use std::collections::BTreeMap;
 
@@ -13,7 +13,8 @@ use crate::ids::{Era, PlaceId, ResidentId, Sequence};
 use crate::letter::{Address, Letter};
 use crate::resident::Wakeup;
 
-/// Of the letters and launches towards one place. The step that passes it is still taken whole.
+/// The limit on unsettled letters and launches towards one place. The step that crosses the limit is
+/// still committed in full.
 const BACKLOG_BYTES_MAX: usize = 2 << 20;
 
 /// What this place has committed to send, and has no verdict on.
@@ -25,7 +26,8 @@ pub struct Outbox {
     backlog_bytes: BTreeMap<PlaceId, usize>,
 }
 
-/// Nearly all are hops, so the others are boxed to keep the tree of them small.
+/// One entry of the outbox. Nearly all are hops, so the other variants are boxed to keep the tree
+/// small.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Item {
     Hop(ResidentId),
@@ -84,11 +86,11 @@ impl Outbox {
     }
 
     pub fn has_issued(&self, to: PlaceId, sequence: Sequence) -> bool {
-        // Nearly always it is among the items, which the caller is about to look at anyway.
+        // The number is nearly always among the items, which the caller is about to read anyway.
         self.get(to, sequence).is_some() || sequence < self.next.get(to)
     }
 
-    /// Gives what was unsettled.
+    /// Restarts the channel to a lost place in a new era, and returns the items that had no verdict.
     pub fn begin_again(&mut self, to: PlaceId, era: Era) -> Vec<Item> {
         *self.next.get_mut(to) = era.first_sequence();
         self.backlog_bytes.remove(&to);

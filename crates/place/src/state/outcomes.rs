@@ -1,11 +1,12 @@
-//! The outcomes of one batch at one home, in the order in which its launches ended.
+//! The outcomes of one batch at one home, in the order in which the launches ended.
 //!
-//! They may wait here by the million until the batch is forgotten, and every checkpoint holds them
-//! all. So they are frozen in blocks, and the first checkpoint to meet a block compresses it, for
-//! good and for every copy of the state that shares it. That happens on the checkpoint's thread, and
-//! usually after the owner has read them, so a place's own thread pays for neither direction.
+//! Millions of outcomes may stay here until the batch is forgotten, and every checkpoint contains them
+//! all. So they are grouped into blocks, and a full block never changes. The first checkpoint that
+//! includes a full block compresses it in place, for every copy of the state that shares the block.
+//! That happens on the checkpoint's thread, and usually after the owner has read the outcomes, so the
+//! place's own thread rarely has to compress or decompress anything.
 //!
-//! Whether a block is compressed yet differs between replicas, and nothing can depend on it.
+//! Whether a block is compressed yet differs between replicas, so no behaviour may depend on it.
 
 use std::sync::Arc;
 
@@ -16,9 +17,9 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::command::{Outcome, Report};
 use crate::ids::Name;
 
-/// A block is frozen once it has reached this. Larger ones compress hardly any better.
+/// A block is full once it reaches this size. Larger blocks compress hardly any better.
 const BLOCK_BYTES_MIN: usize = 64 << 10;
-/// A larger block is left as it is, since to read it again would hold up the place.
+/// A larger block is not compressed, because decompressing it would hold up the place.
 const COMPRESSED_BLOCK_BYTES_MAX: usize = 1 << 20;
 const COMPRESSION_LEVEL: i32 = 1;
 
@@ -65,7 +66,7 @@ impl Outcomes {
         self.starting_at(*self.positions.get(id)?).next()
     }
 
-    /// The same, with the whole states of its failed agents.
+    /// Like `get`, but includes the saved states of the launch's failed agents.
     pub fn get_with_states(&self, id: &str) -> Option<Arc<Outcome>> {
         self.with_states_from(*self.positions.get(id)?).next()
     }
@@ -98,7 +99,7 @@ impl Outcomes {
         self.full_blocks[passed..].iter().flat_map(of_block).chain(open)
     }
 
-    /// Says whether it has frozen a block.
+    /// Adds an outcome, and returns whether that filled a block.
     pub fn push(&mut self, outcome: Outcome) -> bool {
         let bytes = (outcome_bytes(&outcome) + saved_bytes(&outcome)) as u64;
         self.bytes += outcome.id.len() as u64 + bytes;
@@ -115,7 +116,8 @@ impl Outcomes {
         is_full
     }
 
-    /// Gives up its own copies of the blocks that `earlier` has lately frozen, for that one's.
+    /// Replaces the newest full blocks with the equal blocks of `earlier`, so that both share the
+    /// memory.
     pub fn share_blocks_of(&mut self, earlier: &Outcomes) {
         for (own, other) in self.full_blocks.iter_mut().zip(&earlier.full_blocks).rev() {
             if Arc::ptr_eq(&own.1, &other.1) || own != other {
@@ -145,7 +147,7 @@ impl Block {
         self.0.lock().clone()
     }
 
-    /// None can be missing, for a block is decompressed once before it is believed.
+    /// Decompression cannot fail here, because a block is checked when it is deserialised.
     fn outcomes(&self) -> Vec<Arc<Outcome>> {
         match self.contents() {
             Contents::Plain(outcomes) => outcomes,
@@ -159,7 +161,7 @@ fn compress(outcomes: &[Arc<Outcome>]) -> Option<Bytes> {
     let size_bytes = postcard::experimental::serialized_size(outcomes).ok();
     let room = Vec::with_capacity(size_bytes.filter(|bytes| is_small(*bytes))?);
     let plain = postcard::to_io(outcomes, room).ok()?;
-    // The copy leaves behind the room that was set aside for the worst case.
+    // Copying frees the capacity that the compressor reserved for the worst case.
     Some(Bytes::copy_from_slice(&zstd::bulk::compress(&plain, COMPRESSION_LEVEL).ok()?))
 }
 

@@ -1,10 +1,13 @@
-//! Retiring: how a place ends without anything that names it going wrong.
+//! Retirement: closing a place so that everything that refers to it keeps working. It has three stages:
 //!
-//! It *closes*, and refuses arrivals until its agents and servers have left by themselves. Then it is
-//! *frozen*: it decides nothing more, so that its outbox drains and its state stands still. Last it
-//! *hands over* all that others may still want of it to a successor, in one ordinary letter, which
-//! therefore arrives exactly once. Those who were left unanswered ask again, and once the cluster
-//! map names the successor, that answers in its name, from the same floors and verdicts.
+//! - The place *closes*. It refuses arrivals, and waits until its agents and servers have left.
+//! - The place is *frozen*. It decides no more offers, so its outbox drains and its state stops
+//!   changing.
+//! - The place *hands over* to a successor everything that others may still need. The handover is one
+//!   ordinary letter, so it arrives exactly once.
+//!
+//! Senders that got no answer from the frozen place keep retrying. Once the cluster map names the
+//! successor, the successor answers in the retired place's name, using the same floors and verdicts.
 
 use std::collections::BTreeMap;
 
@@ -20,7 +23,8 @@ use crate::letter::{ClosedBatches, Letter};
 pub enum Lifecycle {
     #[default]
     Open,
-    /// It has turned down the attempts to freeze it up to this one, and a late copy changes nothing.
+    /// The place has declined every attempt to freeze it up to this number, so a late copy of one of
+    /// those commands changes nothing.
     Closed {
         declined: u64,
     },
@@ -34,11 +38,11 @@ pub enum Lifecycle {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct HandoverState {
     homes: BTreeMap<PlaceId, Home>,
-    /// The timeouts of those who wait for messages, by the clock below.
+    /// The timeouts of the agents that wait for messages, measured by `clock`.
     alarms: Vec<(Timestamp, Alarm)>,
     clock: Timestamp,
     cancellations: Cancellations,
-    /// Those that a later loss recovery must hear of.
+    /// The batches that a later loss recovery must be told about.
     batches: Vec<Name>,
     /// The successor may have been added after these were cancelled or forgotten.
     closed: ClosedBatches,
@@ -55,15 +59,15 @@ impl HandoverState {
         self.homes.values().flat_map(Home::programs)
     }
 
-    /// A guess, and large enough that it is announced before it is sent.
+    /// A fixed estimate, which is large enough that the letter is preceded by a probe.
     pub fn size_bytes(&self) -> usize {
         1 << 20
     }
 }
 
 impl State {
-    /// Whether it still decides offers from this source. What a frozen place has sent to itself
-    /// must be let in, or its outbox would never drain.
+    /// Whether the place still decides offers from this source. A frozen place must accept what it sent
+    /// to itself, or its outbox would never drain.
     pub(crate) fn listens_to(&self, source: PlaceId) -> bool {
         !self.loss_recovery.is_lost(source) && (!self.lifecycle.is_frozen() || source == self.id)
     }

@@ -1,7 +1,7 @@
-//! Outside clients' sessions, by which a write that is sent again applies once.
+//! Client sessions, which make a write apply only once even if the client sends it again.
 //!
-//! The place makes the ids and never reuses one. So it can tell a session that it has forgotten
-//! from one that is new, and say "I no longer know" instead of applying a write twice.
+//! The place assigns the session ids and never reuses one. It can therefore tell an expired session
+//! from a new one, and answer that the session has expired instead of applying a write twice.
 
 use std::collections::BTreeMap;
 

@@ -1,8 +1,10 @@
-//! What an agent reads from `now()`. None of it is seen by another agent, or moves its place's clocks.
+//! The time that an agent reads from `now()`. Its readings affect no other agent, nor its place's
+//! clocks.
 //!
-//! A step is a pure function, so it is given the time of day once, and within the step the time moves
-//! with the fuel. An agent may therefore end a step a little ahead of its place, and it may hop to a place
-//! whose clock is a little behind. It carries its last reading, so that it sees neither as a step back.
+//! A step is a pure function, so it is given the time of day once, and within the step the time
+//! advances with the fuel spent. An agent may therefore end a step slightly ahead of its place's clock.
+//! It may also hop to a place whose clock is slightly behind. The agent carries its last reading, so
+//! that in neither case does it see time go backwards.
 
 use crate::ids::Timestamp;
 

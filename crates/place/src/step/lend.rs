@@ -1,4 +1,5 @@
-//! Which steps could have been taken anywhere, and so which machines are lent to their homes.
+//! Deciding which machines are lent to their homes: those whose last step was *placeless*, which means
+//! that it would have had the same effect at any place. `state/loan.rs` explains loans.
 
 use waypoint_machine::{Answer, Request};
 
@@ -8,7 +9,8 @@ use crate::resident::{Boundary, Wait, Wakeup};
 
 /// A step at the home may use this much. A longer one is better spread over the places.
 pub const HOME_FUEL: u64 = 5_000;
-/// The image is stored at the home after each step there, and crosses in letters that have no use for it.
+/// Only small images are lent, because the home stores the image after each step there, and letters
+/// carry it even when it turns out not to be needed.
 const LENT_BYTES_MAX: usize = 2 << 10;
 
 /// Whether the answer is the same at any place, and granting it changes nothing at this one.
@@ -22,7 +24,8 @@ pub fn is_placeless(request: &Request) -> bool {
         | Request::Join { .. }
         | Request::Call { .. }
         | Request::TakeCall => true,
-        // What it drew may be why the attempt is dropped, and a second draw would load the dice.
+        // The number that was drawn may be why an attempt is discarded, so drawing again would bias the
+        // result.
         Request::Random { .. } => false,
         Request::Places
         | Request::Now
@@ -37,8 +40,9 @@ pub fn is_placeless(request: &Request) -> bool {
 }
 
 impl AgentStep {
-    /// For a short step that made only placeless requests. If it led from one wait for the home to
-    /// another, the next is likely to do so too, and the image goes along.
+    /// Lends the machine to its home if that is likely to help. Call this after a short step that made
+    /// only placeless requests. If the step led from one wait for the home to another, the next step
+    /// will probably do so too.
     pub(super) fn lend(&self, effects: &mut Effects) {
         let Effects { resident, posts, .. } = effects;
         let (Wait::Home { is_lent, .. }, Some(Post::Await { loan, .. })) =
@@ -47,7 +51,7 @@ impl AgentStep {
             return;
         };
         let image = resident.form.bytes();
-        // Nothing but the image is lent, so nothing else may have to come back.
+        // Only the image is lent, so the machine must have one boundary and an empty inbox.
         let [Boundary { hops, trail, .. }] = &self.resident.boundaries[..] else { return };
         let is_all_in_image = resident.boundaries.iter().all(|boundary| boundary.inbox.is_empty());
         if is_all_in_image && image.len() <= LENT_BYTES_MAX && self.begins_with_an_answer() {
