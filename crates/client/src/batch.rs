@@ -1,4 +1,4 @@
-//! Following one launch, and cancelling or forgetting.
+//! Calls that follow one launch, cancel a launch or a batch, and forget a batch.
 
 use futures_util::stream::BoxStream;
 use hyper::Method;
@@ -10,7 +10,7 @@ use crate::route::Route;
 use crate::{Client, Result};
 
 impl Client {
-    /// One launch's output and any trace, as they come. The last item has its outcome.
+    /// Streams one launch's output and trace as they are produced. The last item has the outcome.
     pub fn follow(&self, batch: &str, id: &str) -> BoxStream<'static, Result<Progress>> {
         let (client, route) = (self.clone(), self.route_launch(batch, id));
         let request = Request::new(Method::GET, &["batches", batch, "launches", id]);
@@ -46,7 +46,8 @@ impl Client {
         self.tell(route, Request::new(Method::POST, path)).await
     }
 
-    /// It fails, and changes nothing, if there is no such batch or while any of the batch runs.
+    /// Deletes a batch's outcomes. The call fails, and changes nothing, if there is no such batch
+    /// or if any of its launches is still running.
     pub async fn forget(&self, batch: &str) -> Result<()> {
         check_name("a batch's name", batch)?;
         self.tell(Route::anywhere(), Request::new(Method::DELETE, &["batches", batch])).await

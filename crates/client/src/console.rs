@@ -11,14 +11,16 @@ const REQUESTS_MAX: usize = 64;
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.');
 
 impl Client {
-    /// The console at the first node that answers, if any does. The client's token is in the fragment,
-    /// which a browser keeps to itself, so the link is as secret as the token.
+    /// Returns a link to the console at the first node that answers, if any does. The client's
+    /// token is in the URL's fragment, which a browser does not send, so the link is as secret as
+    /// the token.
     pub async fn console_link(&self) -> Result<Option<String>> {
         let map_cache = self.nodes.map_cache();
         let ask = async |node: NodeId| -> Result<_> {
             Ok(self.ask::<IgnoredAny>(node, "health").await?.map(|_| node))
         };
-        // In order, so that a browser meets the same address, and certificate, each time.
+        // Answers are taken in node order, so that a browser sees the same address and certificate
+        // each time.
         let mut answers = stream::iter(map_cache.map.node_ids()).map(ask).buffered(REQUESTS_MAX);
         while let Some(answer) = answers.try_next().await? {
             if let Some(node) = answer {

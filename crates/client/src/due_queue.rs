@@ -1,7 +1,9 @@
-//! Which places are due for a request, gathered by node so that several share one.
+//! A queue of the places that are due for a request. It groups them by node, so that several places
+//! share one request.
 //!
-//! The first place that is due goes at once. Those that follow within a short pause go together, so
-//! the number of requests depends on the nodes, and not on the places or on the load.
+//! The first place that becomes due is returned at once. Places that become due during a short
+//! pause after that are returned together. The number of requests therefore depends on the number
+//! of nodes, and not on the number of places or on the load.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -19,7 +21,7 @@ use crate::{Client, Result};
 /// How many chunks may wait for the caller before the work that makes them is held back.
 const OUTLET_CHUNKS_MAX: usize = 16;
 
-/// A `K` is a place, or one of several queues of work for a place.
+/// The key `K` is a place, or one of several queues of work for a place.
 pub struct DueQueue<K = PlaceId> {
     client: Client,
     routes: BTreeMap<K, Route>,
@@ -47,12 +49,13 @@ impl<K: Copy + Ord + Into<PlaceId>> DueQueue<K> {
         }
     }
 
-    /// The place must be neither due already nor in a request.
+    /// Makes a place due now. The place must not be due already, or be part of a request in flight.
     pub fn add(&mut self, home: K) {
         self.due.insert((Instant::now(), home));
     }
 
-    /// Like `add`, but after a pause. It fails if the failed attempt is for good.
+    /// Makes a place due after a backoff, because an attempt at `node` failed. Returns an error if
+    /// the failure is permanent.
     pub fn add_again(&mut self, home: K, node: NodeId, retry_reason: RetryReason) -> Result<()> {
         let route = self.routes.entry(home).or_insert_with(|| Route::to(home.into()));
         let pause = route.suffer(&self.client, node, retry_reason)?;
@@ -113,7 +116,8 @@ where
             Some(Ok(items)) => items.into_iter().map(Ok).collect(),
             Some(Err(error)) => vec![Err(error)],
             None => {
-                // The end of the stream means success, so a task that died must not pass for it.
+                // The end of the stream means success, so a task that panicked must not end it
+                // quietly.
                 task.await.expect("the stream's task neither panics nor is aborted");
                 return None;
             }

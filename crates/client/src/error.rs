@@ -1,5 +1,5 @@
-//! Why a call gave up. A node or a place that is down is no reason, unless the call only looks: the
-//! client waits for it.
+//! The reasons why a call gives up. Most calls wait for a node or a place that is down, and do not
+//! fail. Only the inspection calls fail if no node answers.
 
 use crate::api::{Code, Problem};
 
@@ -13,15 +13,15 @@ pub enum Error {
     /// The request cannot succeed, as a node or the client's own checks found.
     #[error("{}: {}", .0.message, .0.remedy)]
     Refused(#[from] Problem),
-    /// A call that only looks found nobody to ask.
+    /// An inspection call found that no node answers.
     #[error(
         "no node of the cluster answers: start its nodes (`waypoint status` names them), or check the network"
     )]
     NoNodeAnswers,
-    /// An item of an input stream is bad. All that came before it stand.
+    /// An item of an input stream is invalid. The items before it have taken effect.
     #[error("line {number}: {problem}")]
     BadLine {
-        /// From 1.
+        /// The item's position in the input, counted from 1.
         number: u64,
         problem: Problem,
     },

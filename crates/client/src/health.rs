@@ -1,8 +1,9 @@
-//! Whether the cluster can spare a node.
+//! Waiting until any one node can safely be stopped, as a rolling restart must.
 //!
-//! That every place serves is not enough. Two replicas of three serve too, and a replica that has
-//! restarted takes no part until both of the others have answered it. So stopping a node before the
-//! last one has recovered stops the places that the two share, until it is back.
+//! It is not enough that every place serves, because a place also serves with two replicas of
+//! three. A replica that has restarted takes no part until both of the others have answered it. So
+//! if a node is stopped before the previous one has recovered, the places that the two share stop
+//! serving until the node is back.
 
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use crate::api::{NodeStatus, Status, name_some};
 use crate::{Client, Result};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
-/// An ordinary restart is over by then.
+/// The wait is reported only after this time, by which an ordinary restart has finished.
 const REPORT_AFTER: Duration = Duration::from_secs(2);
 
 impl Client {
@@ -32,7 +33,7 @@ impl Client {
     }
 }
 
-/// What to wait for. Causes come before their effects.
+/// Describes what the cluster is waiting for, if anything. Causes are checked before their effects.
 fn ailment(Status { nodes, places, .. }: &Status) -> Option<String> {
     let of_nodes = |is_ill: fn(&NodeStatus) -> bool, cure| {
         awaited(nodes.iter().filter(|node| is_ill(node)).map(|node| &node.name), cure)
@@ -46,7 +47,8 @@ fn ailment(Status { nodes, places, .. }: &Status) -> Option<String> {
         .or_else(|| awaited(idle.map(|place| &place.name), "to serve"))
 }
 
-/// A slot that is changing hands, or whose node was removed, is a replica that is down.
+/// Describes an unfinished membership change. A replica slot that is moving, or whose node was
+/// removed, counts as a replica that is down.
 fn unfinished_change(map: &ClusterMap) -> Option<String> {
     let assigned = map.groups().flat_map(|group| map.replicas(group));
     let mut memberships = assigned.map(|node| map.membership(*node));

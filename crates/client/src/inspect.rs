@@ -1,5 +1,5 @@
-//! Looking at work under way. These calls wait for no place: each answer names those that were silent.
-//! If no node at all answers, they fail within 5 s.
+//! Calls that inspect work in progress. They do not wait for a place that is down: each answer
+//! lists the places that could not be reached. If no node at all answers, they fail within 5 s.
 
 use hyper::Method;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
@@ -11,7 +11,7 @@ use crate::route::Route;
 use crate::{Client, Error, Result};
 
 impl Client {
-    /// All of them, by name.
+    /// Lists all batches, ordered by name.
     pub async fn batches(&self) -> Result<Batches> {
         let mut all = Batches::default();
         loop {
@@ -34,7 +34,7 @@ impl Client {
         self.look(&request, |it: &Failures| &it.unreachable).await
     }
 
-    /// With `agent`, only the one that has that id.
+    /// Lists a launch's agents, or only the agent whose id is given.
     pub async fn inspect(&self, batch: &str, id: &str, agent: Option<&str>) -> Result<Inspection> {
         check_name("a batch's name", batch)?;
         check_name("a launch's id", id)?;
@@ -42,7 +42,7 @@ impl Client {
         self.look(&request, |it: &Inspection| &it.unreachable).await
     }
 
-    /// The same, with the whole last durable state of each agent that has failed.
+    /// Like `inspect`, but includes the whole last durable state of each agent that has failed.
     pub async fn inspect_in_full(
         &self,
         batch: &str,
@@ -61,7 +61,8 @@ impl Client {
         self.look(&request, |it: &Stuck| &it.unreachable).await
     }
 
-    /// A node that reaches only a minority may itself be the one that is cut off, so another is asked.
+    /// Sends an inspection request. A node that reaches only a minority of the places may itself be
+    /// cut off, so in that case the request is sent once more and the more complete answer is kept.
     async fn look<T: DeserializeOwned>(
         &self,
         request: &Request,

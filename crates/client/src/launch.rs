@@ -1,16 +1,19 @@
-//! A stream of launches in, and a stream of acknowledgements out.
+//! Sends a stream of launches to the cluster, and produces a stream of acknowledgements.
 //!
-//! A launch needs two places before it is acknowledged: its *registrar*, which follows from its id,
-//! and its *home*, where it starts. Either may be down or busy, and that must hold up only the
-//! launches that need it. So each place has a queue for each role. A launch normally waits in its
-//! registrar's queue, and moves to its home's while that place is what holds it up.
+//! A launch needs two places before it is acknowledged: its *registrar*, which is chosen by a hash
+//! of its batch and id, and its *home*, where it starts. Either may be down or busy, and that must
+//! delay only the launches that need it. So each place has one queue for each of the two roles. A
+//! launch normally waits in its registrar's queue. It moves to its home's queue while the home is
+//! what delays it.
 //!
-//! Each queue has at most one request out at a time, and what fails goes back to the front. When the
-//! queues fill the window, no more input is read. The queue of a place that is out of reach is
-//! *parked* outside the window, so that the others go on for far longer.
+//! Each queue has at most one request in flight, and a launch that fails returns to the front of a
+//! queue. The *window* bounds the launches that have been read but not acknowledged: when it is
+//! full, no more input is read. The queue of an unreachable place is *parked*, which means that it
+//! counts against a much larger bound instead, so that launches at other places can continue.
 //!
-//! Requests can overtake each other. So a launch whose id is in the window already is never sent, but
-//! shares the first one's acknowledgement. That is how the first line for an id always wins.
+//! Requests can overtake each other. So a launch whose id is already in the window is never sent,
+//! and shares the first launch's acknowledgement. This ensures that the first line with an id
+//! always wins.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::pin::pin;
@@ -31,23 +34,23 @@ use crate::request::{Request, RetryReason};
 use crate::route::time_to_store;
 use crate::{Client, Error, Program, Result};
 
-/// Of launches that have been read and not acknowledged.
+/// The most launches that may have been read but not acknowledged, not counting parked ones.
 const WINDOW_MAX: usize = 32_768;
 const WINDOW_BYTES_MAX: usize = 64 << 20;
-/// Of those, together with the parked ones.
+/// The same bound, counting parked launches too.
 const HELD_MAX: usize = 16 * WINDOW_MAX;
 const HELD_BYTES_MAX: usize = 4 * WINDOW_BYTES_MAX;
 /// A request, or a queue's share of one, is full once it has reached either of these.
 const REQUEST_MAX: usize = 2048;
 const REQUEST_BYTES_MAX: usize = 2 << 20;
-/// A busy place is still offered this many.
+/// The smallest quota: a request to a busy place may still carry this many launches.
 const QUOTA_MIN: usize = 8;
 const GATHER_PAUSE: Duration = Duration::from_millis(4);
 
 /// A launch that is durable.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Acknowledged {
-    /// Its position in the input, from 1.
+    /// The launch's position in the input, counted from 1.
     pub number: u64,
     pub id: String,
 }
@@ -62,7 +65,7 @@ struct Pending {
     number: u64,
     registrar: PlaceId,
     home: PlaceId,
-    /// The queue that it is in, or was sent from.
+    /// The queue that the launch is in, or was sent from.
     queue: Role,
     launch: Launch,
 }
@@ -70,7 +73,7 @@ struct Pending {
 /// Why a launch was not acknowledged, and in which queue it is to wait.
 type Failure = (RetryReason, Role);
 
-/// How some launches fared at one node.
+/// The results that one node returned for some launches.
 type News = (NodeId, Vec<(Pending, std::result::Result<(), Failure>)>);
 
 /// What every request of a stream needs.
@@ -81,7 +84,7 @@ struct LaunchSender {
     batch: Name,
     limits: Limits,
     trace: Tracing,
-    /// It can hold no more than the window.
+    /// The channel needs no bound, because it carries only launches that are already held.
     news: mpsc::UnboundedSender<News>,
 }
 
@@ -95,7 +98,8 @@ struct Launcher {
     refused: Vec<String>,
     requests: JoinSet<()>,
     read: u64,
-    /// Read and not acknowledged, and the part of that which is parked or a repeat.
+    /// `held` is the size of all launches that have been read but not acknowledged. `parked` is the
+    /// part of it that is in parked queues or repeats an id.
     held: Size,
     parked: Size,
 }
@@ -103,17 +107,17 @@ struct Launcher {
 #[derive(Default)]
 struct Queue {
     waiting: VecDeque<Pending>,
-    /// Whether it is on the due queue, or has a request out.
+    /// Whether this queue is on the due queue, or has a request in flight.
     is_active: bool,
-    /// How many are in a request, and have no verdict yet.
+    /// How many launches of the request in flight have no verdict yet.
     out: usize,
-    /// Why some of that request must be sent again.
+    /// Why some launches of that request must be sent again.
     retry_reason: Option<RetryReason>,
     accepted: usize,
-    /// After a failed attempt, the next request offers twice what the last got in, so that little is sent in
-    /// vain to a busy place.
+    /// The most launches that the next request may carry. After a failed attempt it is twice the
+    /// number that the last request got accepted, so that little is sent in vain to a busy place.
     quota: Option<usize>,
-    /// Of those that wait and those that are out.
+    /// The total size of this queue's launches, both waiting and in flight.
     size: Size,
     is_parked: bool,
 }
@@ -125,8 +129,9 @@ struct Size {
 }
 
 impl Client {
-    /// Acknowledgements come in any order. A bad item gives `BadLine`, after all earlier ones are
-    /// acknowledged. To stop at a line that does not parse, end the input and drain the output.
+    /// Sends the launches, and streams their acknowledgements in any order. An invalid item gives
+    /// `BadLine`, after all earlier items are acknowledged. To stop at a line that does not parse,
+    /// end the input and drain the output.
     pub fn launch(
         &self,
         program: &Program,
@@ -137,7 +142,7 @@ impl Client {
         self.launch_traced(program, batch, limits, Tracing::Off, launches)
     }
 
-    /// The same, for launches whose notes [`Client::follow`] is to give.
+    /// Like `launch`, but the launches record a trace, which [`Client::follow`] returns.
     pub fn launch_traced(
         &self,
         program: &Program,
@@ -256,7 +261,8 @@ impl Launcher {
         }
     }
 
-    /// A launch whose other place has got into trouble since it was queued moves to that queue.
+    /// Takes a queue's launches for the next request. A launch that now belongs in its other queue,
+    /// because one of its two places has become slow or unreachable, moves there instead.
     fn take_share(&mut self, role: Role) -> Vec<Pending> {
         let (mut share, mut size) = (Vec::new(), Size::default());
         while size.count < self.queue(role).quota.unwrap_or(REQUEST_MAX)
@@ -274,7 +280,8 @@ impl Launcher {
         }
         let queue = self.queue(role);
         (queue.out, queue.is_active) = (share.len(), !share.is_empty());
-        // With nothing left to send, it would never find out that its place is back.
+        // An empty queue must not stay parked: it sends nothing, so it would never learn that its
+        // place is back.
         queue.is_parked &= queue.is_active;
         share
     }
@@ -433,7 +440,7 @@ impl Queue {
 }
 
 impl LaunchSender {
-    /// Makes one request, and reports the fate of each of its launches exactly once.
+    /// Makes one request, and reports the result of each of its launches exactly once.
     async fn carry(self, node: NodeId, request: Vec<Pending>, timeout: Duration) {
         let mut open: Vec<Option<Pending>> = request.into_iter().map(Some).collect();
         let ended = self.exchange(node, &mut open, timeout).await;
@@ -504,7 +511,8 @@ impl Size {
 }
 
 impl Pending {
-    /// At most, as JSON: a byte of the id can take six when it is escaped.
+    /// An upper bound on the JSON size of the launch's fields. An escaped byte of the id can take
+    /// six bytes.
     fn size_bytes(&self) -> usize {
         6 * self.launch.id.len() + self.launch.place.len() + self.launch.args.text().len()
     }

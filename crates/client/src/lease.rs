@@ -18,16 +18,19 @@ use crate::request::{Request, RetryReason};
 use crate::{Client, Error, Result};
 
 const RENEW_INTERVAL: Duration = Duration::from_secs(1);
-/// A request that has not succeeded by then is sent to another node as well. The interval doubles, up
-/// to `RENEW_INTERVAL`. Writes hurry more, because a reader that has just started may miss a late one.
+/// A request that has not succeeded after this interval is sent to another node as well. The
+/// interval doubles, up to `RENEW_INTERVAL`. Writes use a shorter one, because a reader that has
+/// just started may miss a lease that is written late.
 const WRITE_HEDGE_INTERVAL: Duration = Duration::from_millis(50);
 const READ_HEDGE_INTERVAL: Duration = Duration::from_millis(200);
-/// Long enough for a very slow cluster. It delays nothing, since other nodes are asked meanwhile.
+/// The timeout of one attempt, which is long enough for a very slow cluster. A long timeout delays
+/// nothing, because other nodes are asked meanwhile.
 const TIMEOUT: Duration = Duration::from_secs(16);
 /// A lease that cannot be ended in this time is left to expire.
 const END_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Keeps `results` waiting until it is ended. If it is dropped instead, the lease expires.
+/// A lease that keeps `results` waiting until the lease is ended. If it is dropped instead, it
+/// expires.
 pub struct HeldLease {
     writer: Arc<Writer>,
     renewing: JoinSet<()>,
@@ -66,7 +69,8 @@ impl Client {
 }
 
 impl HeldLease {
-    /// Call it once every launch has been acknowledged, or the launcher has failed.
+    /// Ends the lease. Call this once every launch has been acknowledged, or the launcher has
+    /// failed.
     pub async fn end(mut self, has_sent_all: bool) {
         self.renewing.shutdown().await;
         let state = if has_sent_all { LeaseState::Finished } else { LeaseState::Abandoned };
@@ -75,7 +79,8 @@ impl HeldLease {
 }
 
 impl Writer {
-    /// A refusal, such as that of a wrong token, is left for the launches to report.
+    /// Writes the lease. Errors, such as a wrong token, are ignored because the launches will
+    /// report them.
     async fn write(&self, state: LeaseState) {
         // Each try has a new number, so that readers see progress even if no answer gets back.
         let request = || {
@@ -109,8 +114,8 @@ impl LeaseStore for BatchLeases {
 }
 
 impl Client {
-    /// Like `call`, but it asks a further node after each interval, without waiting for the earlier
-    /// tries to fail. To find that a node is frozen takes seconds, which a lease cannot spare.
+    /// Like `call`, but asks one more node after each interval, without waiting for the earlier
+    /// attempts to fail. Detecting a frozen node takes seconds, which is too long for a lease.
     async fn hedge<T: DeserializeOwned>(
         &self,
         mut interval: Duration,

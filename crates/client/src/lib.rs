@@ -1,13 +1,16 @@
-//! The types of Waypoint's HTTP API, and a client that rides out failures.
+//! The types of Waypoint's HTTP API, and a client that retries through failures.
 //!
-//! Every request can be repeated at any node: a launch is named by its id, a write by its session,
-//! and a read of results by its cursors. So the client has one answer to every failure, which is to
-//! ask again, elsewhere if need be, for as long as it takes. It gives up only on what no retry could
-//! mend, such as bad input or a wrong token.
+//! Every request can safely be repeated at any node: a launch is identified by its id, a write by
+//! its session, and a read of results by its cursors. So the client handles every failure in the
+//! same way: it asks again, at another node if necessary, for as long as it takes. It gives up only
+//! on errors that no retry could fix, such as bad input or a wrong token.
 //!
-//! `nodes` carries one request to one node, and knows which nodes are alive. `route` decides where
-//! and when to try next, and `due_queue` does so for hundreds of homes at once, with several to a
-//! request. `map_cache` follows the cluster map. The other modules are the calls themselves.
+//! - `nodes` sends one request to one node, and tracks which nodes are alive.
+//! - `route` decides where and when to try next.
+//! - `due_queue` does the same for hundreds of places at once, and lets several share a request.
+//! - `map_cache` keeps a copy of the cluster map up to date.
+//!
+//! The other modules implement the calls themselves.
 
 pub mod api;
 mod batch;
@@ -46,7 +49,7 @@ use table::Sessions;
 use waypoint_config::{Cluster, Token};
 use waypoint_place::{LaunchKey, PlaceId, Standing};
 
-/// Cheap to clone. It needs a tokio runtime.
+/// A client of one cluster. It is cheap to clone, and needs a tokio runtime.
 #[derive(Clone)]
 pub struct Client {
     nodes: Arc<Nodes>,
@@ -61,7 +64,7 @@ impl Client {
         Client::connect_as(cluster_dir, None).await
     }
 
-    /// With no token given, it reads the operator's.
+    /// Like `connect`, but with the given token. With `None`, it reads the operator's token.
     pub async fn connect_as(cluster_dir: impl AsRef<Path>, token: Option<Token>) -> Result<Client> {
         let cluster = Cluster::open(cluster_dir.as_ref())?;
         let token = token.map_or_else(|| cluster.token(), Ok)?;
@@ -73,7 +76,8 @@ impl Client {
         })
     }
 
-    /// While a call is held up, the hook gets a sentence that begins "waiting for", now and then.
+    /// Sets a hook that is called periodically while a call is delayed, with a sentence that begins
+    /// "waiting for".
     pub fn on_waiting(self, hook: impl Fn(&str) + Send + Sync + 'static) -> Client {
         Client { reporter: Some(Arc::new(Reporter::new(Box::new(hook)))), ..self }
     }
@@ -87,7 +91,8 @@ impl Client {
         open.map(|place| directory.name(place).to_owned()).collect()
     }
 
-    /// The place at which this id is claimed. The launch cannot be acknowledged while that is down.
+    /// The name of the place at which this id is claimed. The launch cannot be acknowledged while
+    /// that place is down.
     pub fn registrar_name(&self, batch: &str, id: &str) -> String {
         let directory = self.directory();
         directory.name(directory.resolve(self.registrar_of(batch, id))).to_owned()
@@ -98,7 +103,7 @@ impl Client {
         map_cache.map.places.get(map_cache.directory.find(place)?.0 as usize)?.region.clone()
     }
 
-    /// In the order of [`Client::usage`].
+    /// The names of all nodes, in the same order as the results of [`Client::usage`].
     pub fn node_names(&self) -> Vec<String> {
         self.nodes.map_cache().map.nodes.iter().map(|node| node.name.clone()).collect()
     }

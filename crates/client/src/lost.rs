@@ -1,4 +1,4 @@
-//! Declaring a place lost. The cluster holds the loss recovery, and the client asks how far it has got.
+//! Declaring a place lost. The cluster runs the loss recovery, and the client polls its progress.
 
 use std::time::Duration;
 
@@ -11,12 +11,14 @@ use crate::route::Route;
 use crate::{Client, Result};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// A look that finds a place silent takes 2 s, so together they outlast an election.
+/// How many polls in a row may find silent places before the call returns them. Each such poll
+/// takes 2 s, so together they last longer than an election.
 const SILENT_LOOKS_MAX: u32 = 3;
 
 impl Client {
-    /// Returns once the loss recovery is over, or else with the places that hold it up. It goes on by
-    /// itself once they are back, or are declared lost too.
+    /// Declares a place lost. Returns an empty list once the loss recovery is over, or else the
+    /// places that delay it. The recovery continues by itself once they are back, or are declared
+    /// lost too.
     pub async fn declare_lost(&self, place: &str) -> Result<Vec<String>> {
         let request = Request::new(Method::POST, &["places", place, "lost"]);
         let (mut route, mut silent_looks) = (Route::anywhere(), 0);

@@ -1,9 +1,10 @@
 //! The client's copy of the cluster map, and how it is kept up to date.
 //!
-//! It starts as the map that `cluster init` wrote. Every response says which version its node has,
-//! and the client fetches any that is newer. An old map costs only detours, since every node is a
-//! gateway to every place. But before the client says that there is no such place, or that it has
-//! been to all of them, it has a node confirm that the map is current.
+//! The copy starts as the map that `cluster init` wrote. Every response states the version of its
+//! node's map, and the client fetches that map if it is newer. An old map usually costs only some
+//! forwarding, because every node can pass a request to every place. But before the client reports
+//! that a place does not exist, or that it has read from every place, it has a node confirm that
+//! the map is current.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,16 +22,16 @@ use crate::request::Request;
 use crate::route::Route;
 use crate::{Client, Error, Result};
 
-/// After this the map in hand has to do, for a call that gives no final answer from it.
+/// How long to wait for a newer map, in calls that can safely continue with the cached one.
 pub const REFRESH_TIMEOUT: Duration = Duration::from_secs(3);
-/// Each time this passes, as many nodes again are asked.
+/// The number of nodes that have been asked doubles after each such interval.
 const HEDGE_INTERVAL: Duration = Duration::from_millis(100);
 
 /// One version of the map, and what follows from it.
 pub struct MapCache {
     pub map: ClusterMap,
     pub directory: Arc<Directory>,
-    /// By node.
+    /// The base URL of each node, indexed by node id.
     pub origins: Vec<String>,
 }
 

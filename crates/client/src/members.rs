@@ -1,5 +1,5 @@
-//! Changing the cluster's nodes and places. The cluster carries it out, and the client only asks
-//! how far it has got.
+//! Adding and removing nodes, and adding places. The cluster carries out each change, and the
+//! client polls its progress.
 
 use std::time::Duration;
 
@@ -14,31 +14,32 @@ use crate::route::Route;
 use crate::{Client, Result};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
-/// A roll call asks every node, which a short wait is not worth.
+/// How many polls pass between requests for the status. The status asks every node, which is too
+/// expensive for a short wait.
 const LOOKS_PER_ROLL_CALL: u32 = 10;
-/// How long a node that is leaving may wait for the metadata replicas of the map.
+/// How long a node that is leaving may wait for the metadata group.
 const LEAVER_TIMEOUT: Duration = Duration::from_secs(4);
 /// How long the removal of a dead node waits, if it would lose data and every node that could prevent
 /// that is being removed as dead too.
 const LOSS_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// What a removal could not put right.
+/// The damage that remains after a node has been removed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Removed {
     /// Places most of whose replicas were on removed nodes.
     pub lost: Vec<String>,
-    /// How many replicas have nowhere to go until a node is added.
+    /// How many replicas cannot be rebuilt until a node is added.
     pub unreplaced: u64,
 }
 
 impl Client {
-    /// That of the first node to answer, or else the one in hand.
+    /// Returns the cluster map, refreshed from the first node to answer if any does.
     pub async fn map(&self) -> ClusterMap {
         self.refresh_map().await;
         self.nodes.map_cache().map.clone()
     }
 
-    /// The one that this very node has, if it answers.
+    /// Returns the map that the named node has, if that node answers.
     pub async fn map_of(&self, node: &str) -> Option<ClusterMap> {
         let map_cache = self.nodes.map_cache();
         let (id, _) =
@@ -64,7 +65,8 @@ impl Client {
         }
     }
 
-    /// One whose share is nothing becomes a member without having run.
+    /// The node must also answer, because a node that is assigned no replicas becomes a member
+    /// without having run.
     async fn has_joined(&self, node: NodeId) -> bool {
         self.map().await.node(node).is_some_and(|it| it.membership != Membership::Joining)
             && matches!(self.ask::<IgnoredAny>(node, "health").await, Ok(Some(_)))
@@ -82,8 +84,9 @@ impl Client {
         }
     }
 
-    /// Returns once its replicas have been rebuilt, as far as they can be. It never loses anything: if
-    /// it would, it waits for nodes to return. If it is dropped, the removal still goes on.
+    /// Removes a node, and returns once its replicas have been rebuilt as far as they can be. The
+    /// removal never loses data: if it would, it waits for nodes to return. If the future is
+    /// dropped, the removal still continues.
     pub async fn remove_node(&self, node: &str) -> Result<Removed> {
         check_name("a node's name", node)?;
         let (mut route, mut earlier, mut held_up_since) = (Route::anywhere(), None, None);
@@ -146,8 +149,8 @@ impl Client {
         nodes.iter().all(|name| membership(name) == Some(Membership::PresumedDead))
     }
 
-    /// Gives up the node's disk at once. If that may lose anything, `announce` is first told what, and
-    /// which other nodes that depends on because they are down.
+    /// Removes a node and gives up its disk at once. If that may lose data, `announce` is first
+    /// called with what is at risk, and with the other nodes whose being down causes the risk.
     pub async fn force_removal(
         &self,
         node: &str,
@@ -173,8 +176,9 @@ impl Client {
         }
     }
 
-    /// Asks the node itself, for as long as it is up. Any other takes a node that it cannot hear for
-    /// dead, though the fault may be its own: one whose disk is full hears nobody.
+    /// Sends the removal request to the leaving node itself. Returns `None` if that node is down,
+    /// or its disk is full or hung. Another node would presume the leaver dead if it could not hear
+    /// it, even if the fault were its own: a node whose disk is full hears nobody.
     async fn ask_to_leave(&self, name: &str, request: &Request) -> Result<Option<Removal>> {
         loop {
             let map = self.map().await;

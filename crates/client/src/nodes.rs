@@ -1,9 +1,9 @@
-//! Carries a request to one node, and remembers which nodes have fallen silent.
+//! Sends a request to one node, and remembers which nodes have stopped answering.
 //!
-//! A slow answer says nothing, since the node may be waiting for a place. So a request that is kept
-//! waiting has the node probed on another connection, and is given up only if the probe fails. The
-//! node is then avoided until a later probe succeeds, which keeps a frozen node from costing every
-//! request a timeout.
+//! A slow answer does not show that a node is down, because the node may be waiting for a place. So
+//! while a request waits, the client *probes* the node with a health request on another connection,
+//! and abandons the request early only if the probe fails. The client then avoids the node until a
+//! later probe succeeds, so that a frozen node does not cost every request a timeout.
 
 use std::collections::HashMap;
 use std::error::Error as StdError;
@@ -31,21 +31,23 @@ use crate::map_cache::MapCache;
 use crate::request::{Request, Response, RetryReason};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
-/// Shorter than a node's own, so that a request does not race with the closing of its connection.
+/// This is shorter than a node's idle timeout, so that a request does not race with the node
+/// closing the connection.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 const IDLE_CONNECTIONS_MAX: usize = 64;
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
-/// One connection can die while the node lives. It is given up this long after an answer was due.
+/// A connection can die while its node still answers probes. So a request is also abandoned this
+/// long after its answer was due.
 const GRACE: Duration = Duration::from_secs(5);
 /// The slowest that a body is expected to travel.
 const BYTES_PER_SECOND_MIN: f64 = 256_000.0;
 
 pub struct Nodes {
     map_cache: RwLock<Arc<MapCache>>,
-    /// Held while a newer map is fetched, so that one request does it for all.
+    /// Held while a newer map is fetched, so that concurrent requests do not all fetch it.
     catching_up: tokio::sync::Mutex<()>,
-    /// It connects directly, whatever proxies the environment names.
+    /// The HTTP client. It connects directly, and ignores any proxies that the environment names.
     http: Http<HttpsConnector<HttpConnector>, Full<Bytes>>,
     cluster: String,
     authorization: String,
@@ -58,8 +60,8 @@ struct Health {
     is_being_probed: bool,
     probed_at: Option<Instant>,
     failed_probes: u64,
-    /// What the last probe was told. A node that refuses a token hangs up without reading the body,
-    /// so a large request may see only the broken connection.
+    /// The error that the last probe received. A node that refuses a token closes the connection
+    /// without reading the body, so a large request may see only the broken connection.
     refusal: Option<Problem>,
 }
 
@@ -89,7 +91,8 @@ impl Nodes {
         timeout(PROBE_TIMEOUT, fetching).await.ok()?
     }
 
-    /// Says whether the node gave its map.
+    /// Fetches a node's map and adopts it if it is newer. Returns whether the node gave a usable
+    /// map.
     pub async fn fetch_map(&self, node: NodeId) -> bool {
         let Some(Ok(fetched)) = self.ask_for_map(node).await.map(MapCache::new) else {
             return false;
@@ -98,7 +101,7 @@ impl Nodes {
         true
     }
 
-    /// Keeps it if it is newer than the one in hand.
+    /// Replaces the cached map if the fetched one is newer.
     pub fn adopt(&self, fetched: MapCache) {
         let mut map_cache = self.map_cache.write().unwrap_or_else(PoisonError::into_inner);
         if fetched.map.version > map_cache.map.version
@@ -117,7 +120,7 @@ impl Nodes {
         }
     }
 
-    /// Every node that has not been removed, from a random one on.
+    /// Every node that has not been removed, starting at a random one.
     pub fn shuffled(&self) -> impl Iterator<Item = NodeId> + use<> {
         let map_cache = self.map_cache();
         let count = map_cache.map.nodes.len() as u32;
@@ -160,7 +163,7 @@ impl Nodes {
         }
     }
 
-    /// Like `send`, but it waits for ever.
+    /// Like `send`, but with no probes and no overall timeout.
     pub async fn exchange(
         &self,
         node: NodeId,

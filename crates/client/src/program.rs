@@ -1,5 +1,6 @@
-//! A program, and which nodes have been given it. A node keeps an upload only for a while, and
-//! acknowledges it before it is on disk, so a crash may lose it. So the client keeps the bytes.
+//! An uploaded program, and which nodes have been given it. A node keeps an upload only for a
+//! while, and acknowledges it before it is on disk, so a crash may lose it. The client therefore
+//! keeps the bytes, and uploads them again when a node lacks them.
 
 use std::collections::HashMap;
 use std::sync::{Arc, PoisonError};
@@ -23,12 +24,14 @@ pub struct Program(Arc<Inner>);
 struct Inner {
     uploaded: Uploaded,
     upload: Request,
-    /// Each is locked during an upload, so that requests that come meanwhile share it.
+    /// Whether each node has the program. A node's flag is locked during an upload, so that
+    /// concurrent requests share that upload.
     is_at: std::sync::Mutex<HashMap<NodeId, Arc<Mutex<bool>>>>,
 }
 
 impl Client {
-    /// Each module comes after those that it depends on: first the prelude, last the main one.
+    /// Uploads a program. Each module must come after the modules that it depends on, so the
+    /// prelude is first and the main module is last.
     pub async fn put_program(&self, modules: &[Module]) -> Result<Program> {
         let modules = modules.iter().map(|each| BASE64_STANDARD.encode(each.bytes())).collect();
         let upload = Request::new(Method::POST, &["programs"]).with(&Upload { modules });
@@ -38,7 +41,7 @@ impl Client {
 }
 
 impl Program {
-    /// In hexadecimal.
+    /// The program's hash, in hexadecimal.
     pub fn hash(&self) -> &str {
         &self.0.uploaded.program
     }
@@ -59,7 +62,8 @@ impl Program {
         if *is_at {
             return Ok(());
         }
-        // Or each request in the queue would time out in turn at a frozen node.
+        // Fail at once, or each request that waited for the lock would time out in turn at a frozen
+        // node.
         if was_under_way && !client.nodes.seems_alive(node) {
             return Err(RetryReason::Silent("it did not take the program".to_owned()));
         }

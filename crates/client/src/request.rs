@@ -23,7 +23,7 @@ pub struct Request {
     pub body: Bytes,
 }
 
-/// Why one try came to nothing.
+/// Why one attempt failed.
 #[derive(Clone, Debug)]
 pub enum RetryReason {
     /// The node is dead, frozen or out of reach.
@@ -40,7 +40,7 @@ pub struct Response {
 }
 
 impl Request {
-    /// Each segment is escaped, so it can be any name.
+    /// Builds a request from path segments. Each segment is escaped, so it can be any name.
     pub fn new(method: Method, segments: &[&str]) -> Request {
         let mut path = String::from("/v1");
         for segment in segments {
@@ -66,7 +66,8 @@ impl Response {
         decode(&self.buffer)
     }
 
-    /// The whole lines that have arrived: one at least, unless the response has ended.
+    /// Decodes the complete lines that have arrived. Waits for at least one, unless the response
+    /// has ended.
     pub async fn lines<T: DeserializeOwned>(&mut self) -> Result<Vec<T>, RetryReason> {
         while self.read_more().await? {
             let last = memchr::memrchr(b'\n', &self.buffer[self.searched..]);
@@ -98,7 +99,7 @@ impl RetryReason {
         RetryReason::Silent("its response was cut short".to_owned())
     }
 
-    /// No retry would mend a node that breaks the API's rules.
+    /// A permanent error, for a response that breaks the API's rules. A retry would not fix it.
     pub fn nonsense(what: impl std::fmt::Display) -> RetryReason {
         let message = format!("a node's response makes no sense: {what}");
         RetryReason::Refused(Problem::new(Code::Internal, message))

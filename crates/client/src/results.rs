@@ -1,8 +1,9 @@
 //! Reading a batch's outcomes, each exactly once.
 //!
-//! The client keeps a cursor for each home, and has one long request open at each node for all the
-//! homes that are there. A cursor moves only as its outcomes are handed to the caller. So whatever
-//! is lost with a request is read again by the next, and nothing else is.
+//! Outcomes are stored at the launches' homes. The client keeps a cursor for each home, and has one
+//! long request open at each node for all the homes that are there. A cursor advances only when its
+//! outcomes are handed to the caller. So if a request fails, the next one reads exactly the
+//! outcomes that the caller has not received.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -23,9 +24,11 @@ use crate::lease::BatchLeases;
 use crate::request::{Request, RetryReason};
 use crate::{Client, Result};
 
-/// Long, because requests last, and homes that failed together should share the next one.
+/// The pause is long because requests are long-lived, and homes that failed together should share
+/// the next request.
 const GATHER_PAUSE: Duration = Duration::from_millis(100);
-/// Usually no launcher is sending, and to find that out first saves a request to every node.
+/// How long to wait before following a batch that may still get launches. Usually no launcher is
+/// sending, and learning that first saves a request to every node.
 const FOLLOW_AFTER: Duration = Duration::from_millis(50);
 /// Pages that have been read, and wait for the caller.
 const PAGES_WAITING_MAX: usize = 16;
@@ -53,8 +56,9 @@ struct PageRequest {
 }
 
 impl Client {
-    /// With `wait`, it ends once no launcher holds a lease on the batch, and every launch that was
-    /// acknowledged by then has ended. It fails if there is no such batch.
+    /// Streams a batch's outcomes. With `wait`, the stream ends once no launcher holds a lease on
+    /// the batch, and every launch that was acknowledged by then has ended. It fails if there is no
+    /// such batch.
     pub fn results(&self, batch: &str, wait: bool) -> BoxStream<'static, Result<Outcome>> {
         produce(|outlet| {
             let mut reader = Reader::new(self, batch, outlet);
@@ -137,7 +141,8 @@ impl Reader {
         }
     }
 
-    /// Dropping the future ends its requests, and leaves the cursors right.
+    /// Reads from every home. Dropping the future ends its requests, and leaves the cursors
+    /// correct.
     async fn read(&mut self, until: Until) -> Result<()> {
         check_name("a batch's name", &self.batch)?;
         let mut due_queue = DueQueue::new(&self.client, GATHER_PAUSE);
@@ -145,7 +150,7 @@ impl Reader {
         let mut page_requests = JoinSet::new();
         let (mut asked, mut unfinished) = (0, 0);
         loop {
-            // Any place can be a home, so the reading is over only when none can have been missed.
+            // Any place can be a home, so before finishing, confirm that no place has been added.
             let is_over = asked > 0 && unfinished == 0;
             let directory = if is_over {
                 self.client.current_directory().await?
@@ -205,7 +210,8 @@ impl Reader {
     }
 
     async fn deliver(&mut self, page: Page) {
-        // There must be no wait between moving the cursor and handing over what it passed.
+        // There must be no `await` between advancing the cursor and sending the outcomes that it
+        // passed.
         if !page.outcomes.is_empty()
             && let Ok(room) = self.outlet.reserve().await
         {
@@ -215,7 +221,7 @@ impl Reader {
 }
 
 impl PageRequest {
-    /// For each home, the last news is a finished page or a failed attempt.
+    /// Runs the request. The last message for each home is a finished page or a failed attempt.
     async fn run(mut self, request: Request, timeout: Duration) {
         let retry_reason =
             self.relay(request, timeout).await.err().unwrap_or_else(RetryReason::cut_short);

@@ -1,4 +1,4 @@
-//! Retiring a place. The cluster carries it out, and the client only asks how far it has got.
+//! Retiring a place. The cluster carries out the retirement, and the client polls its progress.
 
 use std::time::Duration;
 
@@ -13,7 +13,8 @@ use crate::{Client, Result};
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Client {
-    /// Returns once nothing depends on the place. If it is dropped, the retirement still goes on.
+    /// Retires a place, and returns once nothing depends on it. If the future is dropped, the
+    /// retirement still continues.
     pub async fn retire(&self, place: &str, drop_tables: bool) -> Result<()> {
         let mut route = Route::to(self.find_place(place).await?);
         let request =
@@ -21,7 +22,8 @@ impl Client {
         loop {
             match self.call(&mut route, &request).await? {
                 Retirement::Retired => return Ok(()),
-                // These take moments, unless a place is down, and then the call itself is held up.
+                // These stages are too brief to report. If a place is down, the call itself reports
+                // the wait.
                 Retirement::Occupied { agents: 0, servers: 0, .. } | Retirement::Releasing => {}
                 Retirement::Occupied { agents, servers, launches } => {
                     self.report_waiting(&describe(place, agents, servers, &launches));

@@ -1,4 +1,5 @@
-//! Where and when to try next, and telling the user what the wait is for.
+//! The retry policy: which node to try next, how long to pause first, and how to tell the user what
+//! a call is waiting for.
 
 use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
@@ -25,12 +26,13 @@ const DETOUR_TIME: Duration = Duration::from_secs(30);
 const REPORT_AFTER: Duration = Duration::from_secs(1);
 const REPORT_INTERVAL: Duration = Duration::from_secs(3);
 
-/// The tries to reach one place, or with `None` the cluster as a whole.
+/// The state of the attempts to reach one place, or the cluster as a whole if `place` is `None`.
 pub struct Route {
     place: Option<PlaceId>,
-    /// How many nodes have been passed over because they could not reach the place, and when last.
+    /// How many nodes have been skipped because they could not reach the place, and when the last
+    /// was.
     detour: Option<(usize, Instant)>,
-    /// Since the last success.
+    /// The number of failed attempts since the last success.
     failed_attempts: u32,
     timeouts: u32,
     held_up_since: Option<Instant>,
@@ -70,8 +72,9 @@ impl Route {
         Route { timeouts: 2 * TIMEOUT_DOUBLINGS_MAX, ..self.for_a_large_answer() }
     }
 
-    /// The place's own nodes come first, since one of them leads it. After each round of them comes
-    /// any other node, which may reach what this client cannot.
+    /// Chooses the node for the next attempt. The place's replicas come first, because one of them
+    /// leads it. After each round of them comes a random node, which may reach replicas that this
+    /// client cannot.
     pub fn pick(&self, client: &Client) -> NodeId {
         let nodes = &client.nodes;
         let map_cache = nodes.map_cache();
@@ -90,7 +93,8 @@ impl Route {
         (self.failed_attempts, self.timeouts, self.held_up_since) = (0, 0, None);
     }
 
-    /// Returns how long to pause before the next try, or the error if there should be none.
+    /// Records a failed attempt. Returns how long to pause before the next, or the error if it is
+    /// permanent.
     pub fn suffer(
         &mut self,
         client: &Client,
@@ -137,7 +141,7 @@ impl Reporter {
         Reporter { hook, reported_at: Mutex::new(None) }
     }
 
-    /// Hundreds of homes can be held up at once, and one of them speaks for all.
+    /// Limits the rate of reports, because hundreds of homes can be delayed at once.
     fn take_turn(&self) -> bool {
         let mut reported_at = self.reported_at.lock().unwrap_or_else(PoisonError::into_inner);
         let is_due = reported_at.is_none_or(|at| at.elapsed() >= REPORT_INTERVAL);
@@ -148,7 +152,7 @@ impl Reporter {
     }
 }
 
-/// The timeout that a request needs on top of its route's, for its size.
+/// The extra timeout that a request needs because of its size.
 pub fn time_to_store(request: &Request) -> Duration {
     Duration::from_secs_f64(request.body.len() as f64 / BYTES_PER_SECOND_MIN)
 }
@@ -160,7 +164,7 @@ impl Client {
         }
     }
 
-    /// Tries until it has an answer, or an error that no retry would mend.
+    /// Retries until it has an answer, or an error that no retry would fix.
     pub(crate) async fn call<T: DeserializeOwned>(
         &self,
         route: &mut Route,
@@ -181,7 +185,7 @@ impl Client {
         }
     }
 
-    /// A call whose answer says nothing but that it is done.
+    /// Like `call`, but discards the answer.
     pub(crate) async fn tell(&self, mut route: Route, request: Request) -> Result<()> {
         self.call::<serde::de::IgnoredAny>(&mut route, &request).await.map(drop)
     }

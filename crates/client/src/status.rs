@@ -14,13 +14,14 @@ use crate::request::{Request, RetryReason};
 use crate::route::Route;
 use crate::{Client, Result};
 
-/// With time to spare for starting and printing, within 5 s.
+/// This leaves time for the command to start and to print, so that it finishes within 5 s.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(4);
-/// For one node's answer. It waits 1.5 s for the others.
+/// The timeout for one node's answer. That node itself waits up to 1.5 s for the other nodes.
 const NODE_TIMEOUT: Duration = Duration::from_millis(2200);
-/// Each time this passes, as many nodes again are tried: 600 within a second.
+/// The number of nodes that have been tried doubles after each such interval, and reaches 600
+/// within a second.
 const HEDGE_INTERVAL: Duration = Duration::from_millis(100);
-/// For the nodes that their peers could not reach.
+/// How long to spend asking the nodes that seem down whether their disks are full.
 const CONDITION_TIMEOUT: Duration = Duration::from_millis(250);
 /// A call that is answered sooner than this sends no probe.
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
@@ -49,7 +50,7 @@ impl Client {
         };
         let _ = timeout(STATUS_TIMEOUT, searching).await;
         let _ = timeout(CONDITION_TIMEOUT, self.find_full_disks(&mut best)).await;
-        // A stranger at one node's address must not hide what the others can tell.
+        // A node of another cluster at one node's address must not hide what the others report.
         refusal.filter(|_| count_up(&best) == 0).map_or(Ok(best), Err)
     }
 
@@ -66,11 +67,12 @@ impl Client {
         }
     }
 
-    /// By node, with `None` for one that does not answer.
+    /// Each node's resource usage, indexed by node id, with `None` for a node that does not answer.
     pub async fn usage(&self) -> Result<Vec<Option<Usage>>> {
         let map_cache = self.nodes.map_cache();
         let ask = async |node: NodeId| self.ask(node, "usage").await.map(|usage| (node, usage));
-        // Out of order, so that a silent node holds up no other's turn.
+        // Answers are taken in any order, so that a silent node does not delay the requests to
+        // others.
         let mut answers =
             stream::iter(map_cache.map.node_ids()).map(ask).buffer_unordered(REQUESTS_MAX);
         let mut by_node = vec![None; map_cache.map.nodes.len()];
@@ -93,7 +95,8 @@ impl Client {
         self.tell(route, request.with(&Capacity { capacity, session: Some(session) })).await
     }
 
-    /// Many nodes may be probed at once, but only one at a time asks all the others.
+    /// Asks one node for the status. Many nodes may be probed at once, but `turn` lets only one at
+    /// a time gather the status, because that node asks all the others.
     async fn status_at(&self, node: NodeId, rank: u32, turn: &Mutex<()>) -> Result<Option<Status>> {
         hedge(rank).await;
         drop(turn.lock().await);
@@ -147,7 +150,8 @@ impl Client {
     }
 }
 
-/// Waits for the turn of the node with this rank, from 1.
+/// Delays the attempt at the node with this rank, counted from 1. The delay grows with the rank's
+/// logarithm.
 async fn hedge(rank: u32) {
     if rank > 1 {
         sleep(HEDGE_INTERVAL * rank.ilog2()).await;

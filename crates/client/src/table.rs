@@ -20,10 +20,10 @@ use crate::request::Request;
 use crate::route::Route;
 use crate::{Client, Error, Result};
 
-/// A place forgets its idlest sessions, and a write in a forgotten one has an unknown fate. So only
-/// a session that was used moments ago is used again.
+/// A place forgets its idlest sessions, and the client cannot tell whether a write in a forgotten
+/// session was applied. So a session is reused only if it has been idle for less than this.
 const SESSION_IDLE_MAX: Duration = Duration::from_secs(1);
-/// Of rows that `load` has read, and that are not durable yet.
+/// The most bytes of rows that `load` may have read but not yet made durable.
 const LOAD_BYTES_MAX: usize = 64 << 20;
 const LOAD_WRITES_MAX: usize = 128;
 /// A write is full once it has reached either of these.
@@ -41,9 +41,9 @@ pub struct Sessions(HashMap<PlaceId, Vec<(Once, Instant)>>);
 /// The rows that wait to be loaded. A place has one write at a time, which keeps its rows in order.
 #[derive(Default)]
 struct Backlog {
-    /// A place is here while it has rows or a write.
+    /// A place has an entry while it has waiting rows or a write in flight.
     queues: BTreeMap<PlaceId, VecDeque<Row>>,
-    /// Those that have rows and no write.
+    /// The places that have waiting rows and no write in flight.
     ready: VecDeque<PlaceId>,
     bytes: usize,
 }
@@ -54,7 +54,7 @@ impl Client {
         self.tell(Route::anywhere(), Request::new(Method::PUT, &["tables", table])).await
     }
 
-    /// One atomic step, applied once.
+    /// Runs the operations as one atomic step, which is applied exactly once.
     pub async fn transact(
         &self,
         place: &str,

@@ -19,7 +19,7 @@ use crate::world::Stop;
 const NODES: [NodeId; 3] = [NodeId(0), NodeId(1), NodeId(2)];
 const THREE_DAYS_US: i64 = 3 * 24 * 3600 * 1_000_000;
 const WAIT: Duration = Duration::from_secs(120);
-/// For launching, for elections, and for fetching the outcome.
+/// The extra time allowed for launching, for elections, and for fetching the outcome.
 const SLACK: Duration = Duration::from_secs(5);
 const PHASE: Duration = Duration::from_secs(20);
 

@@ -1,9 +1,9 @@
-//! What a hop costs, and what doing nothing costs, in a cluster of any size.
+//! Measures the network cost of a hop, and of an idle node, in a cluster of any size.
 //!
-//! Each node is the first replica of one place, and has the same load whatever the size. There are no
-//! faults. The network counts what it carries: first idle, then while agents wander, and then idle
-//! again, once every node has met many others. None of those counts should depend on the size,
-//! but for the price of relays, which has a fixed bound.
+//! Each node is the preferred leader of one place, and has the same load whatever the size. There
+//! are no faults. Traffic is sampled three times: while the new cluster is idle, while agents hop,
+//! and when it is idle again after every node has talked to many others. None of the costs should
+//! depend on the size, except for the overhead of relays, which has a fixed bound.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -23,7 +23,7 @@ use crate::world::{Host, Traffic};
 const START_TIME: Duration = Duration::from_secs(2);
 /// Long enough for every node to have the code.
 const WARM_TIME: Duration = Duration::from_secs(1);
-/// A whole number of pings.
+/// A whole number of ping intervals.
 const SAMPLE_TIME: Duration = Duration::from_millis(1500);
 /// Long enough for the last launches' homes to hear of their ends.
 const COOL_TIME: Duration = Duration::from_secs(3);
@@ -35,7 +35,7 @@ const HOPS: u32 = 30;
 #[derive(Clone, Copy, Debug)]
 pub struct Crowd {
     pub nodes: u32,
-    /// Each makes about ten hops a second.
+    /// Each agent makes about ten hops a second.
     pub agents_per_node: u32,
     /// Whether each node dials every other, however many there are.
     pub is_direct: bool,
@@ -43,24 +43,24 @@ pub struct Crowd {
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Costs {
-    /// For each node and second, before any work.
+    /// The idle cost per node and second, before any work.
     pub fresh: Cost,
-    /// All traffic counts, the pings too.
+    /// The cost per hop. All traffic counts, including pings.
     pub per_hop: Cost,
     pub hops_per_node_second: f64,
-    /// For each node and second, after the work.
+    /// The idle cost per node and second, after the work.
     pub afterwards: Cost,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Cost {
     pub packets: f64,
-    /// Each counts once, however it travels.
+    /// The messages sent. Each counts once, even if it is relayed.
     pub items: f64,
     /// How many of them crossed the network a second time, from a relay.
     pub forwarded: f64,
     pub bytes: f64,
-    /// Of the node that sent the most, over those of the average node.
+    /// The packets of the node that sent the most, divided by those of the average node.
     pub busiest_packets: f64,
 }
 

@@ -1,7 +1,9 @@
-//! Once the faults are over, every hop in doubt resolves soon.
+//! Checks that every hop in doubt resolves soon after the *healing*, the moment when all faults
+//! end.
 //!
-//! A place without a leader may have hops in its log that no replica has applied yet. So it counts
-//! as in doubt until it is led, and whatever it holds by then counts from the healing.
+//! A place without a leader may have hops in its log that no replica has applied yet. So such a
+//! place counts as in doubt until it has a leader, and the hops that it then holds are timed from
+//! the healing.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -15,7 +17,7 @@ use crate::sim::Sim;
 
 const RESOLVED_WITHIN: Duration = Duration::from_secs(10);
 const POLL_EVERY: Duration = Duration::from_millis(20);
-/// Each with its upper bound in milliseconds.
+/// The labels of a histogram's buckets, each with its upper bound in milliseconds.
 const BUCKETS: [(u128, &str); 7] = [
     (500, "healed: last doubt resolved in  0 to 0.5 s"),
     (1000, "healed: last doubt resolved in  0.5 to 1 s"),
@@ -28,7 +30,7 @@ const BUCKETS: [(u128, &str); 7] = [
 
 type Hops = BTreeSet<(PlaceId, Sequence)>;
 
-/// Call it at the healing. The promise is made for the default settings only.
+/// Call this at the healing. The time limit is promised only for the default settings.
 pub async fn watch(sim: &Sim) -> Checked {
     if ![Settings::default(), default_settings_with_relays()].contains(&sim.scenario.settings) {
         return Ok(());

@@ -1,7 +1,11 @@
-//! What a node writes without images. A checkpoint is judged as it is written, for few are ever read
-//! again, and one that is too thin would otherwise pass unless its node crashed at the right moment.
+//! Checks payload elision, in which a node leaves out the images of agents that have already left.
+//! A state that lacks the image of one of its residents is called *hollow*.
 //!
-//! The rest only counts, to show that runs do reach hollow states, and go on from them.
+//! Each checkpoint is checked when it is written. Few are ever read again, so one that lacks a
+//! needed image would otherwise go unnoticed unless its node crashed at the right moment.
+//!
+//! The rest of the module only counts events, to show that runs reach hollow states and continue
+//! from them.
 
 use std::collections::BTreeMap;
 
@@ -15,9 +19,11 @@ use crate::world::Log;
 
 #[derive(Default)]
 pub struct Elision {
-    /// Written in this turn, and judged once the states that they were elided by have been seen.
+    /// The checkpoints written in this turn. They are checked at its end, once the later states
+    /// that justify their elisions have been seen.
     checkpoints: Vec<(PlaceId, u64, Bytes)>,
-    /// Of each entry's first copy, by its group, term and index.
+    /// The size of each entry's first copy, by group, term and index. A smaller copy has been
+    /// elided.
     entry_bytes: BTreeMap<(GroupId, u64, u64), usize>,
     /// The term in which a replica last voted for itself, if it was hollow then.
     hollow_candidates: BTreeMap<(NodeId, PlaceId), u64>,
@@ -64,7 +70,7 @@ impl Elision {
         entry.data.len() < *first.or_insert(entry.data.len())
     }
 
-    /// For the end of a node's turn.
+    /// Checks the checkpoints of this turn. Call this at the end of a node's turn.
     pub fn check(&mut self, id: NodeId, replicas: &mut Replicas, log: &mut Log) -> Checked {
         for (place, index, data) in self.checkpoints.drain(..) {
             let failure = |error| format!("in a checkpoint of {place:?}: {error}");

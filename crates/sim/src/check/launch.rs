@@ -1,4 +1,6 @@
-//! Whether a launch meant what its source says: its outcome and its marks against its plan.
+//! Checks that a launch did what its source says, by comparing its outcome and its marks with its
+//! plan. A *mark* is a line that a test agent prints to record one step, and the *plan* lists the
+//! expected marks.
 
 use std::collections::BTreeMap;
 

@@ -1,5 +1,6 @@
-//! What must hold when places are lost: no agent is doubled, none that lives is reported, and none
-//! that is lost goes unreported. An agent that has marked `settled` is beyond all danger.
+//! Checks what must hold when places are lost: no agent is duplicated, no living agent is reported
+//! lost, and every lost agent is reported. An agent that has left the mark `settled` can no longer
+//! be lost.
 
 use std::collections::BTreeSet;
 
@@ -8,13 +9,14 @@ use waypoint_place::{Outcome, Report};
 use super::launch::Mark;
 use super::{Checked, require};
 
-/// A launch that has lost letters is stopped as a whole, its living agents too.
+/// Whether the whole launch was given up, including its living agents. That happens when its home
+/// or some of its letters were lost.
 pub fn is_written_off(outcome: &Outcome) -> bool {
     has_lost_its_home(outcome)
         || reports(outcome).any(|report| report.failure.message.contains("all of it was stopped"))
 }
 
-/// Its record is gone, so any of its agents may have ended long ago.
+/// Whether the launch's record was lost. If so, any of its agents may have ended long ago.
 pub fn has_lost_its_home(outcome: &Outcome) -> bool {
     let says_so = |message: &str| {
         message.contains("where the launch started was declared lost")
@@ -27,7 +29,8 @@ pub fn reports(outcome: &Outcome) -> impl Iterator<Item = &Report> {
     outcome.result.as_ref().err().map(|report| &**report).into_iter().chain(&outcome.failures)
 }
 
-/// `rows` are the launch's marks in the tables of the places that last.
+/// Checks the outcome of a launch whose agents may be lost. `rows` are the launch's marks in the
+/// tables of the surviving places.
 pub fn check_castaways(outcome: &Outcome, rows: &[&str], children: usize) -> Checked {
     let marks = rows.iter().map(|row| Mark::parse(row)).collect::<Result<Vec<_>, _>>()?;
     let settled = marks.iter().filter(|mark| mark.label == "settled").map(|mark| mark.actor);

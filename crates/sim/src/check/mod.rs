@@ -10,7 +10,7 @@ pub mod regions;
 pub mod replicas;
 pub mod tickets;
 
-/// What was promised and not kept.
+/// The result of a check. The error describes the promise that was broken.
 pub type Checked = Result<(), String>;
 
 macro_rules! require {

@@ -1,4 +1,4 @@
-//! Where a map with regions may slot replicas.
+//! Checks that a place with a region has its replicas on three different hosts of that region.
 
 use std::collections::BTreeSet;
 
@@ -6,7 +6,7 @@ use waypoint_node::ClusterMap;
 
 use super::{Checked, require};
 
-/// This holds of every map, in the middle of any change.
+/// This must hold for every map, even in the middle of a change.
 pub fn check_slots(map: &ClusterMap) -> Checked {
     for place in map.groups() {
         let Some(region) = map.region_of_place(place) else { continue };

@@ -1,5 +1,5 @@
-//! What must hold among a place's replicas after every turn. A breach of these may take a rare
-//! second fault to reach a client, so they are checked where they begin.
+//! Invariants among a place's replicas, checked after every turn of a node. A violation may need a
+//! rare second fault before a client can see it, so these checks read the replicas directly.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,17 +13,19 @@ use crate::world::Host;
 pub struct Replicas {
     /// The states that replicas have had at each index. They differ only in how they were elided.
     states: BTreeMap<(PlaceId, u64), Vec<(NodeId, State)>>,
-    /// The life of each replica's node, and its index, when it was last checked.
+    /// For each replica, which run of its node's process was last checked, and at which applied
+    /// index.
     checked: BTreeMap<(PlaceId, NodeId), (u64, u64)>,
-    /// By the map of some node, and so by a committed one.
+    /// The places that some node's map, and so a committed map, shows as retired or lost.
     retired: BTreeSet<PlaceId>,
     slots: BTreeMap<PlaceId, SlotHistory>,
 }
 
-/// Who has sat in each of a group's slots, as of the newest epoch that any node has seen.
+/// The nodes that have held each of a group's replica slots, as of the newest epoch that any node
+/// has seen.
 struct SlotHistory {
     epoch: u64,
-    /// For each slot, its replicas in turn.
+    /// For each slot, the nodes that have held it, oldest first.
     replicas: Vec<Vec<NodeId>>,
 }
 
@@ -93,8 +95,8 @@ impl Replicas {
         Ok(())
     }
 
-    /// It must be what all others had at this index, less only the images of agents that some replica
-    /// has seen leave.
+    /// Checks that a state equals what every other replica had at this index. It may lack only the
+    /// images of agents that some replica has seen leave.
     pub fn check_state(
         &mut self,
         id: NodeId,
@@ -112,7 +114,7 @@ impl Replicas {
     }
 }
 
-/// The error is a node that had something else.
+/// The error names a node that had a different state.
 fn check_agreement(
     seen: &mut Vec<(NodeId, State)>,
     id: NodeId,
@@ -128,8 +130,8 @@ fn check_agreement(
     Ok(())
 }
 
-/// What has been applied is on a majority of disks, or was before one of them went bad, or
-/// dropped the place because it had retired or been declared lost.
+/// Checks that an applied entry is on a majority of disks. A disk also counts if it has gone bad,
+/// or if it had the entry before it dropped a retired or lost place.
 fn check_is_durable(
     map: &ClusterMap,
     hosts: &[Host],
@@ -149,8 +151,8 @@ fn check_is_durable(
     Ok(())
 }
 
-/// The same for a group whose slots have changed hands. A slot counts once, if any of those who
-/// have sat in it had the entry. The majority is of the slots that the applying node knows.
+/// The same check for a group whose slots have moved. A slot counts once if any node that has held
+/// it had the entry. The majority is taken over the slots that the applying node knows.
 fn check_was_durable(
     map: &ClusterMap,
     slots: &SlotHistory,

@@ -1,8 +1,9 @@
-//! Whether one place behaves as a single copy that does one step at a time.
+//! Checks that one place behaves as a single copy that runs one step at a time.
 //!
-//! Every agent's mark and every outside write takes the place's next ticket. If each effect applies
-//! exactly once and steps are isolated, the tickets handed out are exactly 1 to N. If the place is
-//! linearizable, no request sees less than any client had seen before it was sent.
+//! Every agent's mark and every outside write increments a counter at the place. The new value is
+//! its *ticket*. If each effect applies exactly once and steps are isolated, the tickets are
+//! exactly 1 to N. If the place is linearizable, no request sees a lower ticket than any client had
+//! seen before the request was sent.
 
 use std::collections::BTreeMap;
 
@@ -15,7 +16,7 @@ pub struct Tickets {
 }
 
 impl Tickets {
-    /// Note it before a request is sent, as the `highest_seen` of its answer.
+    /// Read this before sending a request, and pass it to `taken` or `read` with the answer.
     pub fn highest_seen(&self) -> u64 {
         self.highest_seen
     }
@@ -41,7 +42,7 @@ impl Tickets {
         Ok(())
     }
 
-    /// For when everything has ended, and the counter has been read once more.
+    /// Call this after all work has ended, and the counter has been read once more.
     pub fn check_none_is_missing(&self) -> Checked {
         match (1..=self.highest_seen).find(|ticket| !self.holders.contains_key(ticket)) {
             Some(ticket) => Err(format!("ticket {ticket} was taken by a step that nobody ran")),

@@ -1,5 +1,5 @@
-//! After everything has ended: the tables must hold just what was printed, and nothing else may be
-//! left anywhere.
+//! The final audit, which runs after all work has ended. The tables must hold exactly the marks
+//! that were printed, and no agent, code or unused replica may be left anywhere.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -20,7 +20,7 @@ use crate::world::Stop;
 const POLL_EVERY: Duration = Duration::from_millis(500);
 
 pub async fn audit(sim: &Sim, ledger: &Ledger) -> Checked {
-    // What clients have been told must not need the nodes' memory.
+    // What clients have been told must survive a power loss on every node.
     if sim.random().percent(30) {
         sim.tell(format_args!("the power goes once more"));
         sim.nodes().into_iter().try_for_each(|node| sim.world().stop(node, Stop::PowerLost))?;
@@ -45,7 +45,7 @@ pub async fn audit(sim: &Sim, ledger: &Ledger) -> Checked {
         rows.extend(check_marks(sim, &mut client, ledger, place).await?);
         forget_batches(&mut client, place).await?;
     }
-    // A place that was added may have inherited outcomes, and with them the code of failed agents.
+    // An added place may have taken over outcomes, and with them the code of failed agents.
     let directory = sim.map().directory();
     for place in directory.living().filter(|place| !sim.places().contains(place)) {
         forget_batches(&mut client, place).await?;
@@ -141,7 +141,8 @@ fn is_empty(summary: Summary) -> bool {
     summary == Summary { capacity: summary.capacity, rows: summary.rows, ..Summary::default() }
 }
 
-/// A status includes what a leader has yet to commit, and a look does not.
+/// A status includes what a leader has yet to commit, but an inspect query shows only committed
+/// state.
 fn has_committed_its_rest(sim: &Sim) -> bool {
     sim.places().into_iter().all(|place| {
         let (leader, mut world) = (sim.map().replicas(place)[0], sim.world());
@@ -154,7 +155,7 @@ fn has_only_its_slots(sim: &Sim, node: NodeId) -> bool {
     let (map, mut world) = (sim.map(), sim.world());
     let host = world.host(node);
     match map.removed().contains(&node) {
-        // It can be told only by a node that it knows of.
+        // A removed node can learn of its removal only from a remaining node that is in its map.
         true => {
             host.node().is_none_or(|it| it.map().node_ids().all(|it| map.removed().contains(&it)))
         }

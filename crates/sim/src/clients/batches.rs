@@ -1,4 +1,4 @@
-//! What is done to whole batches: reading their results, and cancelling one of them.
+//! Clients that act on whole batches: they read the results, and cancel one batch.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
@@ -26,7 +26,7 @@ pub async fn run_batches(sim: &Sim, ledger: &Ledger, orders: &[Order]) -> Checke
     try_join(try_join_all(readers), cancel_batch(sim, ledger)).await.map(drop)
 }
 
-/// Each launch must come once, though the reader moves from node to node.
+/// Reads a home's results. Each outcome must come exactly once, although the reader changes nodes.
 async fn read_results(
     sim: &Sim,
     ledger: &Ledger,
@@ -72,7 +72,7 @@ async fn read_until_none_is_awaited(
     Ok(())
 }
 
-/// The places hear of it at different times.
+/// Cancels one batch, telling each place at a different time.
 async fn cancel_batch(sim: &Sim, ledger: &Ledger) -> Checked {
     let storm_us = sim.scenario.storm.as_micros() as u64;
     sim.sleep(Duration::from_micros(sim.random().number(0..=storm_us))).await;

@@ -1,5 +1,5 @@
-//! A client that never gives up. It is often impatient, so that its requests are repeated at other
-//! nodes while the first copies are still under way.
+//! A simulated client that never gives up. It often uses short timeouts, so that its requests are
+//! repeated at other nodes while the first copies are still in flight.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -38,7 +38,7 @@ impl<'a> Client<'a> {
         }
     }
 
-    /// The code goes to whichever node asks for it.
+    /// Sends a command until it is answered, and uploads `code` to any node that lacks the program.
     pub async fn command_with_code(
         &mut self,
         place: PlaceId,

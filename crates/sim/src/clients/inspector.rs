@@ -1,7 +1,9 @@
-//! Operators who look at every place all through the storm, as `inspect`, `stuck` and `batches` do.
+//! Simulated operators who inspect every place throughout the faults, as `inspect`, `stuck` and
+//! `batches` do.
 //!
-//! A look may show the recent past, so what it says is held only to what was ever true. That looks
-//! change nothing is left to all the other checks. Once the places are at rest, they must be exact.
+//! An inspect query may show the recent past, so its answer only has to have been true at some
+//! time. Once the places are idle, the answers must be exact. The other checks show that queries
+//! change nothing.
 
 use std::time::Duration;
 
@@ -43,7 +45,7 @@ pub async fn look_all_along(sim: &Sim, ledger: &Ledger, orders: &[Order]) -> Che
     try_join_all((0..inspectors).map(keep_looking)).await.map(drop)
 }
 
-/// Nothing waits, and the homes' counts are those of the outcomes.
+/// Checks that no agent is shown as waiting, and that the homes' counts match the outcomes.
 pub async fn look_at_rest(sim: &Sim, ledger: &Ledger) -> Checked {
     let (mut inspector, mut counted) = (Inspector::new(sim), [0; 3]);
     for place in sim.scenario.map.place_ids() {
@@ -133,7 +135,8 @@ impl<'a> Inspector<'a> {
         found.iter().try_for_each(|seen| self.check_dump(seen, order))
     }
 
-    /// Every program is given its launch's id.
+    /// Checks that a dump belongs to the right launch. Every program gets its launch's id as an
+    /// argument.
     fn check_dump(&self, seen: &Seen, order: &Order) -> Checked {
         let frames = seen.dump.iter().flat_map(|dump| &dump.frames);
         let values = frames.flat_map(|frame| &frame.variables).map(|(_, value)| value);

@@ -1,5 +1,6 @@
-//! The operator who declares places lost, rightly or not: some are cut off first, some come back,
-//! and some were never in trouble. Their replicas run on wherever the news has not reached.
+//! A simulated operator who declares places lost, rightly or not: some are cut off first, some come
+//! back, and some were never in trouble. Their replicas keep running on nodes that have not learned
+//! of the loss.
 
 use std::time::Duration;
 

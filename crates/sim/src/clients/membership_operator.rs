@@ -62,7 +62,8 @@ pub async fn add_node(sim: &Sim, client: &mut Client<'_>) -> Checked {
     sim.world().start(node)
 }
 
-/// With regions, it is in any of three, which may be new, or beside a node that there is.
+/// Chooses a new node's entry. In a cluster with regions, the node is either on an existing node's
+/// host, or on its own host in one of three regions, which may be new.
 fn draw_entry(map: &ClusterMap, node: NodeId, random: &mut Random) -> NodeEntry {
     if map.region_of_node(NodeId(0)).is_none() {
         return node_entry(node.0);
@@ -133,7 +134,7 @@ async fn remove_nodes(sim: &Sim, client: &mut Client<'_>) -> Checked {
             let gateway = client.random.pick(&sim.nodes());
             let may_lose = BTreeSet::from_iter((victims.len() > 1).then_some(METADATA_GROUP));
             sim.ask(gateway, Request::ForceRemoval { node, may_lose }, POLL_EVERY).await;
-            // It comes back from the dead, at any stage.
+            // The removed node may restart at any stage of its removal.
             if client.random.percent(5) {
                 sim.world().start(node)?;
             }

@@ -1,5 +1,5 @@
-//! The outside world: those who launch agents, read results and use tables. They talk to nodes only
-//! by requests, and note in a [`Ledger`] what they are told.
+//! The simulated clients, which launch agents, read results, use tables and operate the cluster.
+//! They talk to nodes only by requests, and record the answers in a [`Ledger`].
 
 mod audit;
 mod batches;
@@ -31,14 +31,14 @@ use crate::check::{Checked, require};
 use crate::scenario::ROOMY;
 use crate::sim::Sim;
 
-/// All that the clients have been told, between them.
+/// Everything that any client has been told.
 pub struct Ledger {
     tickets: Vec<RefCell<Tickets>>,
     outcomes: RefCell<BTreeMap<Name, Arc<Outcome>>>,
     has_cancelled_batch: Cell<bool>,
     /// The launches whose agents may be lost, each with how many children it has.
     castaways: RefCell<BTreeMap<Name, usize>>,
-    /// Those that were never acknowledged, because their registrars had been lost.
+    /// The launches that were never acknowledged, because their registrars had been lost.
     refused: RefCell<BTreeSet<Name>>,
 }
 
@@ -66,8 +66,8 @@ impl Ledger {
     }
 }
 
-/// Gives a place room, once: no change that was given up on during the storm may undo it. Then it
-/// waits for ever, so that it can be raced against the work.
+/// Raises a place's capacity, only once, because no change that was abandoned during the faults may
+/// undo this one. The function then waits for ever, so that it can be raced against the work.
 pub async fn reopen(sim: &Sim, place: PlaceId) {
     Client::new(sim).set_capacity(place, ROOMY).await;
     std::future::pending().await

@@ -1,4 +1,5 @@
-//! The owner of one launch: it launches, follows the output, perhaps cancels, and judges the outcome.
+//! The simulated owner of one launch. It launches, follows the output, perhaps cancels, and checks
+//! the outcome.
 
 use std::cell::Cell;
 use std::sync::Arc;
@@ -26,7 +27,7 @@ const RELEASES: u64 = 3;
 pub struct Order {
     pub key: LaunchKey,
     registrar: PlaceId,
-    /// Where it starts.
+    /// The place where the launch starts.
     pub home: PlaceId,
     plan: Plan,
     due: Duration,
@@ -94,7 +95,7 @@ pub async fn own(sim: &Sim, ledger: &Ledger, order: &Order) -> Checked {
         }
         let reply = launch(sim, order, order.home, order.version).await;
         if reply == Reply::Rejected(Rejection::Lost) && sim.scenario.may_lose(order.registrar) {
-            // The audit fails if it has left any mark.
+            // The audit fails if this refused launch has left any mark.
             sim.reach("loss: a launch was refused by its registrar's stand-in");
             ledger.refused.borrow_mut().insert(id.clone());
             return Ok(());
@@ -240,7 +241,7 @@ fn judge(sim: &Sim, order: &Order, outcome: &Outcome, may_be_cancelled: bool) ->
         require!(outcome.output.is_empty(), "it was refused, and printed {}", outcome.output);
         return Ok(());
     }
-    // The audit judges it, against the tables.
+    // The audit checks such a launch later, against the tables.
     if matches!(order.plan.ending, Ending::Castaway) {
         let may_lose_home = sim.scenario.may_lose(order.home);
         require!(may_lose_home || !losses::has_lost_its_home(outcome), "its home was not lost");

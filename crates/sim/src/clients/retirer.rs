@@ -1,5 +1,5 @@
-//! The operator who retires places. Each is the successor of the one before it, for as long as it is
-//! open, so handover states are inherited more than once.
+//! A simulated operator who retires places. While a retiring place is still open, it is the
+//! successor of the one before it, so the same state can be handed over more than once.
 
 use std::time::Duration;
 

@@ -7,7 +7,7 @@ use super::{Client, Ledger};
 use crate::check::Checked;
 use crate::sim::Sim;
 
-/// Every step that changes one changes both.
+/// Every step that changes one of these counters changes both, so they must always be equal.
 const COUNTERS: [&str; 2] = ["ticket", "twin"];
 
 pub async fn table_client(sim: &Sim, ledger: &Ledger) -> Checked {
