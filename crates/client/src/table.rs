@@ -87,7 +87,7 @@ impl Client {
         self.perform(place, table, Operation::Put { key: key.to_owned(), value }).await.map(drop)
     }
 
-    /// Returns the sum.
+    /// Adds `amount` to a row's value, and returns the sum.
     pub async fn add(&self, place: &str, table: &str, key: &str, amount: Json) -> Result<Json> {
         let sum = self.perform(place, table, Operation::Add { key: key.to_owned(), amount });
         sum.await?.ok_or_else(no_answer)
@@ -97,8 +97,8 @@ impl Client {
         self.perform(place, table, Operation::Delete { key: key.to_owned() }).await.map(drop)
     }
 
-    /// Returns how many rows it wrote, once all are durable. Of two for one key, the later stands.
-    /// A bad row gives `BadLine`, after all earlier ones are durable.
+    /// Writes the rows, and returns their number once all are durable. If two rows have the same
+    /// key, the later one wins. An invalid row gives `BadLine`, after all earlier rows are durable.
     pub async fn load(&self, table: &str, rows: impl Stream<Item = Row>) -> Result<u64> {
         check_name("a table's name", table)?;
         let mut rows = pin!(rows);
@@ -134,7 +134,8 @@ impl Client {
         }
     }
 
-    /// Place by place, in key order. Each place's rows come from one scan, and so are consistent.
+    /// Streams a table's rows, place by place and in key order. Each place's rows come from one
+    /// scan, so they are consistent with each other.
     pub fn dump(&self, table: &str, place: Option<&str>) -> BoxStream<'static, Result<Row>> {
         let (client, table) = (self.clone(), table.to_owned());
         let scans = match place {
@@ -144,7 +145,7 @@ impl Client {
         scans.map_ok(stream::iter).try_flatten().boxed()
     }
 
-    /// A place that retires meanwhile has no rows.
+    /// Scans every place. A place that retires during the dump is skipped.
     async fn scan_everywhere(self, table: String) -> Result<impl Stream<Item = Result<Scanned>>> {
         let directory = self.current_directory().await?;
         let names = directory.living().map(|place| directory.name(place).to_owned());

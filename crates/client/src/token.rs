@@ -10,7 +10,7 @@ use crate::route::Route;
 use crate::{Client, Result};
 
 impl Client {
-    /// It is good for nothing until it is granted.
+    /// Generates an owner's token. The cluster does not accept it until it is granted.
     pub fn draw_token(&self, grant: &Grant) -> Result<Token> {
         grant.check()?;
         Ok(self.token.issue(&grant.owner)?)
@@ -22,7 +22,7 @@ impl Client {
         self.call(&mut Route::anywhere(), &request).await
     }
 
-    /// Those that are good now.
+    /// Lists the tokens that are currently valid.
     pub async fn tokens(&self) -> Result<Vec<ListedToken>> {
         let request = Request::new(Method::GET, &["tokens"]);
         Ok(self.call::<Tokens>(&mut Route::anywhere(), &request).await?.tokens)

@@ -8,12 +8,12 @@ use crate::Error;
 
 const REGION_BYTES_MAX: usize = 63;
 
-/// Judged by its spelling alone, so that every machine comes to the same answer.
+/// Whether a host is the loopback. No DNS lookup is made, so every machine gets the same answer.
 pub fn is_loopback(host: &str) -> bool {
     host == "localhost" || host.parse::<IpAddr>().is_ok_and(|ip| ip.is_loopback())
 }
 
-/// The spelling that the map and the certificates use.
+/// Validates a host, and returns the spelling that the map and the certificates use.
 pub(crate) fn normalise_host(given: &str) -> Result<String, Error> {
     let host = given.trim().trim_start_matches('[').trim_end_matches(']').to_ascii_lowercase();
     let is_wildcard = host.parse::<IpAddr>().is_ok_and(|ip| ip.is_unspecified());
@@ -27,7 +27,8 @@ pub(crate) fn normalise_host(given: &str) -> Result<String, Error> {
     Ok(host)
 }
 
-/// A region's name is written in lists of hosts, and shown in tables.
+/// A region's name must be short and plain, because it is written in lists of hosts and shown in
+/// tables.
 pub(crate) fn check_region(region: &str) -> Result<(), Error> {
     let is_plain = region.chars().all(|it| it.is_ascii_alphanumeric() || "-_.".contains(it));
     if is_plain && (1..=REGION_BYTES_MAX).contains(&region.len()) {
@@ -42,8 +43,8 @@ pub(crate) fn join(host: &str, port: u16) -> String {
     if host.contains(':') { format!("[{host}]:{port}") } else { format!("{host}:{port}") }
 }
 
-/// Off loopback a node listens on every interface: behind address translation, the address that
-/// others dial belongs to none of them.
+/// The address to bind. A node that is not on loopback listens on every interface, because behind
+/// NAT the address that others dial belongs to none of its interfaces.
 pub(crate) fn to_listen_on(host: &str, address: &str) -> Option<SocketAddr> {
     let port = address.rsplit_once(':')?.1.parse().ok()?;
     let ip = match host.parse::<IpAddr>() {

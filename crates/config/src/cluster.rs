@@ -15,7 +15,8 @@ use crate::{Error, InitOptions, Token, address, credentials};
 
 const FORMAT: u32 = 1;
 
-/// Drawn at random by `init`. It tells this cluster's peers and data from any other's.
+/// A random number that `init` draws. It distinguishes this cluster's peers and data from any
+/// other's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(into = "String", try_from = "String")]
 pub struct ClusterId(pub u128);
@@ -81,7 +82,8 @@ impl Cluster {
         &self.description.map
     }
 
-    /// Puts a newer map in `cluster.json`, all at once. A node and a command may both be doing so.
+    /// Atomically replaces the map in `cluster.json`, if this one is newer. It takes a lock,
+    /// because a node and a command may do this at the same time.
     pub fn record_map(&mut self, map: ClusterMap) -> Result<(), Error> {
         let _lock = files::lock(self.dir())?;
         *self = Cluster::open(self.dir())?;
@@ -138,7 +140,8 @@ impl Cluster {
         Error::UnknownNode { name: name.to_owned(), last: self.map().nodes.len() - 1 }
     }
 
-    /// Of two `init`s at once, only one can create the directory of credentials.
+    /// Reserves the directory. Of two concurrent `init` commands, only one can create the
+    /// credentials directory.
     fn claim_directory(&self) -> Result<(), Error> {
         let dir = self.dir();
         if Cluster::exists(dir) {
@@ -168,7 +171,8 @@ impl Description {
         serde_json::to_string_pretty(self).expect("a map is plain data") + "\n"
     }
 
-    /// People edit this file, and everything downstream indexes by what it says.
+    /// Validates the contents, because people edit this file and other code uses its numbers as
+    /// indexes.
     fn check(&self) -> Result<(), String> {
         let map = &self.map;
         if self.format != FORMAT {

@@ -11,7 +11,8 @@ use waypoint_node::{ClusterMap, NodeEntry, NodeId};
 use crate::files::{self, Layout, PUBLIC, SECRET};
 use crate::{ClusterId, Error, tls};
 
-/// Each node's file is synced, and a disk serves syncs that wait together as one.
+/// Each node's file is synced. Several threads write them, because a disk can combine concurrent
+/// syncs.
 const WRITER_THREADS_MAX: usize = 32;
 
 pub(crate) fn random_bits() -> Result<u128, Error> {
@@ -27,7 +28,7 @@ pub(crate) fn write(layout: &Layout, id: ClusterId, map: &ClusterMap) -> Result<
     files::sync_directory(&layout.credentials())
 }
 
-/// For a node that is added later.
+/// Issues the certificate of a node that is added after `init`.
 pub(crate) fn issue(layout: &Layout, id: ClusterId, node: NodeId, host: &str) -> Result<(), Error> {
     let key = KeyPair::from_pem(&String::from_utf8_lossy(&files::read(&layout.authority_key())?))?;
     write_node(layout, &Issuer::new(authority_params(id)?, key), node, host)?;
@@ -65,7 +66,8 @@ fn write_nodes(
     })
 }
 
-/// Peers check the node's own name. The host's is there for outside clients, such as `curl`.
+/// Writes a node's certificate and key. Peers check the node's own name in the certificate. The
+/// host's name is there for outside clients, such as `curl`.
 fn write_node(
     layout: &Layout,
     authority: &Issuer<'_, KeyPair>,
@@ -84,12 +86,14 @@ fn write_node(
     files::create(&layout.identity(node), SECRET, &pem)
 }
 
-/// P-256, which browsers accept. The default, P-384, makes every handshake several times dearer.
+/// Uses P-256, which browsers accept. The default, P-384, makes every handshake several times
+/// slower.
 fn generate_key() -> Result<KeyPair, Error> {
     Ok(KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?)
 }
 
-/// Valid at any time that a clock can show: a wrong clock must not cut a node off.
+/// Parameters for a certificate that is valid from 1970 to 9999, so that a wrong clock cannot cut a
+/// node off.
 fn timeless_params(common_name: String, names: Vec<String>) -> Result<CertificateParams, Error> {
     let mut params = CertificateParams::new(names)?;
     params.distinguished_name.push(DnType::CommonName, common_name);

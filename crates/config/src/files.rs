@@ -48,7 +48,8 @@ pub(crate) fn read(path: &Path) -> Result<Vec<u8>, Error> {
     fs::read(path).map_err(|cause| Error::io("read", path, cause))
 }
 
-/// Synced, because a node's log is of no use after a power cut if its key is gone.
+/// Creates a file and syncs it, because a node's log is of no use after a power cut if its key is
+/// gone.
 pub(crate) fn create(path: &Path, mode: u32, text: &str) -> Result<(), Error> {
     let write = || {
         let mut file = OpenOptions::new().write(true).create_new(true).mode(mode).open(path)?;
@@ -58,7 +59,7 @@ pub(crate) fn create(path: &Path, mode: u32, text: &str) -> Result<(), Error> {
     write().map_err(|cause| Error::io("write", path, cause))
 }
 
-/// Waits for any other holder, and lasts until it is dropped.
+/// Takes an exclusive lock, waiting for any other holder. The lock lasts until the file is dropped.
 pub(crate) fn lock(path: &Path) -> Result<File, Error> {
     let locked = File::open(path).and_then(|file| file.lock().map(|()| file));
     locked.map_err(|cause| Error::io("lock", path, cause))

@@ -25,8 +25,8 @@ fn port_of(address: &str) -> Option<u16> {
 }
 
 impl Cluster {
-    /// Describes the next node of this map, and issues its certificate. Unless it is told otherwise,
-    /// it is on the last node's host, is in that host's region, and has the ports after the highest in use.
+    /// Makes the map entry for a new node, and issues its certificate. By default the node is on
+    /// the last node's host, is in that host's region, and has the ports after the highest in use.
     pub fn prepare_node(
         &self,
         map: &ClusterMap,
@@ -42,7 +42,7 @@ impl Cluster {
         let port = port.or_else(|| highest?.checked_add(1)).filter(|it| (1..u16::MAX).contains(it));
         let port = port.ok_or_else(|| Error::BadOptions("give a --port from 1 to 65534".into()))?;
         let id = NodeId(map.nodes.len() as u32);
-        // One may be left from an attempt that was interrupted, perhaps for another host.
+        // A certificate may be left from an interrupted attempt, perhaps for another host.
         let _ = fs::remove_file(self.layout.identity(id));
         credentials::issue(&self.layout, self.id(), id, &host)?;
         Ok(NodeEntry {

@@ -9,15 +9,15 @@ pub const DEFAULT_CAPACITY: u64 = 100_000;
 
 /// One for peers, and the next for HTTP.
 const PORTS_PER_NODE: u64 = 2;
-/// Every node holds the whole map, so a slip of the keyboard must not make it enormous.
+/// Every node holds the whole map, so a typing error must not make it enormous.
 const PLACES_MAX: u32 = 100_000;
 
 #[derive(Clone, Debug)]
 pub struct InitOptions {
     pub nodes: u32,
     pub places: u32,
-    /// Names or addresses, over which the nodes are dealt out in turn. Empty means loopback.
-    /// Either each is written `REGION=HOST`, or none is.
+    /// Host names or addresses, to which the nodes are assigned round-robin. An empty list means
+    /// loopback. Either every host is written `REGION=HOST`, or none is.
     pub hosts: Vec<String>,
     pub base_port: u16,
     /// How many agents a place holds before it refuses.
@@ -75,7 +75,7 @@ impl InitOptions {
         Ok(())
     }
 
-    /// Each after its region.
+    /// Each host as a pair of its region, if it has one, and its normalised name.
     fn normalised_hosts(&self) -> Result<Vec<(Option<String>, String)>, Error> {
         if self.hosts.is_empty() {
             return Ok(vec![(None, "127.0.0.1".to_owned())]);

@@ -62,7 +62,8 @@ impl Cluster {
         Ok(PeerTls { server: Arc::new(server), client: Arc::new(client) })
     }
 
-    /// Asks for no certificate, since clients show a token. The caller chooses ALPN protocols.
+    /// The HTTP server's settings. It asks for no client certificate, because clients present a
+    /// token. The caller chooses the ALPN protocols.
     pub fn http_server_tls(&self, node: NodeId) -> Result<ServerConfig, Error> {
         let (chain, key) = self.identity(node)?;
         server_builder()

@@ -1,8 +1,10 @@
-//! Bearer tokens: the operator's, and those that it issues to owners.
+//! Bearer tokens: the operator's, and the ones that the operator issues to owners.
 //!
-//! An owner's token is `OWNER.SECRET.MARK`. The cluster knows it only by its hash. The name lets a
-//! client work out where its batches have their homes. The mark is made with the operator's token,
-//! and grants nothing: it lets a node whose map is behind say "ask another" instead of "wrong".
+//! An owner's token has the form `OWNER.SECRET.MARK`, and the cluster stores only its hash. The
+//! owner's name lets a client compute the full names of its batches, and so their registrars. The
+//! mark is a signature made with the operator's token. It grants nothing, but it lets a node with
+//! an old map recognise a new token, and tell the client to try another node instead of rejecting
+//! the token.
 
 use std::fmt;
 use std::path::Path;
@@ -16,12 +18,12 @@ use crate::files::{self, SECRET};
 
 const MARK_DIGITS: usize = 16;
 
-/// A bearer token. It never shows itself by accident.
+/// A bearer token. Its `Debug` output is hidden, so that it is not logged by accident.
 #[derive(Clone)]
 pub struct Token(String);
 
 impl Token {
-    /// `None` unless it could be put in a header.
+    /// Returns `None` unless the text is valid in an HTTP header.
     pub fn parse(text: &str) -> Option<Token> {
         let text = text.trim();
         let is_sound = !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_graphic());
@@ -32,7 +34,7 @@ impl Token {
         &self.0
     }
 
-    /// Takes the same time wherever the first difference lies.
+    /// Compares in constant time, so that the timing does not reveal where the tokens differ.
     pub fn matches(&self, offered: &str) -> bool {
         self.0.as_bytes().ct_eq(offered.as_bytes()).into()
     }
@@ -41,12 +43,13 @@ impl Token {
         TokenHash(blake3::hash(self.0.as_bytes()).into())
     }
 
-    /// Whose it claims to be, or `None` for the operator's.
+    /// The owner that the token names, unverified, or `None` for the operator's token.
     pub fn owner(&self) -> Option<&str> {
         self.0.split_once('.').map(|(owner, _)| owner)
     }
 
-    /// A new token, which is good for nothing until the cluster has been given its hash.
+    /// Makes a new owner's token, which the cluster does not accept until it has been given the
+    /// hash.
     pub fn issue(&self, owner: &str) -> Result<Token, Error> {
         let secret = format!("{owner}.{:032x}", random_bits()?);
         Ok(Token(format!("{secret}.{}", self.mark(&secret).0)))
@@ -56,7 +59,7 @@ impl Token {
         token.0.rsplit_once('.').is_some_and(|(secret, mark)| self.mark(secret).matches(mark))
     }
 
-    /// What only a holder of this token can work out from the parts.
+    /// A keyed hash of the parts, which only a holder of this token can compute.
     pub fn sign(&self, parts: &[&[u8]]) -> blake3::Hash {
         let key = blake3::derive_key("Waypoint token signature 1", self.0.as_bytes());
         let mut hasher = blake3::Hasher::new_keyed(&key);
@@ -66,7 +69,7 @@ impl Token {
         hasher.finalize()
     }
 
-    /// To a new file that only its user can read.
+    /// Writes the token to a new file that only the current user can read.
     pub fn write(&self, path: &Path) -> Result<(), Error> {
         files::create(path, SECRET, &format!("{}\n", self.0))
     }

@@ -1,4 +1,4 @@
-//! Tells from a process's command line which node it serves, however a person ordered it.
+//! Finds out which node a process serves from its command line, whatever the order of the options.
 
 use std::ffi::OsString;
 

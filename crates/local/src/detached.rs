@@ -1,8 +1,8 @@
-//! Nodes that outlive the command that started them: `cluster up` and `cluster down`.
+//! Nodes that outlive the command that started them, for `cluster up` and `cluster down`.
 //!
-//! `DIR/NODE.pid` is written for people and scripts, and never believed, for a pid may have been
-//! recycled. A node is running if some process's command line is `… serve DIR NODE`, with options
-//! anywhere, which also finds one that was started by hand.
+//! `DIR/NODE.pid` is written for people and scripts, but this module never trusts it, because a pid
+//! may have been reused. Instead, a node counts as running if some process's command line is `…
+//! serve DIR NODE`, with options in any position. That also finds a node that was started by hand.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -56,8 +56,8 @@ impl Detached {
         Ok(())
     }
 
-    /// Fails, with the end of its log, if a node that was started has died. One that was found and
-    /// has gone since was already dying, and is started now.
+    /// Fails, with the end of the node's log, if a node that this object started has died. A node
+    /// that was found running and has since gone was already shutting down, so it is started again.
     pub fn check(&mut self, binary: &Path) -> Result<(), Error> {
         for node in self.take_ended() {
             self.start(binary, &[node])?;
@@ -85,9 +85,10 @@ impl Detached {
         names
     }
 
-    /// SIGKILL to those of `nodes` that are running, whoever started them. Returns once they are gone.
+    /// Sends SIGKILL to those of `nodes` that are running, whoever started them. Returns once they
+    /// are gone.
     pub fn kill(&mut self, nodes: &[String]) -> Result<(), Error> {
-        // Looked for again, since somebody else may have restarted them.
+        // Search for the processes again, because somebody else may have restarted them.
         let mut victims = Detached::find(&self.directory)?;
         victims.found.retain(|_, node| nodes.contains(node));
         victims.signal_and_wait(&[Signal::Kill]);
@@ -118,7 +119,8 @@ impl Detached {
             return Err(Error::Stuck(self.found.into_values().collect()));
         }
         for node in nodes {
-            // There may be none, and one that stays misleads nothing here.
+            // The pid file may not exist, and a leftover one is harmless because this module never
+            // reads it.
             let _ = std::fs::remove_file(self.pid_path(node));
         }
         Ok(count)
@@ -141,7 +143,7 @@ impl Detached {
         self.directory.join(format!("{node}.pid"))
     }
 
-    /// The node is looked for again, since it may have been restarted.
+    /// Signals a node. It searches for the process again, because the node may have been restarted.
     fn signal(&self, node: &str, signal: Signal) -> Result<(), Error> {
         let now = Detached::find(&self.directory)?;
         let pids = now.found.iter().filter(|(_, name)| *name == node).map(|(pid, _)| pid);
@@ -180,7 +182,7 @@ fn has_ended(process: &Process) -> bool {
     is_dead && process.tasks().is_none_or(|tasks| tasks.iter().all(|task| *task == process.pid()))
 }
 
-/// A node forks to try work in isolation. The child has the node's command line, but is no node.
+/// A node forks to try work in isolation. The child has the node's command line, but is not a node.
 fn is_fork_of_parent(process: &Process, system: &System) -> bool {
     let parent = process.parent().and_then(|pid| system.process(pid));
     parent.is_some_and(|parent| parent.cmd() == process.cmd())

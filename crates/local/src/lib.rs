@@ -1,9 +1,9 @@
-//! Clusters of real processes on this machine, a process for each node.
+//! Clusters of real processes on this machine, with one process for each node.
 //!
-//! A [`Throwaway`] cluster belongs to the process that made it, and goes when that does. A
-//! [`Detached`] one outlives the command that started it. Both know a cluster only through the
-//! `waypoint` binary, so they run exactly what an operator would. Neither knows whether the places
-//! serve yet: a client can ask.
+//! A [`Throwaway`] cluster belongs to the process that made it, and is removed when that process
+//! ends. A [`Detached`] cluster outlives the command that started it. Both start nodes only through
+//! the `waypoint` binary, so they run exactly what an operator would. Neither knows whether the
+//! places are serving yet. Use a client to find that out.
 
 mod command_line;
 mod detached;

@@ -1,9 +1,9 @@
-//! Finds a run of free ports, and keeps other throwaway clusters off it.
+//! Finds a range of free ports, and keeps other throwaway clusters from using it.
 //!
-//! That a port is free now is not enough: a node binds its ports later, and gives them up whenever
-//! it is killed. So ports are claimed in blocks, by binding the *UDP* port with the block's first
-//! number. Nodes use only TCP, so the claim is not in their way; it works between users; and the
-//! kernel drops it when its owner dies.
+//! It is not enough that a port is free now, because a node binds its ports later, and releases
+//! them whenever it is killed. So ports are claimed in blocks, by binding the *UDP* port that has
+//! the block's first number. Nodes use only TCP, so the claim does not block them. It also works
+//! between users, and the kernel releases it when its owner dies.
 
 use std::net::{Ipv4Addr, TcpStream, UdpSocket};
 
@@ -13,7 +13,7 @@ use crate::error::Error;
 const FIRST_PORT: usize = 10_240;
 const BLOCKS: usize = 300;
 const PORTS_PER_BLOCK: usize = 32;
-/// A node has two. The rest are for nodes that are added later.
+/// A node uses two ports. The rest are for nodes that are added later.
 const PORTS_PER_NODE: usize = 4;
 
 pub struct Ports {
@@ -41,8 +41,8 @@ impl Ports {
     }
 }
 
-/// Connecting disturbs nobody. Binding could: a child forked by another thread at that instant
-/// would hold the port until its `exec`.
+/// Tests a port by connecting and not by binding. If it were bound, a child that another thread
+/// forked at that instant would hold the port until its `exec`.
 fn is_free(port: u16) -> bool {
     TcpStream::connect((Ipv4Addr::LOCALHOST, port)).is_err()
 }

@@ -11,14 +11,14 @@ use crate::error::{Error, cannot};
 /// How much of its log is quoted when a node dies.
 const LAST_WORDS_BYTES_MAX: u64 = 2048;
 
-/// As a process group, this asks for a new one, which Ctrl-C at the terminal does not reach.
+/// The process group id that asks for a new group, which Ctrl-C at the terminal does not reach.
 pub(crate) const NEW_GROUP: i32 = 0;
 
 pub(crate) struct Serve {
     pub child: Child,
     node: String,
     log: PathBuf,
-    /// What comes before this is from earlier processes.
+    /// The offset at which this process's output begins. Earlier bytes are from earlier processes.
     log_start: u64,
 }
 

@@ -1,14 +1,14 @@
-//! Clears a throwaway cluster away, however its owner ends.
+//! Cleans up a throwaway cluster, however the process that owns it ends.
 //!
 //! A process that is killed runs no destructors, but the kernel still closes its pipes. So two
-//! shells each wait for the end of a pipe that nobody writes to:
+//! shells each wait for end-of-file on a pipe that nobody writes to:
 //!
-//! - The *killer* leads the process group that every node joins. Only the owner holds its pipe, and
-//!   at the end of that it kills the group, itself included.
-//! - The *remover's* pipe is held by the owner and by every node. So it removes the directory only
-//!   when nothing can write there any more.
+//! - The *killer* leads the process group that every node joins. Only the owner holds its pipe
+//!   open. When the pipe closes, the killer kills the group, including itself.
+//! - The *remover* deletes the directory. The owner and every node hold its pipe open, so it acts
+//!   only when nothing can write there any more.
 //!
-//! Neither is in the owner's process group, so a signal to that does not stop them.
+//! Neither shell is in the owner's process group, so a signal to that group does not stop them.
 
 use std::io::{self, PipeWriter};
 use std::os::unix::process::CommandExt;
@@ -21,15 +21,15 @@ use crate::serve::NEW_GROUP;
 const KILLER: &str = "trap '' HUP INT TERM; read -r line; kill -KILL 0";
 const REMOVER: &str = "trap '' HUP INT TERM; read -r line; rm -rf -- \"$1\"";
 
-/// Dropping it returns when the nodes and the directory are gone.
+/// The two shells. Dropping this value blocks until the nodes and the directory are gone.
 pub(crate) struct Sweeper {
-    // Fields are dropped in this order, and the remover would wait for ever for living nodes.
+    // The killer must be dropped first, or the remover would wait for ever for living nodes.
     killer: Shell,
     remover: Shell,
 }
 
 struct Shell {
-    // Dropped first, which is the shell's cue.
+    // The pipe is dropped first, because closing it tells the shell to act.
     pipe: PipeWriter,
     process: Awaited,
 }
@@ -47,7 +47,8 @@ impl Sweeper {
         self.killer.process.0.id().cast_signed()
     }
 
-    /// What a node must hold open. It never reads its standard input, so that is where this goes.
+    /// A copy of the remover's pipe, which a node must hold open. It is passed as the node's
+    /// standard input, which the node never reads.
     pub fn token(&self) -> io::Result<Stdio> {
         Ok(self.remover.pipe.try_clone()?.into())
     }

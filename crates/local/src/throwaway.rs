@@ -1,7 +1,8 @@
-//! A cluster on free ports in a temporary directory, whose nodes can be killed, paused and restarted.
+//! A cluster on free ports in a temporary directory, whose nodes can be killed, paused and
+//! restarted.
 //!
-//! When it has been dropped, no process and no data is left. If its owner dies instead, they go a
-//! moment later: see [`crate::sweeper`].
+//! Dropping the cluster kills its processes and deletes its data. If the process that owns it dies
+//! instead, [`crate::sweeper`] does the same a moment later.
 
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
@@ -63,7 +64,7 @@ impl Throwaway {
         Ok(Throwaway { binary: binary.to_owned(), directory, nodes, sweeper, _ports: ports })
     }
 
-    /// What `--cluster` takes.
+    /// The cluster's directory, which can be passed to `--cluster`.
     pub fn directory(&self) -> &Path {
         &self.directory
     }
@@ -99,7 +100,8 @@ impl Throwaway {
         Ok(())
     }
 
-    /// SIGKILL, and returns when the process is gone. Fails if it had died by itself.
+    /// Sends SIGKILL, and returns when the process is gone. Fails if the node had already died by
+    /// itself.
     pub fn kill(&mut self, node: usize) -> Result<(), Error> {
         self.signal(node, Signal::KILL)?;
         self.reap(node)
@@ -111,7 +113,7 @@ impl Throwaway {
         (0..self.nodes.len()).try_for_each(|node| self.reap(node))
     }
 
-    /// SIGTERM, and returns when the process is gone.
+    /// Sends SIGTERM, and returns when the process is gone.
     pub fn stop(&mut self, node: usize) -> Result<(), Error> {
         self.signal(node, Signal::TERM)?;
         self.reap(node)
@@ -132,8 +134,9 @@ impl Throwaway {
         self.start_node(node)
     }
 
-    /// On a busy machine a node's threads take a moment to stop, so this waits for them. It gives up
-    /// after a second, because a thread that waits for a hung disk cannot stop.
+    /// Sends SIGSTOP, and waits for the node's threads to stop, which takes a moment on a busy
+    /// machine. The wait ends after a second, because a thread that waits for a hung disk cannot
+    /// stop.
     pub fn pause(&mut self, node: usize) -> Result<(), Error> {
         self.signal(node, Signal::STOP)?;
         let Some(serve) = &self.nodes[node] else { return Ok(()) };

@@ -1,13 +1,15 @@
-//! Every interleaving, within small bounds, of the two protocols that the promises rest on.
+//! Model checking of the two protocols that Waypoint's guarantees depend on.
 //!
 //! The simulator runs the real code through a sample of long histories. These models run an
-//! abstraction through *all* the short ones: [`handoff`] moves agents between places, and [`recovery`]
-//! puts the node's real `Recovery` in a small Raft whose disks forget.
+//! abstraction through *all* the short ones. [`handoff`] models agents that move between places.
+//! [`recovery`] runs the node's real `Recovery` type inside a minimal Raft whose disks can lose
+//! data.
 //!
-//! "It can always finish" is checked as an invariant: from each reachable state, a fixed script with
-//! no faults in it must reach the end. That needs no assumption about fairness.
+//! Liveness ("the protocol can always finish") is checked as an invariant: from each reachable
+//! state, a fixed script without faults must reach the end. That needs no assumption about
+//! fairness.
 //!
-//! Each model can be given a flaw, to show that its properties can fail.
+//! Each model can be given a *flaw*, a deliberate bug, to show that its checks can fail.
 
 pub mod handoff;
 pub mod recovery;
@@ -28,7 +30,8 @@ pub struct Violation {
     pub actions: Vec<String>,
 }
 
-/// Visits every state, or stops at the first violation. On one thread its history is a shortest one.
+/// Visits every state, or stops at the first violation. With one thread, the reported history is a
+/// shortest one.
 pub fn check<M>(model: M, threads: usize) -> Report
 where
     M: Model + Send + Sync + 'static,

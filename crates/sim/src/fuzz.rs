@@ -1,7 +1,9 @@
-//! A seed's own run, with garbled copies of its packets delivered among the real ones.
+//! Fuzzing: a seed's usual run, with corrupted copies of its packets (*forgeries*) delivered among
+//! the real ones.
 //!
-//! The protocol does not outlast peers that lie, so a broken promise only ends the run. What is
-//! checked is that no node panics, except to stop at a record in its log that is readable and false.
+//! The protocol does not tolerate Byzantine peers, so a broken promise only ends the run. The check
+//! is that no node panics, except to stop at a committed record that decodes but contradicts its
+//! state.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::pin::pin;
@@ -14,8 +16,9 @@ use crate::sim::Sim;
 use crate::world::Forger;
 use crate::{Detail, Features, Run, describe_panic, story};
 
-/// The checks that a replica makes of a committed record against its state. Only then can they be
-/// made, and a replica that skipped the record would differ from the others for ever, so it stops.
+/// The messages of the checks that a replica makes when it applies a committed record. They cannot
+/// be made earlier, and a replica that skipped the record would diverge for ever, so it stops
+/// instead.
 const FALSE_RECORDS: [&str; 6] = [
     "an offer is decided twice",
     "only a resident is revised",
@@ -29,14 +32,14 @@ pub fn is_stop_at_a_false_record(panic: &str) -> bool {
     FALSE_RECORDS.iter().any(|check| panic.contains(check))
 }
 
-/// Gives some of the forgeries too, readable or not.
+/// Runs a seed with forgeries. Also returns a sample of them, whether or not they can be decoded.
 pub fn run_with_forgeries(seed: u64, detail: Detail) -> (Run, Vec<Bytes>) {
     let sim = Sim::new(Features::default(), seed, detail);
     sim.world().forger = Some(Forger::new(seed));
     let script = async {
         // A simulated client panics at a reply of the wrong kind, which is no fault of a node's.
         let story = AssertUnwindSafe(story::tell(&sim)).catch_unwind();
-        // After lies the work may never end, so the run stops with the storm.
+        // After forgeries the work may never finish, so the run stops when the storm does.
         select(pin!(story), pin!(sim.sleep(sim.scenario.storm))).await;
         Ok(())
     };

@@ -1,4 +1,5 @@
-//! Disks that hang, and disks that only look as if they might have.
+//! Tests of failover when a disk hangs, and of slow disks and pauses that must not be mistaken for
+//! that.
 
 use std::time::Duration;
 

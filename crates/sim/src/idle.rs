@@ -1,4 +1,5 @@
-//! What must happen in a cluster in which nothing else is going on.
+//! Tests of what must happen even in an otherwise idle cluster: a new map spreads, and a node that
+//! is asked to stop transfers its leaderships.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,7 +11,8 @@ use crate::scenario::{ROOMY, Scenario, regional_entry};
 use crate::sim::Sim;
 use crate::world::Stop;
 
-/// Three nodes to a region, so that most regions have no metadata group, and share no group with any other.
+/// There are three nodes in each region, so most regions have no replica of the metadata group, and
+/// share no group with any other region.
 const NODES: u32 = 36;
 
 fn cluster_of_regions() -> Sim {

@@ -1,15 +1,20 @@
-//! The simulator: real nodes on a simulated network, disk and clock, all drawn from one seed.
+//! A deterministic simulator, which runs real nodes on a simulated network, disk and clock. One
+//! seed determines a whole run.
 //!
-//! A seed picks a [`scenario`]: a cluster, its settings, some [`workloads`] and some [`faults`]. Then
-//! one [`story`] is told. [`clients`] launch agents and write to tables while a storm of faults
-//! rages. The storm ends, everything must finish, and an audit must find nothing left behind. All
-//! along, [`check`] holds what the clients see against the promises.
+//! The seed picks a [`scenario`]: a cluster, its settings, some [`workloads`] and some [`faults`].
+//! Every run then follows the same script, in [`story`]:
+//!
+//! - During the *storm*, faults are injected while [`clients`] launch agents and write to tables.
+//! - The faults end, and all the work must finish within a time limit.
+//! - An *audit* checks the tables, and that nothing is left behind.
+//!
+//! Throughout the run, [`check`] compares what the clients see with Waypoint's guarantees.
 //!
 //! The [`world`] is a queue of events on one thread. Clients and faults are `async` functions that
-//! wait for those events, so each reads as the script that it is. Nothing else decides what happens
-//! next, which is why a seed replays exactly.
+//! wait for those events, so each is written as a sequential script. Nothing else decides what
+//! happens next, which is why a seed replays exactly.
 //!
-//! Left out: sockets, TLS, HTTP and the log's file format, which are the server's.
+//! The simulator leaves out the server's sockets, TLS, HTTP and log file format.
 
 mod check;
 mod clients;
@@ -66,7 +71,7 @@ pub enum Detail {
 pub struct Run {
     /// The first promise that was broken, with the simulated time.
     pub violation: Option<String>,
-    /// Of every packet and its time. Two runs that differ at all differ here.
+    /// A hash of every packet and its time, which shows whether two runs were identical.
     pub digest: u64,
     pub paths: Paths,
 }

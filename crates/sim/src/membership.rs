@@ -1,4 +1,4 @@
-//! Changes to the cluster that meet a fault at the worst moment.
+//! Tests of membership changes during which a fault happens at the worst moment.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -156,7 +156,7 @@ fn a_node_that_falls_silent_while_it_leaves_is_waited_for_by_a_replica_with_an_o
 fn of_two_forced_removals_that_together_lose_a_place_the_second_is_refused() {
     run(9, async |sim, client| {
         let force = |node| Edit::ForceRemoval { node, may_lose: BTreeSet::new() };
-        // They are metadata replicas of nothing, so the map can be edited throughout.
+        // These nodes hold no replica of the metadata group, so the map can be edited throughout.
         let (first, second) =
             join(client.try_edit(&force(N1)), Client::new(sim).try_edit(&force(N2))).await;
         let errors: Vec<EditError> = [first, second].into_iter().filter_map(Result::err).collect();

@@ -1,4 +1,5 @@
-//! The agents' programs, in each of their releases. A process builds each once.
+//! The test agents' programs. A *release* is one version of a program, and is compiled once per
+//! process.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock, Mutex, PoisonError};

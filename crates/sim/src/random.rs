@@ -1,4 +1,4 @@
-//! The one source of chance in a run.
+//! The only source of randomness in a run.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;
@@ -13,7 +13,8 @@ impl Random {
         Random(Pcg64Mcg::seed_from_u64(seed))
     }
 
-    /// A stream of its own, so that what one part draws does not shift what the others do.
+    /// Makes an independent stream, so that one part's draws do not change the numbers that other
+    /// parts get.
     pub fn fork(&mut self) -> Random {
         Random::new(self.0.next_u64())
     }
@@ -40,7 +41,8 @@ impl Random {
         choices[self.below(choices.len())].clone()
     }
 
-    /// Each order of magnitude is as likely as the next, for bugs hide at every scale.
+    /// Draws a number so that each power of two is equally likely, because bugs occur at every
+    /// scale.
     pub fn scale(&mut self, range: RangeInclusive<u64>) -> u64 {
         let (least, most) = range.into_inner();
         let bits = self.number(u64::from(least.max(1).ilog2())..=u64::from(most.max(1).ilog2()));

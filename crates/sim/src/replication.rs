@@ -1,4 +1,4 @@
-//! Large entries and whole replicas, on links that are slow or that lose them.
+//! Tests of sending large entries and snapshots over links that are slow or that lose them.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -1,7 +1,8 @@
-//! What a seed decides before its run begins.
+//! The parameters of a run, which are drawn from its seed before it begins.
 //!
-//! Each seed leaves out about half of the faults and of the workloads. A run with everything in it
-//! spends its time on the commonest troubles, and never goes deep into any one.
+//! Each seed leaves out about half of the faults and of the workloads (swarm testing). A run that
+//! included everything would spend its time on the commonest situations, and never explore one in
+//! depth.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,7 +17,7 @@ use crate::workloads::{self, Workload};
 /// A capacity that no run fills.
 pub const ROOMY: u64 = 10_000;
 
-/// How much sooner things happen in a frenzy.
+/// How many times faster things happen in a *frenzy*. See `whip_into_frenzy`.
 const FRENZY_HASTE: u32 = 10;
 
 /// Kinds of trouble that a run has only if it is asked to, on top of what its seed draws.
@@ -33,25 +34,27 @@ pub struct Features {
 pub struct Scenario {
     pub map: Arc<ClusterMap>,
     pub place_names: Vec<String>,
-    /// The last place may have its capacity set to 0 for good, before anything is launched.
+    /// A place whose capacity is set to 0 permanently, before anything is launched. It is always
+    /// the last.
     pub closed: Option<PlaceId>,
-    /// The last places may retire instead. No marks are left at them.
+    /// The places that retire or are lost during the run. They are the last in the map.
     pub retiring: Vec<PlaceId>,
     /// How many times a node is added or removed, or a place added.
     pub member_changes: u64,
-    /// How many operators each make that many changes. With 0, one does, and waits for some to end.
+    /// How many concurrent operators each make that many changes. With 0, a single operator makes
+    /// them, and waits for some to finish.
     pub overlapping_operators: u64,
-    /// Whether most of those are lost rather than retired.
+    /// Whether most places in `retiring` are declared lost rather than retired.
     pub has_losses: bool,
     pub settings: Settings,
     pub pace: Pace,
     pub storm: Duration,
     pub faults: Vec<Fault>,
-    /// Of their own random stream, if nodes are also stopped on purpose.
+    /// The seed of a separate random stream for planned stops, if the run has them.
     pub planned_stops_seed: Option<u64>,
-    /// The same, if some links fail for good.
+    /// The seed of a separate random stream for permanent link failures, if the run has them.
     pub lasting_cuts_seed: Option<u64>,
-    /// Whether operators look at the places all along, and some launches are traced.
+    /// Whether operators inspect the places throughout the run, and some launches are traced.
     pub is_watched: bool,
     /// How many faults may be under way at once.
     pub saboteurs: u64,
@@ -131,7 +134,8 @@ impl Scenario {
         }
     }
 
-    /// Failover has a time limit only with the default settings, and with nothing else amiss.
+    /// Adds hung disks. Failover has a time limit only with the default settings and no other
+    /// faults.
     fn add_hung_disks(&mut self, random: &mut Random) {
         let is_steady = self.member_changes == 0
             && self.retiring.is_empty()
@@ -146,7 +150,7 @@ impl Scenario {
         }
     }
 
-    /// With enough nodes that several can leave.
+    /// Adds concurrent operators, and enough nodes that several can leave.
     fn add_overlapping_commands(&mut self, random: &mut Random) {
         self.overlapping_operators = random.number(2..=4);
         self.member_changes = random.number(1..=3);
@@ -162,8 +166,8 @@ impl Scenario {
         }
     }
 
-    /// Settings that are younger than the seeds that once failed. With a stream of their own, they
-    /// leave all else that a seed draws as it was.
+    /// Varies the settings that were added after some seeds had found bugs. They are drawn from a
+    /// separate stream, so that everything else that those seeds draw stays the same.
     pub fn vary_later_settings(&mut self, random: &mut Random) {
         let settings = &mut self.settings;
         let times = [
@@ -192,7 +196,8 @@ impl Scenario {
         self.replace_map(map);
     }
 
-    /// With enough nodes that most pairs share no group, and in about a third of the seeds with no other fault.
+    /// Adds permanent link failures, usually with enough nodes that most pairs share no group.
+    /// About a third of these seeds have no other fault.
     pub fn add_lasting_cuts(&mut self, random: &mut Random) {
         let nodes = random.pick(&[3, 5, 7, 8, 9, 10, 12]);
         let places = random.number(3..=u64::from(nodes)) as u32;
@@ -206,7 +211,7 @@ impl Scenario {
         }
     }
 
-    /// Relays are for large clusters, and would otherwise never be used here.
+    /// Turns relays on in half of the seeds. By default only large clusters use them.
     pub fn vary_relaying(&mut self, random: &mut Random) {
         let settings = &mut self.settings;
         if random.percent(50) {
@@ -227,7 +232,7 @@ impl Scenario {
         self.has_losses = true;
     }
 
-    /// Whether a place may end with all that it held.
+    /// Whether a place may be declared lost, with all that it held.
     pub fn may_lose(&self, place: PlaceId) -> bool {
         self.has_losses && self.retiring.contains(&place)
     }
@@ -241,21 +246,22 @@ impl Scenario {
         self.workloads.extend(vec![visitors; self.workloads.len()]);
     }
 
-    /// The tables stay.
+    /// Replaces the map, but keeps the initial tables.
     fn replace_map(&mut self, map: ClusterMap) {
         self.place_names = place_names(&map);
         self.map = Arc::new(ClusterMap { initial_tables: self.map.initial_tables.clone(), ..map });
     }
 
-    /// With a short storm, so that there is still work in doubt when it ends.
+    /// Uses the default settings, and shortens the storm so that hops are still in doubt when it
+    /// ends.
     pub fn keep_default_settings(&mut self) {
         self.settings = Settings::default();
         self.storm /= 2;
         self.saboteurs += 1;
     }
 
-    /// Hundreds of short faults under constant writes, with timeouts that are barely longer than a
-    /// round trip. It is for the bugs that take several elections in a row.
+    /// Makes the run a *frenzy*: hundreds of short faults under constant writes, with timeouts that
+    /// are barely longer than a round trip. This finds bugs that need several elections in a row.
     pub fn whip_into_frenzy(&mut self) {
         self.haste = FRENZY_HASTE;
         self.storm = self.storm.min(Duration::from_secs(6));
@@ -327,7 +333,7 @@ pub fn default_settings_with_relays() -> Settings {
     Settings { unrelayed_nodes_max: 0, relays_to_neighbours: true, ..Settings::default() }
 }
 
-/// Each bound is shrunk in half of the seeds, until a small run reaches it.
+/// Shrinks each bound in half of the seeds, so that even a small run reaches it.
 fn draw_settings(random: &mut Random) -> Settings {
     let mut settings = Settings::default();
     let sizes = [
@@ -366,7 +372,8 @@ fn draw_settings(random: &mut Random) -> Settings {
     if random.percent(85) {
         settings.code_kept_for = random.millis(1000..=8000);
     }
-    // A node that is soon congested is soon busy too, and sheds leads under a run's small load.
+    // Lower the thresholds for being busy too, so that a run's small load causes leadership
+    // transfers.
     if settings.agents_under_way_max < Settings::default().agents_under_way_max {
         settings.busy_agents = settings.agents_under_way_max / 8;
         settings.busy_load = 10 * settings.agents_under_way_max as u64;

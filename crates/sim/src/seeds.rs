@@ -1,6 +1,7 @@
-//! What a seed's number says about its run.
+//! Which features each range of seeds enables.
 //!
-//! Each new kind of trouble gets a block of seeds of its own, so that all others replay as they did.
+//! Each of these features got its own range when it was added, so that all other seeds replay as
+//! before.
 
 use std::ops::Range;
 
@@ -8,35 +9,37 @@ use crate::random::Random;
 use crate::scenario::{Scenario, default_settings_with_relays};
 use crate::{faults, workloads};
 
-/// Blocks of this many seeds are by turns ordinary and frenzied.
+/// Blocks of this many seeds alternate between ordinary runs and frenzies, which have many short
+/// faults.
 const SEEDS_PER_MOOD: u64 = 1000;
 
 /// Places retire in the seeds of this block.
 const RETIRING_SEEDS: Range<u64> = 2_000_000..3_000_000;
 /// Nodes come and go in the seeds of this block. In some, places retire or disks fill up as well.
 const MEMBER_SEEDS: Range<u64> = 5_000_000..6_000_000;
-/// In this half of it, the nodes have regions.
+/// In this half of `MEMBER_SEEDS`, the nodes have regions.
 const REGIONAL_SEEDS: Range<u64> = 5_500_000..6_000_000;
 /// From here on, every third seed also has disks that fill up.
 const FULL_DISK_SEEDS_FROM: u64 = 9_000_000;
 /// Places are lost in the seeds of this block.
 const LOSING_SEEDS: Range<u64> = 7_000_000..8_000_000;
-/// In this half of it, a place that is about to be lost may withhold verdicts rather than letters.
+/// In this half of `LOSING_SEEDS`, a place that is about to be lost may withhold verdicts rather
+/// than letters.
 pub const VERDICTLESS_SEEDS: Range<u64> = 7_500_000..8_000_000;
 
 /// The seeds of this block keep the default settings, for which recovery has a time limit.
 const TIMED_SEEDS: Range<u64> = 19_000_000..20_000_000;
-/// These relay, as a large cluster does by default.
+/// This part of `TIMED_SEEDS` uses relays, as a large cluster does by default.
 const TIMED_RELAYING_SEEDS: Range<u64> = 19_700_000..20_000_000;
 
-/// Some links fail for good in the seeds of this block. In the last fifth it is with the default
-/// settings and their time limit, and half of those relay.
+/// Some links fail permanently in the seeds of this block. The last fifth keeps the default
+/// settings and their time limit, and half of that fifth uses relays.
 const LASTING_CUT_SEEDS: Range<u64> = 21_000_000..21_050_000;
 const TIMED_LASTING_CUT_SEEDS: Range<u64> = 21_040_000..21_050_000;
 
 /// Nodes are also stopped on purpose in this part of every hundred thousand seeds, whatever the block.
 const STOPPING_SEEDS: Range<u64> = 50_000..60_000;
-/// Likewise, in this part the places are looked at and launches are traced.
+/// In this part of every hundred thousand seeds, the places are inspected and launches are traced.
 const WATCHED_SEEDS: Range<u64> = 80_000..90_000;
 
 pub fn scenario_of(seed: u64, random: &mut Random) -> Scenario {
@@ -79,7 +82,7 @@ pub fn scenario_of(seed: u64, random: &mut Random) -> Scenario {
     scenario
 }
 
-/// Timed, frenzied, or left as it is.
+/// Chooses between the default settings with their time limit, a frenzy, and the scenario as drawn.
 fn set_mood(scenario: &mut Scenario, seed: u64) {
     if TIMED_SEEDS.contains(&seed) || TIMED_LASTING_CUT_SEEDS.contains(&seed) {
         scenario.keep_default_settings();

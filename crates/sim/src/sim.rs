@@ -1,4 +1,5 @@
-//! What a client or a fault holds: the world, and ways to wait for it.
+//! The handle through which client and fault scripts reach the simulated world, and wait for its
+//! events.
 
 use std::cell::{RefCell, RefMut};
 use std::pin::pin;
@@ -47,7 +48,8 @@ impl Sim {
         Sim { scenario, world: RefCell::new(world), random: RefCell::new(random) }
     }
 
-    /// Without the checks after each turn, which look at every place.
+    /// A simulation without the checks after each turn, which are slow because they read every
+    /// place.
     pub fn unobserved(scenario: Scenario) -> Sim {
         let mut random = Random::new(0);
         let mut world = World::new(&scenario, random.fork(), Detail::Nothing);
@@ -74,7 +76,7 @@ impl Sim {
         }
     }
 
-    /// Never hold it across an `await`.
+    /// Borrows the world. Never hold the borrow across an `await`.
     pub fn world(&self) -> RefMut<'_, World> {
         self.world.borrow_mut()
     }
@@ -92,12 +94,12 @@ impl Sim {
         self.now() < self.scenario.storm
     }
 
-    /// The newest that any node has had.
+    /// The newest map that any node has had.
     pub fn map(&self) -> Arc<ClusterMap> {
         self.world().newest_map.clone()
     }
 
-    /// Those that have been set up, and not removed.
+    /// The nodes that have been set up, and not removed.
     pub fn nodes(&self) -> Vec<NodeId> {
         let world = self.world();
         let is_in_use = |node: &NodeId| {
@@ -120,7 +122,7 @@ impl Sim {
             && self.world().hosts.iter().all(|host| !host.disk.is_bad)
     }
 
-    /// Those that last to the end of the run.
+    /// The initial places that last to the end of the run.
     pub fn places(&self) -> Vec<PlaceId> {
         self.scenario
             .map

@@ -16,7 +16,7 @@ const NODES: u32 = 24;
 /// Every launch starts here, has its home here, and is sent to this place's leader.
 const START: PlaceId = PlaceId(0);
 const GATEWAY: NodeId = NodeId(0);
-/// None of its replicas keeps the map or is a neighbour of the gateway.
+/// A place with no replica on a node of the metadata group, or on a neighbour of the gateway.
 const UNAWARE: PlaceId = PlaceId(11);
 const SECOND: Duration = Duration::from_secs(1);
 

@@ -1,4 +1,5 @@
-//! The course of every run: a storm under load, the calm in which all must finish, and the audit.
+//! The script of every run: the storm of faults under load, a period without faults in which all
+//! work must finish, and the audit.
 
 use std::pin::pin;
 use std::time::Duration;
@@ -14,7 +15,7 @@ use crate::sim::Sim;
 
 /// With no fault left, work that has not ended after this long is taken to be stuck.
 const FINISH_WITHIN: Duration = Duration::from_secs(90);
-/// It includes the time for which unused code is kept.
+/// The audit's time limit. It includes the time for which nodes keep unused code.
 const AUDIT_WITHIN: Duration = Duration::from_secs(180);
 
 pub async fn tell(sim: &Sim) -> Checked {

@@ -1,4 +1,5 @@
-//! Many seeds, on many threads.
+//! A survey runs many seeds in parallel, and collects their violations and the rare paths that they
+//! reached.
 
 use std::collections::BTreeMap;
 use std::sync::{Mutex, PoisonError};

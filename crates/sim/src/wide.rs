@@ -1,9 +1,10 @@
-//! Timed trials, mostly over a wide area: each depot on a node of its own, and couriers that are
-//! launched at a steady rate whatever becomes of the earlier ones.
+//! Latency measurements, mostly over a wide-area network. Each depot is led by a different node.
+//! Test agents called *couriers* hop between the depots, and are launched at a steady rate whether
+//! or not the earlier ones have finished.
 //!
-//! The seeds ask whether anything wrong can happen. These ask how long things take, so the clocks are
-//! true, distances are fixed, and at most one thing is amiss. Work takes no time here: what is
-//! measured is the waiting that the protocols themselves cause.
+//! Seeded runs check correctness, and these runs measure time. So the clocks are exact, distances
+//! are fixed, and there is at most one fault. Computation takes no time here, so the results show
+//! only the waiting that the protocols themselves cause.
 
 use std::cell::RefCell;
 use std::pin::pin;
@@ -25,27 +26,28 @@ use crate::world::Stop;
 
 pub const NEAR_ROUND_TRIP: Duration = Duration::from_millis(20);
 pub const FAR_ROUND_TRIP: Duration = Duration::from_millis(70);
-/// The mean, for each takes from an eighth of [`PACE`]'s time to all of it.
+/// The mean time of a sync. Each takes between an eighth of [`PACE`]'s time and all of it.
 pub const SYNC: Duration = Duration::from_micros(1125);
 const PACE: Pace = Pace { packet_us: 200, sync_us: 2000, job_us: 1000, turn_us: 100 };
 /// The depot that is slow, or one of the region that is cut off.
 const VICTIM: NodeId = NodeId(1);
-/// For leaders to be elected, and for the last couriers to finish.
+/// The time allowed for leaders to be elected, and for the last couriers to finish.
 const MARGIN: Duration = Duration::from_secs(4);
-/// Of the popularity of depots, by Zipf's law.
+/// The exponent of the Zipf distribution of the depots' popularity.
 const SKEW: f64 = 0.8;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Layout {
     pub nodes: u32,
-    /// Three regions, or else one room, in which distance counts for nothing.
+    /// Whether the nodes are in three regions. Otherwise they are in one room, with no delay for
+    /// distance.
     pub is_wide: bool,
     /// Whether the first depots are far busier than the last.
     pub is_skewed: bool,
 }
 
 impl Layout {
-    /// Too small to use relays.
+    /// A cluster that is too small to use relays.
     pub const DOZEN: Layout = Layout { nodes: 12, is_wide: true, is_skewed: false };
 
     fn map(self) -> ClusterMap {
@@ -60,7 +62,8 @@ impl Layout {
         if !self.is_skewed {
             return (stop + 1 + random.below(self.nodes as usize - 1) as u32) % self.nodes;
         }
-        // The inverse of the law's integral, from half a rank before the first to half after the last.
+        // Inverse transform sampling of the Zipf distribution, integrated from half a rank before
+        // the first to half a rank after the last.
         let integral = |rank: f64| rank.powf(1.0 - SKEW);
         let (low, high) = (integral(0.5), integral(f64::from(self.nodes) + 0.5));
         let share = random.below(1 << 30) as f64 / f64::from(1 << 30);
@@ -73,15 +76,16 @@ impl Layout {
 pub enum Trouble {
     None,
     RegionCutOff,
-    /// Added to each of one node's syncs.
+    /// This delay is added to each of one node's syncs.
     SlowDisk(Duration),
-    /// Added to all that one node sends.
+    /// This delay is added to everything that one node sends.
     SlowLink(Duration),
     /// One node's process dies, and its peers' connections break.
     Kill,
     /// One node falls silent. To the others, a freeze is the same.
     PowerLoss,
-    /// So many nodes, far apart, each lose all their peers but the other replicas of their own place.
+    /// This many nodes, far apart, each lose all their peers except the other replicas of their own
+    /// place. A mute node cannot send to those peers, and a deaf one cannot receive from them.
     HalfCutOff {
         nodes: u32,
         is_mute: bool,
@@ -104,7 +108,7 @@ impl Trouble {
         matches!(self, Trouble::HalfCutOff { .. } | Trouble::BrokenPair(_))
     }
 
-    /// The links that it cuts, if it leaves every place within reach.
+    /// The links that this fault cuts, if it is one that leaves every place reachable.
     fn partial_cuts(self, map: &ClusterMap) -> Vec<(NodeId, NodeId)> {
         let is_parted = |victims: u32, victim: NodeId, peer: NodeId| {
             let step = map.nodes.len() as u32 / victims;
@@ -131,31 +135,34 @@ pub struct Trial {
     pub launches_per_second: u32,
     pub hops: usize,
     pub cargo_bytes: usize,
-    /// The trouble begins with the launches, and those of the first half are not measured.
-    /// But a node that stops does so just after that half, and a partial cut is measured from the start.
+    /// How long launches continue. The fault begins with the launches, and the first half of them
+    /// is not measured. There are two exceptions: a node that stops does so just after the first
+    /// half, and a partial cut is measured from the start.
     pub length: Duration,
 }
 
-/// Of the couriers whose registrars and stops all avoid the trouble. Each list is sorted.
+/// The latencies of the couriers whose registrars and stops all avoid the fault. Each list is
+/// sorted.
 #[derive(Debug, Default)]
 pub struct Timings {
     pub near_hops: Vec<Duration>,
     pub far_hops: Vec<Duration>,
     /// From a launch to its first step.
     pub starts: Vec<Duration>,
-    /// From its last step until its client has the outcome.
+    /// From a courier's last step until its client has the outcome.
     pub endings: Vec<Duration>,
     /// The longest that any client waited, from its launch to its outcome.
     pub longest_whole: Duration,
     pub unfinished: usize,
-    /// If a node stops, couriers that visit its place count too. Their hops there and on are only here.
+    /// If a node stops, couriers that visit its place are measured too. Their hops to and from that
+    /// place are listed only here.
     pub victim_hops: Vec<Duration>,
 }
 
 struct Courier {
     key: LaunchKey,
     registrar: PlaceId,
-    /// It starts at the first.
+    /// The courier's route. It starts at the first of these places.
     stops: Vec<PlaceId>,
     due: Duration,
     is_measured: bool,
@@ -175,7 +182,7 @@ impl Trial {
         let settings = self.settings.clone();
         let scenario = Scenario { map, settings, pace: PACE, ..Scenario::draw(&mut random) };
         let sim = Sim::of(scenario, random, Detail::Nothing);
-        // The checks after each turn look at every place.
+        // The checks after each turn read every place, which is too slow for a large cluster.
         sim.world().is_observed = layout.nodes <= Layout::DOZEN.nodes;
         if layout.is_wide {
             set_distances(&sim);
@@ -268,7 +275,8 @@ impl Trial {
         }
     }
 
-    /// Its client is beside the place that it asks, as a real one finds it.
+    /// Launches a courier and measures it. Requests go directly to a replica's node, as a real
+    /// client's do.
     async fn send(
         &self,
         sim: &Sim,

@@ -32,14 +32,14 @@ pub enum Verdict {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Ledger {
-    /// Sorted lists and not sets, so that a double would show.
+    /// `running` and `effects` are sorted lists and not sets, so that a duplicate would show.
     pub running: Vec<Agent>,
     pub effects: Vec<Agent>,
     pub in_doubt: BTreeMap<Hop, Agent>,
     next: BTreeMap<u8, u8>,
     floors: BTreeMap<u8, u8>,
     verdicts: BTreeMap<Hop, Verdict>,
-    /// Only the properties read this. The protocol may forget.
+    /// Only the properties read this history. The protocol itself may forget verdicts.
     pub ever_accepted: BTreeSet<Hop>,
 }
 

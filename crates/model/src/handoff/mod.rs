@@ -1,14 +1,16 @@
-//! Agents that hop between places, whose leaders may be deposed at any moment.
+//! A model of the handoff protocol: agents hop between places whose leaders may be deposed at any
+//! moment.
 //!
-//! A place is a committed [`Ledger`] and the records that its leader has drafted on top of it. An
-//! agent takes a step at each place that it reaches or is refused from, and then goes to any other.
+//! A place is a committed [`Ledger`] and its leader's uncommitted records, called *drafts*. An
+//! agent takes a step whenever it arrives at a place or its hop is refused, and then goes to any
+//! other place.
 //!
-//! The network is the set of all that could ever have been said, and any of it may arrive at any
-//! time, or never. That covers loss, repeats, reordering, and a deposed leader that talks on. A
-//! destination may refuse at whim. A probe is no message of its own: it either draws the refusal
-//! that its offer could have drawn, or changes nothing.
+//! The network is the set of all messages that could have been sent so far. Any of them may arrive
+//! at any time, or never. That covers loss, duplication, reordering, and a deposed leader that
+//! keeps sending. A destination may refuse any offer. Probes are not modelled as messages, because
+//! a probe either causes a refusal that its offer could have caused, or changes nothing.
 //!
-//! Left out: retirement, places declared lost, and letters.
+//! The model leaves out retirement, places that are declared lost, and letters.
 
 mod ledger;
 
@@ -136,7 +138,8 @@ impl Handoff {
         self.speak(state, at);
     }
 
-    /// Puts on the network all that the place's leader would now say, or repeat if asked.
+    /// Adds to the network every message that the place's leader would now send, or resend if
+    /// asked.
     fn speak(&self, state: &mut State, at: u8) {
         let place = &state.places[usize::from(at)];
         let seen = |flaw| if self.has(flaw) { place.draft() } else { &place.committed };
@@ -147,7 +150,8 @@ impl Handoff {
         state.verdicts.extend(seen(Flaw::VerdictBeforeCommit).verdicts_told(self.flaw));
     }
 
-    /// Loses all that is uncommitted or in flight, and then lets nothing more go wrong.
+    /// Checks liveness: drops everything that is uncommitted or in flight, and runs on without
+    /// faults.
     fn can_finish(&self, state: &State) -> bool {
         let restart = |place: &Place| Place { committed: place.committed.clone(), drafts: vec![] };
         let places = state.places.iter().map(restart).collect();

@@ -1,14 +1,16 @@
-//! Three replicas that crash, and of which one at a time may come back with an empty or an old disk.
+//! A model of recovery: three replicas crash and restart, and one at a time may come back with an
+//! empty or an old disk.
 //!
-//! To keep the states few, a message and its reply usually arrive at once. But either may be lost,
-//! and a bounded number may be *delayed*: kept to arrive at any later time and any number of times,
-//! even after their sender has restarted.
+//! To keep the number of states small, a message and its reply usually arrive in one action. But
+//! either may be lost, and a bounded number may be *delayed*. A delayed message can arrive at any
+//! later time and any number of times, even after its sender has restarted.
 //!
-//! It takes from the node that what was addressed to an earlier incarnation is dropped, and that a
-//! disk is good again once its replica is done rejoining and has synced.
+//! The model assumes two things about the node. A message that was addressed to an earlier
+//! incarnation of a replica is dropped. And a disk counts as good again once its replica has
+//! recovered and synced.
 //!
-//! Left out: trial elections, which only prevent elections; snapshots; changes of membership; and a
-//! commit by both followers before the leader's own sync.
+//! The model leaves out pre-votes (which only prevent elections), snapshots, membership changes,
+//! and a commit by both followers before the leader's own sync.
 
 mod replica;
 
@@ -81,7 +83,8 @@ pub struct State {
     writes: u8,
     crashes: u8,
     bad_disks: u8,
-    /// What follows is history, for the properties: the term of each election won, in order of term.
+    /// The fields from here on are history for the properties. This one is the term of each
+    /// election won, sorted.
     elections: Vec<u8>,
     committed: Log,
     has_forked: bool,
@@ -100,7 +103,7 @@ pub enum Action {
     Campaign(u8),
     Propose(u8),
     Send(Packet, Fate),
-    /// A copy stays delayed.
+    /// Delivers a delayed packet. A copy stays delayed, so it can arrive again.
     Deliver(Packet, Fate),
     Lose(Packet),
     Crash(u8),
@@ -122,7 +125,8 @@ impl State {
         &mut self.replicas[usize::from(replica)]
     }
 
-    /// Entries go one at a time, so that a replica can be caught half way.
+    /// The next message from one replica to another. Entries are sent one at a time, so that a
+    /// fault can happen while a replica is catching up.
     fn next_packet(&self, from: u8, to: u8) -> Option<Packet> {
         let sender = self.at(from);
         let Disk { term, ref log, .. } = sender.disk;
@@ -191,7 +195,8 @@ impl RecoveryModel {
             return;
         }
         let Packet { from, to, message, is_from_earlier_life } = packet;
-        // To the node a stray packet looks like a restart, and so does the next current one.
+        // To the node, a packet from an earlier incarnation looks like a restart of its sender, and
+        // so does the next packet from the current one.
         if is_from_earlier_life {
             self.tell_of_restart(state, to, from);
         }
@@ -225,7 +230,8 @@ impl RecoveryModel {
         }
     }
 
-    /// With no more faults, all must get done rejoining and hold a newly committed entry.
+    /// Checks liveness: with no more faults, every replica must recover and hold a newly committed
+    /// entry.
     fn can_recover(&self, state: &State) -> bool {
         let mut state = state.clone();
         for me in REPLICAS {
@@ -248,7 +254,7 @@ impl RecoveryModel {
         if state.crashes < self.crashes {
             actions.push(Action::Crash(me));
         }
-        // The replicas are alike, so the first bad disk may as well be the first replica's.
+        // The replicas are symmetric, so the first bad disk may as well be the first replica's.
         if state.bad_disks == self.bad_disks || (state.bad_disks == 0 && me != 0) {
             return;
         }

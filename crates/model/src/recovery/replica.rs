@@ -36,7 +36,8 @@ pub enum Message {
     Vote {
         term: u8,
     },
-    /// A prefix of the leader's log stands for some entries and the check of what precedes them.
+    /// Carries a whole prefix of the leader's log, in place of Raft's entries and its consistency
+    /// check.
     Append {
         term: u8,
         log: Log,
@@ -96,7 +97,7 @@ impl Replica {
     }
 
     pub fn handle(&mut self, from: u8, message: Message, flaw: Option<Flaw>) -> Outcome {
-        // Whatever it answers or counts, it has synced first.
+        // A replica syncs before it answers or counts any message.
         self.unsynced = 0;
         let outcome = match message {
             Message::Question => {

@@ -1,4 +1,4 @@
-//! Disks that dawdle or hang, disks that fill up, and disks that forget.
+//! Disk faults: a disk is slow, hangs, fills up, is wiped, or is rolled back to an old copy.
 
 use waypoint_node::{Room, Stored};
 
@@ -14,7 +14,7 @@ pub async fn slow_disk(mut strike: Strike<'_>) -> Checked {
     Ok(())
 }
 
-/// Sometimes it is a disk that all the nodes share.
+/// Hangs the victim's disk, or sometimes every node's, as if they shared one disk.
 pub async fn hang_disk(mut strike: Strike<'_>) -> Checked {
     let sim = strike.sim;
     let victims = if strike.random.percent(20) { sim.nodes() } else { vec![strike.victim] };
@@ -40,7 +40,7 @@ pub async fn hang_disk_until_failover(strike: Strike<'_>) -> Checked {
     Ok(())
 }
 
-/// Sometimes it is a disk that all the nodes share.
+/// Fills the victim's disk, or sometimes every node's, as if they shared one disk.
 pub async fn fill_disk(mut strike: Strike<'_>) -> Checked {
     let sim = strike.sim;
     let victims = if strike.random.percent(25) { sim.nodes() } else { vec![strike.victim] };

@@ -1,8 +1,9 @@
-//! Links that fail for good, and without a word. All the work must finish in spite of them.
+//! Links that fail permanently and silently. All the work must finish in spite of them.
 //!
-//! Either a few pairs of nodes are parted, or a few nodes lose nearly all their peers: both ways, one
-//! way, or in some lanes only. A link is spared if the promise would not hold without it: each group
-//! keeps a pair that can talk, and any two nodes keep a way through at most one neighbour of each.
+//! Either a few pairs of nodes are disconnected, or a few nodes lose nearly all their peers. A cut
+//! may affect both directions, one direction, or only one lane. A link is left intact if progress
+//! is not promised without it: each group keeps a pair of replicas that can talk, and any two nodes
+//! keep a route through at most one neighbour of each.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -15,7 +16,7 @@ use crate::sim::Sim;
 
 const POLL_EVERY: Duration = Duration::from_millis(20);
 
-/// The lower node first.
+/// Two nodes, with the lower id first.
 type Pair = (NodeId, NodeId);
 
 fn pair(a: NodeId, b: NodeId) -> Pair {
@@ -26,7 +27,8 @@ pub async fn cut_links_for_good(sim: &Sim) -> Checked {
     let Some(seed) = sim.scenario.lasting_cuts_seed else { return Ok(()) };
     let (mut random, map) = (Random::new(seed), sim.map());
     sim.sleep(random.millis(1..=1500)).await;
-    // A replica that starts must hear from both others, so those are parted only if none will.
+    // A replica that starts must hear from both others. So links between replicas are cut only in
+    // runs with no other faults, which could restart one.
     let may_part_replicas = sim.scenario.saboteurs == 0;
     while may_part_replicas && is_any_recovering(sim) {
         sim.sleep(POLL_EVERY).await;
@@ -63,7 +65,8 @@ pub async fn cut_links_for_good(sim: &Sim) -> Checked {
     Ok(())
 }
 
-/// Only for the audit, which compares the replicas. Links between strangers stay cut even then.
+/// Restores the links between neighbours for the audit, which compares the replicas. Links between
+/// nodes that share no group stay cut.
 pub fn mend_links_between_replicas(sim: &Sim) {
     let map = sim.map();
     sim.world().network.lasting_cuts.retain(|(from, to, _)| !map.neighbours_of(*from).contains(to));

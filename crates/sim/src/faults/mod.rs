@@ -1,7 +1,8 @@
-//! What goes wrong. A fault is a script that does its harm, waits, and undoes it, so once the last
-//! has ended the cluster is whole. Several run at once. Only `lasting.rs` does harm that stays.
+//! Fault injection. A fault is a script that breaks something, waits, and repairs it, so the
+//! cluster is healthy once the last fault has ended. Only `lasting.rs` does permanent damage. A
+//! *saboteur* is a task that runs one fault after another, and a run may have several.
 //!
-//! To add one, write its script and list it in [`ALL`].
+//! To add a fault, write its script and list it in [`ALL`].
 
 mod disk;
 mod lasting;
@@ -59,18 +60,18 @@ pub const ALL: &[Fault] = faults![
     operator::demand_checkpoints,
 ];
 
-/// Apart from the rest, so that the seeds from before it was written keep their faults.
+/// This fault is not in `ALL`, so that the seeds that predate it still draw the same faults.
 pub const FULL_DISKS: &[Fault] = faults![disk::fill_disk];
 
 pub const HUNG_DISKS: &[Fault] = faults![disk::hang_disk];
-/// This one checks that places fail over in time, so no other fault may be under way beside it.
+/// This fault checks that places fail over in time, so no other fault may run at the same time.
 pub const TIMED_HUNG_DISKS: &[Fault] = faults![disk::hang_disk_until_failover];
 
-/// What a fault is given.
+/// The parameters of one occurrence of a fault.
 pub struct Strike<'a> {
     sim: &'a Sim,
     random: Random,
-    /// Often one that is in the middle of a write.
+    /// The node to affect. It is often one that is in the middle of a write.
     victim: NodeId,
     duration: Duration,
 }
@@ -79,7 +80,7 @@ pub struct Strike<'a> {
 const AMBUSH_LOOKS_MAX: usize = 500;
 const AMBUSH_LOOK_EVERY: Duration = Duration::from_millis(1);
 
-/// One fault after another, until the storm is over.
+/// Runs one fault after another, until the storm is over.
 pub async fn sabotage(sim: &Sim) -> Checked {
     let mut random = sim.random();
     loop {
@@ -98,7 +99,8 @@ pub async fn sabotage(sim: &Sim) -> Checked {
     }
 }
 
-/// A fault that strikes an idle cluster finds little.
+/// Waits briefly for a node that has unsynced writes, because a fault in an idle cluster exposes
+/// few bugs.
 async fn ambush(sim: &Sim, random: &mut Random) -> Option<NodeId> {
     for _ in 0..AMBUSH_LOOKS_MAX {
         let node = random.pick(&sim.nodes());

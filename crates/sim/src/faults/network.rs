@@ -1,5 +1,5 @@
-//! Partitions, and bad weather. Clients can still reach every node, so they can be told lies by one
-//! that is cut off.
+//! Network faults: partitions, and lost, repeated or delayed packets. Clients can still reach every
+//! node, so the checks would catch a stale answer from a node that is cut off.
 
 use waypoint_node::{Lane, NodeId};
 
@@ -20,7 +20,7 @@ pub async fn split(mut strike: Strike<'_>) -> Checked {
     cut(strike, |(from, to)| side.contains(&from) != side.contains(&to)).await
 }
 
-/// The victim is either mute or deaf.
+/// Cuts either everything that the victim sends, or everything that it receives.
 pub async fn cut_one_way(mut strike: Strike<'_>) -> Checked {
     let (victim, is_mute) = (strike.victim, strike.random.percent(50));
     cut(strike, |(from, to)| victim == if is_mute { from } else { to }).await
@@ -75,7 +75,7 @@ async fn endure(strike: Strike<'_>, weather: Weather) -> Checked {
     Ok(())
 }
 
-/// A false alarm: the peer is well, and nothing was lost.
+/// Reports broken connections to the victim, although it is healthy and no packet was lost.
 pub async fn break_connections(mut strike: Strike<'_>) -> Checked {
     for node in strike.others().into_iter().filter(|_| strike.random.percent(70)) {
         strike.sim.world().break_connection(node, strike.victim);

@@ -1,4 +1,4 @@
-//! What an operator or a host may rightly do at a bad time.
+//! Legitimate actions of an operator or a host, taken at an inconvenient time.
 
 use std::pin::pin;
 

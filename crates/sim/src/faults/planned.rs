@@ -1,6 +1,6 @@
-//! Planned stops: a node is asked to stop, hands over its leads, and is started again.
+//! Planned stops: a node is asked to stop, transfers its leaderships, and is started again.
 //!
-//! They go on beside the storm, so a handover meets every other fault, and other handovers.
+//! These stops run alongside the storm, so a transfer can overlap with any other fault or transfer.
 
 use std::time::Duration;
 
@@ -50,7 +50,8 @@ async fn stop_and_start(sim: &Sim, node: NodeId, down_for: Duration) -> Checked 
         taken += if sim.world().is_paused(node) { Duration::ZERO } else { POLL_EVERY };
         require!(taken <= STOPS_WITHIN, "{node} was asked to stop {taken:?} ago");
     }
-    // The metadata group's lead is not enough to have handed over, but it too must not be left.
+    // `led_before` counts only places, but `led_after` also counts the metadata group, whose
+    // leadership should be transferred too.
     let led_after = sim.world().host(node).status().map_or(0, |status| status.led.len());
     sim.reach(match (led_before, led_after) {
         (0, 0) => "planned stop: nothing to hand over",

@@ -13,7 +13,7 @@ pub async fn crash(mut strike: Strike<'_>) -> Checked {
     restart(strike.sim, strike.victim, how, strike.duration).await
 }
 
-/// The power goes everywhere at once, and the nodes come back one by one.
+/// Every node loses power at once, and the nodes restart one by one.
 pub async fn crash_all(mut strike: Strike<'_>) -> Checked {
     let restarts = strike.sim.nodes().into_iter().map(|node| {
         let down_for = strike.random.micros(1..=strike.duration.as_micros() as u64);
@@ -48,7 +48,7 @@ pub async fn slow_jobs(mut strike: Strike<'_>) -> Checked {
     Ok(())
 }
 
-/// Nobody sets the clock right again.
+/// Makes one of the victim's clocks jump. Unlike other faults, this is never undone.
 pub async fn jump_clock(mut strike: Strike<'_>) -> Checked {
     let jump = strike.random.millis(10..=600_000);
     let mut world = strike.sim.world();

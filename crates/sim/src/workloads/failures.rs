@@ -1,4 +1,4 @@
-//! Agents that end badly, or would never end.
+//! Workloads whose agents fail, or run until they are cancelled.
 
 use serde_json::json;
 

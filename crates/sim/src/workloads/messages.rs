@@ -1,4 +1,5 @@
-//! Agents that talk while they move. They check the order of what they hear themselves.
+//! Workloads whose agents exchange messages while they move. The agents themselves check the order
+//! of the messages that they receive.
 
 use serde_json::json;
 use waypoint_place::PlaceId;

@@ -1,7 +1,8 @@
-//! What is launched. A workload draws arguments for one of the programs in `agents/`, and works out
-//! from the language's rules alone what the run must leave behind.
+//! The workloads. Each draws arguments for one of the programs in `agents/`, and predicts from the
+//! language's rules alone what the launch must produce. That prediction is a [`Plan`].
 //!
-//! To add one, write its agent and a function that returns a [`Plan`], and list it in [`LATER`].
+//! To add a workload, write its agent and a function that returns a [`Plan`], and list it in
+//! [`LATER`].
 
 mod failures;
 mod messages;
@@ -16,7 +17,7 @@ use waypoint_place::{Limits, PlaceId};
 use crate::programs::Source;
 use crate::random::Random;
 
-/// Turns of an empty loop that are too many for a step's trial on the place's own thread.
+/// Enough iterations of an empty loop that a step cannot run inline, and needs a worker thread.
 const LONG_STEP_WORK: u64 = 60_000;
 
 pub type Workload = fn(&mut Draw<'_>) -> Plan;
@@ -38,26 +39,26 @@ pub const NOMADS: Workload = messages::nomads;
 /// For runs in which places are lost.
 pub const CASTAWAYS: Workload = travel::castaways;
 
-/// Each with the seeds that run it. A longer [`ALL`] would change what every seed draws, those
-/// that once failed included.
+/// Workloads that were added later, each with the seeds that run it. Adding them to [`ALL`] would
+/// change what every seed draws, including the seeds that once found bugs.
 pub const LATER: &[(Range<u64>, Workload)] = &[
     (2000..1_000_000, messages::relay),
-    // Lent machines: under ordinary faults, and while places retire, move and are lost.
+    // Loans: under ordinary faults, and while places retire, move and are lost.
     (60_000..70_000, messages::partners),
     (2_060_000..2_070_000, messages::partners),
     (5_060_000..5_070_000, messages::partners),
     (7_060_000..7_070_000, travel::hermits),
-    // Several that are lent at once, and with full disks too.
+    // Several loans at once, and with full disks too.
     (70_000..80_000, messages::tellers),
     (2_070_000..2_080_000, messages::tellers),
     (5_070_000..5_080_000, messages::tellers),
     (9_070_000..9_080_000, messages::tellers),
 ];
 
-/// One launch, and what it means.
+/// One launch, and what it is expected to produce.
 pub struct Plan {
     pub source: Source,
-    /// All but the first, which is the launch's id.
+    /// The arguments of `main`, except the first, which is the launch's id.
     pub arguments: Value,
     pub limits: Limits,
     /// The marks that each actor leaves, in order, each as its label and its place.
@@ -70,7 +71,7 @@ pub struct Plan {
     pub bystanders: Vec<&'static str>,
 }
 
-/// A workload whose machines are lent to their homes.
+/// A workload whose agents are lent to their homes. See *loan* in the glossary.
 pub fn lent(has_losses: bool) -> Workload {
     if has_losses { travel::hermits } else { messages::partners }
 }
@@ -83,9 +84,10 @@ pub enum Ending {
         place: String,
         variable: (&'static str, &'static str),
     },
-    /// Only a cancel ends it.
+    /// The launch runs until it is cancelled.
     Never,
-    /// Any of its agents may be lost with a place. It returns the names of those that were.
+    /// Any of the launch's agents may be lost with a place. `main` returns the names of its lost
+    /// children.
     Castaway,
 }
 
@@ -97,7 +99,8 @@ pub struct Draw<'a> {
     pub closed: Option<&'a String>,
     /// Further places, which may have retired at any time.
     pub retiring: &'a [String],
-    /// A workload that can start at one of those may change it.
+    /// The place where the launch starts. A workload that can start at a retiring place may change
+    /// it.
     pub start: PlaceId,
 }
 

@@ -1,4 +1,4 @@
-//! Agents that hop: alone, slowly, and in families.
+//! Workloads whose agents hop: alone, with long steps, or with children.
 
 use serde_json::{Value, json};
 use waypoint_place::PlaceId;

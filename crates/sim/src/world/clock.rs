@@ -1,5 +1,5 @@
-//! A machine's two clocks. The steady one runs at any rate and never goes back, and the wall clock
-//! may do anything.
+//! A host's two clocks. The steady (monotonic) clock may run fast or slow but never goes back. The
+//! wall clock may jump in either direction.
 
 use std::time::Duration;
 
@@ -29,7 +29,8 @@ impl Clock {
         (self.rate_percent, self.wall_offset_us) = (100, WALL_CLOCK_AT_START_US);
     }
 
-    /// A steady clock means nothing from one process to the next. It may even start from nought.
+    /// Gives the steady clock a new origin, possibly zero, because its values are not comparable
+    /// between processes.
     pub fn restart(&mut self, time: Duration, random: &mut Random) {
         let start_us = if random.percent(50) { 0 } else { random.scale(1..=1 << 40) };
         self.steady_offset_us = start_us.wrapping_sub(self.elapsed_us(time));

@@ -1,4 +1,5 @@
-//! A disk that keeps batches of writes whole and in order, and owes nothing until it has synced.
+//! A simulated disk. It stores batches of writes atomically and in order, and may lose any batch
+//! that it has not synced.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -13,14 +14,16 @@ use crate::random::Random;
 #[derive(Default)]
 pub struct Disk {
     pub durable: Stored,
-    /// Added to each sync.
+    /// An extra delay for each sync.
     pub slowness: Duration,
-    /// Whether it has lost what it had synced, and its node has yet to say that it has recovered.
+    /// Whether the disk has lost synced data, and its node has not yet reported that it has
+    /// recovered.
     pub is_bad: bool,
-    /// How far each place's committed entries reached on it before that.
+    /// How far each place's committed entries reached on this disk before the loss. Recovery must
+    /// restore them.
     pub owed: Vec<(PlaceId, u64)>,
     pub(super) room: Room,
-    /// How many faults are hanging it. No sync completes until they have all ended.
+    /// How many faults are hanging the disk. No sync completes until they have all ended.
     pub(super) hangs: u32,
     /// The sync that would have completed meanwhile.
     pub(super) hung_sync: Option<WriteNumber>,
@@ -40,7 +43,8 @@ impl Disk {
         self.durable.groups.get(&group).map_or(0, last_index)
     }
 
-    /// The same, or where it ended if its node has since dropped it on purpose.
+    /// Like `last_index`, but if the node has dropped the group on purpose, gives where its log
+    /// ended.
     pub fn last_index_kept(&self, group: GroupId) -> u64 {
         let held = self.durable.groups.get(&group).map(last_index);
         held.or(self.dropped_at.get(&group).copied()).unwrap_or(0)
@@ -63,7 +67,7 @@ impl Disk {
         self.keep(self.unsynced.partition_point(|(number, _)| *number <= covered), log)
     }
 
-    /// The oldest of the unsynced batches may have reached the disk all the same.
+    /// Drops the unsynced batches, except that some of the oldest may have reached the disk anyway.
     pub(super) fn lose_power(&mut self, random: &mut Random, log: &mut Log) -> Checked {
         (self.is_syncing, self.hung_sync) = (false, None);
         let kept = if random.percent(50) { 0 } else { random.below(self.unsynced.len() + 1) };

@@ -1,7 +1,7 @@
-//! A peer whose packets are garbled before they are signed, as by a bug or by bad memory.
+//! Corrupts packets, as a bug or bad memory at the sender would before they are authenticated.
 //!
-//! Packets are strings of varints with no field names, so a small change to the bytes often gives
-//! another packet that can be read: the same but for one number, one variant or one length.
+//! Packets are sequences of varints with no field names. So a small change to the bytes often gives
+//! a packet that still decodes, and differs only in one number, one variant or one length.
 
 use bytes::Bytes;
 
@@ -9,15 +9,15 @@ use crate::random::Random;
 
 const SAMPLES_MAX: usize = 4096;
 const CHANGES_MAX: u64 = 3;
-/// Where sums overflow and casts cut.
+/// Boundary values, at which sums overflow and casts truncate.
 const EDGES: [u64; 7] =
     [0, 1 << 20, u32::MAX as u64, (1 << 62) - 1, 1 << 63, u64::MAX - 1, u64::MAX];
 
 pub struct Forger {
     random: Random,
-    /// Of the packets that are delivered, the share that a forgery goes ahead of.
+    /// The percentage of delivered packets that are preceded by a corrupted copy.
     percent: u64,
-    /// The first that it made.
+    /// The first corrupted packets that were made.
     pub samples: Vec<Bytes>,
 }
 

@@ -16,15 +16,16 @@ use crate::random::Random;
 pub struct Host {
     pub disk: Disk,
     pub clock: Clock,
-    /// The one in its cluster directory. A node that is being added has none yet.
+    /// The map in the host's cluster directory. A node that is being added has none yet.
     pub first_map: Option<Arc<ClusterMap>>,
-    /// The operator has decided to remove it, and never starts it but by mistake.
+    /// Whether the operator has decided to remove the node, and so starts it only by mistake.
     pub is_written_off: bool,
-    /// Added to each job.
+    /// An extra delay for each job.
     pub job_slowness: Duration,
     pub sent: Traffic,
     pub(super) process: Option<Process>,
-    /// While it is down: a dead process's machine says so, and one without power says nothing.
+    /// Whether peers see their connections break while the node is down. They do if its process was
+    /// killed, but not if the host lost power.
     pub(super) refuses_connections: bool,
     starts: u64,
 }
@@ -32,7 +33,7 @@ pub struct Host {
 #[derive(Clone, Copy, Default)]
 pub struct Traffic {
     pub packets: u64,
-    /// Its own, and those that it relays for others.
+    /// `items` counts the node's own messages, and `forwarded` those that it relays for others.
     pub items: u64,
     pub forwarded: u64,
     pub bytes: u64,
@@ -53,7 +54,7 @@ pub(super) struct Process {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stop {
-    /// Its peers' connections break.
+    /// The process is killed, so its peers' connections break.
     Killed,
     PowerLost,
 }
@@ -73,7 +74,7 @@ impl Host {
         }
     }
 
-    /// Which of its starts is running, if any is.
+    /// The number of the running process, which rises with each start. `None` if the node is down.
     pub fn life(&self) -> Option<u64> {
         self.process.as_ref().map(|_| self.starts)
     }
@@ -82,7 +83,8 @@ impl Host {
         self.process.as_ref().map(|process| &process.node)
     }
 
-    /// Without the metadata group, whose lead alone would not show that a place's was handed over.
+    /// How many places the node leads. The metadata group is not counted, because transferring its
+    /// leadership does not show that a place's can be transferred.
     pub fn places_led(&self) -> usize {
         self.status()
             .iter()
@@ -147,7 +149,7 @@ impl World {
         Ok(())
     }
 
-    /// There is only ever one map of each version.
+    /// Records a node's map, and checks that no two different maps have the same version.
     pub(super) fn note_map(&mut self, node: NodeId, map: Arc<ClusterMap>) -> Checked {
         let first = self.maps.entry(map.version).or_insert_with(|| map.clone());
         require!(*first == map, "{node} has another map of version {}", map.version);
@@ -182,7 +184,7 @@ impl World {
         self.hosts[node.0 as usize].process.as_ref().is_some_and(|it| self.now() < it.paused_until)
     }
 
-    /// Its inputs wait for it, and its disk and clocks go on.
+    /// Pauses the node's process. Its inputs queue up, and its disk and clocks keep running.
     pub fn pause(&mut self, node: NodeId, duration: Duration) {
         let until = self.now() + duration;
         if let Some(process) = &mut self.host(node).process {

@@ -47,7 +47,7 @@ impl Log {
         *self.paths.entry(path).or_default() += times;
     }
 
-    /// A process's counters, as it ends.
+    /// Adds a process's counters to the totals when it ends.
     pub fn count_work(&mut self, counters: Counters) {
         self.count("place: hop accepted", counters.hops);
         self.count("place: hop refused", counters.refusals);

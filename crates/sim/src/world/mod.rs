@@ -62,13 +62,13 @@ struct EventQueue {
 enum Event {
     Alarm(oneshot::Sender<()>),
     GiveUp(RequestId),
-    /// It reaches whichever process is running by then.
+    /// A packet arrives. It reaches whichever process is running on the host by then.
     Packet {
         from: NodeId,
         to: NodeId,
         bytes: Bytes,
     },
-    /// It is void if the node has started again since.
+    /// An event for one process. It is ignored if that process has stopped since.
     Local {
         node: NodeId,
         life: u64,
@@ -131,7 +131,7 @@ impl World {
         self.event_queue.now
     }
 
-    /// What a true clock shows.
+    /// The time on a correct wall clock.
     pub fn wall_clock(&self) -> Duration {
         Duration::from_micros(clock::WALL_CLOCK_AT_START_US) + self.now()
     }

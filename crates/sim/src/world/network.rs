@@ -1,4 +1,4 @@
-//! The network. In fair weather each lane is ordered and loses nothing.
+//! The simulated network. Without faults, each lane delivers its packets in order and loses none.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -15,14 +15,15 @@ pub struct Network {
     pub cuts: Vec<(NodeId, NodeId)>,
     /// The same for single lanes, which the end of the storm does not mend.
     pub lasting_cuts: BTreeSet<(NodeId, NodeId, Lane)>,
-    /// The replicas of these are heard by nobody on another node.
+    /// Places whose replicas' messages reach no other node.
     pub cut_off_places: Vec<PlaceId>,
-    /// Agents still leave these, but their letters do not.
+    /// Places whose letters are dropped, although agents can still leave them.
     pub gagged_places: Vec<PlaceId>,
-    /// Whether it is their verdicts instead, so that an agent in doubt has in truth gone on.
+    /// Whether their verdicts are dropped instead, so that an agent in doubt has really been
+    /// accepted.
     pub gags_verdicts: bool,
     pub weather: Vec<Weather>,
-    /// Added to all that goes from one node to another.
+    /// An extra delay for everything that one node sends to another.
     pub distances: BTreeMap<(NodeId, NodeId), Duration>,
     /// How fast each lane carries packets.
     pub bytes_per_second: u64,
@@ -32,18 +33,18 @@ pub struct Network {
     lanes: BTreeMap<(NodeId, NodeId, Lane), Duration>,
 }
 
-/// What befalls some of the packets.
+/// A fault that affects some of the packets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Weather {
     Loss {
         percent: u64,
     },
-    /// A second copy comes up to so much later.
+    /// Some packets arrive a second time, up to `delay_max_ms` later.
     Repeats {
         percent: u64,
         delay_max_ms: u64,
     },
-    /// Later packets overtake these.
+    /// Some packets are delayed, so that later ones overtake them.
     Delays {
         percent: u64,
         delay_max_ms: u64,
@@ -82,7 +83,7 @@ impl Network {
             };
             let is_silenced = self.cut_off_places.contains(&message.from)
                 || (is_gagged && self.gagged_places.contains(&message.from));
-            // In a later era, it is a stand-in that speaks.
+            // A message of a later era comes from the lost place's stand-in, so it is not dropped.
             !is_silenced || Era::of(message.sequence) > Era(0)
         };
         packet.retain(|place| !self.cut_off_places.contains(&place), is_heard);

@@ -1,5 +1,5 @@
-//! A node's turn, as the server's own thread takes it: the inputs that have gathered, `advance`, and
-//! then the outputs.
+//! One *turn* of a node, which mirrors the server's loop: hand the node its queued inputs, call
+//! `advance`, and then carry out its outputs.
 
 use std::time::Duration;
 
@@ -58,7 +58,7 @@ impl World {
         if self.forger.is_some() || !self.is_observed { Ok(()) } else { self.observe(id) }
     }
 
-    /// Gives the node's outputs, and how long it may be left alone.
+    /// Returns the node's outputs, and the time until its next deadline.
     fn run_node(&mut self, id: NodeId) -> Result<(Vec<Output>, Option<Duration>), String> {
         let host = &mut self.hosts[id.0 as usize];
         let process = host.process.as_mut().expect("only a running node has turns");
@@ -153,7 +153,8 @@ impl World {
         Ok(())
     }
 
-    /// The network here carries a packet in one piece, for the forger's sake. The real one does not.
+    /// Checks that a packet survives being split into a head and bodies, as the real transport
+    /// splits it. The simulated network carries packets in one piece, which the forger needs.
     fn check_splitting(&mut self, node: NodeId, packet: &Packet) -> Checked {
         let encoded = Encoded::of(packet.clone());
         let count = encoded.bodies.len();
@@ -211,8 +212,8 @@ impl World {
         let host = &mut self.hosts[node.0 as usize];
         let Some(process) = &mut host.process else { return Ok(()) };
         self.elision.note_leads(node, &process.node, &mut self.log);
-        // The node is taken at its word, as an operator would take it.
-        // With an old map it may not know all that it has to recover.
+        // The node's report that it has recovered is trusted, as an operator would trust it. But a
+        // node with an old map may not know all the replicas that it has to recover.
         let knows_its_slots =
             process.node.map().slot_assignments == self.newest_map.slot_assignments;
         let may_recover = host.disk.is_bad && !host.is_written_off && knows_its_slots;
