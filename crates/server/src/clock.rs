@@ -1,11 +1,11 @@
-//! The real time, in the node's terms.
+//! The real clocks, converted to the time types that the node uses.
 
 use std::time::{Duration, Instant, SystemTime};
 
 use waypoint_node::Now;
 use waypoint_place::{Moment, Timestamp};
 
-/// Counts moments from when it was started.
+/// A monotonic clock. Its moments count microseconds from when the clock was started.
 pub struct Clock {
     started: Instant,
 }
@@ -19,7 +19,8 @@ impl Clock {
         Now { moment: Moment(self.started.elapsed().as_micros() as u64), wall_clock: wall_clock() }
     }
 
-    /// `None` for a moment too far off to come.
+    /// Converts a moment to an `Instant`. Returns `None` if the moment is too far away to
+    /// represent.
     pub fn instant(&self, moment: Moment) -> Option<Instant> {
         self.started.checked_add(Duration::from_micros(moment.0))
     }

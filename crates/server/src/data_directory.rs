@@ -7,9 +7,9 @@
 //! damaged-1/      a log that could not be trusted, kept until the operator deletes it
 //! ```
 //!
-//! Two processes on one log, or one node on another's log, would break every promise, so both are
-//! refused before anything is changed. The lock is the kernel's, taken on the directory itself: it
-//! needs no file, and it ends with the process however that ends.
+//! If two processes wrote one log, or a node ran on another node's log, committed data could be
+//! lost. So a node refuses to start in either case, before it changes anything. It takes a kernel
+//! lock on the directory itself, which needs no lock file and is released however the process ends.
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Write};
@@ -34,13 +34,13 @@ pub const FORMAT: u32 = 6;
 const LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
-/// Whose state a data directory holds.
+/// The contents of `identity.json`, which say which node of which cluster owns a data directory.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Identity {
     format: u32,
     cluster: String,
     node: String,
-    /// It tells a damaged file from a stranger's. The first format had none.
+    /// Distinguishes a damaged file from another node's file. Format 1 had no checksum.
     checksum: Option<String>,
 }
 
@@ -50,7 +50,7 @@ impl Identity {
         Identity { checksum: Some(identity.right_checksum()), ..identity }
     }
 
-    /// `None` if it is damaged.
+    /// Returns `None` if the bytes are damaged.
     fn decode(bytes: &[u8]) -> Option<Identity> {
         let found: Identity = serde_json::from_slice(bytes).ok()?;
         let is_sound = match &found.checksum {
@@ -70,7 +70,8 @@ fn checksum(text: &str) -> String {
     format!("{:016x}", XxHash3_64::oneshot(text.as_bytes()))
 }
 
-/// A data directory that is this node's, and that no other process can claim while this lives.
+/// This node's data directory. No other process can claim the directory until this value is
+/// dropped.
 #[derive(Debug)]
 pub struct DataDirectory {
     path: PathBuf,
@@ -78,7 +79,8 @@ pub struct DataDirectory {
     copies: Copies,
 }
 
-/// Whether other nodes hold all that this one does.
+/// Whether other nodes have replicas of every place on this node. If they do not, a damaged log
+/// must not be set aside, because the node could not recover its contents.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Copies {
     Elsewhere,
@@ -108,7 +110,8 @@ impl DataDirectory {
         if let Some(found) = found {
             directory.check_identity(found, identity)?;
         } else {
-            // The log may be another node's, so it must be out of the way before we give our name.
+            // The log may belong to another node, so it must be moved before this node's identity
+            // is written.
             if directory.log_path().exists() {
                 directory.set_log_aside("identity.json is missing or damaged")?;
             }
@@ -126,7 +129,8 @@ impl DataDirectory {
         self.path.join(LOG_DIRECTORY)
     }
 
-    /// It is only a hint, so it is not synced, and a full disk may do without it.
+    /// Records which release is running on this log. The record is only a hint, so it is not
+    /// synced, and a failure to write it (on a full disk, for example) is ignored.
     pub fn note_release(&self, release: &str) {
         if self.last_release().as_deref() != Some(release) {
             let line = format!("{release} {}\n", checksum(release));
@@ -144,9 +148,12 @@ impl DataDirectory {
         (sum == checksum(release)).then(|| release.to_owned())
     }
 
-    /// For a log whose checksums are right, but whose contents cannot be used. Only the binary that last
-    /// ran on it may call that damage. To another, a change of format that nobody numbered would look
-    /// the same, and a rolling upgrade would set every log aside in turn.
+    /// Fails if a different release was the last to run on this log.
+    ///
+    /// Call this before setting aside a log whose checksums are right but whose contents cannot be
+    /// used. To a new release, a format change that was given no new version number looks just like
+    /// damage. Without this check, a rolling upgrade would then set aside the log of every node in
+    /// turn.
     pub fn check_release(&self, release: &str, reason: &str) -> Result<(), ServeError> {
         let Some(release) = self.last_release().filter(|last| last != release) else {
             return Ok(());
@@ -155,8 +162,8 @@ impl DataDirectory {
         Err(ServeError::DataOfAnotherRelease { path, release, reason })
     }
 
-    /// Leaves an empty log in its place. Nothing is deleted: should the other replicas be damaged too,
-    /// this may be the best copy that there is.
+    /// Moves the log to a `damaged-N` directory and creates an empty log. Nothing is deleted,
+    /// because this may be the best remaining copy if the other replicas are damaged too.
     pub fn set_log_aside(&self, reason: &str) -> Result<(), ServeError> {
         if self.copies == Copies::OnlyHere {
             let (path, reason) = (self.path.clone(), reason.to_owned());
@@ -190,7 +197,8 @@ impl DataDirectory {
         Ok(())
     }
 
-    /// Writes aside and renames, so that a power cut leaves the whole identity or none.
+    /// Writes a temporary file and renames it, so that a power cut leaves the whole identity or
+    /// none.
     fn write_identity(&self, identity: &Identity) -> io::Result<()> {
         let draft_path = self.path.join(IDENTITY_DRAFT_FILE);
         let mut draft = File::create(&draft_path)?;
@@ -273,7 +281,7 @@ mod tests {
         data.check_release("old", "").unwrap();
         let refusal = data.check_release("new", "");
         assert!(matches!(refusal, Err(ServeError::DataOfAnotherRelease { .. })));
-        // Damage to the hint itself must not keep a node from healing.
+        // A damaged `release` file must not prevent a node from recovering.
         let hint = root.path().join(RELEASE_FILE);
         fs::write(&hint, fs::read_to_string(&hint).unwrap().replace("old", "odd")).unwrap();
         data.check_release("old", "").unwrap();

@@ -1,7 +1,10 @@
-//! The node's thread: it feeds the node its inputs, and carries out its outputs.
+//! The event loop of the node's thread, which passes inputs to the node and carries out its
+//! outputs.
 //!
-//! It never waits for a disk, a socket or a long step. Whatever came in while it was busy is handled
-//! before the next `advance`, so under load each record, write and packet carries more.
+//! Each pass of the loop is a *round*: it takes inputs from the inbox, calls `Node::advance`, and
+//! hands the outputs to the log, the transport and the worker pools. The loop does not wait for the
+//! log, a socket or a long step. Inputs that arrive during one round are handled together in the
+//! next, so batching grows with the load: each record, write and packet carries more.
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -23,16 +26,19 @@ use crate::pool::Pool;
 use crate::process;
 use crate::transport::{Event, Transport};
 
-/// So that a flood of inputs cannot hold back the node's pings and acknowledgements.
+/// Bounds a round, so that a flood of inputs cannot delay the node's pings and acknowledgements.
 const INPUTS_PER_ADVANCE_MAX: usize = 1024;
 
-/// Long steps give way to the threads that keep the node alive, and to checkpoints.
+/// Long steps run at a lower priority than checkpoints and the threads that keep the node alive.
 const STEP_NICENESS: i32 = 5;
 const CHECKPOINT_NICENESS: i32 = 1;
 const CHECKPOINT_THREADS_MAX: usize = 2;
 
-/// Steps and checkpoints have a pool each, so that endless agents cannot keep the log from being
-/// trimmed. Isolated steps have a thread of their own, since each may hang for some seconds.
+/// The thread pools that run the node's jobs.
+///
+/// Steps and checkpoints have separate pools, so that agents in endless loops cannot keep the log
+/// from being trimmed. Isolated steps (see `backstop`) have their own thread, because each one may
+/// hang for some seconds.
 pub struct Workers {
     supervisor: &'static Supervisor,
     steps: Pool,
@@ -73,7 +79,7 @@ pub struct Driver {
     pub pace: Pace,
     pub event_log: EventLog,
     pub maps: watch::Sender<Arc<ClusterMap>>,
-    /// Told when the node learns that it has been removed.
+    /// Notified when the node learns that it has been removed from the cluster.
     pub removed: Arc<Notify>,
     pub responders: HashMap<RequestId, oneshot::Sender<Response>>,
 }
@@ -85,7 +91,8 @@ impl Driver {
         self.maps.send_replace(map);
     }
 
-    /// The one wait for a disk on this thread. It comes only while a group grows from one slot.
+    /// Records the map in `cluster.json`. This is the only place where the loop waits for a disk,
+    /// and it happens only while a group grows from a single replica.
     fn start_from(&mut self, map: &ClusterMap) {
         if let Err(error) = self.cluster.record_map(map.clone()) {
             process::halt(format_args!(
@@ -201,7 +208,7 @@ impl Driver {
                 }
             }
         }
-        // All together, so that the network's thread is woken once.
+        // The packets are sent together, so that the network thread is woken only once.
         packets.into_iter().for_each(|(to, lane, packet)| self.transport.send(to, lane, packet));
     }
 }

@@ -48,13 +48,14 @@ pub enum ServeError {
          it was left as it is; run the release that wrote it"
     )]
     DataOfAnotherVersion { path: PathBuf, format: u32 },
-    /// The log is whole but cannot be used, and another binary was the last to run on it.
+    /// The log's checksums are right but its contents cannot be used, and another release last ran
+    /// on it.
     #[error(
         "this binary cannot read the log in {path} ({reason}), so it was left as it is. It last ran \
          under {release}: start that release again, which will tell whether the log is damaged"
     )]
     DataOfAnotherRelease { path: PathBuf, release: String, reason: String },
-    /// The data is damaged, and no other replica could make up for it.
+    /// The data is damaged, and some places have no other replica from which to recover it.
     #[error(
         "the data in {path} cannot be trusted: {reason}. It is the only copy of some places, so it \
          was left as it is; to start those places empty, move it aside"

@@ -1,4 +1,5 @@
-//! How tasks ask things of the node, which lives on a thread of its own.
+//! Sends requests from async tasks, such as HTTP handlers, to the node, which runs on its own
+//! thread.
 
 use std::future;
 use std::path::PathBuf;
@@ -14,18 +15,18 @@ use crate::inbox::{Inbox, Input};
 use crate::transport::Transport;
 use crate::usage::{Meters, Usage, bytes_in_use};
 
-/// Further requests wait until one of these is answered or dropped.
+/// When this many requests are open, further ones wait until one is answered or dropped.
 const OPEN_REQUESTS_MAX: usize = 1 << 16;
-/// For what the node should be able to say at once.
+/// How long to wait for the node's own metrics, which it should be able to report at once.
 const INSPECT_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// The way to this process's node. It is cheap to clone.
+/// A handle for sending requests to this process's node. It is cheap to clone.
 #[derive(Clone)]
 pub struct NodeHandle {
     shared: Arc<Shared>,
 }
 
-/// What can be reached from any thread.
+/// The parts of a running node that any thread may use.
 pub struct Parts {
     pub id: NodeId,
     pub map: watch::Receiver<Arc<ClusterMap>>,
@@ -67,7 +68,7 @@ impl NodeHandle {
         self.shared.parts.meters.usage(self.shared.parts.transport.traffic())
     }
 
-    /// It is weighed on another thread, since a slow disk can hold up even a listing.
+    /// Measures the data directory on another thread, because a slow disk can block even a listing.
     async fn disk_in_use_bytes(&self) -> u64 {
         let path = self.shared.parts.data_path.clone();
         tokio::task::spawn_blocking(move || bytes_in_use(&path)).await.unwrap_or(0)
@@ -88,12 +89,14 @@ impl NodeHandle {
         self.shared.parts.meters.sync_times.lock().clone()
     }
 
-    /// This node's own, without its history. `None` if its thread does not answer in time.
+    /// Returns this node's metrics without their history, or `None` if its thread does not answer
+    /// in time.
     pub async fn metrics(&self) -> Option<NodeMetrics> {
         timeout(INSPECT_TIMEOUT, self.metrics_of(self.id(), u64::MAX)).await.ok()?
     }
 
-    /// `None` if the node cannot be reached. It waits for one that is only silent.
+    /// Returns a node's metrics, or `None` if the node is known to be unreachable. There is no
+    /// timeout, so this keeps waiting for a node that is merely silent.
     pub async fn metrics_of(&self, node: NodeId, since: u64) -> Option<NodeMetrics> {
         match self.request(Request::NodeMetrics { node, since }).await {
             Response::NodeMetrics(metrics) => Some(*metrics),
@@ -101,8 +104,8 @@ impl NodeHandle {
         }
     }
 
-    /// Waits for as long as it takes. Dropping the future stops the node from trying further, though
-    /// a command may still take effect.
+    /// Sends a request to the node and waits for the response, with no timeout. Dropping the future
+    /// stops the node from trying further, though a command may still take effect.
     pub async fn request(&self, request: Request) -> Response {
         let shared = &*self.shared;
         let _permit = shared.permits.acquire().await;

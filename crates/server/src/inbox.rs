@@ -1,9 +1,11 @@
-//! The one queue through which everything reaches the node's thread.
+//! The queue through which every input reaches the node's thread.
 //!
-//! Pushing never blocks, so no thread can wait for the node while the node waits for it. Each kind of
-//! input has its own bound instead: a lane is not read while too many of its packets are here;
-//! requests wait for a permit in [`NodeHandle`](crate::NodeHandle); and there is at most one report
-//! for each write and job that the node asked for.
+//! Pushing never blocks, so no thread can deadlock with the node. The queue therefore has no bound
+//! of its own, and each kind of input is bounded at its source:
+//!
+//! - The transport stops reading a lane while too many of that lane's packets are unhandled.
+//! - Requests wait for a permit in [`NodeHandle`](crate::NodeHandle).
+//! - Each write and job that the node asked for produces at most one completion.
 
 use std::collections::VecDeque;
 use std::time::Instant;
@@ -27,7 +29,7 @@ pub enum Input {
     CancelRequest(RequestId),
     CheckpointsWanted(Vec<GroupId>),
     Room(Room),
-    /// Hand over what is led here, and then stop.
+    /// Asks the node to transfer its leaderships to other replicas, and then stop.
     StopWanted,
     Stop,
 }

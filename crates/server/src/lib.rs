@@ -1,5 +1,5 @@
-//! Runs one node on real sockets, a real disk and a real clock. It is thin: every decision is the
-//! node's, which the simulator can therefore test without this crate.
+//! Runs one node on real sockets, a real disk and a real clock. This crate only performs IO. The
+//! protocol's decisions are all made in `waypoint_node`, so the simulator can test them without it.
 //!
 //! ```text
 //!   peers ── transport ──┐                      ┌── transport ── peers
@@ -9,9 +9,11 @@
 //!                        └─────────────────────────────────┘
 //! ```
 //!
-//! The node has one thread to itself, and the log another. The transport and the HTTP API are tasks
-//! on a small `tokio` runtime. Stopping cleanly hands over the node's leads, but saves nothing: a node
-//! must survive being killed at any moment, so that is the only way of starting again that there is.
+//! The node has one thread to itself, and the log has another. The transport and the HTTP API are
+//! tasks on a small `tokio` runtime. Long steps and checkpoints run in thread pools.
+//!
+//! A clean stop transfers the node's leaderships, but saves no extra state. A node must survive
+//! being killed at any moment, so every start takes the same path as a start after a crash.
 
 mod backstop;
 mod clock;

@@ -1,12 +1,13 @@
-//! How soon the node's thread begins its next round.
+//! Decides how soon the node's thread begins its next round.
 //!
-//! A round ends in a sync and in a packet to most peers, and those cost the same however little they
-//! carry. A thread with time to spare makes as many rounds as it can, and so wastes the time of every
-//! thread that it feeds. While many peers send a great deal, it therefore lets inputs gather, asleep where
-//! they do not wake it. Otherwise the next input starts a round at once.
+//! A round ends with a sync and with a packet to most peers, which cost about the same however
+//! little they carry. If the thread started a round for every input, it would make many small
+//! rounds, and waste the time of the log and network threads. So while the node is *busy*, which
+//! means that several peers are sending it many items, the thread sleeps between rounds and lets
+//! inputs accumulate. When the node is not busy, the next input starts a round at once.
 //!
-//! The slower its commits are anyway, the longer it lets them gather. So the pause is a small part of a
-//! hop's time in a busy cluster, and nothing in a quiet one.
+//! The pause grows with the time that commits take anyway. It is therefore a small part of a hop's
+//! latency in a busy cluster, and adds nothing in a quiet one.
 
 use std::time::{Duration, Instant};
 
@@ -14,13 +15,15 @@ use waypoint_node::NodeId;
 
 /// The least time from the start of one round to the start of the next, in a node that is busy.
 const BUSY_ROUND_MIN: Duration = Duration::from_micros(1500);
-/// It is a part of the time that a commit takes, up to this. A commit waits for about two rounds, so
-/// longer rounds do not feed on themselves.
+/// A busy round lasts a fraction of the commit time, up to this limit. A commit waits for about two
+/// rounds, which is fewer than `ROUNDS_PER_COMMIT`, so rounds and commits cannot keep lengthening
+/// each other.
 const BUSY_ROUND_MAX: Duration = Duration::from_millis(8);
 const ROUNDS_PER_COMMIT: u32 = 5;
-/// It is busy if such a round would have had this many items from peers, on average.
+/// The node is busy only if a round of the busy length would average this many items from peers.
 const BUSY_ITEMS_PER_ROUND_MIN: usize = 16;
-/// With fewer peers than this talking, a round makes few packets anyway.
+/// The node is busy only if this many peers are sending. With fewer, a round makes few packets
+/// anyway.
 const BUSY_SENDERS_MIN: u32 = 4;
 const ROUNDS_PER_WINDOW: u32 = 8;
 
@@ -29,9 +32,10 @@ pub struct Pace {
     busy_round: Duration,
     window_began_at: Instant,
     window_items: usize,
-    /// A bit for each peer, shared in a large cluster.
+    /// One bit for each peer that has sent something. In a large cluster, several peers share a
+    /// bit.
     window_senders: u64,
-    /// As the last whole window showed.
+    /// Whether the node was busy during the last complete window of measurement.
     is_busy: bool,
 }
 
@@ -64,8 +68,9 @@ impl Pace {
         self.window_senders |= 1 << (from.0 % u64::BITS);
     }
 
-    /// How long to sleep before the next round. Work that is due waits for nothing, but a timer that is
-    /// not may be a round late: a busy node has one for nearly every millisecond.
+    /// Returns how long to sleep before the next round, which is zero if the node's deadline has
+    /// passed. A deadline in the future does not shorten the pause, because a busy node has a timer
+    /// for nearly every millisecond. Such a timer may therefore fire one round late.
     pub fn pause(&self, now: Instant, deadline: Option<Instant>) -> Duration {
         let may_pause = self.is_busy && deadline.is_none_or(|deadline| deadline > now);
         let due = if may_pause { self.round_began_at + self.busy_round } else { now };

@@ -1,8 +1,9 @@
-//! Lets a ping that says nothing new wait for the node's next round.
+//! Keeps a repeated ping from waking the node's thread.
 //!
-//! What an idle node costs is its wake-ups. It counts silence in its own ticks, and takes its inputs
-//! before each, so a ping does the same good whenever it is handled between two ticks. Only one that
-//! differs from the last can call for an answer, or end a wait.
+//! Most of an idle node's CPU time goes in wake-ups. The node measures a peer's silence in its own
+//! ticks, and handles all queued inputs before each tick. So a ping has the same effect at any time
+//! between two ticks, and can wait in the inbox. Only a ping that differs from the peer's previous
+//! one can require an answer or end a wait, and such a ping still wakes the node.
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
@@ -10,12 +11,12 @@ use waypoint_node::{Encoded, NodeId};
 
 use crate::transport::Event;
 
-/// So that nothing long is decoded twice.
+/// Longer packets are not examined, so that a large packet is never decoded twice.
 const PING_BYTES_MAX: usize = 96;
 
 #[derive(Default)]
 pub struct Pings {
-    /// The last from each neighbour.
+    /// The most recent ping from each neighbour.
     last: Mutex<HashMap<NodeId, Vec<u8>>>,
 }
 
@@ -26,7 +27,8 @@ impl Pings {
             Event::Packets { from, packets, .. } => {
                 matches!(&packets[..], [packet] if self.is_repeated(*from, packet))
             }
-            // The next ping will say that it is alive after all.
+            // The peer's next ping will show that it is alive after all, so that ping must wake the
+            // node.
             Event::Unreachable(peer) => {
                 self.last.lock().remove(peer);
                 false

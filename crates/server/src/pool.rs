@@ -1,8 +1,9 @@
-//! A few threads for work that is too long for the node's own.
+//! A small thread pool for work that would take too long on the node's own thread.
 //!
-//! Threads start only when there is work that no idle thread can take, and end when there has been
-//! none for a while, so that hundreds of quiet nodes on one machine have none. Work is taken in the
-//! order it came. The queue has no bound of its own: the node bounds the jobs that it has out.
+//! A thread starts only when there is a task that no idle thread can take, and ends after it has
+//! been idle for a while. So hundreds of quiet nodes on one host have no pool threads at all. Tasks
+//! start in the order of their arrival. The queue has no bound, because the node limits its
+//! outstanding jobs.
 
 use std::collections::VecDeque;
 use std::sync::Arc;

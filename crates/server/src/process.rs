@@ -1,4 +1,5 @@
-//! What the server asks of the operating system for the process as a whole, and for its threads.
+//! Operating system settings for the process and its threads: limits, priorities, signals and
+//! exits.
 
 use std::fmt::Display;
 use std::io;
@@ -14,7 +15,7 @@ use crate::logging::write_last_lines;
 /// Plenty for a connection to each node and many clients, and below what any system allows at most.
 const WANTED_OPEN_FILES: u64 = 65_536;
 
-/// As much as a main thread has. Pages that are never touched cost nothing.
+/// The usual stack size of a main thread. Pages that are never touched cost no memory.
 const STACK_BYTES: usize = 8 << 20;
 
 /// The usual limit of 1,024 is less than a node of a large cluster needs for its peers alone.
@@ -28,8 +29,9 @@ pub fn raise_open_file_limit() {
     }
 }
 
-/// Starts a thread without which the node cannot work: if it panics, the process aborts. A node
-/// that limped on would still look alive to its peers, whereas a dead one is replaced at once.
+/// Starts a thread without which the node cannot work. If the thread panics, the process aborts. A
+/// partly working node would still look alive to its peers, whereas they fail over from a dead one
+/// at once.
 pub fn spawn_critical(
     name: &'static str,
     body: impl FnOnce() + Send + 'static,
@@ -46,12 +48,12 @@ pub fn spawn_critical(
     })
 }
 
-/// Stops the node for a reason outside it, such as a failing disk.
+/// Ends the process because of an external problem, such as a failing disk.
 pub fn halt(reason: impl Display) -> ! {
     exit(1, reason)
 }
 
-/// The same, with the status that tells a supervisor not to start it again.
+/// Like [`halt`], but with the exit status that tells a service manager not to restart the node.
 pub fn halt_for_good(reason: impl Display) -> ! {
     exit(2, reason)
 }

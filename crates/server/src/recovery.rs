@@ -1,7 +1,8 @@
-//! Making a node from what its log holds, which is how every start begins.
+//! Builds a node from the contents of its log, which is the first step of every start.
 //!
-//! A log that is damaged is set aside, and the node starts empty. One that is whole, but that a new
-//! release cannot read, is left for the release that wrote it.
+//! A damaged log is set aside, and the node starts empty and catches up from the other replicas. If
+//! the checksums are right but a new release cannot read the contents, the node refuses to start
+//! instead, and leaves the log for the release that wrote it.
 
 use std::io;
 use std::sync::Arc;
@@ -13,8 +14,9 @@ use crate::data_directory::DataDirectory;
 use crate::error::ServeError;
 use crate::log::{Directory, Log, LogError, Space};
 
-/// A replica may forget everything, for it asks its peers before it takes part again. But it must not
-/// act on half of what it knew, so damage anywhere costs the whole log.
+/// Opens the log and builds the node. Damage anywhere causes the whole log to be set aside. A
+/// replica can safely forget everything, because it consults its peers before it votes again, but
+/// it must not act on only a part of what it had stored.
 pub fn recover(
     map: &Arc<ClusterMap>,
     id: NodeId,
@@ -24,7 +26,7 @@ pub fn recover(
 ) -> Result<(Log<Directory>, Node), ServeError> {
     let unless_upgraded = |reason: String| data.check_release(release, &reason).map(|()| reason);
     let reason = match start_from_log(map, id, data, clock, release) {
-        // A wrong checksum is the disk's doing, whichever binary finds it.
+        // A wrong checksum means that the disk is at fault, whichever release finds it.
         Err(ServeError::LogUnreadable { source: LogError::Damaged(reason), .. }) => reason,
         Err(ServeError::LogUnreadable { source: error @ LogError::Senseless, .. }) => {
             unless_upgraded(error.to_string())?

@@ -29,7 +29,7 @@ use crate::recovery::recover;
 use crate::transport::Transport;
 use crate::usage::Meters;
 
-/// More would outrun the one thread that they all feed.
+/// More network threads would not help, because they all feed the node's single thread.
 const NETWORK_THREADS_MAX: usize = 4;
 const STEP_THREADS_MAX: usize = 8;
 
@@ -88,7 +88,7 @@ async fn run(
         () = removed.notified() => (Input::Stop, Err(StartError::Removed(id).into())),
     };
     tracing::info!(event = "stopping", node = name, "handing over the places that it leads");
-    // The network goes on running meanwhile, for handing over needs it.
+    // The network keeps running meanwhile, because the node needs it to transfer its leaderships.
     inbox.push(input);
     let _ = has_stopped.await;
     api.abort();

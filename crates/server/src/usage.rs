@@ -59,7 +59,8 @@ impl Meters {
     }
 }
 
-/// The space that the files under a directory take. One that vanishes meanwhile takes none.
+/// Returns the disk space that the files under a directory take. A file that is deleted during the
+/// scan counts as empty.
 pub fn bytes_in_use(directory: &Path) -> u64 {
     let weigh = |entry: fs::DirEntry| match entry.metadata() {
         Ok(metadata) if metadata.is_dir() => bytes_in_use(&entry.path()),

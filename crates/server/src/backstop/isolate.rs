@@ -1,10 +1,12 @@
-//! Trying a piece of work in a child process, to learn whether it hangs or crashes.
+//! Runs a piece of work in a child process, to learn whether it hangs or crashes.
 //!
-//! The child is a `fork` of the node, so it has all that the work needs without any of it being encoded.
-//! It reports nothing but its exit status. It has only the thread that forked, so a lock that another
-//! thread held at that moment is never released there. If the child sleeps on such a lock, it uses no
-//! CPU time, and an alarm ends it without a verdict. If it spins on one, as the allocator can, it looks
-//! hung. That is one reason why work is blamed only when it fails in two children in a row.
+//! The child is a `fork` of the node, so it has all the data that the work needs without any
+//! encoding. It reports only its exit status.
+//!
+//! The child has only the thread that forked, so a lock that another thread held at that moment is
+//! never released there. If the child sleeps on such a lock, it uses no CPU time, and an alarm ends
+//! it without a verdict. If it spins on the lock, as the allocator can, it appears to hang. That is
+//! one reason why work is blamed only when it fails in two children in a row.
 
 #![allow(unsafe_code)]
 
@@ -25,7 +27,9 @@ const DEADLOCK_SECONDS: u32 = 10;
 const VERDICTS: [Option<Fault>; 3] = [None, Some(Fault::Hang), Some(Fault::Crash)];
 const NO_VERDICT: i32 = VERDICTS.len() as i32;
 
-/// Gives `None` if the work came to its end. It is done only in the child, and has no effect here.
+/// Runs `work` in a child process, and returns its fault, or `None` if it finished. The work has no
+/// effect on this process. `unmetered` is extra CPU time to allow for work that spends no fuel.
+///
 /// An error says nothing about the work: the child could not start, or something else stopped it.
 pub fn isolate<T>(unmetered: Duration, work: impl FnOnce() -> T) -> io::Result<Option<Fault>> {
     let mut work = Some(work);
@@ -62,7 +66,8 @@ fn be_child(parent: Pid, unpaid_time_max: Duration, work: &mut dyn FnMut()) -> !
     // If memory runs out, the kernel should kill this process and not the node.
     let _ = std::fs::write("/proc/self/oom_score_adj", "1000");
     postpone_deadlock_alarm();
-    // A panic is no fault: the node catches it too, when it does the same work.
+    // A panic does not count as a fault, because the node also catches it when it does the same
+    // work.
     let mut work = || drop(catch_unwind(AssertUnwindSafe(&mut *work)));
     let is_orphan = process::getppid() != Some(parent);
     if is_orphan || watch_in_child(unpaid_time_max, &mut work).is_err() {
@@ -83,13 +88,13 @@ fn close_all_files() {
     }
 }
 
-/// It may be called in a signal handler.
+/// Restarts the alarm that ends a deadlocked child. This is safe to call in a signal handler.
 pub fn postpone_deadlock_alarm() {
     // SAFETY: it only sets a timer, whose signal ends the process.
     unsafe { libc::alarm(DEADLOCK_SECONDS) };
 }
 
-/// It may be called in a signal handler.
+/// Ends the child with the exit status for this verdict. This is safe to call in a signal handler.
 pub fn exit_child(verdict: Option<Fault>) -> ! {
     let status = VERDICTS.iter().position(|each| *each == verdict);
     // SAFETY: it only ends the process, without the node's exit handlers.

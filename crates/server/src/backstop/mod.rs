@@ -1,19 +1,22 @@
-//! The last defence against code that hangs or crashes the node which runs it.
+//! The backstop, which is the last defence against agent code that hangs or crashes its node.
 //!
-//! Fuel and memory budgets are the first defence, but one operation that costs too little fuel would
-//! defeat them, and each new leader would then hang on the same step. So there are three stages:
+//! Fuel and memory budgets are the first defence. But a single operation that is charged too little
+//! fuel would defeat them, and each new leader would then hang on the same step. The backstop
+//! handles this in three stages:
 //!
-//! 1. Every step is *watched* (`watch.rs`). If its thread crashes, or uses far more CPU time than its
-//!    fuel pays for, the node restarts itself in place. That fails nobody: it only makes a *suspect* of
-//!    the step's owner, or of its batch if the operator launched it.
-//! 2. The node *isolates* a suspect's steps (`isolate.rs`): it tries each in a child process first.
-//!    A step is a pure function, so if it ends there, the node can safely run it again for its result.
+//! 1. Every step is *watched* (`watch.rs`). If its thread crashes, or uses far more CPU time than
+//!    its fuel accounts for, the node restarts itself in place. No agent fails yet. The step's
+//!    owner becomes a *suspect*, or its batch does if the operator launched it.
+//! 2. The node *isolates* a suspect's steps (`isolate.rs`), which means that it tries each one in a
+//!    child process first. A step is a pure function, so if it finishes there, the node can safely
+//!    run it again to get its result.
 //! 3. A step that hangs or crashes in two children in a row is *blamed*, and its agent fails.
 //!
-//! Programs are rare enough to skip the first stage: they are compiled, and an owner's are linked, in
-//! a child process before the node does so itself.
+//! New programs are rare, so they are always isolated. The node compiles a program, or links one
+//! that an owner has uploaded, in a child process before it does so itself.
 //!
-//! Nothing here is stored on a disk or sent to a peer. A node that is killed forgets its suspects.
+//! The list of suspects is never stored on a disk or sent to a peer, so a node that is killed
+//! forgets it.
 
 #[cfg(target_os = "linux")]
 mod isolate;
@@ -36,25 +39,25 @@ use waypoint_place::{Backstop, Fault, LaunchKey};
 pub use self::isolate::isolate;
 use crate::{logging, memory, process};
 
-/// Carries the suspects through a restart, as a JSON list.
+/// The environment variable that carries the suspects through a restart, as a JSON list.
 const SUSPECTS_VARIABLE: &str = "WAYPOINT_SUSPECTS";
-/// The oldest are forgotten beyond this, since the environment has little room.
+/// Beyond this many, the oldest suspects are forgotten, because the environment's size is limited.
 const SUSPECTS_MAX: usize = 64;
 /// How long a suspect's steps are isolated, from the restart or from the last step that was blamed.
 const SUSPECTED_FOR: Duration = Duration::from_secs(600);
-/// After a child process could not be started, or was killed from outside.
+/// How long to wait after a child process could not be started, or was killed from outside.
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
 pub struct Supervisor {
-    /// Each with the time until which it is suspected. The newest is last.
+    /// Each suspect, with the time until which it is suspected. The newest is last.
     suspects: Mutex<Vec<(String, Instant)>>,
-    /// So that the usual step takes no lock.
+    /// Lets a step skip the lock in the usual case, in which there are no suspects.
     has_suspects: AtomicBool,
     memory_bytes_max: u64,
 }
 
 impl Supervisor {
-    /// There must be only one in a process, since it takes over some of its signals.
+    /// Starts the backstop. Call this only once in a process, because it installs signal handlers.
     pub fn start() -> io::Result<&'static Supervisor> {
         let inherited = env::var(SUSPECTS_VARIABLE).ok();
         let inherited = inherited.and_then(|text| serde_json::from_str::<Vec<String>>(&text).ok());
@@ -82,8 +85,9 @@ impl Supervisor {
         self.has_suspects.store(true, Relaxed);
     }
 
-    /// The thread cannot be stopped or unwound, so the process is replaced. It keeps its id, and needs
-    /// no service manager for that. To its peers this is a crash like any other.
+    /// Restarts the node with `exec`, because the faulty thread cannot be stopped or unwound. The
+    /// process keeps its id, and needs no service manager. Its peers see an ordinary crash and
+    /// restart.
     fn restart(&self, launch: &LaunchKey, fault: Fault) -> ! {
         let (owner, batch, id) = (owner_name(launch), &*launch.batch, &*launch.id);
         tracing::error!(
@@ -101,7 +105,7 @@ impl Supervisor {
         self.suspect(suspect_of(launch));
         let names: Vec<String> = self.suspects.lock().iter().map(|it| it.0.clone()).collect();
         let mut arguments = env::args_os();
-        // This very binary, even if an upgrade has replaced its file.
+        // This path names the running binary, even if an upgrade has replaced its file.
         let error = Command::new("/proc/self/exe")
             .arg0(arguments.next().unwrap_or_default())
             .args(arguments)
@@ -115,14 +119,15 @@ impl Supervisor {
         <dyn Backstop>::run(self, &launch.clone(), unmetered, || job.run())
     }
 
-    /// For a job whose launch [`Backstop::is_isolated`].
+    /// Runs a job whose launch is suspected ([`Backstop::is_isolated`]), trying it in a child
+    /// process first.
     pub fn run_isolated(&self, mut job: Job) -> JobDone {
         while let Some((launch, unmetered)) = job.owners_work() {
             let (launch, mut slot) = (launch.clone(), Some(job));
             let outcome = isolate(unmetered, || slot.take().map(Job::run));
             job = slot.expect("only the child process takes the job");
             match outcome {
-                // It is known to end, so only a crash is watched for.
+                // The step is known to finish, so it is watched only for a crash.
                 Ok(None) => return <dyn Backstop>::run(self, &launch, Duration::MAX, || job.run()),
                 Ok(Some(fault)) => {
                     let (owner, batch, id) = (owner_name(&launch), &*launch.batch, &*launch.id);
@@ -171,8 +176,9 @@ impl Backstop for Supervisor {
     }
 }
 
-/// The owner's prefix of the batch's name, or all of it for the operator's batch. An owner can make any
-/// number of batches, and must not get a restart out of each.
+/// Returns the name under which a launch is suspected: the owner's prefix of the batch's name, or
+/// the whole name for the operator's batch. An owner can make any number of batches, and must not
+/// be able to cause a restart with each one.
 fn suspect_of(launch: &LaunchKey) -> &str {
     let batch = &*launch.batch;
     owner_of_batch(batch).map_or(batch, |owner| &batch[..owner.len() + "@/".len()])
@@ -182,7 +188,7 @@ fn owner_name(launch: &LaunchKey) -> &str {
     owner_of_batch(&launch.batch).unwrap_or(OPERATOR)
 }
 
-/// For log lines. No owner's name has a space.
+/// The operator's name in log lines. It cannot clash with an owner's name, which never has a space.
 pub const OPERATOR: &str = "the operator";
 
 fn tidy_after_restart() {

@@ -1,9 +1,9 @@
-//! Noticing that a step has hung or crashed, on the thread that runs it.
+//! Detects that a step has hung or crashed, using signals on the thread that runs it.
 //!
-//! Each such thread has a timer that counts its own CPU time, and interrupts it with a signal at every
-//! tick. A thread that is paused, starved or idle gets no ticks, so it can never look hung. The handler
-//! compares the ticks of the current step with the fuel that the step has spent. A step pays only for
-//! setting and clearing one pointer.
+//! Each thread that runs steps has a timer that counts the thread's own CPU time, and sends it a
+//! signal at every *tick*. A thread that is paused, starved or idle gets no ticks, so it is never
+//! mistaken for a hung one. The signal handler compares the current step's ticks with the fuel that
+//! the step has spent. The cost to a step is little more than setting and clearing one pointer.
 
 #![allow(unsafe_code)]
 
@@ -23,20 +23,22 @@ use super::isolate;
 use crate::process;
 
 const TICK: Duration = Duration::from_millis(100);
-/// A unit of fuel usually takes 3 ns, so a step has to be hundreds of times slower than that to count.
+/// The CPU time that is allowed for each unit of fuel. A unit usually takes 3 ns, so only a step
+/// that is hundreds of times slower than usual exceeds the allowance.
 const TIME_PER_FUEL: Duration = Duration::from_micros(1);
-/// The CPU time that no fuel pays for, after which the node restarts.
+/// The node restarts when a step has used this much CPU time beyond what its fuel allows.
 pub const UNPAID_TIME_MAX: Duration = Duration::from_secs(3);
-/// If the restart has not happened by then, the stopped thread holds a lock that it needs.
+/// If the restart takes longer, it presumably needs a lock that the stopped thread holds, so the
+/// process exits instead.
 const RESTART_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// It is ignored by default, so one that is still pending at a restart does no harm.
+/// This signal is ignored by default, so a tick that is still pending at a restart does no harm.
 const TICK_SIGNAL: c_int = libc::SIGURG;
 /// Rust aborts when an allocation fails, and when a panic cannot unwind.
 const CRASH_SIGNALS: [c_int; 4] = [libc::SIGABRT, libc::SIGSEGV, libc::SIGBUS, libc::SIGILL];
 
 struct Installed {
-    /// To the thread that restarts the node.
+    /// The pipe to the thread that restarts the node.
     reports: PipeWriter,
     /// What each of [`CRASH_SIGNALS`] did before.
     earlier_actions: [libc::sigaction; 4],
@@ -55,7 +57,8 @@ struct Watched<'a> {
 }
 
 thread_local! {
-    /// Null, or what is on the stack of [`run_watched`]. Signal handlers read it, so it has no destructor.
+    /// Points to the `Watched` on the stack of [`run_watched`], or is null. Signal handlers read
+    /// this variable, so it must have no destructor.
     static WATCHED: AtomicPtr<Watched<'static>> = const { AtomicPtr::new(ptr::null_mut()) };
     static TIMER: Option<Timer> = Timer::start(libc::CLOCK_THREAD_CPUTIME_ID)
         .inspect_err(|error| tracing::warn!("a step that hangs will not be noticed: {error}"))
@@ -82,7 +85,8 @@ pub fn watch(launch: &LaunchKey, unmetered: Duration, work: &mut dyn FnMut()) {
     run_watched(Some(launch), UNPAID_TIME_MAX.saturating_add(unmetered), work);
 }
 
-/// Here the CPU time of every thread counts, and a fault ends the process with a status that names it.
+/// Watches work in a child process. The CPU time of every thread counts, and a fault ends the
+/// process with an exit status that names the fault.
 pub fn watch_in_child(unpaid_time_max: Duration, work: &mut dyn FnMut()) -> io::Result<()> {
     IS_CHILD.store(true, Relaxed);
     let _timer = Timer::start(libc::CLOCK_PROCESS_CPUTIME_ID)?;
@@ -105,7 +109,8 @@ fn run_watched(launch: Option<&LaunchKey>, unpaid_time_max: Duration, work: &mut
     work();
 }
 
-/// Only for a signal handler, and the result must not outlive it.
+/// Returns the watched work that a signal interrupted. Only a signal handler may call this, and the
+/// result must not outlive the handler.
 fn interrupted_work<'a>() -> Option<&'a Watched<'a>> {
     // SAFETY: the pointer is cleared before its target is dropped, and this thread is interrupted.
     unsafe { WATCHED.with(|current| current.load(Acquire)).cast::<Watched<'a>>().as_ref() }
@@ -139,7 +144,8 @@ extern "C" fn on_crash(signal: c_int, info: &libc::siginfo_t, _: *mut c_void) {
     if let Some(launch) = interrupted_work().and_then(|watched| watched.launch).filter(|_| is_own) {
         report(launch, Fault::Crash);
     }
-    // No step is to blame, so the signal does what it would have done. A bad access is repeated on return.
+    // No step is to blame, so the earlier action is restored and the signal takes its usual course.
+    // A bad memory access happens again when this handler returns.
     let index = CRASH_SIGNALS.iter().position(|each| *each == signal);
     let earlier = INSTALLED.get().zip(index).map(|(all, index)| &all.earlier_actions[index]);
     // SAFETY: these calls are allowed in a handler, and the action came from `sigaction`.
@@ -154,8 +160,9 @@ extern "C" fn on_crash(signal: c_int, info: &libc::siginfo_t, _: *mut c_void) {
     }
 }
 
-/// Tells the thread that restarts the node, and waits to be replaced. It allocates nothing and takes no
-/// lock. The restart cannot happen here, since the new process would inherit a worker's low priority.
+/// Reports a fault to the thread that restarts the node, and waits for the restart. This runs in a
+/// signal handler, so it allocates nothing and takes no lock. It cannot do the restart itself,
+/// because the new process would inherit a worker thread's low priority.
 fn report(launch: &LaunchKey, fault: Fault) -> ! {
     let (batch, id) = (launch.batch.as_bytes(), launch.id.as_bytes());
     let (batch_length, id_length) = (batch.len().to_ne_bytes(), id.len().to_ne_bytes());

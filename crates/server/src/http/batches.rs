@@ -1,6 +1,8 @@
-//! Cancelling and forgetting a whole batch. Every place is told, and may be told again.
+//! Cancelling and forgetting a whole batch. Both commands go to every place, and are safe to
+//! repeat.
 //!
-//! Every place then keeps the name for good, so both first make sure that the batch exists.
+//! Every place then stores the batch's name permanently, so both handlers first check that the
+//! batch exists.
 
 use axum::extract::Path;
 use waypoint_client::api::{Code, Problem};
@@ -32,8 +34,8 @@ pub async fn forget(call: Call, Path(batch): Path<String>) -> Answered {
         let message = format!("a launcher is still sending to the batch `{batch}`");
         return Err(Problem::new(Code::StillRunning, message).into());
     }
-    // Each place would refuse for itself, but the others would have freed their outcomes by then. So
-    // all are asked first.
+    // A place with running launches would refuse to forget the batch, but by then the other places
+    // would have freed their outcomes. So all places are checked first.
     let running = count_running(&call, &batch).await?;
     if running > 0 {
         let message = format!("the batch `{batch}` is still running ({running} of its launches)");
@@ -51,7 +53,7 @@ async fn count_running(call: &Call, batch: &Name) -> Result<u64, Problem> {
     let running = replies.into_iter().map(|reply| match reply {
         Ok(Reply::Results(results)) => Ok(results.running),
         Ok(_) => Err(unexpected()),
-        // An earlier try got as far as this home.
+        // An earlier attempt to forget the batch already reached this home.
         Err(problem) if problem.code == Code::Forgotten => Ok(0),
         Err(problem) => Err(problem),
     });

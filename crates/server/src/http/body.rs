@@ -1,4 +1,5 @@
-//! Bodies: reading them within bounds, and writing them whole or a line at a time.
+//! Reads request bodies within size limits, and writes response bodies whole or as a stream of
+//! lines.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -22,11 +23,14 @@ use super::guard::Refused;
 pub const JSON: &str = "application/json";
 pub const JSON_LINES: &str = "application/x-ndjson";
 
-/// A sender that stalls for this long loses the room that was kept for it.
+/// A request whose body stalls for this long fails, which releases the memory that was reserved for
+/// it.
 const STALL_TIMEOUT: Duration = Duration::from_secs(10);
-/// Work on more than this leaves the threads that also carry the peers' heartbeats.
+/// Work on more bytes than this moves off the runtime's threads, which also carry the peers'
+/// heartbeats.
 const INLINE_BYTES_MAX: usize = 256 << 10;
-/// A stream with nothing to say sends an empty line so often, to show that the node is not frozen.
+/// An idle stream sends an empty line at this interval, to show the client that the node is not
+/// frozen.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// Lines that are ready together are written together, up to about this size.
 const CHUNK_BYTES: usize = 64 << 10;
@@ -35,10 +39,11 @@ const CHUNK_BYTES: usize = 64 << 10;
 #[derive(Serialize, ToSchema)]
 pub struct Done {}
 
-/// A request's body, whatever its `Content-Type` says: `curl -d` says that it is a form.
+/// A request's body. Its `Content-Type` is ignored, because `curl -d` labels every body as a form.
 pub struct Payload {
     pub bytes: Bytes,
-    /// Its share of the gateway's memory. Keep it for as long as anything made from the bytes.
+    /// The body's share of the gateway's memory limit. Keep it as long as anything that is made
+    /// from the bytes.
     pub room: OwnedSemaphorePermit,
 }
 
@@ -87,7 +92,8 @@ pub fn check_count(what: &str, count: usize) -> Result<(), Problem> {
     (count <= ITEMS_MAX).then_some(()).ok_or_else(|| Problem::new(Code::TooLarge, message()))
 }
 
-/// Does work whose time is in proportion to `bytes`: here if that is little, or else on a thread.
+/// Runs work whose duration is proportional to `bytes`: inline if it is small, and otherwise on a
+/// thread.
 pub async fn in_proportion<T: Send + 'static>(
     bytes: usize,
     work: impl FnOnce() -> Result<T, Problem> + Send + 'static,

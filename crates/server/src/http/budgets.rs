@@ -4,11 +4,13 @@ use waypoint_client::api::{self, Code, Problem};
 use waypoint_node::Owner;
 use waypoint_place::Limits;
 
-/// A step of some seconds, and an agent that an ordinary host has room for.
+/// The default ceilings allow a step of some seconds, and an agent that fits in an ordinary host's
+/// memory.
 const DEFAULT_CEILINGS: Limits =
     Limits { fuel: 1_500_000_000, memory_bytes: 1 << 30, children: 1_000_000, mailbox: 1_000_000 };
 
-/// What was left out has its default, or is the owner's ceiling if that is lower. The operator has none.
+/// Returns a launch's budget, or an error if it exceeds the owner's ceilings. A limit that was not
+/// given has its default, or the ceiling if that is lower. The operator has no ceilings.
 pub fn of_launch(given: api::Limits, owner: Option<&Owner>) -> Result<Limits, Problem> {
     let default = Limits::default();
     let choose = |name: &str, given: Option<u64>, field: fn(&Limits) -> u64| {

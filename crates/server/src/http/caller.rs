@@ -1,9 +1,15 @@
-//! Who is asking, and what an owner is kept from.
+//! Identifies the caller of a request, and keeps owners apart from each other.
 //!
-//! Places know nothing of owners. The gateway keeps them apart by what it does to the three kinds of
-//! name that a client can give. A batch's name gets the owner's in front. A session's number and a
-//! program's hash come with a *seal*, which any node can work out and no owner can, and are good only
-//! with the seal that was given to the same owner. So nothing is stored, and nothing is looked up.
+//! The caller is either the *operator*, who may do anything, or an *owner*, who may use only its
+//! own batches. Places know nothing about owners, so the gateway enforces this through the names
+//! that a client can give:
+//!
+//! - A batch's name is prefixed with its owner's name.
+//! - A session's number and a program's hash are handed out with a *seal*, which is a message
+//!   authentication code over that name and the owner's. Any node can compute a seal, and no owner
+//!   can. The number or hash is accepted only with the right seal for the caller.
+//!
+//! So no node has to store who owns a batch, a session or a program.
 
 use std::sync::Arc;
 
@@ -14,7 +20,8 @@ use waypoint_place::{LaunchKey, Name, PlaceId, SessionId};
 
 use super::gateway::{Call, Gateway};
 
-/// Every route that is not here is the operator's alone, so a new one starts out closed.
+/// The routes that owners may use. All others are for the operator only, so a new route is closed
+/// by default.
 const OWNERS_ROUTES: &[&str] = &[
     "/v1/openapi.json",
     "/v1/health",
@@ -41,13 +48,13 @@ const OWNERS_ROUTES: &[&str] = &[
     "/v1/places/{place}/tables/{table}/{*key}",
 ];
 
-/// As many as a JSON reader that has only floats keeps.
+/// A seal has only as many bits as survive in a JSON reader that parses every number as a float.
 const SEAL_BITS: u32 = 53;
 
 #[derive(Clone)]
 pub enum Caller {
     Operator,
-    /// As of this version of the map.
+    /// An owner, whose token was valid in this `version` of the map.
     Owner {
         owner: Arc<Owner>,
         token: TokenHash,
@@ -82,7 +89,8 @@ impl Caller {
         }
     }
 
-    /// A stream can last for days, so this is asked before each command and after its reply.
+    /// Fails if the caller's token has been revoked. A stream can last for days, so this is checked
+    /// before each command and after its reply.
     pub fn check_not_revoked(&self, map: &ClusterMap) -> Result<(), Problem> {
         match self {
             Caller::Owner { token, version, .. } if map.version != *version => {
@@ -100,7 +108,7 @@ impl Caller {
         Err(Problem::new(Code::Forbidden, "only the operator may do this"))
     }
 
-    /// It says the same whether or not the table exists.
+    /// Checks that the caller may use a table. The answer does not reveal whether the table exists.
     pub fn check_table(&self, table: &str) -> Result<(), Problem> {
         check_name("a table's name", table)?;
         match self.owner().filter(|owner| !owner.may_use(table)) {
@@ -116,7 +124,7 @@ impl Call {
     pub fn batch_name(&self, name: &str) -> Result<Name, Problem> {
         check_name("a batch's name", name)?;
         let full = full_batch_name(self.caller.owner().map(|owner| &*owner.name), name);
-        // Or the operator could not name it.
+        // The full name must be valid too, or the operator could not refer to the batch.
         check_name("a batch's name, with its owner's in front,", &full)?;
         Ok(full.into())
     }
@@ -134,7 +142,7 @@ impl Call {
         self.seal(b"program", hash)
     }
 
-    /// The operator needs none.
+    /// Computes the caller's seal for a name. Returns `None` for the operator, who needs no seals.
     fn seal(&self, kind: &[u8], name: &[u8]) -> Option<u64> {
         let owner = self.caller.owner()?.name.as_bytes();
         let signature = self.gateway.token.sign(&[kind, owner, name]);

@@ -1,7 +1,8 @@
 //! Serves the web console, whose files are in `console/` and are built into the binary.
 //!
-//! They are the same for every cluster and hold no data, so they need no token, which a browser
-//! could not send with them anyway. The page gets all that it shows from the API, as any client does.
+//! The files are the same for every cluster and contain no data, so they need no token. A browser
+//! could not send one when it loads them anyway. The page gets its data from the API, like any
+//! other client.
 
 use std::sync::LazyLock;
 
@@ -15,8 +16,9 @@ use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Redirect, Response};
 use axum::routing::get;
 
-/// The page shows what agents say, beside a token that may do anything. So it can load and reach
-/// nothing but this node, cannot be framed, and cannot turn a string into markup.
+/// The content security policy. The page shows untrusted text from agents while it holds the
+/// operator's token. So it may contact only this node, cannot be framed, and cannot turn a string
+/// into markup.
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; \
                       connect-src 'self'; base-uri 'none'; form-action 'none'; \
                       frame-ancestors 'none'; require-trusted-types-for 'script'; \
@@ -51,7 +53,8 @@ const FILES: &[(&str, &str)] = files![
     "trouble.js",
 ];
 
-/// A browser asks each time whether its copy is still good, so an upgrade shows at once.
+/// The `ETag` of all the files. A browser revalidates its copy at each load, so an upgrade shows at
+/// once.
 static EDITION: LazyLock<String> = LazyLock::new(|| {
     let mut hasher = blake3::Hasher::new();
     for (_, text) in FILES {

@@ -1,11 +1,14 @@
-//! Answers that must not rest on an old cluster map: "there is no such place", and "that is all of them".
+//! Gets an up-to-date list of places, for answers that would be wrong with an old cluster map.
+//! Examples are "there is no such place" and "these are the results of all places".
 //!
-//! This node's map may lack a place that has been added. There are two ways to rule that out, and both
-//! work because a node handles no reply before it has the map that the sender had (the node's `early.rs`).
+//! This node's map may lack a place that was added recently. There are two ways to rule that out.
+//! Both work because a node handles a reply only when its map is as new as the sender's (see the
+//! node's `early.rs`).
 //!
 //! - A reply from the metadata group brings the current map.
-//! - So do replies from *all* places, because `place add` returns only after some older place has
-//!   committed a record with the new map in hand. This way needs no metadata group.
+//! - Replies from *all* places do so too, because `place add` returns only after some older place
+//!   has committed a record while it had the new map. This works even if the metadata group is
+//!   down.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -25,10 +28,11 @@ const METADATA_TIMEOUT: Duration = Duration::from_millis(500);
 const ANNOUNCE_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Call {
-    /// A directory that shows every change to the places that was complete before this call.
+    /// Returns a directory that shows every change to the places that was complete before this
+    /// call.
     ///
-    /// It costs one commit in the metadata group, or one at every place if that group is silent. So it
-    /// is not for the path of an ordinary launch.
+    /// This costs one commit in the metadata group, or one at every place if that group does not
+    /// answer. So it must not be used on the path of an ordinary launch.
     pub async fn current_directory(&self) -> Result<Arc<Directory>, Problem> {
         let ask_all_places = async {
             sleep(METADATA_TIMEOUT).await;
@@ -41,8 +45,8 @@ impl Call {
         Ok(self.directory())
     }
 
-    /// A directory that lacks one of these names only if there really is no such place. If this node
-    /// knows them all, it costs nothing.
+    /// Returns a directory that lacks one of these names only if there really is no such place.
+    /// This costs nothing if the node already knows all the names.
     pub async fn directory_with(&self, names: Vec<&str>) -> Result<Arc<Directory>, Problem> {
         let directory = self.directory();
         match names.iter().all(|name| directory.find(name).is_some()) {
@@ -71,7 +75,7 @@ impl Call {
         Ok(replies)
     }
 
-    /// Succeeds once every place has obeyed, in the sense of [`Call::ask_everywhere`].
+    /// Succeeds once every place has carried out the command. See [`Call::ask_everywhere`].
     pub async fn tell_everywhere(&self, command: Command) -> Result<(), Problem> {
         self.ask_everywhere(command).await?.into_iter().try_for_each(|reply| reply.map(drop))
     }
@@ -82,7 +86,8 @@ impl Call {
         (!places.is_empty()).then_some(places)
     }
 
-    /// The same for homes, which include the places that have ended. `asked` counts the first so many.
+    /// Like [`Call::places_not_asked`], but for homes, which include retired and lost places.
+    /// `asked` is the number of homes, from the start of the list, that have been asked.
     pub fn homes_not_asked(
         &self,
         asked: &mut usize,
@@ -92,9 +97,11 @@ impl Call {
         (first < homes.len()).then(|| homes.skip(first))
     }
 
-    /// Brings the map that lists a new place to a quorum of each other place that answers in time.
-    /// At least one older place must answer, or a node that asks them all might not learn of the new one.
-    /// Returns the oldest that did, unless there is no older place.
+    /// Brings the map that lists a new place to a quorum of every other place that answers in time.
+    ///
+    /// At least one older place must answer. Otherwise a node that asks all the places that it
+    /// knows might not learn of the new one. Returns the oldest place that answered, or `None` if
+    /// there is no older place.
     pub async fn announce_place(&self, added: PlaceId) -> Result<Option<PlaceId>, Problem> {
         let directory = self.directory();
         let others: Vec<PlaceId> = directory.living().filter(|place| *place != added).collect();

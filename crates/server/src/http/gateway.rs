@@ -1,4 +1,8 @@
-//! Asking places on a client's behalf, for as long as the client is willing to wait.
+//! Sends commands to places on a client's behalf, and waits for the replies until the client's
+//! timeout.
+//!
+//! The [`Gateway`] holds what all requests share. Each request gets a [`Call`], which adds its
+//! caller and its timeout.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,7 +26,7 @@ use crate::handle::NodeHandle;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 const TIMEOUT_MAX: Duration = Duration::from_secs(600);
-/// Of all the request bodies under way. Beyond it, the next is not read yet.
+/// The most memory for the bodies of all requests in progress. Further bodies wait to be read.
 const BODIES_BYTES_MAX: usize = 256 << 20;
 const DISK_TIMEOUT: Duration = Duration::from_secs(2);
 const BUSY_PAUSE: Duration = Duration::from_millis(20);
@@ -33,14 +37,15 @@ pub struct Gateway {
     pub me: NodeId,
     pub token: Token,
     pub node: NodeHandle,
-    /// With the version of the map that it was made from.
+    /// The cached directory of places, with the version of the map that it was made from.
     directory: Mutex<(u64, Arc<Directory>)>,
     pub body_room: Arc<Semaphore>,
     /// One program is compiled at a time, since each may use a whole budget.
     pub compiler: Arc<Semaphore>,
-    /// The same goes for writing out the whole state of a failed agent.
+    /// The whole state of only one failed agent is rendered at a time, for the same reason.
     pub renderer: Arc<Semaphore>,
-    /// Owners' uploads are checked one at a time too, and must not wait for anybody's top level.
+    /// Owners' uploads are also checked one at a time. They have their own permit, so that they do
+    /// not wait while another program's top level runs.
     pub linker: Arc<Semaphore>,
     pub overviews: Overviews,
     /// Why the node is not ready, or `None` if it does not answer.
@@ -68,8 +73,8 @@ impl Gateway {
         }
     }
 
-    /// `None` if the disk is too slow to say. One measurement is under way at most, so a disk that
-    /// hangs does not take a thread for each request.
+    /// Returns `None` if the disk does not answer in time. At most one measurement runs at once, so
+    /// a hung disk does not block a thread for each request.
     pub async fn disk_used_and_free_bytes(&self) -> Option<(u64, u64)> {
         let node = self.node.clone();
         let measuring = async move { node.disk_used_and_free_bytes().await };
@@ -77,12 +82,12 @@ impl Gateway {
     }
 }
 
-/// One request's way to the places. Cheap to clone.
+/// The context in which one HTTP request sends commands to places. It is cheap to clone.
 #[derive(Clone)]
 pub struct Call {
     pub gateway: Arc<Gateway>,
     pub caller: Caller,
-    /// For each command.
+    /// How long to wait for each command.
     pub timeout: Duration,
 }
 
@@ -105,7 +110,8 @@ impl FromRequestParts<Arc<Gateway>> for Call {
 }
 
 impl Call {
-    /// As of the node's newest map, which may be old. See `current.rs` for when that matters.
+    /// The directory of places in this node's map, which may be out of date. See `current.rs` for
+    /// when that matters.
     pub fn directory(&self) -> Arc<Directory> {
         let map = self.gateway.node.map();
         let mut cached = self.gateway.directory.lock();
@@ -133,12 +139,13 @@ impl Call {
         Problem::new(Code::Unavailable, message)
     }
 
-    /// The same call, for a command that the place may hold back while it waits for news.
+    /// Returns this call with a longer timeout, for a long poll, which a place answers when it has
+    /// news.
     pub fn watching(&self) -> Call {
         Call { timeout: self.timeout + Duration::from_secs(1), ..self.clone() }
     }
 
-    /// Tries again while the place is busy.
+    /// Sends a command to a place, and retries while the place is busy. Rejections become errors.
     pub async fn ask(&self, place: PlaceId, command: Command) -> Result<Reply, Problem> {
         let asking = async {
             loop {
@@ -151,7 +158,8 @@ impl Call {
         timeout(self.timeout, asking).await.map_err(|_| self.unavailable(&[place]))?
     }
 
-    /// Asks all at once. If any is silent, the error names them together.
+    /// Sends a command to all these places concurrently. If any do not answer, the one error lists
+    /// them.
     pub async fn ask_each(
         &self,
         places: Vec<PlaceId>,
@@ -166,7 +174,8 @@ impl Call {
         if silent.is_empty() { Ok(replies) } else { Err(self.unavailable(&silent)) }
     }
 
-    /// For one that retires meanwhile, its successor obeys, and does so after it has inherited.
+    /// Succeeds once all these places have carried out the command. If a place retires meanwhile,
+    /// its successor carries out the command, after it has taken over the place's state.
     pub async fn tell_each(&self, places: Vec<PlaceId>, command: Command) -> Result<(), Problem> {
         let replies = self.ask_each(places, command).await?;
         replies.into_iter().try_for_each(|reply| reply.map(drop))

@@ -1,4 +1,5 @@
-//! What every request passes through: the checks before it, and the shape of its errors after.
+//! The middleware around the API's routes. It authenticates each request, and converts every error
+//! to the API's JSON format.
 
 use std::sync::Arc;
 
@@ -39,7 +40,7 @@ impl IntoResponse for Refused {
     }
 }
 
-/// No body is read before its sender has shown the token.
+/// Authenticates a request before its body is read, and adds the common headers to the response.
 pub async fn guard(
     State(gateway): State<Arc<Gateway>>,
     mut request: Request,
@@ -54,7 +55,7 @@ pub async fn guard(
     Ok(response)
 }
 
-/// Once the route is known.
+/// Checks that the caller may use the route. This runs after routing.
 pub async fn permit(
     Extension(caller): Extension<Caller>,
     route: MatchedPath,
@@ -65,7 +66,7 @@ pub async fn permit(
     Ok(next.run(request).await)
 }
 
-/// For the routes that stand outside the guard.
+/// Converts errors to the API's format for the routes that need no token, and so bypass [`guard`].
 pub async fn keep_shape(request: Request, next: Next) -> Answered {
     let (method, uri) = (request.method().clone(), request.uri().clone());
     match next.run(request).await {
@@ -79,7 +80,7 @@ async fn in_our_shape(response: Response, method: Method, uri: Uri) -> Answered 
     if is_ours || response.status().is_success() {
         return Ok(response);
     }
-    // The router and its extractors refuse in plain text.
+    // The router and its extractors report errors in plain text.
     if matches!(response.status(), StatusCode::NOT_FOUND | StatusCode::METHOD_NOT_ALLOWED) {
         let message = format!("there is no `{method} {}`", uri.path());
         return Err(Problem::new(Code::NoSuchRoute, message).into());
@@ -88,15 +89,17 @@ async fn in_our_shape(response: Response, method: Method, uri: Uri) -> Answered 
     Err(Problem::new(Code::Invalid, String::from_utf8_lossy(&reason)).into())
 }
 
-/// The cluster comes first, because another cluster's token is wrong too, and that says less.
+/// Checks the cluster before the token. Another cluster's token is wrong too, but "wrong cluster"
+/// is the more useful error.
 fn admit(gateway: &Gateway, headers: &HeaderMap) -> Result<Caller, Problem> {
     if headers.get(CLUSTER_HEADER).is_some_and(|meant| meant != &gateway.cluster) {
         return Err(Problem::new(Code::WrongCluster, "this node belongs to another cluster"));
     }
     let caller = Caller::identify(gateway, bearer_token(headers)?)?;
-    // Only now, for a stranger is not told what this node runs.
+    // The version is checked after the token, so that an unauthenticated client does not learn it.
     if headers.get(PROTOCOL_HEADER).is_some_and(|theirs| *theirs != PROTOCOL_VERSION.to_string()) {
-        // Not for good, since this node may be the odd one out.
+        // The error is one that clients retry, because this node may be the only one with another
+        // version.
         let message = format!(
             "it speaks version {PROTOCOL_VERSION} of the protocol and this client does not; run the \
              same release on both"

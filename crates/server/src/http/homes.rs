@@ -1,7 +1,8 @@
-//! Reaching a launch's home, which is the place where it starts.
+//! Reaches a launch's *home*, which is the place where the launch starts and where its outcome is
+//! kept.
 //!
-//! A launch's id does not say where that is. Its registrar, which follows from the id, takes the
-//! launch to its home and remembers which place that was.
+//! A launch's id does not say where its home is. But the batch and the id determine its
+//! *registrar*, a place that forwards the launch to its home and records which place that was.
 
 use std::time::Duration;
 
@@ -16,8 +17,9 @@ use super::gateway::{Call, rejected, unexpected};
 const REGISTRAR_TIMEOUT: Duration = Duration::from_millis(700);
 
 impl Call {
-    /// Passes `busy` on, so that the client slows down. An error comes with the launch's home if it
-    /// is that place, and not the registrar, that holds the launch up.
+    /// Sends a launch to its registrar. A `busy` error is returned instead of retried, so that the
+    /// client slows down. An error includes the launch's home if the home, and not the registrar,
+    /// caused it.
     pub async fn launch(&self, launch: NewLaunch) -> Result<(), (Problem, Option<PlaceId>)> {
         let registrar = self.directory().registrar_of(&launch.terms.launch);
         let mut silent_home = None;
@@ -44,7 +46,7 @@ impl Call {
             .map_err(|_| (self.unavailable(&[silent_home.unwrap_or(registrar)]), silent_home))?
     }
 
-    /// Works while either the registrar or the home answers.
+    /// Finds a launch's home. This works as long as either the registrar or the home answers.
     pub async fn find_home(&self, launch: &LaunchKey) -> Result<PlaceId, Problem> {
         let registrar = self.directory().registrar_of(launch);
         tokio::select! {
@@ -56,7 +58,8 @@ impl Call {
         }
     }
 
-    /// Only the registrar can say that there is no such launch, so this never fails.
+    /// Asks every place whether it is the launch's home. If none is, this waits for ever, because
+    /// only the registrar can say that there is no such launch.
     async fn search_for_home(&self, launch: &LaunchKey) -> PlaceId {
         sleep(REGISTRAR_TIMEOUT).await;
         let ask = async |place| {

@@ -16,8 +16,9 @@ use super::gateway::{Call, unexpected};
 use super::guard::Answered;
 use super::{budgets, outcomes, programs, trace};
 
-/// The first launch of a request with some id. Commands can overtake each other, so later ones with
-/// that id are never sent: they share its verdict.
+/// The first launch with a given id in a request, and the positions of all the launches with that
+/// id. Commands can overtake each other, so the later duplicates are never sent. They share the
+/// first's verdict.
 struct Distinct {
     launch: NewLaunch,
     positions: Vec<usize>,
@@ -70,7 +71,8 @@ pub async fn follow(
     let trace = trace.map(|trace| trace::publish(&call.directory(), *trace));
     let progress = Progress { output, trace, outcome: outcome.transpose()? };
     if !progress.has_news() {
-        // A leader that has been cut off would say "no news" for ever.
+        // A leader that is cut off would report no news for ever, so check that it can still
+        // commit.
         call.ask(home, Command::Ping).await?;
     }
     Ok(json(&progress))
@@ -118,7 +120,7 @@ fn prepare(call: &Call, batch: Name, request: Launches) -> Result<Vec<Distinct>,
     Ok(distinct)
 }
 
-/// Returns the lines of its verdicts.
+/// Sends one launch, and returns a verdict line for each of its positions in the request.
 async fn send(call: Call, Distinct { launch, positions }: Distinct) -> Vec<u8> {
     let id = launch.terms.launch.id.to_string();
     let (error, home) = match call.launch(launch).await {

@@ -1,8 +1,11 @@
-//! Storing and listing launchers' leases, and finding out whether a batch exists.
+//! Stores and lists launchers' leases, and finds out whether a batch exists.
 //!
-//! A batch's leases are kept at three places, which depend only on its name. A write needs any one of
-//! them, so a place that is down does not hold up a launcher. A read needs all three, as a reader of
-//! results needs every place anyway.
+//! A *launcher* is a client that sends launches to a batch. It renews a *lease* to show that it is
+//! still sending, so that a reader of results knows whether to wait for more.
+//!
+//! A batch's leases are kept at three places, which are chosen by the batch's name. A write needs
+//! any one of them, so a place that is down does not delay a launcher. A read needs all three. That
+//! is acceptable because a reader of results needs every place anyway.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -19,7 +22,8 @@ use super::gateway::{Call, unexpected};
 use super::guard::Answered;
 
 const COPIES: usize = 3;
-/// A launcher renews every second. This must be less than a client waits for an answer.
+/// How long to wait for a renewal, which a launcher sends every second. This must be less than the
+/// time that a client waits for an answer.
 const RENEWAL_WAIT_MAX: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -132,8 +136,9 @@ fn lease_places(call: &Call, batch: &Name) -> Vec<PlaceId> {
 }
 
 impl Call {
-    /// Succeeds as soon as one place knows of the batch, so a place that is down seldom matters. To
-    /// say that there is no such batch takes an answer from every place. It writes nothing.
+    /// Checks that a batch exists, without writing anything. The check succeeds as soon as one
+    /// place knows the batch, so a place that is down seldom matters. It reports that there is no
+    /// such batch only if every place has answered.
     pub async fn check_batch_exists(&self, batch: &Name) -> Result<(), Problem> {
         let ask = |place| self.ask(place, Command::KnowsBatch(batch.clone()));
         let mut failure = Problem::no_such_batch(&self.own_name(batch));

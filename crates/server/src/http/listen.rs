@@ -24,7 +24,8 @@ use crate::transport::socket::listen;
 /// Beyond this many, new connections wait in the kernel's queue.
 const CONNECTIONS_MAX: usize = 4096;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// A connection that brings no request for this long is closed, and one that is silent is probed.
+/// A connection that sends no request for this long is closed. TCP keepalive starts after the same
+/// time.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 

@@ -1,6 +1,7 @@
-//! Declaring a place lost, and saying how far the loss recovery has got.
+//! Declares a place lost, and reports the progress of loss recovery.
 //!
-//! The request only edits the map, so it can be repeated at any node, and that is how a client waits.
+//! The request only edits the map, so it is safe to repeat at any node. A client waits by repeating
+//! it.
 
 use std::time::Duration;
 

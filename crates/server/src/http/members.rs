@@ -1,7 +1,7 @@
 //! Adding and removing nodes, and adding places.
 //!
-//! The coordinator moves the replicas. So each request can be repeated at any node, and that is also
-//! how a client waits.
+//! A request only edits the map, and the coordinator then moves the replicas. So each request is
+//! safe to repeat at any node, and a client waits by repeating it.
 
 use std::collections::BTreeSet;
 
@@ -97,8 +97,9 @@ pub async fn remove_node(call: Call, Path(name): Path<String>, mut body: Payload
     }
 }
 
-/// The removal of a node that is up goes through the metadata group, so that two such removals cannot each
-/// count on the other's node. One that is down has been counted as gone by every other removal.
+/// Forces a node's removal. If the node is up, the removal goes through the metadata group, so that
+/// two concurrent removals cannot each rely on the other's node. That is not needed for a node that
+/// is down, because every other removal already counts it as gone.
 async fn force_removal(
     call: &Call,
     node: NodeId,
@@ -111,7 +112,7 @@ async fn force_removal(
     };
     match timeout(call.timeout, call.gateway.node.request(request)).await {
         Ok(Response::Map(_)) => Ok(()),
-        // The next request will announce it.
+        // The next request will tell the operator what would be lost.
         Ok(Response::EditRefused(error @ EditError::UnannouncedLoss)) => {
             Err(Problem::new(Code::Busy, error.to_string()))
         }
@@ -120,7 +121,8 @@ async fn force_removal(
     }
 }
 
-/// By node. One whose disk has hung still answers, but can store no replica, so it counts as down.
+/// Returns each node's status, indexed by node, with `None` for a node that is down. A node whose
+/// disk has hung still answers, but cannot store a replica, so it counts as down.
 async fn working_views(call: &Call, map: &ClusterMap) -> Vec<Option<Status>> {
     let views = views(&call.gateway, map).await;
     views.into_iter().map(|view| view.filter(|view| !view.is_disk_hung)).collect()

@@ -1,8 +1,9 @@
-//! This node's own figures, for Prometheus.
+//! This node's metrics, in the format of Prometheus.
 //!
-//! They are read at each scrape from what the node counts anyway, so there is no registry, and no hop
-//! touches a shared counter. No label names a place, a peer or a batch: a node has the same series
-//! whatever the size of its cluster, and `/v1/overview` and `/v1/stuck` say where the trouble is.
+//! Each scrape reads the counts that the node keeps anyway, so there is no registry, and no hop
+//! updates a shared counter. No label names a place, a peer or a batch, so a node has the same
+//! series in a cluster of any size. To find out where a problem is, use `/v1/overview` and
+//! `/v1/stuck`.
 
 use std::time::Duration;
 
@@ -20,7 +21,7 @@ use super::gateway::{Call, Gateway};
 use super::guard::Answered;
 use crate::handle::NodeHandle;
 
-/// A [`Histogram`] is exact at these.
+/// The upper bounds of the buckets. A [`Histogram`] gives exact counts at these values.
 const BUCKETS_MICROS: [u64; 15] = [
     250,
     500,
@@ -143,7 +144,8 @@ impl Page {
         self.add("waypoint_build_info", "The binary that it runs.", MetricType::GAUGE, metric);
     }
 
-    /// They are left out while the disk is too slow to say, which is when the others matter most.
+    /// Omits the disk's metrics if it does not answer in time, so that a hung disk does not hide
+    /// the others.
     async fn add_disk(&mut self, gateway: &Gateway) {
         let Some((used, free)) = gateway.disk_used_and_free_bytes().await else { return };
         self.gauge("waypoint_disk_used_bytes", "What its data directory takes.", used as f64);

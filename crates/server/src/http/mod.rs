@@ -1,12 +1,13 @@
 //! The HTTP API, as `docs/api.md` describes it.
 //!
-//! Any node is a gateway to the whole cluster: it turns a request into commands, which its own node
-//! routes to the leaders. It keeps nothing between requests. Cursors and sessions are the client's,
-//! so a client that loses this node carries on at another.
+//! Every node is a *gateway* to the whole cluster. It turns a request into commands, which the node
+//! routes to the leaders of the places. The gateway keeps no client state between requests. The
+//! client holds its own cursors and session numbers, so it can continue at another node if this one
+//! fails.
 //!
-//! No request waits for ever. A place that does not answer in time gives `unavailable`, since the
-//! client can do what this node cannot: ask elsewhere. A request that concerns many homes is
-//! answered a line at a time, so that a home that is down holds up no other.
+//! No request waits for ever. If a place does not answer in time, the client gets `unavailable`,
+//! because the client can try another node. A request that concerns many homes is answered as a
+//! stream of lines, so that a home that is down does not delay the others.
 
 mod batches;
 mod body;
@@ -49,7 +50,8 @@ use utoipa_axum::routes;
 /// A handler, with the path and the description that its `#[utoipa::path]` gives.
 type Route = UtoipaMethodRouter<Arc<Gateway>>;
 
-/// The guard comes before routing, so that a stranger is not even told which methods a path has.
+/// Builds the router. Authentication comes before routing, so that an unauthenticated client does
+/// not even learn which methods a path has.
 fn router(gateway: Arc<Gateway>) -> Router {
     let guard = middleware::from_fn_with_state(gateway.clone(), guard::guard);
     let routes = Router::from(join(routes())).route_layer(middleware::from_fn(guard::permit));
@@ -62,7 +64,7 @@ fn join(routes: Vec<Route>) -> OpenApiRouter<Arc<Gateway>> {
     routes.into_iter().fold(OpenApiRouter::default(), OpenApiRouter::routes)
 }
 
-/// Those that need no token.
+/// The routes that need no token.
 fn probes() -> Vec<Route> {
     vec![routes!(probes::live), routes!(probes::ready)]
 }

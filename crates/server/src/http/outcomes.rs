@@ -1,4 +1,4 @@
-//! From an outcome as its home keeps it to an outcome as the API shows it.
+//! Converts an outcome from the form that its home stores to the form that the API shows.
 
 use waypoint_client::api::{self, Ending, Fault, Frame, Json, Problem, State};
 use waypoint_machine::{FrameReport, Holder, MemoryReport};
@@ -52,7 +52,7 @@ pub fn report(directory: &Directory, report: &Report) -> api::Report {
     api::Report { agent: agent_id(*agent), error, place, state }
 }
 
-/// Of an agent that is at `place` after so many hops.
+/// Returns the path of an agent that is at `place` after `hops` hops.
 pub fn path(directory: &Directory, trail: &Trail, hops: u64, place: PlaceId) -> api::Path {
     let places = trail.places().iter().chain([&place]);
     let places = places.map(|place| directory.name(*place).to_owned()).collect();

@@ -1,7 +1,7 @@
-//! Whether this node is alive, and whether it is ready, for a supervisor or a load balancer.
+//! The liveness and readiness probes, for a service manager or a load balancer.
 //!
-//! These need no token, so they stand outside the guard, and say only yes, or no with a few fixed words.
-//! However many strangers ask, the node's thread is asked ten times a second at most.
+//! The probes need no token, so they reveal only "ok", or "no" with a fixed reason. Their answer is
+//! cached, so the node's thread is asked at most ten times a second, however many clients ask.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -21,7 +21,8 @@ type Verdict = (StatusCode, String);
     responses((status = OK, body = String, description = "It is."),
         (status = SERVICE_UNAVAILABLE, body = String, description = "It is not.")))]
 pub async fn live(State(gateway): State<Arc<Gateway>>) -> Verdict {
-    // It goes through the node's own thread, for this one can run while that one hangs.
+    // The probe asks the node's own thread, because the HTTP server can keep running while that
+    // thread hangs.
     verdict(readiness(&gateway).await.is_none().then_some(NO_ANSWER))
 }
 

@@ -1,4 +1,4 @@
-//! Giving this node a program, compiled or as source. Others fetch it when they need it.
+//! Uploads a program to this node, compiled or as source. Other nodes fetch it when they need it.
 
 use axum::body::Bytes;
 use axum::extract::Path;
@@ -84,8 +84,9 @@ async fn build(
     store(call, built.await?.modules).await
 }
 
-/// Building and linking are deterministic. So if they end in a child process, they are safe on this
-/// node, on those that fetch the program, and at every later start.
+/// Tries the work in a child process, and refuses the program if it hangs or crashes there.
+/// Building and linking are deterministic. So if they finish in the child, they are also safe on
+/// this node, on nodes that fetch the program, and at every later start.
 fn try_in_isolation<T>(
     caller: &Caller,
     size_bytes: usize,
@@ -107,8 +108,9 @@ fn try_in_isolation<T>(
     )))
 }
 
-/// For an owner the hash has a seal after it. A failure report quotes source, so to launch a program
-/// is to read it, and knowing its hash is not enough for that.
+/// Returns the name by which the caller launches a program: its hash, followed by a seal for an
+/// owner. Failure reports show source code, so whoever can launch a program can read it. Knowing
+/// the hash alone must therefore not be enough.
 fn name(call: &Call, program: ProgramHash) -> String {
     let hash = blake3::Hash::from(program.0);
     call.program_seal(&program.0).map_or_else(|| hash.to_string(), |seal| format!("{hash}-{seal}"))
@@ -132,7 +134,7 @@ async fn store(call: &Call, modules: Vec<Module>) -> Answered {
         Response::InvalidProgram(reason) => Err(invalid(reason).into()),
         Response::DiskFull => Err(super::gateway::disk_full().into()),
         Response::DiskHung => Err(super::gateway::disk_hung().into()),
-        // Any other means that the node is stopping, or has too many requests.
+        // These responses mean that the node is stopping, or has too many requests.
         Response::Unreachable | Response::Reply(_) => {
             Err(Problem::new(Code::Unavailable, "the node cannot take a program now").into())
         }

@@ -1,4 +1,5 @@
-//! An answer that many callers share, so that what it costs does not grow with how often it is asked for.
+//! A cached value that many callers share, so that its cost does not grow with the rate of
+//! requests.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -9,8 +10,8 @@ use tokio::sync::Mutex;
 pub struct Recent<T>(Arc<Mutex<Option<(Instant, T)>>>);
 
 impl<T: Clone + Send + 'static> Recent<T> {
-    /// Awaits `fresh` only if the last value is too old. Those who ask meanwhile wait for the same one.
-    /// `None` if the node is stopping.
+    /// Returns the cached value, or awaits `fresh` if that value is older than `age_max`. Other
+    /// callers wait while the value is being refreshed. Returns `None` if the node is stopping.
     pub async fn get(
         &self,
         age_max: Duration,
@@ -20,7 +21,8 @@ impl<T: Clone + Send + 'static> Recent<T> {
         if let Some((_, value)) = last.as_ref().filter(|(made, _)| made.elapsed() < age_max) {
             return Some(value.clone());
         }
-        // As a task, or callers who hang up at once could each have the work begun again.
+        // The refresh is a separate task. Otherwise each caller that disconnected would cancel it,
+        // and the next caller would start the work again.
         let refreshing = tokio::spawn(async move {
             let value = fresh.await;
             *last = Some((Instant::now(), value.clone()));

@@ -1,12 +1,12 @@
-//! Streaming a batch's outcomes from many homes at once.
+//! Streams a batch's outcomes from many homes at once.
 //!
-//! A home's outcomes only ever grow, and in the same order at every replica. So a position is a
-//! cursor that is good at any node, and reading outcomes needs no quorum. Only "there are no more"
-//! must be current. A home that is followed therefore costs one quorum read at the start, one at
-//! the end, and one now and then while it is silent.
+//! A home's list of outcomes is append-only, and has the same order at every replica. So a position
+//! in the list is a cursor that works at any node, and reading outcomes needs no quorum. Only the
+//! answer "there are no more" must be current. Following a home therefore costs one quorum read at
+//! the start, one at the end, and an occasional one while the home has no news.
 //!
-//! The exception is a home that is lost. Its stand-in begins a new list, in a new *era*, so a position
-//! is good only in the era in which it was counted.
+//! The exception is a home that is declared lost. Its stand-in begins a new list, in a new *era*,
+//! so a position is valid only in the era in which it was counted.
 
 use std::sync::Arc;
 
@@ -27,7 +27,7 @@ use super::leases::BatchLeases;
 use super::openapi::ResultLine;
 use super::outcomes;
 
-/// Pages of a backlog that one request fetches at a time. Each has about 1 MiB.
+/// How many pages of existing outcomes one request fetches concurrently. Each page has about 1 MiB.
 const BACKLOG_PAGES_MAX: usize = 16;
 const OUTCOMES_PER_LINE_MAX: usize = 256;
 /// After this many polls without news, the home must show that its leader has not been cut off.
@@ -94,8 +94,8 @@ pub async fn pages(call: Call, Path(batch): Path<String>, mut payload: Payload) 
     Ok(lines(read(call, batch, cursors, until).map(page_lines)))
 }
 
-/// A client can use only whole lines. Long pages are split, so that it gets on even if its
-/// connections keep breaking.
+/// Encodes a page as lines. A client can use only whole lines, so a long page is split. The client
+/// then makes progress even if its connections keep breaking.
 fn page_lines(mut page: Page) -> Vec<u8> {
     let (mut bytes, mut outcomes) = (Vec::new(), std::mem::take(&mut page.outcomes).into_iter());
     while outcomes.len() > OUTCOMES_PER_LINE_MAX {
@@ -133,8 +133,8 @@ pub async fn all(call: Call, Path(batch): Path<String>, options: Query<Options>)
     Ok(lines(stream::select(stream::poll_fn(move |cx| receiver.poll_recv(cx)), reading)))
 }
 
-/// This comes before the stream begins, so that a mistyped name gets an error status. With `watch`,
-/// a launcher that is only just starting is given time to create the batch.
+/// Checks that the batch exists before the stream begins, so that a mistyped name gets an error
+/// status. With `watch`, a launcher that is just starting is given time to create the batch.
 async fn check_exists(
     call: &Call,
     batch: &Name,
@@ -171,7 +171,8 @@ impl AllHomes {
         }
     }
 
-    /// Dropping the future leaves the cursors right.
+    /// Streams the outcomes of every home. This is cancel-safe: the cursors advance only past what
+    /// was sent.
     async fn read(&mut self, until: Until) -> Result<(), Problem> {
         // The homes' replies may tell this node of places that have been added.
         let mut asked = 0;
@@ -289,7 +290,8 @@ impl Reader {
     }
 
     async fn poll(&mut self) -> Result<Vec<api::Outcome>, Problem> {
-        // A backlog that does not come is with a leader newer than the one that is answering.
+        // If known outcomes did not arrive, an outdated leader is answering. A read that does not
+        // wait needs a quorum, and so finds the current leader.
         let wait = self.silent_polls == 0 || self.from >= self.ended;
         let command = Command::Results { batch: self.batch.clone(), from: self.from, wait };
         let results = self.ask(&self.call.watching(), command).await?;
@@ -312,7 +314,8 @@ impl Reader {
             .collect()
     }
 
-    /// Begins the home again if it has been lost since `from` was counted, and says whether it has.
+    /// Restarts from the first outcome if the home was lost after `from` was counted. Returns
+    /// whether it was.
     fn enter_era(&mut self, era: Era) -> Result<bool, Problem> {
         let known = *self.era.get_or_insert(era);
         if era < known {

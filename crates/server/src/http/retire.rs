@@ -1,7 +1,7 @@
-//! Asking for a place to retire, and saying how far that has got.
+//! Starts the retirement of a place, and reports its progress.
 //!
-//! The request only edits the map, and the coordinator does the rest. So it can be repeated at any node,
-//! and that is also how a client waits.
+//! The request records the retirement in the map, and the coordinator does the rest. So the request
+//! is safe to repeat at any node, and a client waits by repeating it.
 
 use axum::extract::Path;
 use waypoint_client::api::{Code, Problem, Retire, Retirement};

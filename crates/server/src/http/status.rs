@@ -79,7 +79,7 @@ pub async fn ready(call: Call) -> Answered {
     tag = "cluster", responses((status = OK, body = Status)))]
 pub async fn status(Call { gateway, .. }: Call) -> Answered {
     let mut views = views(&gateway, &gateway.node.map()).await;
-    // The answers have brought any newer map. A node that only that one lists has not been asked.
+    // The answers may have brought a newer map. Any nodes that it adds have not been asked yet.
     let map = gateway.node.map();
     views.extend(join_all(map.node_ids().skip(views.len()).map(|it| view_of(&gateway, it))).await);
     if views.iter().all(Option::is_none) {
@@ -123,7 +123,8 @@ pub async fn set_capacity(call: Call, Path(place): Path<String>, mut body: Paylo
     Ok(done())
 }
 
-/// By node, with `None` for one that does not answer.
+/// Asks every node for its status. The result is indexed by node, with `None` for one that does not
+/// answer.
 pub async fn views(gateway: &Gateway, map: &ClusterMap) -> Vec<Option<waypoint_node::Status>> {
     join_all(map.node_ids().map(|node| view_of(gateway, node))).await
 }

@@ -1,8 +1,9 @@
-//! Tables, for outside clients.
+//! Reads and writes tables for clients outside the cluster.
 //!
-//! This node sends a command again when a leader fails, so every write needs a session. A client
-//! that brings its own can also repeat the write at another node. One that does not gets a fresh
-//! session here, which covers this request alone.
+//! This node sends a command again when a leader fails, so every write needs a session to make it
+//! apply exactly once. A client that supplies its own session can also safely repeat the write at
+//! another node. For any other client, this node opens a new session, which protects only the one
+//! request.
 
 use axum::extract::{Path, Query};
 use serde::Deserialize;
@@ -40,7 +41,8 @@ pub struct Range {
     tag = "tables", responses((status = OK, body = Done)))]
 pub async fn create(call: Call, Path(table): Path<String>) -> Answered {
     check_name("a table's name", &table)?;
-    // A place that is added after this edit begins with the table, and any other is told.
+    // A place that is added after this edit starts with the table. The existing places get a
+    // command.
     call.edit_map(Edit::AddTable(table.as_str().into())).await?;
     call.tell_everywhere(Command::CreateTable(table.into())).await?;
     Ok(done())
@@ -141,7 +143,8 @@ async fn perform(
     }
 }
 
-/// A place bounds the answer to one scan, but not the answers to thousands.
+/// Allows at most one scan in a transaction, because a place limits the size of each scan's answer
+/// but not their total.
 fn check_scans(operations: &[Operation]) -> Result<(), Problem> {
     match operations.iter().filter(|each| matches!(each, Operation::Scan { .. })).count() {
         0 | 1 => Ok(()),

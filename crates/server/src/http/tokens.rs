@@ -15,7 +15,8 @@ use super::gateway::Call;
 use super::guard::Answered;
 use super::status::views;
 
-/// Being asked for its status tells a node that its map is old, so one that answers soon has the new.
+/// How long to wait for all nodes to have the new map. A status request tells a node that its map
+/// is old, so a node that answers gets the new map soon afterwards.
 const SPREAD_TIMEOUT: Duration = Duration::from_secs(3);
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -75,7 +76,8 @@ async fn spread(call: &Call, edit: AccessEdit) -> Result<Spread, Problem> {
     }
 }
 
-/// The text is not quoted, for it may be the token itself.
+/// The error does not include the text, because the caller may have given the token itself by
+/// mistake.
 fn parse_hash(text: &str) -> Result<TokenHash, Problem> {
     let invalid = |_| Problem::new(Code::Invalid, "a token's hash is 64 hexadecimal digits");
     Ok(TokenHash(blake3::Hash::from_hex(text).map_err(invalid)?.into()))

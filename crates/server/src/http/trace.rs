@@ -1,4 +1,4 @@
-//! From a trace as its home keeps it to a trace as the API shows it.
+//! Converts a trace from the form that its home stores to the form that the API shows.
 
 use waypoint_client::api;
 use waypoint_place::{AgentId, Directory, Entry, Happening, Trace, Tracing};

@@ -1,19 +1,21 @@
-//! Guessing where some bytes have been written before.
+//! An index that suggests where in the log some bytes may have been written before.
 //!
-//! Each block of data has one anchor: the position whose four bytes hash highest. That depends on
-//! the bytes and not on where the block begins, so data that has shifted still has about two in
-//! three of its anchors. A table of fixed size remembers where each anchor was last written. It
-//! gives only hints, which are checked against the bytes, so it may forget or be wrong.
+//! Data is divided into blocks of 1 KiB. A block's *anchor* is the position in it whose four bytes
+//! have the highest hash. That position depends on the contents and not on where the block begins,
+//! so data that has shifted by an insertion keeps about two thirds of its anchors.
+//!
+//! A hash table of fixed size records where each anchor was last written. The caller checks every
+//! hint against the bytes in the log, so the table may safely lose entries or be wrong.
 
 use twox_hash::XxHash3_64;
 
-/// There is one anchor in so many bytes.
+/// The size of a block. Each block has one anchor.
 pub const STRIDE_BYTES: usize = 1024;
 
-/// An anchor is known by so many bytes from its position on.
+/// An anchor is identified by the hash of this many bytes, starting at its position.
 const WINDOW_BYTES: usize = 48;
 
-/// Enough for 256 MiB of data, in 3 MiB.
+/// The table covers 256 MiB of data, and takes 3 MiB of memory.
 const SLOTS: usize = 1 << 18;
 
 #[derive(Clone, Copy)]
@@ -23,7 +25,8 @@ pub struct Anchor {
 }
 
 impl Anchor {
-    /// Of the block that begins at `start`, or `None` if too little data is left.
+    /// Returns the anchor of the block that begins at `start`, or `None` if too little data is
+    /// left.
     pub fn of_block(data: &[u8], start: usize) -> Option<Anchor> {
         let block = data.get(start..)?.first_chunk::<{ STRIDE_BYTES + WINDOW_BYTES }>()?;
         let (even, odd) = (scores(block), scores(&block[1..]));
@@ -52,7 +55,8 @@ impl Anchor {
     }
 }
 
-/// For every other position. Sixteen bits, since every processor can multiply many of those at once.
+/// Hashes the four bytes at every second position of a block. The hashes have sixteen bits, because
+/// every processor can multiply many such numbers in one instruction.
 fn scores(block: &[u8]) -> [i16; STRIDE_BYTES / 2] {
     let words = &block.as_chunks::<2>().0[..=STRIDE_BYTES / 2];
     let mut scores = [0; STRIDE_BYTES / 2];
@@ -69,7 +73,8 @@ fn position_of(scores: &[i16], wanted: i16) -> Option<usize> {
     Some(start + scores[start..].iter().position(|score| *score == wanted)?)
 }
 
-/// Where an anchor was written, in as many bits as a hint deserves.
+/// Where an anchor was written. The numbers are truncated to 32 bits, since a wrong hint is
+/// harmless.
 #[derive(Clone, Copy, Default)]
 pub struct Hint {
     tag: u32,
@@ -77,7 +82,7 @@ pub struct Hint {
     pub offset: u32,
 }
 
-/// It takes no memory until something large is written.
+/// The table of hints. It is not allocated until the first anchor is recorded.
 #[derive(Default)]
 pub struct Anchors(Vec<Hint>);
 
@@ -86,7 +91,8 @@ impl Anchors {
         self.0.get(anchor.slot()).copied().filter(|hint| hint.tag == anchor.tag())
     }
 
-    /// The anchors' offsets count from `start`.
+    /// Records where these anchors were written. Their offsets are relative to `start` in the
+    /// segment.
     pub fn note(&mut self, anchors: &[Anchor], segment: u64, start: usize) {
         for anchor in anchors {
             self.0.resize(SLOTS, Hint::default());

@@ -1,13 +1,15 @@
-//! Not writing again what the log already holds.
+//! Deduplication, which avoids writing bytes that the log already holds.
 //!
-//! Most of an image is the same at each hop, and an agent often comes back to a node. So a large
-//! entry is written *deduplicated*: its new bytes, and references of earlier frames for the rest.
+//! Most of an agent's image is the same at each hop, and an agent often returns to a node. So a
+//! large entry is written as its new bytes, plus *references* to byte ranges of earlier frames for
+//! the rest. Four rules make this safe:
 //!
-//! No hash is trusted, since agents choose the bytes. An anchor only suggests where to look; what is
-//! there is read back from the page cache and compared.
-//! A reference names bytes as they lie in a file, so there are no chains, and only bytes that are
-//! synced, so a torn frame harms no other. The index counts a deduplicated item as lying in the oldest
-//! segment that it quotes, so it is copied, whole, before that one is freed.
+//! - No hash is trusted, because agents choose the bytes. An anchor (see `anchors.rs`) only
+//!   suggests where a match may be. The bytes there are read back from the page cache and compared.
+//! - A reference names literal bytes in a file, so references never form chains.
+//! - A reference names only synced bytes, so a torn frame cannot harm any other frame.
+//! - The index counts a deduplicated item as part of the oldest segment that it refers to. So the
+//!   item is copied in full before that segment is freed.
 
 use std::ops::Range;
 
@@ -22,18 +24,21 @@ use super::index::Location;
 use super::segment::Segment;
 use super::{Log, LogError};
 
-/// Smaller entries cost more CPU to look for than they save. Tests abridge many more.
+/// For smaller entries, the search costs more CPU time than it saves. Tests use a lower threshold,
+/// so that many more of their entries are deduplicated.
 const DATA_BYTES_MIN: usize = if cfg!(test) { 2 << 10 } else { 64 << 10 };
 const REFERENCE_BYTES_MIN: usize = 256;
 
 /// How far a reference may begin before the anchor that led to it.
 const LOOK_BACK_BYTES: usize = 4 * STRIDE_BYTES;
 
-/// Reads begin small, for the hint may be wrong, and stay within the processor's cache.
+/// The first read is small because the hint may be wrong. Later reads still fit the processor's
+/// cache.
 const FIRST_READ_BYTES: usize = 8 << 10;
 pub const READ_BYTES_MAX: usize = 64 << 10;
 
-/// A deduplicated value is this, and then all the bytes that are not referenced.
+/// Describes how to rebuild a deduplicated value. It is stored first, and is followed by all the
+/// bytes that no reference covers.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Recipe {
     whole: Digest,
@@ -42,14 +47,15 @@ pub(super) struct Recipe {
 
 #[derive(Serialize, Deserialize)]
 struct Reference {
-    /// Where it goes in the whole value.
+    /// The range of the rebuilt value that the referenced bytes fill.
     place: Range<usize>,
     segment: u64,
     offset: usize,
 }
 
 impl<F: Files> Log<F> {
-    /// Gives the anchors of what is left to write, with offsets among the draft's values.
+    /// Replaces repeated bytes in the draft's large entries with references. Returns the anchors of
+    /// the bytes that remain to be written, with offsets from the start of the draft's values.
     pub(super) fn deduplicate(&mut self, draft: &mut Draft) -> Vec<Anchor> {
         let referable = self.first_referable()..self.segments.len();
         let (mut anchors, mut offset) = (Vec::new(), 0);
@@ -76,7 +82,9 @@ impl<F: Files> Log<F> {
         anchors
     }
 
-    /// Adds the anchors of the bytes that are not referenced, with their offsets among those.
+    /// Returns references for the parts of `data` that the log already holds. The anchors of the
+    /// remaining bytes are appended to `anchors`, with the offsets that they have once the
+    /// referenced parts are cut out.
     fn add_references(
         &mut self,
         data: &[u8],
@@ -132,7 +140,8 @@ struct Source<'a, F> {
 }
 
 impl<F: Files> Source<'_, F> {
-    /// How many bytes are the same before the offset, and how many from it on.
+    /// Returns how many bytes before `offset` match the end of `before`, and how many from `offset`
+    /// onwards match the start of `after`.
     fn compare(&mut self, offset: usize, before: &[u8], after: &[u8]) -> Option<(usize, usize)> {
         let back_bytes = before.len().min(offset).min(LOOK_BACK_BYTES);
         let mut read_bytes = after.len().min(FIRST_READ_BYTES);
@@ -149,7 +158,8 @@ impl<F: Files> Source<'_, F> {
         (on_bytes > 0).then_some((back_bytes, on_bytes))
     }
 
-    /// As much as is synced and at hand. What lies beyond the last frame will be overwritten.
+    /// Reads only bytes that are synced and in the page cache. It stops at the end of the last
+    /// frame, because the bytes beyond that will be overwritten.
     fn read(&mut self, offset: usize, size_bytes: usize) -> &[u8] {
         let size_bytes = size_bytes.min(self.segment.used_bytes.saturating_sub(offset));
         let into = &mut self.buffer[..size_bytes];
@@ -158,7 +168,8 @@ impl<F: Files> Source<'_, F> {
     }
 }
 
-/// The recipe with the fields, and what is left of the data.
+/// Returns the two parts of a deduplicated value: the recipe followed by the fields, and the data
+/// without its referenced ranges.
 fn cut_out(
     whole: Digest,
     [fields, data]: &[Bytes; 2],
@@ -177,7 +188,7 @@ fn cut_out(
     [head.into(), kept.into()]
 }
 
-/// Reads an item's whole value, and checks it.
+/// Reads an item's value, resolves any references in it, and verifies its checksums.
 pub fn read_value<'a>(
     files: &mut impl Files,
     segments: impl Iterator<Item = &'a Segment> + Clone,

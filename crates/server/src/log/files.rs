@@ -1,5 +1,6 @@
-//! The little that the log asks of a file system, and the real thing. The tests have a second one,
-//! which tears writes, forgets what was not synced, and fills up.
+//! The file system operations that the log needs, as a trait, and their real implementation. The
+//! tests have a second implementation, which tears writes, loses unsynced data, and runs out of
+//! space.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -16,13 +17,13 @@ use rustix::io::{ReadWriteFlags, preadv2, pwritev, retry_on_intr};
 /// of a block that it was writing, so no block is shared between a synced frame and a later one.
 pub const BLOCK_BYTES: usize = 4096;
 
-/// What the operating system takes in one vectored write.
+/// The most buffers that the operating system accepts in one vectored write.
 const PARTS_PER_CALL_MAX: usize = 1024;
 
 /// A longer write is synced in pieces of about this size, so that the disk is seen to make progress.
 const PIECE_BYTES: usize = 8 << 20;
 
-/// About as many segments as a log has.
+/// How many files stay open for reading. A log has about this many segments.
 const OPEN_TO_READ_MAX: usize = 16;
 
 /// One directory of files. Nothing is durable until it has been synced.
@@ -32,12 +33,13 @@ pub trait Files {
     fn read(&mut self, name: &str, offset: usize, into: &mut [u8]) -> io::Result<()>;
     /// Reads as much as it can without waiting for the disk, and says how much that was.
     fn read_if_cached(&mut self, name: &str, offset: usize, into: &mut [u8]) -> usize;
-    /// Makes a file that takes up so much of the disk, or else none.
+    /// Creates a file and allocates this much disk space for it. If the allocation fails, no file
+    /// remains.
     fn create(&mut self, name: &str, size_bytes: usize) -> io::Result<()>;
     /// Writes the parts one after another. Together they are whole blocks.
     fn write(&mut self, name: &str, offset: usize, parts: &[&[u8]]) -> io::Result<()>;
     fn sync(&mut self, name: &str) -> io::Result<()>;
-    /// Changes nothing, but waits if a write or a sync would.
+    /// Changes nothing, but blocks if a write or a sync would block. This reveals a hung disk.
     fn probe(&mut self, name: &str) -> io::Result<()> {
         self.sync(name)
     }
@@ -49,7 +51,8 @@ pub trait Files {
     fn available_bytes(&mut self) -> io::Result<usize>;
 }
 
-/// Writes go through the page cache: going round it made the night slower by more than a third.
+/// A real directory. Writes go through the page cache, because bypassing it made the `night`
+/// benchmark slower by more than a third.
 pub struct Directory {
     path: PathBuf,
     directory: File,
@@ -58,7 +61,8 @@ pub struct Directory {
     pub(super) progress: Progress,
 }
 
-/// Tells another thread that a sync has completed. One batch of writes may need many.
+/// A flag that tells another thread that a sync has completed. One batch of writes may need many
+/// syncs, and this flag distinguishes a disk that is working through them from one that has hung.
 #[derive(Clone, Default)]
 pub struct Progress(Arc<AtomicBool>);
 
@@ -67,7 +71,7 @@ impl Progress {
         self.0.store(true, Ordering::Relaxed);
     }
 
-    /// Whether there has been any since the last call.
+    /// Returns whether any sync has completed since the last call.
     pub fn take(&self) -> bool {
         self.0.swap(false, Ordering::Relaxed)
     }
@@ -85,7 +89,7 @@ impl Directory {
         })
     }
 
-    /// An open file would keep its space after it was removed.
+    /// Closes a file, because an open file would keep its disk space after it was removed.
     fn close(&mut self, name: &str) {
         self.written.take_if(|(open, _)| open == name);
         self.read.remove(name);
@@ -147,7 +151,8 @@ impl Files for Directory {
             offset += written;
             IoSlice::advance_slices(&mut rest, written);
             if offset - synced_to >= PIECE_BYTES && !rest.is_empty() {
-                // A failed sync must stop the node, even if it blames a full disk.
+                // A failed sync must stop the node, so the error must not be reported as a full
+                // disk.
                 file.sync_data().map_err(io::Error::other)?;
                 self.progress.note();
                 synced_to = offset;
@@ -161,7 +166,7 @@ impl Files for Directory {
         file.sync_data().inspect(|()| self.progress.note())
     }
 
-    /// A frozen file system holds up even a write of no bytes, and a hung device the sync.
+    /// A frozen file system blocks even an empty write, and a hung device blocks the sync.
     fn probe(&mut self, name: &str) -> io::Result<()> {
         let file = keep_open(&mut self.written, name, || open_to_write(&self.path.join(name)))?;
         // Only the wait matters. If this fails, the next real write will too.
@@ -195,7 +200,7 @@ impl Files for Directory {
     }
 }
 
-/// As many of the slices as one call should write. None is longer than a piece.
+/// Returns the slices that one system call should write. No slice is longer than `PIECE_BYTES`.
 fn first_piece<'a, 'b>(slices: &'a [IoSlice<'b>]) -> &'a [IoSlice<'b>] {
     let mut bytes = 0;
     let has_room = |slice: &&IoSlice<'_>| {

@@ -1,14 +1,15 @@
-//! A frame: what one sync adds to the log. It counts whole or not at all.
+//! The format of a *frame*, which is what one sync adds to the log. A frame is atomic: either all
+//! of its changes apply, or none does.
 //!
 //! ```text
-//! header    sequence, floor, size of the changes, their checksum, and a checksum of those four
+//! header    sequence, oldest needed sequence, size and checksum of the changes, header checksum
 //! changes   in `postcard`; each value that is put has its size and checksum here
 //! values    one after another, and then zeros to the end of the block
 //! ```
 //!
-//! The header's checksum is seeded with the segment's salt, which is random and new at each use of
-//! the file. So neither a frame from the file's last use, nor bytes that an agent chose to look like
-//! a frame, can pass for one.
+//! The header's checksum is seeded with the segment's *salt*, a random number that changes whenever
+//! the file is reused. So recovery cannot mistake for a frame either an old frame from the file's
+//! previous use, or bytes that an agent chose to look like a frame.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -20,7 +21,7 @@ use super::item::Key;
 const WORD_BYTES: usize = size_of::<u64>();
 const HEADER_BYTES: usize = 5 * WORD_BYTES;
 
-/// Counts frames from the log's beginning.
+/// A frame's sequence number, counted from the beginning of the log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Sequence(pub u64);
 
@@ -36,12 +37,12 @@ pub enum Change {
         key: Key,
         value: Digest,
     },
-    /// Both ends are included.
+    /// Removes a range of keys, including both `first` and `last`.
     Remove {
         first: Key,
         last: Key,
     },
-    /// The value is a recipe that quotes earlier frames.
+    /// Like `Put`, but the stored value is a recipe that refers to earlier frames.
     PutDeduplicated {
         key: Key,
         value: Digest,
@@ -50,7 +51,7 @@ pub enum Change {
 }
 
 impl Change {
-    /// What it has among the frame's values.
+    /// Returns the digest of the value that this change stores in the frame, if it stores one.
     pub fn value(&self) -> Option<Digest> {
         match *self {
             Change::Put { value, .. } | Change::PutDeduplicated { value, .. } => Some(value),
@@ -66,7 +67,8 @@ pub struct Sources {
     pub whole_bytes: usize,
 }
 
-/// Describes a value, which is a few fields that we encode and then data that we do not touch.
+/// The size and checksum of a value. A value consists of a few fields that the log encodes,
+/// followed by opaque data from the node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Digest {
     fields_bytes: usize,
@@ -87,7 +89,7 @@ impl Digest {
     }
 }
 
-/// A frame that is being put together. It shares the values' data with the node.
+/// A frame that is being built. It shares the values' data with the node instead of copying it.
 #[derive(Default)]
 pub struct Draft {
     pub changes: Vec<Change>,
@@ -111,7 +113,8 @@ impl Draft {
         self.changes.push(Change::Remove { first, last });
     }
 
-    /// All that comes before the values, with room for [`Header::stamp`].
+    /// Encodes the part of the frame that precedes the values. [`Header::stamp`] fills in the
+    /// header later.
     pub fn head(&self) -> Vec<u8> {
         [[0; HEADER_BYTES].as_slice(), &encode(&self.changes)].concat()
     }
@@ -121,7 +124,8 @@ pub fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).expect("plain data can always be encoded")
 }
 
-/// In one allocation. A vector with room to spare would need a second to become [`Bytes`].
+/// Encodes a value in one allocation. A vector with unused capacity would need a second allocation
+/// to become [`Bytes`].
 fn encode_exactly(value: &impl Serialize) -> Vec<u8> {
     postcard::experimental::serialized_size(value)
         .and_then(|size_bytes| postcard::to_extend(value, Vec::with_capacity(size_bytes)))
@@ -154,7 +158,7 @@ impl Header {
 /// What is found at the start of a block.
 pub enum Found {
     Nothing,
-    /// A frame was begun here, which is torn or damaged.
+    /// A frame has a valid header here, but the rest of it is torn or damaged.
     Broken(Header),
     Whole(Frame),
 }
@@ -163,7 +167,7 @@ pub struct Frame {
     pub header: Header,
     pub changes: Vec<Change>,
     pub values_offset: usize,
-    /// In whole blocks.
+    /// The frame's size, rounded up to whole blocks.
     pub size_bytes: usize,
 }
 

@@ -1,11 +1,13 @@
-//! Where each live item lies. It is in memory only, and is rebuilt by reading the log.
+//! The index, which maps each live item to its location in the log. An item is *live* until it is
+//! replaced or removed. The index exists only in memory, and is rebuilt from the log at every
+//! start.
 
 use std::collections::BTreeMap;
 
 use super::frame::{Change, Digest, Sources};
 use super::item::Key;
 
-/// More than an item ever takes in a frame beside its value.
+/// An upper bound on the space that an item takes in a frame, apart from its value.
 const ITEM_OVERHEAD_BYTES: usize = 80;
 
 #[derive(Clone, Copy)]
@@ -13,17 +15,17 @@ pub struct Location {
     pub segment: u64,
     pub offset: usize,
     pub value: Digest,
-    /// Only if it is deduplicated.
+    /// Present only if the item is deduplicated.
     pub sources: Option<Sources>,
 }
 
 impl Location {
-    /// The first of the segments that it cannot do without.
+    /// The oldest segment that is needed to read the item.
     fn oldest_segment(self) -> u64 {
         self.sources.map_or(self.segment, |sources| sources.oldest_segment)
     }
 
-    /// What a copy of it would take.
+    /// The space that a full copy of the item would take, without deduplication.
     fn whole_bytes(self) -> usize {
         self.sources.map_or(self.value.size_bytes, |it| it.whole_bytes) + ITEM_OVERHEAD_BYTES
     }
@@ -39,13 +41,14 @@ pub struct Index {
 #[derive(Default)]
 pub struct Tally {
     pub entry_bytes: usize,
-    /// Of checkpoints, code and hard states, which no checkpoint will free.
+    /// The size of checkpoints, blobs (such as code) and hard states. Checkpointing does not free
+    /// these.
     pub settled_bytes: usize,
     entries_by_segment: BTreeMap<u64, usize>,
 }
 
 impl Index {
-    /// Takes in a frame whose values begin at `offset`.
+    /// Applies the changes of a frame whose values begin at `offset` in `segment`.
     pub fn apply(&mut self, changes: &[Change], segment: u64, mut offset: usize) {
         for change in changes {
             match *change {
@@ -77,7 +80,8 @@ impl Index {
         items.map(|(key, location)| (*key, *location))
     }
 
-    /// The items that need the segments up to and including this one, in the order in which they lie.
+    /// Returns the items that need this segment or an older one, in the order of their positions in
+    /// the log.
     pub fn items_through(&self, segment: u64) -> Vec<(Key, Location)> {
         let items = self.locations.iter().filter(|(_, it)| it.oldest_segment() <= segment);
         let mut items: Vec<_> = items.map(|(key, location)| (*key, *location)).collect();

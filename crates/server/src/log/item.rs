@@ -1,8 +1,10 @@
-//! The node's writes as changes to an ordered map, and back.
+//! Translates the node's writes into changes to an ordered map, and that map back into stored
+//! state.
 //!
-//! Each entry, checkpoint, hard state and blob is an item under a key of its own, and every write
-//! comes down to putting items and removing ranges of keys. Putting an item again changes nothing,
-//! so any one of them can be moved to the end of the log without regard to the others.
+//! Each Raft entry, checkpoint, hard state and blob is an *item* with its own key. Every write
+//! becomes a series of puts of items and removals of key ranges. Putting an item again changes
+//! nothing, so any item can be copied to the end of the log independently of the others. That is
+//! how old segments are freed.
 
 use std::collections::BTreeMap;
 

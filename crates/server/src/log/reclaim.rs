@@ -1,8 +1,12 @@
-//! Keeping the log within its budget, and the disk from filling.
+//! Frees old segments, to keep the log within its size budget and the disk from filling.
 //!
-//! Segments are freed oldest first. Once the log is over its budget, the groups that have entries in
-//! the excess are asked to checkpoint, which leaves little there that is live. That little is copied to
-//! a new frame, which also raises the floor past the segment, and the file becomes a spare.
+//! Segments are freed oldest first, in three steps:
+//!
+//! 1. When the log exceeds its budget, the groups that have entries in the excess segments are
+//!    asked to checkpoint. That leaves few live items in those segments.
+//! 2. The live items of the oldest segment are copied to a new frame. The header of that frame
+//!    moves `oldest_needed` past the segment.
+//! 3. The segment's file becomes a *spare*, which waits to be reused.
 
 use std::collections::BTreeSet;
 
@@ -14,31 +18,34 @@ use super::files::Files;
 use super::frame::Draft;
 use super::{Log, LogError};
 
-/// A busy node must take seconds to go round its log. Checkpoints hold the agents that are passing
-/// through, so frequent ones slow the node, which makes agents queue, which makes checkpoints larger.
+/// The budget must be large enough that a busy node takes seconds to fill it. Checkpoints contain
+/// the agents that are passing through, so frequent checkpoints slow the node. Agents then queue,
+/// which makes the checkpoints larger still.
 const BUDGET_BYTES_PER_REPLICA: usize = 8 << 20;
 const BUDGET_BYTES_MIN: usize = 32 << 20;
 const BUDGET_BYTES_MAX: usize = 512 << 20;
 const SEGMENTS_PER_BUDGET: usize = 16;
 
-/// Each time round the log, every checkpoint is written or copied again. A budget of this many times
-/// their size keeps that a small share of all that is written, however large the places grow.
+/// Every checkpoint is written or copied again in each cycle through the segments. A budget of this
+/// many times their size keeps that work a small share of all writes, however large the places
+/// grow.
 const BUDGET_PER_SETTLED_BYTE: usize = 5;
 
 /// Less garbage than this is not worth waking an idle node for.
 const GARBAGE_BYTES_MIN: usize = 1 << 20;
 
-/// With less room than this the node takes on nothing new, and keeps the rest for refusals and
-/// departures. It holds two of the largest agents.
+/// With less free space than this, the node accepts no new work, and keeps the rest for recording
+/// refusals and departures. It is enough for two of the largest agents.
 const LOW_WATER_BYTES: usize = 32 << 20;
 
-/// To free a segment takes a write. This file is given up for that when others have filled the disk.
+/// Freeing a segment requires a write. This file reserves space for that write, and is deleted when
+/// the disk is full.
 const RESERVE_FILE: &str = "reserve";
 const RESERVE_BYTES: usize = 256 << 10;
 
 pub struct Space {
     usual_budget_bytes: usize,
-    /// As last measured.
+    /// The free space on the disk, as last measured.
     available_bytes: usize,
     pub is_short: bool,
     has_reserve: bool,
@@ -68,7 +75,7 @@ impl Space {
 }
 
 impl<F: Files> Log<F> {
-    /// What the segments in use take of the disk.
+    /// The disk space that the segments in use take.
     fn used_bytes(&self) -> usize {
         self.segments.iter().map(|segment| segment.size_bytes).sum()
     }
@@ -77,7 +84,8 @@ impl<F: Files> Log<F> {
         self.spares.iter().map(|segment| segment.size_bytes).sum()
     }
 
-    /// On a small disk the log makes do with less, rather than be the cause of a shortage.
+    /// The size above which the log asks for checkpoints and frees segments. The budget is lower on
+    /// a small disk, so that the log does not itself cause a shortage of space.
     fn budget_bytes(&self) -> usize {
         let own_bytes = self.used_bytes() + self.spare_bytes();
         let within_reach = self.space.available_bytes.saturating_add(own_bytes);
@@ -92,9 +100,11 @@ impl<F: Files> Log<F> {
         (self.budget_bytes() * 3 / 2).max(2 * self.index.tally.live_bytes())
     }
 
-    /// The position of the oldest segment that a new entry may quote. That entry will be the cause
-    /// of a checkpoint when the segment is due, so it must not be due soon. Nothing is referenced on a
-    /// disk that is short, where there might be no room for whole copies.
+    /// Returns the position of the oldest segment that a new entry may refer to.
+    ///
+    /// A reference forces the entry's group to checkpoint when that segment is to be freed, so only
+    /// recent segments qualify. None qualifies while the disk is short of space, because there
+    /// might be no room later to copy the entries in full.
     pub(super) fn first_referable(&self) -> usize {
         let reach_bytes = if self.space.is_short { 0 } else { self.budget_bytes() / 2 };
         let mut newer_bytes = 0;
@@ -122,7 +132,7 @@ impl<F: Files> Log<F> {
         groups.collect::<BTreeSet<_>>().into_iter().collect()
     }
 
-    /// Frees the oldest segment if it is time to, and says whether it did.
+    /// Frees the oldest segment if the log has grown too large. Returns whether it freed one.
     pub fn reclaim(&mut self) -> Result<bool, LogError> {
         let Some(oldest) = self.segments.front().filter(|_| self.segments.len() > 1) else {
             return Ok(false);
@@ -142,10 +152,11 @@ impl<F: Files> Log<F> {
         own_bytes > 2 * self.index.tally.live_bytes() + GARBAGE_BYTES_MIN
     }
 
-    /// Moves all that is live to new files and removes the others, for as long as `may_go_on`.
+    /// Copies the live items to new files and removes the old files. Stops early if `may_go_on`
+    /// returns false.
     pub fn shrink(&mut self, mut may_go_on: impl FnMut() -> bool) -> Result<(), LogError> {
         self.remove_spares()?;
-        // They point into the files that are about to go.
+        // The anchors point into the files that are about to be removed.
         self.anchors = Anchors::default();
         if !self.must_overwrite {
             self.begin_segment()?;
@@ -158,7 +169,7 @@ impl<F: Files> Log<F> {
         Ok(())
     }
 
-    /// Gives up all that it can after [`LogError::Full`].
+    /// Frees as much disk space as possible after [`LogError::Full`].
     pub fn make_room(&mut self) -> Result<(), LogError> {
         self.space.is_short = true;
         if std::mem::take(&mut self.space.has_reserve) {
@@ -168,15 +179,16 @@ impl<F: Files> Log<F> {
         if self.is_mostly_garbage() { self.shrink(|| true) } else { Ok(()) }
     }
 
-    /// Never [`Room::Full`], which only a write can find out.
+    /// Measures the free space. The result is never [`Room::Full`], which only a failed write can
+    /// show.
     pub fn measure_room(&mut self) -> Result<Room, LogError> {
         self.space.available_bytes = self.files.available_bytes()?;
-        // The gap between the two marks keeps the node from changing its mind at every write.
+        // The threshold for recovering is higher, so that the result does not flip at every write.
         let mark_bytes = LOW_WATER_BYTES + usize::from(self.space.is_short) * LOW_WATER_BYTES / 4;
         let room_bytes = self.space.available_bytes.saturating_add(self.spare_bytes());
         self.space.is_short = room_bytes < mark_bytes;
         if !self.space.is_short && !self.space.has_reserve {
-            // On a file system that cannot set space aside, the log does without.
+            // If the file system cannot preallocate space, the log works without a reserve.
             self.space.has_reserve = self.files.create(RESERVE_FILE, RESERVE_BYTES).is_ok();
         }
         Ok(if self.space.is_short { Room::Short } else { Room::Plenty })
@@ -187,7 +199,8 @@ impl<F: Files> Log<F> {
         Ok(())
     }
 
-    /// There must be a later segment.
+    /// Copies the live items out of the oldest segment, and frees it. There must be a later
+    /// segment.
     fn free_oldest(&mut self) -> Result<(), LogError> {
         let oldest = &self.segments[0];
         let mut draft = Draft::default();
@@ -208,7 +221,7 @@ impl<F: Files> Log<F> {
             let spare = self.name_segment(old.size_bytes);
             match self.files.rename(&old.name, &spare.name) {
                 Ok(()) => self.spares.push_back(spare),
-                // Even a new name can need room.
+                // Even a rename can fail for lack of space.
                 Err(_) => self.files.remove(&old.name)?,
             }
         }

@@ -1,12 +1,15 @@
-//! Reading the log at a start, once through, and telling a torn tail from damage.
+//! Reads the log when the node starts, and distinguishes a torn last write from damage.
 //!
-//! A frame is begun only after the one before it is synced. So a crash can break only the last
-//! frame, and any trace of a frame proves that all those before it were whole once. The log is sound
-//! if an unbroken run of frames reaches from the floor to the last trace but one. What lies below the
-//! floor may be in any state, since removals are not synced at once.
+//! A frame is written only after the previous frame is synced. So a crash can tear only the last
+//! frame, and a valid header of any frame proves that all earlier frames were once complete. The
+//! log is therefore intact if it has every frame from `oldest_needed` up to, but not necessarily
+//! including, the last frame that has a valid header. Frames before `oldest_needed` may be in any
+//! state, because removals of files are not synced at once.
 //!
-//! Damage to the very last frame cannot be told from a tear. That is a disk rolled back by one sync,
-//! which the rule for rejoining covers; and a log that falls idle or is closed ends with an empty frame.
+//! Damage to the very last frame looks the same as a torn write. The effect is that of a disk
+//! rolled back by one sync, which the replicas' recovery protocol handles. In addition, a log that
+//! becomes idle or is closed ends with an empty frame, the *end marker*, whose loss does not
+//! matter.
 
 use std::collections::BTreeMap;
 
@@ -30,7 +33,7 @@ pub struct Replay {
     values: BTreeMap<Key, Bytes>,
     /// Where the unbroken run that ends at `next` begins.
     run_start: Sequence,
-    /// The highest of which there is any trace.
+    /// The highest sequence number in any valid header, even that of a broken frame.
     begun: Sequence,
 }
 
@@ -45,7 +48,8 @@ pub fn recover(files: &mut impl Files) -> Result<(Replay, Stored), LogError> {
         replay.read_segment(segment, &bytes);
     }
     replay.check()?;
-    // Only now, since the dead ones may quote segments that have been freed.
+    // References are resolved last, because items that are no longer live may refer to freed
+    // segments.
     for (key, location) in replay.index.deduplicated() {
         replay.values.insert(key, read_value(files, replay.segments.iter(), location)?.1);
     }
@@ -77,7 +81,7 @@ impl Replay {
     fn apply(&mut self, frame: &Frame, segment: u64, mut offset: usize, bytes: &[u8]) {
         let sequence = frame.header.sequence;
         if sequence != self.next {
-            // What removed the items so far may have been in the gap.
+            // The missing frames may have removed the items that were read so far.
             (self.index, self.values) = Default::default();
             self.run_start = sequence;
         }

@@ -1,4 +1,5 @@
-//! One file of the log. Its name is all the header that it has, so renaming it empties it.
+//! A segment, which is one file of the log. The file has no header: its number and its salt are in
+//! its name. Frames are checksummed with the salt, so renaming the file in effect empties it.
 
 use super::frame::Sequence;
 
@@ -8,9 +9,9 @@ pub struct Segment {
     pub salt: u64,
     pub name: String,
     pub size_bytes: usize,
-    /// Where its next frame would begin.
+    /// The offset at which the segment's next frame would begin.
     pub used_bytes: usize,
-    /// The sequence that follows its last frame.
+    /// The sequence number that follows that of the segment's last frame.
     pub end: Sequence,
 }
 
@@ -20,7 +21,7 @@ impl Segment {
         Segment { number, salt, name, size_bytes, used_bytes: 0, end: Sequence::default() }
     }
 
-    /// `None` for a file that is no segment.
+    /// Parses a file's name. Returns `None` if the file is not a segment.
     pub fn named(name: &str) -> Option<Segment> {
         let (number, salt) = name.strip_suffix(".segment")?.split_once('-')?;
         let segment = Segment::new(number.parse().ok()?, u64::from_str_radix(salt, 16).ok()?, 0);

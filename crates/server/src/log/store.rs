@@ -15,21 +15,21 @@ use super::reclaim::Space;
 use super::recover::{Replay, recover};
 use super::segment::Segment;
 
-/// A small frame that makes its file longer is followed by this many zeros. The next ones then
-/// overwrite, and their syncs need not wait for the file system's own journal.
+/// When a small frame makes its file longer, this many zeros are written after it. The next frames
+/// then overwrite those zeros, so their syncs need not wait for the file system's journal.
 const GROWTH_BYTES: usize = 256 << 10;
 const SMALL_FRAME_BYTES_MAX: usize = GROWTH_BYTES / 4;
 
 /// Why the log cannot be read or written.
 #[derive(Debug, thiserror::Error)]
 pub enum LogError {
-    /// What was synced is no longer there.
+    /// Data that was synced is missing or altered.
     #[error("it is damaged: {0}")]
     Damaged(String),
-    /// Every checksum is right, so the disk has kept what it was given.
+    /// Every checksum is right, so the disk is not at fault, but an item cannot be decoded.
     #[error("an item makes no sense")]
     Senseless,
-    /// Nothing was stored, and the same can be tried again.
+    /// The write did not complete, and can be tried again.
     #[error("the disk is full")]
     Full,
     /// A sync failed, so nobody knows what the disk holds.
@@ -60,22 +60,23 @@ impl LogError {
     }
 }
 
-/// After any error but [`LogError::Full`] it must not be used again.
+/// An open log. After any error other than [`LogError::Full`], it must not be used again.
 pub struct Log<F> {
     pub(super) files: F,
     /// Oldest first. Frames are added to the last.
     pub(super) segments: VecDeque<Segment>,
-    /// Files that wait for their next use, and have their names for it already.
+    /// Freed files that wait to be reused. Each has already been renamed with its next number and
+    /// salt.
     pub(super) spares: VecDeque<Segment>,
     pub(super) index: Index,
     pub(super) anchors: Anchors,
-    /// Where earlier frames are read back to.
+    /// The buffer into which deduplication reads earlier frames for comparison.
     pub(super) compared: Vec<u8>,
     pub(super) space: Space,
-    /// Of the next frame.
+    /// The header of the next frame.
     pub(super) next: Header,
-    /// Whether a write failed for lack of room. It may have left a whole frame all the same, so the
-    /// next one must go over it, and not to another segment.
+    /// Whether a write failed for lack of space. That write may still have left a complete frame,
+    /// so the next frame must overwrite it instead of going to another segment.
     pub(super) must_overwrite: bool,
     /// Whether the last frame is one whose loss would not matter.
     has_end_marker: bool,
@@ -86,14 +87,16 @@ pub struct Log<F> {
 }
 
 impl<F: Files> Log<F> {
-    /// Reads all of it, and needs no room on the disk. The seed must be one that nobody can guess.
+    /// Opens the log and reads all of it. This works even on a full disk. The seed determines the
+    /// segments' salts, so it must be unpredictable.
     pub fn open(mut files: F, space: Space, seed: u64) -> Result<(Log<F>, Stored), LogError> {
         let (Replay { mut segments, index, oldest_needed, next, .. }, stored) =
             recover(&mut files)?;
         let last_number = segments.last().map_or(0, |segment| segment.number);
         let last_used = segments.iter().rposition(|segment| segment.used_bytes > 0);
         let spares = segments.split_off(last_used.map_or(0, |position| position + 1));
-        // A killed process leaves its last frame readable but not durable, and we are about to act on it.
+        // A killed process may leave its last frame readable but not durable. The node is about to
+        // act on that frame, so it must be synced first.
         for segment in segments.iter().chain(&spares) {
             files.sync(&segment.name).map_err(LogError::Sync)?;
         }
@@ -140,7 +143,8 @@ impl<F: Files> Log<F> {
         self.has_end_marker
     }
 
-    /// Adds an empty frame, so that damage to the one before it is not taken for a tear.
+    /// Appends an empty frame, so that recovery does not mistake damage to the previous frame for a
+    /// torn write.
     pub fn add_end_marker(&mut self) -> Result<(), LogError> {
         if !self.has_end_marker {
             self.append(&Draft::default(), self.next.oldest_needed)?;
@@ -149,12 +153,13 @@ impl<F: Files> Log<F> {
         Ok(())
     }
 
-    /// All that has gone to the disk since the last call, copies and padding included.
+    /// Returns the bytes written since the last call, including copied items and padding.
     pub fn take_written_bytes(&mut self) -> usize {
         std::mem::take(&mut self.written_bytes)
     }
 
-    /// Gives the segment, and the offset in it of the first value.
+    /// Writes and syncs one frame. Returns its segment's number, and the offset of its first value
+    /// there.
     pub(super) fn append(
         &mut self,
         draft: &Draft,
@@ -190,7 +195,8 @@ impl<F: Files> Log<F> {
         Ok((segment.number, offset + head.len()))
     }
 
-    /// A frame is never split. One that is larger than a segment makes its segment larger.
+    /// Begins a new segment if the frame does not fit in the last one. A frame is never split, so a
+    /// frame that is larger than a segment makes its segment grow.
     fn prepare_segment(&mut self, frame_bytes: usize) -> Result<(), LogError> {
         let fits = |last: &Segment| {
             let limit_bytes = last.size_bytes.max(self.space.segment_bytes());

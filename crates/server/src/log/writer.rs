@@ -1,8 +1,8 @@
 //! The thread that writes the log.
 //!
-//! A full disk is waited out: the node is told, and the same frame is tried until it fits. Any other
-//! failure stops the node. After a failed sync nobody knows what the disk holds, and a second attempt
-//! can succeed without having written anything.
+//! If the disk is full, the thread tells the node and retries the writes until they fit. Any other
+//! failure stops the node. In particular, a failed sync is never retried: the contents of the disk
+//! are then unknown, and a second sync can report success without having written anything.
 
 use std::io;
 use std::sync::Arc;
@@ -19,13 +19,15 @@ use crate::memory;
 use crate::process;
 use crate::usage::Meters;
 
-/// No more batches join a sync that carries this much, so that the first of them is not kept waiting.
+/// A sync takes no more batches once it has this many bytes, so that its first batch is not delayed
+/// long.
 const SYNC_BYTES_MAX: usize = 16 << 20;
 
-/// More than one, so that freeing outruns writing; and few, so that no commit waits long for it.
+/// This is more than one so that freeing keeps ahead of writing, and small so that commits wait
+/// little.
 const SEGMENTS_FREED_PER_SYNC_MAX: usize = 4;
 
-/// How often the room on the disk is measured while there are writes, or while it is lacking.
+/// How often free space is measured while there are writes, or while the disk is short of space.
 const MEASURE_INTERVAL: Duration = Duration::from_millis(200);
 
 /// After this long without a write, the log shrinks to what is live.
@@ -36,8 +38,8 @@ pub(super) struct Batch {
     pub writes: Vec<Write>,
 }
 
-/// The way to the thread that writes. Its queue is bounded by the node, which takes on no new work
-/// while too much is unsynced.
+/// A handle to the thread that writes the log. The queue has no bound, because the node accepts no
+/// new work while too much is unsynced.
 pub struct LogWriter {
     batches: Sender<Batch>,
     thread: JoinHandle<()>,
@@ -52,7 +54,7 @@ impl LogWriter {
         Ok(LogWriter { batches, thread: process::spawn_critical("log", run)?, progress })
     }
 
-    /// The inbox hears when it is durable.
+    /// Queues a batch of writes. The inbox gets [`Input::Synced`] when the batch is durable.
     pub fn store(&self, number: WriteNumber, writes: Vec<Write>) {
         // The thread outlives this sender, or the process has aborted.
         let _ = self.batches.send(Batch { number, writes });
@@ -85,7 +87,7 @@ struct Writer<F> {
     inbox: Arc<Inbox>,
     meters: Arc<Meters>,
     gauge: memory::Gauge,
-    /// As the node was last told.
+    /// The state of the disk's free space that was last reported to the node.
     room: Room,
     measured_at: Instant,
     busy_at: Instant,
@@ -113,7 +115,9 @@ impl<F: Files> Writer<F> {
         }
     }
 
-    /// Answers empty batches while it waits. They do not count as work, or the log would never be idle.
+    /// Waits for a batch that has writes. An empty batch is the node's check for a hung disk, and
+    /// is answered here. Such checks do not count as work, because the log would then never be
+    /// idle.
     fn wait_for_writes(&mut self) -> Result<Result<Batch, RecvTimeoutError>, LogError> {
         let (began, timeout) = (Instant::now(), self.timeout());
         loop {
@@ -127,7 +131,8 @@ impl<F: Files> Writer<F> {
         }
     }
 
-    /// A log with nothing to do needs upkeep only a few times more, to give back memory.
+    /// How long to wait for writes before doing maintenance. When the log itself needs none, the
+    /// thread wakes only to return memory to the operating system.
     fn timeout(&self) -> Duration {
         if self.room != Room::Plenty {
             MEASURE_INTERVAL
@@ -168,7 +173,8 @@ impl<F: Files> Writer<F> {
                 match self.queue.try_recv() {
                     Ok(next) => batch.join(next),
                     Err(TryRecvError::Empty) => break,
-                    // The node is stopping, and has promised nothing that rests on these writes.
+                    // The node is stopping, and has acknowledged nothing that depends on these
+                    // writes.
                     Err(TryRecvError::Disconnected) => return Ok(()),
                 }
             }
@@ -198,7 +204,8 @@ impl<F: Files> Writer<F> {
         Ok(())
     }
 
-    /// Gives the batch that cut it short, if one did.
+    /// Shrinks an idle log and adds the end marker. Returns the batch that interrupted this, if
+    /// any.
     fn tidy(&mut self) -> Result<Option<Batch>, LogError> {
         if self.busy_at.elapsed() < IDLE_AFTER {
             return Ok(None);
@@ -250,7 +257,7 @@ impl Batch {
     }
 }
 
-/// Upkeep that finds no room is left for later.
+/// Ignores a full disk, for maintenance that can be left until later.
 fn unless_full<T: Default>(outcome: Result<T, LogError>) -> Result<T, LogError> {
     match outcome {
         Err(LogError::Full) => Ok(T::default()),

@@ -1,7 +1,8 @@
-//! Looks at the node once a second, and has what has changed since the last look logged.
+//! Logs changes in the node's state, by polling its metrics about once a second.
 //!
-//! Logging changes and not events is what prevents floods: a node that takes over a hundred leads says
-//! so in one line, and a peer that stays down is named once. It looks when the node is awake anyway.
+//! Logging the differences between polls, instead of every event, prevents floods. A node that
+//! becomes the leader of a hundred places says so in one line, and a peer that stays down is named
+//! once. Polls are made at the end of a round, when the node is awake anyway.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -12,18 +13,20 @@ use waypoint_place::{Moment, PlaceId};
 use super::news::{self, Outlook};
 
 const POLL_EVERY: Duration = Duration::from_secs(1);
-/// For this long after the start, a peer that has not answered yet is no news.
+/// For this long after the start, unreachable peers and missing leaders are not reported.
 const GREETING_TIME: Duration = Duration::from_secs(2);
-/// Longer than a failover takes.
+/// A hop is reported once it has been in doubt for this long, which is longer than a failover
+/// takes.
 const LONG_DOUBT: Duration = Duration::from_secs(10);
 
 pub struct EventLog {
     told: Outlook,
-    /// At the last look. An election between two looks is no news.
+    /// The places that had no leader at the last poll. A place is reported only if it has no leader
+    /// at two polls in a row, so that a quick election is not reported.
     leaderless: BTreeSet<PlaceId>,
     greeted_at: Moment,
     look_at: Moment,
-    /// Whether the node has worked since the last look.
+    /// Whether the node has run a round since the last poll.
     is_behind: bool,
 }
 
@@ -39,7 +42,7 @@ impl EventLog {
         }
     }
 
-    /// After each of the node's rounds.
+    /// Polls the node if a poll is due. Call this after each round.
     pub fn note_round(&mut self, now: Moment, node: &mut Node) {
         self.is_behind = now < self.look_at;
         if !self.is_behind {
@@ -47,7 +50,8 @@ impl EventLog {
         }
     }
 
-    /// It is late enough that a node with pings to send always wakes first.
+    /// When the driver must wake for a poll. The deadline is late enough that a node with pings to
+    /// send always wakes before it.
     pub fn next_deadline(&self) -> Option<Moment> {
         self.is_behind.then(|| self.look_at + POLL_EVERY)
     }
@@ -79,7 +83,8 @@ impl EventLog {
             outlook.unreachable = metrics.unreachable.iter().map(|peer| peer.node).collect();
             let heard = metrics.unreachable.iter().filter(|peer| peer.is_heard);
             let heard: BTreeSet<_> = heard.map(|peer| peer.node).collect();
-            // A peer that has just died was heard a moment ago.
+            // A peer that has just died was also heard recently, so it must have been unreachable
+            // at the last poll.
             outlook.deaf = &heard & &self.told.unreachable;
         }
         outlook

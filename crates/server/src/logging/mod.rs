@@ -1,7 +1,8 @@
-//! What a node says on standard error, as text or as a JSON object on each line.
+//! A node's diagnostic output on standard error, as text or as one JSON object on each line.
 //!
-//! The node itself has no IO, and logs nothing. `event_log.rs` looks at it, and tells what has changed.
-//! Every line leaves through `outlet.rs`, so logging never blocks.
+//! The `Node` itself does no IO and logs nothing. Instead, `event_log.rs` polls its state, and
+//! `news.rs` describes what has changed. Every line is written through `outlet.rs`, so logging
+//! never blocks.
 
 mod event_log;
 mod news;
@@ -24,7 +25,8 @@ use self::outlet::Outlet;
 const FILTER_VARIABLE: &str = "WAYPOINT_LOG";
 /// How long a process that is about to exit waits for its last lines to be taken.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(3);
-/// A panic may be an abort's last word, but also one that is caught on the node's thread.
+/// How long a panic waits for its message to be written. The process may be about to abort, but the
+/// wait must be short, because the panic may instead be one that the node's thread catches.
 const PANIC_TIMEOUT: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -33,7 +35,8 @@ pub enum LogFormat {
     Json,
 }
 
-/// Keep it until the process is about to exit, for the last lines are written when it is dropped.
+/// A guard that flushes the last lines when it is dropped. Keep it until the process is about to
+/// exit.
 pub struct Logging(());
 
 impl Drop for Logging {
@@ -51,11 +54,13 @@ pub fn start_logging(format: LogFormat, level: Option<Level>) -> Logging {
     };
     let writer = match outlet::start() {
         Ok(()) => BoxMakeWriter::new(|| Outlet),
-        // No node can start without threads either, and it must still be able to say so.
+        // A node cannot start without threads either, and it must still be able to report that
+        // error.
         Err(_) => BoxMakeWriter::new(io::stderr),
     };
     let builder = tracing_subscriber::fmt().with_env_filter(filter).with_writer(writer);
-    // It would report a failed write on standard error too, and panic when that failed as well.
+    // Otherwise the subscriber would report a failed write on standard error, and panic when that
+    // failed too.
     let builder = builder.log_internal_errors(false);
     let started = match format {
         LogFormat::Text => builder.with_target(false).try_init(),
@@ -67,7 +72,7 @@ pub fn start_logging(format: LogFormat, level: Option<Level>) -> Logging {
     Logging(())
 }
 
-/// For the process is about to exit.
+/// Waits a short time for the queued lines to be written. Call this before the process exits.
 pub fn write_last_lines() {
     outlet::drain(EXIT_TIMEOUT);
 }
@@ -79,7 +84,7 @@ fn tell_of_panic(format: LogFormat, panic: &PanicHookInfo<'_>) {
         _ => panic.to_string(),
     };
     match format {
-        // Whatever the filter says, as with any program's panic.
+        // This bypasses the log filter, so that a panic is always printed, as in any other program.
         LogFormat::Text => drop(Outlet.write_all((text + "\n").as_bytes())),
         LogFormat::Json => tracing::error!(event = "panic", "{text}"),
     }

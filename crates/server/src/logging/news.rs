@@ -1,5 +1,6 @@
-//! The lines that tell how one outlook differs from the last. Each has an `event`, which stays the same
-//! between releases, though its words may not.
+//! Writes the log lines that describe how the node's state differs from the previous poll. Each
+//! line has an `event` field, which is stable between releases. The wording of its message may
+//! change.
 
 use std::collections::BTreeSet;
 
@@ -7,20 +8,22 @@ use tracing::{error, info, warn};
 use waypoint_node::{ClusterMap, NodeId};
 use waypoint_place::PlaceId;
 
-/// Of the places or peers in one line.
+/// The most places or peers that one line names.
 const NAMES_SHOWN_MAX: usize = 8;
 
-/// All that is worth a line when it changes.
+/// A summary of the node's state, with everything that is logged when it changes.
 #[derive(Default)]
 pub struct Outlook {
-    /// With the term of each, so that a lead that was lost and won again shows.
+    /// The places that this node leads. The term shows a leadership that was lost and regained
+    /// between polls.
     pub led: BTreeSet<(PlaceId, u64)>,
     pub leaderless: BTreeSet<PlaceId>,
     pub halted: BTreeSet<PlaceId>,
     /// Places towards which a hop from here has long been in doubt.
     pub awaited: BTreeSet<PlaceId>,
     pub unreachable: BTreeSet<NodeId>,
-    /// Those of them that this node hears.
+    /// The unreachable peers that this node still hears from, which means that they do not hear
+    /// this node.
     pub deaf: BTreeSet<NodeId>,
     pub is_recovering: bool,
     pub is_disk_hung: bool,
@@ -62,7 +65,8 @@ fn tell_of_peers(before: &Outlook, after: &Outlook, map: &ClusterMap) {
     }
 }
 
-/// The node says this itself, since it concerns peers that its metrics leave out.
+/// Logs the peers that are reached only by a detour, or not at all. The node reports these in an
+/// output instead of being polled, because they include peers that its metrics leave out.
 pub fn tell_of_reach(map: &ClusterMap, detoured: BTreeSet<NodeId>, silent: BTreeSet<NodeId>) {
     if let Some((count, peers)) = peers(map, detoured) {
         let message = "peers answer only by a detour: check the network";
@@ -114,7 +118,7 @@ fn places(map: &ClusterMap, ids: impl IntoIterator<Item = PlaceId>) -> Option<(u
     list(entries.map(|place| place.listing.name.as_str()))
 }
 
-/// How many there are, and the first few, unless there are none.
+/// Returns the number of names and the first few of them, or `None` if there are none.
 fn list<'a>(names: impl Iterator<Item = &'a str>) -> Option<(usize, String)> {
     let names: Vec<&str> = names.collect();
     let shown = names.chunks(NAMES_SHOWN_MAX).next()?.join(",");

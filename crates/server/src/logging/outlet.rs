@@ -1,8 +1,8 @@
-//! The only way to standard error, which blocks when whatever reads it has stalled.
+//! Writes to standard error without blocking the caller.
 //!
-//! No thread of a node may wait for that: one that did would keep the node from serving, from
-//! stopping, or from exiting when its disk has failed. So lines are queued for a thread of their own,
-//! and those that find no room are counted and dropped.
+//! A write to standard error blocks if its reader has stalled. A blocked thread could keep the node
+//! from serving, from stopping, or from exiting when its disk has failed. So lines are queued for a
+//! dedicated thread. When the queue is full, further lines are counted and dropped.
 
 use std::collections::VecDeque;
 use std::io::{self, Write};
@@ -20,12 +20,12 @@ static CHANGED: Condvar = Condvar::new();
 
 struct Queue {
     lines: VecDeque<Vec<u8>>,
-    /// With those of the line that is being written.
+    /// The size of the queued lines, including the line that is being written.
     unwritten_bytes: usize,
     dropped: u64,
 }
 
-/// Each write is taken for one whole line, which is how the subscriber writes.
+/// A writer that queues each write as one whole line, which is how the `tracing` subscriber writes.
 pub struct Outlet;
 
 impl Write for Outlet {
@@ -73,7 +73,7 @@ fn next_line() -> Vec<u8> {
     queue.lines.pop_front().unwrap_or_default()
 }
 
-/// Gives how many lines were dropped, once there is room to say so.
+/// Records that a line was written. Once the queue is empty, returns how many lines were dropped.
 fn note_written(bytes: usize) -> u64 {
     let mut queue = QUEUE.lock();
     queue.unwritten_bytes -= bytes;

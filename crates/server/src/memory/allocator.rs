@@ -1,8 +1,10 @@
-//! `mimalloc`, behind a stack of lately freed blocks for each size and thread.
+//! The global allocator: `mimalloc`, with a per-thread stack of recently freed blocks for each size
+//! class.
 //!
-//! `mimalloc` hands out a page's blocks in turn, and returns each to the page that it came from. In a
-//! node's heap, which is far larger than the processor's cache, nearly every allocation is then a miss.
-//! The block that was freed last is still in the cache, whichever thread made it.
+//! `mimalloc` hands out a page's blocks in turn, and returns each block to the page that it came
+//! from. A node's heap is far larger than the processor's cache, so nearly every allocation is then
+//! a cache miss. The most recently freed block is still in the cache, whichever thread allocated
+//! it, so this allocator reuses that block first.
 
 #![allow(unsafe_code)]
 
@@ -14,7 +16,8 @@ use mimalloc::MiMalloc;
 
 /// Every block that is kept has this alignment, and a size that is a multiple of it.
 const GRAIN_BYTES: usize = 16;
-/// Sizes go up by a grain to here, and then by four steps to each doubling, as `mimalloc`'s do.
+/// Size classes are `GRAIN_BYTES` apart up to this size. Above it, there are four classes for each
+/// doubling, as in `mimalloc`.
 const FINE_BYTES_MAX: usize = 128;
 const BLOCK_BYTES_MAX: usize = 32 << 10;
 const CLASSES: usize = class_of(BLOCK_BYTES_MAX) + 1;
@@ -33,10 +36,11 @@ const CLASS_BYTES: [usize; CLASSES] = {
 /// The global allocator for a program that runs nodes.
 pub struct Allocator;
 
-/// Each block begins with the address of the one below it.
+/// A linked stack of free blocks. Each block begins with the address of the one below it.
 struct Stack {
     top: Cell<*mut u8>,
-    /// It is 0 on a thread that keeps no blocks, which may therefore end without leaking any.
+    /// How many more bytes the stack may hold. It is 0 on a thread that keeps no blocks, so such a
+    /// thread can end without leaking any.
     room_bytes: Cell<usize>,
 }
 
@@ -77,7 +81,8 @@ fn pop(class: usize) -> Option<*mut u8> {
     })
 }
 
-/// Says whether there was room. The block must be of this class, and the caller's to give away.
+/// Pushes a block if the stack has room, and returns whether it did. The block must be of this
+/// class, and the caller must own it.
 unsafe fn push(class: usize, block: *mut u8) -> bool {
     STACKS.with(|stacks| {
         let Stack { top, room_bytes } = &stacks[class];
@@ -89,7 +94,7 @@ unsafe fn push(class: usize, block: *mut u8) -> bool {
     })
 }
 
-/// Empties this thread's stacks, and says whether to use them from now on.
+/// Empties this thread's stacks, and sets whether they are used from now on.
 pub fn keep_blocks(is_keeping: bool) {
     for class in 0..CLASSES {
         while let Some(block) = pop(class) {

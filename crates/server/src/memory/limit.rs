@@ -1,7 +1,8 @@
-//! How much memory this host can give one agent.
+//! Works out the most memory that this host can give one agent.
 //!
-//! An allocation that fails aborts the process, and one that the kernel grants but cannot back gets it
-//! killed. So a budget that is larger than the host must never reach the allocator.
+//! An allocation that fails aborts the process. If the kernel grants an allocation and later cannot
+//! back it, the kernel kills the process. So an agent must be stopped before it outgrows the host,
+//! even if its budget is larger.
 
 use std::fs;
 use std::path::Path;
@@ -9,13 +10,13 @@ use std::path::Path;
 use rustix::process::{Resource, getrlimit};
 use waypoint_machine::Budget;
 
-/// With its garbage and spare room, an agent that runs away takes about three times its budget.
+/// Counting garbage and unused capacity, a runaway agent takes about three times its budget.
 const HOST_BYTES_PER_BUDGET_BYTE: u64 = 3;
 /// For a system that does not say how much it has.
 const ASSUMED_HOST_BYTES: u64 = 8 << 30;
 
-/// It is never less than the default budget, so that a program which keeps to that means the same on
-/// every host.
+/// Returns the most memory that one agent may use on this host. The result is never less than the
+/// default budget, so a program that stays within that budget behaves the same on every host.
 pub fn agent_bytes_max() -> u64 {
     let of_process = [Resource::As, Resource::Data].map(|resource| getrlimit(resource).current);
     let limits = of_process.into_iter().chain([control_group_bytes()]).flatten();

@@ -1,11 +1,15 @@
-//! A busy node spends memory for speed, and a quiet one gives it back.
+//! Memory policy: a busy node uses more memory for speed, and a quiet node returns it to the
+//! system.
 //!
-//! A busy node's time goes in cache and TLB misses, so it asks for huge pages, and keeps what it has
-//! freed. A quiet one may be among hundreds on its machine, so it does neither.
+//! A busy node spends much of its time in cache and TLB misses, so it enables huge pages and keeps
+//! the blocks that it has freed. A quiet node may be one of hundreds on its host, so it does
+//! neither.
 //!
-//! Giving back takes some doing. Many of a node's buffers are made on one thread and freed on another.
-//! The allocator takes such a block back only when the thread that made it next runs short, which an
-//! idle thread never does. So left alone, a node keeps a sample of every burst that it has seen.
+//! Memory is not returned automatically. Many of a node's buffers are allocated on one thread and
+//! freed on another. The allocator reclaims such a block only when the allocating thread next runs
+//! short, which an idle thread never does. So each long-lived thread calls [`tend`] before it
+//! waits. On a quiet node, that releases empty pages, and occasionally *trims* the partly used ones
+//! (`trim.rs`).
 
 mod allocator;
 mod limit;
@@ -21,18 +25,20 @@ use parking_lot::Mutex;
 pub use allocator::Allocator;
 pub use limit::agent_bytes_max;
 
-/// Memory that was given back costs a page fault when it is next used, so not too often.
+/// The least time between releases of memory. Released memory costs a page fault when it is next
+/// used.
 const RELEASE_INTERVAL: Duration = Duration::from_secs(2);
-/// A node is busy while it logs this much in each such interval.
+/// A node counts as busy while it writes this much to its log in each `RELEASE_INTERVAL`.
 const BUSY_BYTES_MIN: usize = 8 << 20;
 
-/// After a busy time, a thread trims when it has been quiet this long or up to twice that, and at
-/// each doubling of the time.
-/// A node goes on freeing for a while: its outcomes when they are forgotten, and then its logs.
+/// After a busy period, a thread first trims when it has been quiet for one to two times this long.
+/// It trims again whenever the quiet time has doubled, because a node keeps freeing memory for a
+/// while: first outcomes, when they are forgotten, and then its logs.
 const FIRST_TRIM_AFTER: Duration = Duration::from_secs(10);
 const LAST_TRIM_AFTER: Duration = Duration::from_secs(3600);
 
-/// Light work scatters buffers too, so each time that this much has been logged the trims begin again.
+/// Light work fragments the heap too, so the schedule of trims restarts whenever this much has been
+/// logged.
 const TRIMMED_WORK_BYTES: usize = 256 << 10;
 
 static LOGGED_BYTES: AtomicUsize = AtomicUsize::new(0);
@@ -41,14 +47,14 @@ static BUSY_UNTIL: Mutex<Option<Instant>> = Mutex::new(None);
 
 thread_local! {
     static WAS_BUSY: Cell<bool> = const { Cell::new(false) };
-    /// How many times [`TRIMMED_WORK_BYTES`] had been logged when it last looked.
+    /// How many multiples of [`TRIMMED_WORK_BYTES`] had been logged when this thread last checked.
     static WORK_SEEN: Cell<usize> = const { Cell::new(0) };
-    /// When it fell quiet, and how long after that it is to trim next.
+    /// When this thread became quiet, and how long after that its next trim is due.
     static NEXT_TRIM: Cell<Option<(Instant, Duration)>> = const { Cell::new(None) };
     static RELEASED_AT: Cell<Instant> = Cell::new(Instant::now());
 }
 
-/// Tells from what a node logs whether it is busy.
+/// Decides whether the node is busy, from how fast it writes to its log.
 pub struct Gauge {
     since: Instant,
     bytes: usize,
@@ -75,7 +81,8 @@ impl Gauge {
     }
 }
 
-/// A process should begin by forbidding them, since the allocator asks for them everywhere.
+/// Allows or forbids transparent huge pages. A process should forbid them when it starts, because
+/// the allocator asks for them everywhere.
 pub fn allow_huge_pages(is_allowed: bool) {
     #[cfg(target_os = "linux")]
     let _ = rustix::thread::disable_transparent_huge_pages(!is_allowed);
@@ -83,7 +90,7 @@ pub fn allow_huge_pages(is_allowed: bool) {
     let _ = is_allowed;
 }
 
-/// For a long-lived thread to call whenever it is about to wait.
+/// Applies the memory policy to the calling thread. A long-lived thread calls this before it waits.
 pub fn tend() {
     let now = Instant::now();
     let is_busy = is_busy(now);
@@ -119,7 +126,8 @@ pub fn timeout() -> Duration {
     (quiet_at + wait).saturating_duration_since(Instant::now()).max(RELEASE_INTERVAL)
 }
 
-/// The nodes of one machine fall quiet together, and must not all trim together.
+/// Schedules the first trim at a random time, because the nodes on one host become quiet together
+/// and must not all trim at once.
 fn begin_trims(quiet_at: Instant) {
     NEXT_TRIM.set(Some((quiet_at, FIRST_TRIM_AFTER.mul_f64(1.0 + fastrand::f64()))));
 }

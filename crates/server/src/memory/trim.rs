@@ -1,11 +1,12 @@
-//! Gives back the free blocks that lie among blocks in use.
+//! Trimming, which returns to the system the free blocks that lie between blocks in use.
 //!
-//! `mimalloc` returns one of its pages, of up to 4 MiB, only when all of its blocks are free. After
-//! hours of work the few blocks that last are scattered, and each pins a page. It cannot be asked
-//! for the free blocks, but it can be made to hand them out, and their memory is then ours to discard.
+//! `mimalloc` returns one of its pages, of up to 4 MiB, only when all of the page's blocks are
+//! free. After hours of work the few long-lived blocks are scattered, and each one keeps a page in
+//! memory. `mimalloc` cannot list its free blocks, so a trim allocates them all, and then tells the
+//! kernel to discard their memory.
 //!
-//! To free such a block again would write the allocator's link into it, and so bring its memory back.
-//! So the thread keeps them, *parked*, until it next trims or is busy.
+//! Freeing such a block again would write the allocator's link into it, which would make its memory
+//! resident again. So the thread keeps these blocks *parked* until it next trims or becomes busy.
 
 #![allow(unsafe_code)]
 
@@ -18,17 +19,19 @@ use rustix::mm::{Advice, madvise};
 const BLOCK_BYTES_MIN: usize = 16;
 /// A larger block has a page to itself.
 const BLOCK_BYTES_MAX: usize = 512 << 10;
-/// Of each size, in case no streak comes.
+/// The most blocks of each size that a trim takes, in case it never detects a new page
+/// (`streak_bytes`).
 const BLOCKS_PER_SIZE_MAX: usize = 64 << 10;
 const BYTES_PER_SIZE_MAX: usize = 32 << 20;
-/// The least of the reserved huge pages that `mimalloc` uses if its environment tells it to.
+/// The smallest size of reserved huge page. `mimalloc` uses such pages if its environment tells it
+/// to.
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 thread_local! {
     static PARKED: RefCell<Vec<Run>> = const { RefCell::new(Vec::new()) };
 }
 
-/// Blocks from `mi_malloc` that lie end to end, and belong to this alone.
+/// Adjacent blocks from `mi_malloc`. The run owns them, and frees them when it is dropped.
 struct Run {
     first: *mut c_void,
     count: usize,
@@ -36,7 +39,7 @@ struct Run {
 }
 
 impl Run {
-    /// Says whether it is long enough to give anything back.
+    /// Discards the run's memory. Returns whether the run was long enough to release any.
     fn discard(&self) -> bool {
         // SAFETY: every byte is in one of its blocks, and they hold nothing. `mimalloc` keeps nothing
         // of its own in the bytes that were asked for, and expects nothing of them.
@@ -57,7 +60,7 @@ pub fn release_parked_blocks() {
     drop(PARKED.take());
 }
 
-/// It reaches this thread's pages, and those that no thread has. It takes some milliseconds.
+/// Trims this thread's pages, and the pages that belong to no thread. This takes some milliseconds.
 pub fn park_free_blocks() {
     let mut block_bytes = BLOCK_BYTES_MIN;
     while block_bytes <= BLOCK_BYTES_MAX {
@@ -84,7 +87,7 @@ fn take_free_blocks(block_bytes: usize) -> Vec<Run> {
         }
         blocks.push(block);
         if (blocks.len() - streak_start) * block_bytes >= streak_bytes(block_bytes) {
-            // These are not parked: freed, they take their whole page with them.
+            // These blocks are not parked, because freeing them releases their whole page.
             run(&blocks.split_off(streak_start)).discard();
             break;
         }
@@ -93,8 +96,11 @@ fn take_free_blocks(block_bytes: usize) -> Vec<Run> {
     blocks.chunk_by(is_next).map(run).collect()
 }
 
-/// A new page hands out its blocks in order. So after nearly a page of them in order, the old pages
-/// are taken to have no more. Were the allocator's pages of other sizes, a trim would only do worse.
+/// How many bytes of consecutive blocks show that the allocator has started a new page.
+///
+/// A new page hands out its blocks in order. So after nearly a page of consecutive blocks, the old
+/// pages are assumed to have no free blocks left. If these page sizes were wrong, a trim would only
+/// be less effective.
 fn streak_bytes(block_bytes: usize) -> usize {
     let page_bytes = match block_bytes >> 10 {
         ..=10 => 64 << 10,
@@ -104,8 +110,8 @@ fn streak_bytes(block_bytes: usize) -> usize {
     page_bytes / 8 * 7
 }
 
-/// The block must be the caller's, and hold nothing. Its whole pages read as zeros afterwards.
-/// Says whether it has any.
+/// Releases the whole system pages within a block, which read as zeros afterwards. Returns whether
+/// there were any. The caller must own the block, and must not need its contents.
 unsafe fn discard(block: *mut c_void, size_bytes: usize) -> bool {
     let page_bytes = rustix::param::page_size();
     let mut start = (block.addr() + size_of::<usize>()).next_multiple_of(page_bytes);

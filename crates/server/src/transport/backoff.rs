@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 const FIRST_WAIT: Duration = Duration::from_millis(10);
-/// A healed network goes unused for at most this long.
+/// The longest wait, which bounds how long a repaired network stays unused.
 const LONGEST_WAIT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -16,7 +16,8 @@ impl Backoff {
         self.failures == 0
     }
 
-    /// Jittered, so that the peers of a node that died do not all come back in step.
+    /// Returns the next wait. It has random jitter, so that the peers of a dead node do not all
+    /// dial at once.
     pub fn next_wait(&mut self) -> Duration {
         let ceiling = FIRST_WAIT.saturating_mul(2u32.saturating_pow(self.failures));
         self.failures = self.failures.saturating_add(1);

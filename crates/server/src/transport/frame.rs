@@ -1,4 +1,5 @@
-//! Frames: a length in four little-endian bytes, and then that many bytes. A packet is one or more.
+//! The framing of packets on a connection. A *frame* is a length in four little-endian bytes,
+//! followed by that many bytes. A packet consists of one or more frames.
 
 use std::io::{self, IoSlice};
 use std::mem;
@@ -8,9 +9,11 @@ use bytes::Bytes;
 use super::Payload;
 
 const HEADER_BYTES: usize = 4;
-/// All that a header alone can make us allocate. Its pages cost nothing until they are written.
+/// The most memory that a peer can make this node allocate by sending only a header. The pages cost
+/// nothing until they are written.
 const FIRST_ALLOCATION_BYTES: usize = 8 << 20;
-/// After that, room is made for this many times what has really arrived.
+/// Beyond the first allocation, a buffer grows to this many times the bytes that have actually
+/// arrived.
 const GROWTH_FACTOR: usize = 4;
 
 type Header = [u8; HEADER_BYTES];
@@ -25,7 +28,8 @@ pub(super) fn headers(packets: &[impl Payload]) -> Vec<Header> {
     frames.map(|frame| (frame.len() as u32).to_le_bytes()).collect()
 }
 
-/// The stream for these packets, in slices of at most `bytes_max`. Nothing is copied.
+/// Returns the bytes to send for these packets, in slices of at most `bytes_max`. Nothing is
+/// copied.
 pub(super) fn slices<'a>(
     packets: &'a [impl Payload],
     headers: &'a [Header],
@@ -39,15 +43,15 @@ pub(super) fn slices<'a>(
     slices
 }
 
-/// Turns a stream, cut anywhere, back into packets.
+/// Reassembles packets from a byte stream that may arrive in pieces of any size.
 ///
-/// Each frame gets an allocation of its own, and of its own size. It may be kept for hours, so a
-/// shared buffer would be pinned by its smallest part.
+/// Each frame gets its own allocation, of exactly its size. A frame may be kept for hours, and if
+/// frames shared a buffer, one small frame would keep the whole buffer in memory.
 pub(super) struct Assembler<P> {
     max_bytes: usize,
     header: Vec<u8>,
     body: Vec<u8>,
-    /// The frames of a packet that has more to come.
+    /// The frames so far of a packet that is not complete yet.
     frames: Vec<Bytes>,
     frames_bytes: usize,
     batch: Batch<P>,

@@ -1,7 +1,9 @@
-//! The first bytes that each end sends inside TLS: who it is, and what it speaks.
+//! The greeting, which is the first thing that each end sends inside TLS. It names the sender's
+//! protocol version, cluster and node, and the connection's lane.
 //!
-//! The dialler greets first, and sends no packet until it has been greeted back. A node's number
-//! in a greeting is only a claim, which the other end checks against the certificate.
+//! The dialling node greets first, and sends no packet until it has received a greeting in return.
+//! The accepting node does not trust the node id in a greeting, and checks it against the
+//! certificate.
 
 use std::io;
 
@@ -10,7 +12,8 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use waypoint_config::ClusterId;
 use waypoint_node::{Lane, NodeId, PROTOCOL_VERSION};
 
-/// The greeting itself never changes.
+/// The version of the peer protocol. The greeting's own layout never changes, so that any two
+/// releases can report a mismatch.
 pub(super) const VERSION: u32 = PROTOCOL_VERSION as u32;
 const MAGIC: u64 = u64::from_be_bytes(*b"waypoint");
 const GREETING_BYTES: usize = 8 + 4 + 16 + 4 + 1;
@@ -70,7 +73,8 @@ impl Greeting {
     }
 }
 
-/// Of the kind that TLS gives a bad certificate: the other end is wrong, rather than away.
+/// Makes an error of the kind that TLS uses for a bad certificate. That kind means that the other
+/// end is misconfigured, and not merely down.
 pub(super) fn refusal(reason: String) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, reason)
 }

@@ -1,4 +1,4 @@
-//! Accepts connections, learns whose they are, and hands what they carry to the sink.
+//! Accepts connections from peers, authenticates them, and passes their packets to the sink.
 
 use std::cell::RefCell;
 use std::future::poll_fn;
@@ -26,19 +26,22 @@ use super::socket::within;
 use super::{Event, Payload, Receipt, Shared, count};
 
 const READ_BYTES: usize = 256 << 10;
-/// After a failure to accept, most likely for want of file descriptors.
+/// The pause after a failure to accept, whose likeliest cause is a lack of file descriptors.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(250);
-/// The dialler closes an idle connection within two periods. After this many, it is gone.
+/// The dialling peer closes an idle connection within two idle periods. After this many periods of
+/// silence, the peer is presumed to be gone.
 const SILENT_PERIODS: u32 = 3;
 
 thread_local! {
-    /// One for each thread rather than each connection, of which there may be thousands. TLS left
-    /// to itself would read a few kilobytes to a system call.
+    /// The read buffer. There is one for each thread instead of one for each connection, because
+    /// there may be thousands of connections. Without it, TLS would read only a few kilobytes in
+    /// each system call.
     static CIPHERTEXT: RefCell<Vec<u8>> = RefCell::new(vec![0; READ_BYTES]);
 }
 
-/// The right to read one lane of one peer. The newest connection has it, and waits for the one
-/// before to stop, which keeps the lane in order and leaves a peer no way to pile up connections.
+/// The exclusive right to read one lane of one peer. The newest connection takes it, after waiting
+/// for the previous connection to stop. That keeps the lane's packets in order, and prevents a peer
+/// from accumulating connections.
 #[derive(Default)]
 pub(super) struct InboundLane {
     newest: watch::Sender<u64>,
@@ -54,7 +57,7 @@ struct Connection<P> {
 
 enum Progress {
     CaughtUp,
-    /// The read filled its buffer.
+    /// The read filled its buffer, so more data is probably waiting.
     Behind,
     /// The peer closed the connection in good order.
     Closed,
@@ -94,7 +97,8 @@ async fn serve<P: Payload>(
     crowded: Arc<Notify>,
 ) {
     let address = tcp.peer_addr().ok();
-    // Strangers who connect and say nothing must not keep the peers out.
+    // A slow handshake gives up its slot when others are waiting, so that unauthenticated
+    // connections that send nothing cannot keep the peers out.
     let evicted = async {
         sleep(shared.limits.handshake_grace).await;
         crowded.notified().await;
@@ -123,7 +127,8 @@ async fn shake_hands<P>(shared: &Arc<Shared<P>>, tcp: TcpStream) -> io::Result<C
         return Err(refusal(format!("it claims to be {from}, but has another's certificate")));
     }
     let peer = shared.peers.admit(from).ok_or_else(|| refusal(format!("{from} is not a peer")))?;
-    // Answered before it is checked, so that the dialler too can say what the mismatch is.
+    // The greeting is answered before it is checked, so that the dialling node can also report a
+    // mismatch.
     Greeting::new(shared.cluster, shared.me, lane).write(&mut stream).await?;
     greeting.check(shared.cluster)?;
     Ok(Connection { shared: shared.clone(), peer, lane, stream: Box::new(stream) })
@@ -193,7 +198,8 @@ impl<P: Payload> Connection<P> {
         })
     }
 
-    /// While this waits the socket is not read, and TCP slows the peer down.
+    /// Passes a batch to the sink once the lane's allowance has room for it. The socket is not read
+    /// during the wait, so TCP slows the peer down.
     async fn deliver(&self, Batch { packets, bytes }: Batch<P>) {
         let (shared, lane) = (&self.shared, self.lane as usize);
         count(&shared.counters.packets_received, packets.len());
@@ -207,7 +213,8 @@ impl<P: Payload> Connection<P> {
     }
 }
 
-/// No ciphertext at all means that the socket has ended.
+/// Decrypts bytes from the socket into the assembler. Empty `ciphertext` means the end of the
+/// stream.
 fn decrypt<P: Payload>(
     tls: &mut ServerConnection,
     mut ciphertext: &[u8],

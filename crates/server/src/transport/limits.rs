@@ -9,36 +9,41 @@ const MIB: usize = 1 << 20;
 type ByLane = [usize; Lane::ALL.len()];
 
 pub(super) struct Limits {
-    /// The longest packet: nearly all that a frame's header can say, for a snapshot is one frame.
+    /// The largest packet. It is close to the most that a frame's header can express, because a
+    /// snapshot is sent as one frame.
     pub packet_bytes: usize,
-    /// What may wait for one connection, beside the largest packet there. As much again may be in
-    /// the middle of being written.
+    /// The bytes that may be queued for one connection, not counting the largest queued packet. The
+    /// same amount again may be in the middle of being written.
     pub queued_bytes: ByLane,
-    /// What the sink may hold from all peers together. Each lane has its own, so that no flood on
-    /// the others keeps Control from being read.
+    /// The unhandled bytes that the sink may hold from all peers together. Each lane has its own
+    /// allowance, so that a flood on another lane cannot keep the control lane from being read.
     pub unhandled_bytes: ByLane,
-    /// Handshakes at once with peers that we dial.
+    /// The most concurrent handshakes on outgoing connections.
     pub dials: usize,
-    /// Handshakes at once with those who dial us, who may be anyone.
+    /// The most concurrent handshakes on incoming connections, which anyone can open.
     pub accepts: usize,
-    /// A handshake that takes longer is waiting rather than working, and keeps no other waiting.
+    /// A handshake that takes longer than this is presumably waiting for the other end, so it gives
+    /// up its slot to other handshakes.
     pub handshake_grace: Duration,
     /// Generous, because a cluster that starts all at once on few cores is slow but not broken.
     pub handshake_timeout: Duration,
-    /// Allows for one lost SYN. After that TCP backs off further than a fresh attempt would.
+    /// This allows for one lost SYN. After that, a new attempt is faster than waiting for TCP's
+    /// backoff.
     pub connect_timeout: Duration,
     /// How long the kernel keeps trying to deliver. Without it, retransmissions into a black hole
     /// back off to minutes, and the connection stays silent long after the network has healed.
     pub delivery_timeout: Duration,
-    /// The same for kernels without that option. It is longer because a socket on a slow link
-    /// makes room only now and then, which from here looks like a stall.
+    /// The fallback for kernels that do not support `delivery_timeout`. It is longer because a
+    /// socket on a slow link accepts more data only occasionally, which looks like a stall to the
+    /// writer.
     pub write_timeout: Duration,
     /// A connection is closed after one to two of these without a packet.
     pub idle_period: Duration,
-    /// Beyond this many that we have dialled, idle ones are closed early. It leaves room for the
-    /// neighbours' lanes and the relays of a few thousand nodes.
+    /// With more outgoing connections than this, idle ones are closed early. The number is enough
+    /// for the lanes to a node's neighbours and for its relays, in a cluster of a few thousand
+    /// nodes.
     pub connections: usize,
-    /// But none that has carried a packet within this time.
+    /// A connection that has carried a packet within this time is never closed early.
     pub in_use_for: Duration,
 }
 

@@ -1,16 +1,19 @@
 //! Carries packets between nodes, over TCP and mutual TLS.
 //!
-//! There is one connection for each peer, lane and direction, so a snapshot never delays a vote
-//! and two nodes that dial at once have nothing to settle. A connection is dialled by the first
-//! packet that needs it, and closed when it has long been idle, or sooner if there are too many.
+//! A *lane* is one of three ordered channels between two nodes: control, normal and bulk. There is
+//! one connection for each peer, lane and direction. So a snapshot never delays a vote, and two
+//! nodes that dial each other at once have no conflict to resolve. A connection is opened when the
+//! first packet needs it. It is closed after a long idle time, or sooner if there are too many
+//! connections.
 //!
-//! A lane keeps its packets in order and never repeats one, but may lose some: when a connection
-//! fails, or when too much is waiting for it. Either way the sender is told that the peer was
-//! [`Event::Unreachable`]. Nothing is sent again from here, since only the node knows what is
+//! A lane keeps its packets in order and never duplicates one. It may lose packets, when a
+//! connection fails or when its queue is full. In both cases the sending node gets
+//! [`Event::Unreachable`]. The transport never retransmits, because only the node knows what is
 //! still worth sending.
 //!
-//! The node's thread only queues encoded packets and takes batches of them. Encryption and system
-//! calls happen on the runtime's threads, where whatever has piled up goes in one write.
+//! The node's thread only queues encoded packets, and receives batches of them through the *sink*,
+//! a callback that pushes to its inbox. Encryption and system calls happen on the `tokio` runtime's
+//! threads, which send all of a connection's queued packets together.
 
 mod backoff;
 mod frame;
@@ -44,7 +47,8 @@ use roster::Roster;
 /// What the transport needs of a packet. The tests use plain bytes, of any size they like.
 pub trait Payload: Sized + Send + Sync + 'static {
     fn frames(&self) -> impl Iterator<Item = &[u8]>;
-    /// Takes the frames if they are a whole packet. It is asked after each one.
+    /// Takes the frames if they form a whole packet. The transport calls this after each frame
+    /// arrives.
     fn assemble(frames: &mut Vec<Bytes>) -> io::Result<Option<Self>>;
 }
 
@@ -85,7 +89,8 @@ pub struct Traffic {
     pub packets_sent: u64,
     pub bytes_received: u64,
     pub packets_received: u64,
-    /// Those that were never written: the queue was full, or the peer could not be dialled.
+    /// Packets that were never written, because the queue was full or the peer could not be
+    /// dialled.
     pub packets_dropped: u64,
 }
 
@@ -105,7 +110,7 @@ pub enum TransportError {
     Listen { address: SocketAddr, cause: io::Error },
 }
 
-/// Dropping it closes the port and every connection.
+/// A node's connections to its peers. Dropping the transport closes the port and every connection.
 pub struct Transport<P: Payload = Encoded> {
     shared: Arc<Shared<P>>,
     listener: JoinHandle<()>,
@@ -191,8 +196,9 @@ impl<P: Payload> Transport<P> {
         }
     }
 
-    /// Replaces the peers and their `host:port` addresses, which begin as those of the cluster's
-    /// first map. Connections with a peer that is gone or has moved are closed, and the rest stay.
+    /// Replaces the list of peers and their `host:port` addresses, which at first come from the map
+    /// in the cluster directory. Only connections to peers that were removed or changed their
+    /// address are closed.
     pub fn set_peers(&self, peers: impl IntoIterator<Item = (NodeId, String)>) {
         self.shared.peers.replace(peers);
     }

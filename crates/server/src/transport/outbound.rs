@@ -23,10 +23,11 @@ use super::{Event, Payload, Shared, count, frame};
 
 /// About this much is encrypted and written at a time, and then other tasks get a turn.
 const PIECE_BYTES: usize = 256 << 10;
-/// A connection that lasted this long was sound, so its end starts the backoff afresh.
+/// A connection that lasted this long counts as a success, so the backoff is reset when it ends.
 const SOUND_AFTER: Duration = Duration::from_secs(1);
 
-/// Boxed, because a future has room for a copy of it in every function that it passes through.
+/// The stream is boxed, because a future reserves space for it in every function that it passes
+/// through.
 type Stream = Box<TlsStream<TcpStream>>;
 
 struct Link<P> {
@@ -61,7 +62,8 @@ impl<P: Payload> Link<P> {
             let returned = self.peer.returned.notified();
             // Each stage is boxed, so that a link holds memory only for the one that it is in.
             let Err(error) = Box::pin(self.connect_and_send(&mut backoff)).await else { continue };
-            // A peer that comes back with the wrong binary was away first.
+            // A mismatch is logged even during a backoff, because a peer that comes back with the
+            // wrong binary was down just before.
             self.log_failure(&error, backoff.is_fresh() || !was_wrong);
             was_wrong = error.kind() == io::ErrorKind::InvalidData;
             self.report_unreachable();
@@ -91,7 +93,8 @@ impl<P: Payload> Link<P> {
         if let Ok(outcome) = timeout(limits.handshake_grace, &mut handshake).await {
             return outcome;
         }
-        // Paused peers accept and then say nothing. They must not keep us from the living.
+        // A paused peer accepts a connection and then sends nothing. It must not hold a slot that
+        // is needed to dial healthy peers.
         drop(slot);
         handshake.await
     }
@@ -102,21 +105,24 @@ impl<P: Payload> Link<P> {
         let mut stream = Box::new(connector.connect(server_name(self.peer.id), tcp).await?);
         Greeting::new(shared.cluster, shared.me, self.lane).write(&mut stream).await?;
         Greeting::read(&mut stream).await?.check(shared.cluster)?;
-        // `write` bounds what TLS holds, and a piece should leave in one system call.
+        // TLS needs no buffer limit, because `write` gives it one piece at a time. Without a limit,
+        // a piece can be sent in one system call.
         stream.as_mut().get_mut().1.set_buffer_limit(None);
         Ok(stream)
     }
 
     async fn send_until_idle(&self, stream: &mut Stream) -> io::Result<()> {
         let idle_period = self.shared.limits.idle_period;
-        // One timer a period, since setting one for each write would cost more than it tells.
+        // The timer is set once in each period, because resetting it at every write would cost too
+        // much.
         let mut period = pin!(sleep(idle_period));
         let mut was_used = false;
         let lease = self.shared.roster.enrol(&self.shared.limits);
         loop {
             tokio::select! {
                 biased;
-                // The peer sends nothing after its greeting, so this is how we learn that it died.
+                // The peer sends nothing after its greeting, so a read completes only if the
+                // connection has failed.
                 outcome = stream.read_u8() => {
                     return Err(outcome.err().unwrap_or(io::Error::other("it spoke out of turn")));
                 }
@@ -139,7 +145,8 @@ impl<P: Payload> Link<P> {
     async fn send_queued(&self, stream: &mut Stream) -> io::Result<()> {
         let queue = self.outbox.take();
         if queue.has_overflowed {
-            // Told now rather than at each drop: this is when there is room to send again.
+            // Dropped packets are reported here and not at each drop, because the queue now has
+            // room for the node to send them again.
             self.report_unreachable();
         }
         let (mut packets, mut bytes) = (queue.packets, 0);
@@ -159,7 +166,7 @@ impl<P: Payload> Link<P> {
         self.write(stream, &mut frame::slices(&packets, &headers, PIECE_BYTES)).await
     }
 
-    /// TLS gathers the slices straight into its records.
+    /// Writes the slices a piece at a time. TLS copies them directly into its records.
     async fn write(&self, stream: &mut Stream, mut slices: &mut [IoSlice<'_>]) -> io::Result<()> {
         while !slices.is_empty() {
             let piece = first_piece(slices);
@@ -188,7 +195,8 @@ impl<P: Payload> Link<P> {
         (self.shared.sink)(Event::Unreachable(self.peer.id));
     }
 
-    /// A peer that is away is ordinary. One that is wrong needs an operator, who is told once.
+    /// A peer that is down is normal, and is logged only at debug level. A peer with the wrong
+    /// certificate, cluster or version needs an operator's attention, so it gets one warning.
     fn log_failure(&self, error: &io::Error, is_first: bool) {
         let Peer { id, address, .. } = &*self.peer;
         if is_first && error.kind() == io::ErrorKind::InvalidData {
@@ -208,8 +216,8 @@ fn first_piece<'a, 'b>(slices: &'a [IoSlice<'b>]) -> &'a [IoSlice<'b>] {
     slices.iter().position(fills_piece).map_or(slices, |last| &slices[..=last])
 }
 
-/// The peer answers a close when it has read all that came before, so the next connection cannot
-/// overtake this one.
+/// Closes the connection and waits for the peer to close its end. The peer does so only after it
+/// has read everything, so packets on the next connection cannot overtake those on this one.
 async fn close(mut stream: Stream) -> io::Result<()> {
     stream.shutdown().await?;
     stream.read(&mut [0]).await.map(drop)

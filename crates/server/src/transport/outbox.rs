@@ -1,4 +1,5 @@
-//! The packets that wait for one connection: the only thing that the node's thread touches.
+//! The bounded queue of packets for one connection. The node's thread pushes packets, and the
+//! connection's task takes them.
 
 use std::mem;
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -15,7 +16,7 @@ pub(super) struct Outbox<P> {
 pub(super) struct Queue<P> {
     pub packets: Vec<P>,
     pub bytes: usize,
-    /// Whether a packet was dropped for want of room.
+    /// Whether a packet was dropped because the queue was full.
     pub has_overflowed: bool,
     largest_bytes: usize,
 }

@@ -16,9 +16,10 @@ pub(super) struct Peers<P> {
 pub(super) struct Peer<P> {
     pub id: NodeId,
     pub address: String,
-    /// Set when it leaves the list, which ends its tasks.
+    /// Set when the peer is removed from the list, which ends its connections' tasks.
     pub removed: SetOnce<()>,
-    /// Signalled when it dials us: it is back, so there is no need to wait before dialling it.
+    /// Signalled when the peer dials this node. That shows that the peer is back, so it can be
+    /// dialled without waiting for the backoff.
     pub returned: Notify,
     outboxes: [OnceLock<Arc<Outbox<P>>>; Lane::ALL.len()],
     inbound_lanes: [OnceLock<InboundLane>; Lane::ALL.len()],
@@ -33,8 +34,11 @@ impl<P> Peers<P> {
         self.by_id.read().unwrap_or_else(PoisonError::into_inner).get(&id).cloned()
     }
 
-    /// For a node that has shown its certificate. One whose id is beyond the list has been added
-    /// since, and may be the only one that can say so. It has no address until the list is replaced.
+    /// Looks up a node that has presented a valid certificate.
+    ///
+    /// A node whose id is higher than any in the list is admitted too. It must have been added to
+    /// the cluster recently, and may be the only node that can tell this one the new map. It has no
+    /// address until the list is replaced.
     pub fn admit(&self, id: NodeId) -> Option<Arc<Peer<P>>> {
         let mut by_id = self.by_id.write().unwrap_or_else(PoisonError::into_inner);
         let listed = by_id.values().filter(|peer| !peer.address.is_empty());

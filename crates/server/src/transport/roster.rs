@@ -1,7 +1,8 @@
-//! Bounds the connections that this node has dialled, by closing those that were used longest ago.
+//! Limits the number of outgoing connections, by closing the least recently used ones.
 //!
-//! One that is in use is spared even beyond the bound, for it would only be dialled again. So there
-//! are no more than the bound, or than were used just before the last one was opened.
+//! A connection that is in use stays open even beyond the limit, because it would only be dialled
+//! again. So the limit is exceeded only if more connections than that were in use when the last one
+//! was opened.
 
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
@@ -15,7 +16,7 @@ pub(super) struct Roster {
     open: Mutex<Vec<Weak<Lease>>>,
 }
 
-/// Held for as long as a connection is open.
+/// A connection's entry in the roster, which the connection holds while it is open.
 pub(super) struct Lease {
     used_at: Mutex<Instant>,
     pub ended: Notify,

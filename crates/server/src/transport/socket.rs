@@ -37,14 +37,15 @@ pub(super) async fn connect(address: &str, limits: &Limits) -> io::Result<TcpStr
 async fn connect_to(address: SocketAddr, limits: &Limits) -> io::Result<TcpStream> {
     let stream = within(limits.connect_timeout, open(address)?.connect(address)).await?;
     stream.set_nodelay(true)?;
-    // Where the kernel lacks it, the write timeout does the same job more slowly.
+    // If the kernel lacks this option, the write timeout does the same job more slowly.
     #[cfg(target_os = "linux")]
     let _ = socket2::SockRef::from(&stream).set_tcp_user_timeout(Some(limits.delivery_timeout));
     Ok(stream)
 }
 
-/// Reuse lets a node that restarts take its port back at once: from its own dead connections, and
-/// from a neighbour's outgoing one to which the kernel happened to give that port.
+/// Sets `SO_REUSEADDR`, so that a restarted node can bind its port at once. The port may still be
+/// held by the node's old connections, or by another node's outgoing connection to which the kernel
+/// assigned it.
 fn open(address: SocketAddr) -> io::Result<TcpSocket> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;

@@ -1,8 +1,9 @@
-//! Finding a launch's agents.
+//! Finds a launch's agents, by asking every place.
 //!
-//! The places answer at different moments, so a moving agent may be seen twice or not at all. Of two
-//! liveness reports, that with more hops is kept. The home knows how many agents there are, so while some are
-//! missing the places are asked again, and any that are still missing are counted as such.
+//! The places answer at different moments, so a moving agent may be seen twice or not at all. If it
+//! is seen twice, the report with more hops is kept. The home knows how many agents are alive, so
+//! the places are asked again, a few times at most, while some are missing. The rest are counted as
+//! `unlisted`.
 
 use std::collections::BTreeMap;
 
@@ -19,7 +20,7 @@ use crate::http::gateway::Call;
 use crate::http::guard::Answered;
 use crate::http::outcomes::{self, MAIN};
 
-/// No place lists more, so to ask again would not find the rest.
+/// No place lists more agents than this, so asking again would not find the rest.
 const AGENTS_MAX: usize = 64;
 const SWEEPS_MAX: usize = 6;
 
@@ -41,7 +42,7 @@ struct Search {
     home: PlaceId,
     only: Option<u32>,
     found: BTreeMap<AgentId, Seen>,
-    /// With a place that has it.
+    /// The launch's program, and a place from which its source can be fetched.
     program: Option<(PlaceId, ProgramHash)>,
     silent: Vec<PlaceId>,
 }
@@ -66,7 +67,8 @@ pub async fn inspect(
     };
     let mut search =
         Search { call, launch, home, only, found: BTreeMap::new(), program: None, silent };
-    // This fails for a launch that does not exist, and spares the places one that has ended.
+    // Asking the home first detects a launch that does not exist, and avoids asking every place
+    // about a launch that has ended.
     let mut standing = search.ask_home().await?;
     for _ in 0..SWEEPS_MAX {
         if matches!(standing, Some(View::Ended(_))) {
@@ -193,7 +195,8 @@ impl Search {
         })
     }
 
-    /// Replaces the short state in each report by the whole one, or only in that of the one agent.
+    /// Replaces the short state in each failure report with the whole state. If one agent was asked
+    /// for, only its report is changed.
     async fn complete_states(&self, inspection: &mut Inspection) -> Result<(), Problem> {
         let mains = inspection.failures.iter().take_while(|report| report.agent == MAIN).count();
         let (main, children) = inspection.failures.split_at_mut(mains);
@@ -216,12 +219,13 @@ impl Search {
     }
 }
 
-/// How far into its life an agent was seen.
+/// Orders the reports of one agent from earlier to later in its life.
 fn age(seen: &Seen) -> impl Ord + use<> {
     (seen.wait.cause == Cause::Reporting, seen.hops, seen.wait.cause != Cause::NotStarted)
 }
 
-/// An agent's place knows its frames, and its home knows what it waits for.
+/// Merges two reports of one agent. Its place knows its frames, and its home knows what it waits
+/// for.
 fn combine(known: Option<Seen>, at_home: Seen) -> Seen {
     let Some(known) = known else { return at_home };
     // A source may not have heard yet that its offer was accepted.

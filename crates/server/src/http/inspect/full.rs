@@ -1,8 +1,8 @@
-//! Showing the whole state of a launch's failed agents.
+//! Shows the whole state of a launch's failed agents.
 //!
-//! The home only hands out the bytes that it has kept, a part at a time. This node turns them into
-//! text, so that a large state takes no time from the home's own work. It does so in a child process
-//! first, since the state may be the very one that hung or crashed a step.
+//! The home only returns the bytes that it has saved, one part at a time. This node renders them as
+//! text, so that a large state does not slow the home. It tries the rendering in a child process
+//! first, because this may be the very state that made a step hang or crash.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -21,8 +21,8 @@ use crate::http::outcomes;
 
 /// Once an answer holds this much text, its further agents keep their short form.
 const ANSWER_BYTES_MAX: usize = 256 << 20;
-/// Values that are shared are written out each time, unless that takes more than the floor plus so many
-/// times the size of the saved state.
+/// A shared value is written out in full at each use, unless that takes more than this many bytes
+/// plus `EXPANSION_MAX` times the size of the saved state.
 const EXPANDED_BYTES_BASE: usize = 64 << 20;
 const EXPANSION_MAX: usize = 8;
 const CODE_PAUSE: Duration = Duration::from_millis(10);

@@ -1,7 +1,11 @@
-//! Looking at work under way, by asking every place.
+//! The routes that inspect running work, by sending a query to every place.
 //!
-//! Unlike other routes, these never fail for a place that is silent, since that is just when they are
-//! wanted. They wait for it only briefly, and name it as `unreachable` beside what the others said.
+//! Unlike other routes, these do not fail when a place does not answer, because that is when they
+//! are needed most. They wait only briefly for such a place, and list it as `unreachable` beside
+//! the answers of the others.
+//!
+//! A place answers a query with a *view*. A *walk* fetches all the views of one place, a page at a
+//! time, and a *sweep* walks many places concurrently.
 
 pub mod agents;
 mod full;
@@ -19,12 +23,12 @@ use waypoint_place::{Bookmark, Command, Failed, InspectQuery, Name, PlaceId, Rep
 use super::gateway::{Call, unexpected};
 use super::outcomes::agent_id;
 
-/// Long enough for a look to be sent a second time.
+/// Long enough for a query to be sent a second time.
 const INSPECT_TIMEOUT: Duration = Duration::from_secs(2);
-/// A place that has not been gone through by then counts as silent, though what it said is kept.
+/// A place whose walk takes longer than this counts as silent, though its earlier views are kept.
 const WALK_TIME_MAX: Duration = Duration::from_secs(3);
 
-/// What the places said. One that holds much says it in several views.
+/// The result of a sweep. A place that holds many agents contributes several views.
 #[derive(Default)]
 struct Sweep {
     views: Vec<(PlaceId, View)>,
@@ -43,7 +47,7 @@ impl Call {
         Call { timeout: self.timeout.min(INSPECT_TIMEOUT), ..self.clone() }
     }
 
-    /// Gives `None` if the place is silent.
+    /// Sends one query to a place. Returns `None` if the place does not answer.
     async fn look(&self, place: PlaceId, look: InspectQuery) -> Result<Option<View>, Problem> {
         match self.briefly().ask(place, Command::Inspect(Box::new(look))).await {
             Ok(Reply::View(view)) => Ok(Some(*view)),
@@ -65,7 +69,8 @@ impl Call {
         Ok(sweep)
     }
 
-    /// Looks at every place but those in `skipped`, including any that the first answers tell of.
+    /// Queries every place except those in `skipped`, including places that this node learns of
+    /// from the answers.
     async fn sweep_everywhere(
         &self,
         skipped: &[PlaceId],
@@ -78,7 +83,7 @@ impl Call {
         Ok(sweep)
     }
 
-    /// Looks at every home, including any that the first answers tell of.
+    /// Queries every home, including homes that this node learns of from the answers.
     async fn sweep_homes(&self, look: impl Fn(Bookmark) -> InspectQuery) -> Result<Sweep, Problem> {
         let (mut sweep, mut asked) = (Sweep::default(), 0);
         while let Some(homes) = self.homes_not_asked(&mut asked) {
@@ -104,7 +109,7 @@ impl Call {
                     sweep.views.push((place, view));
                 }
                 Ok(_) => sweep.silent.push(place),
-                // It has retired meanwhile, and so holds no agents.
+                // The place has retired meanwhile, and so holds no agents.
                 Err(problem) if problem.code == Code::PlaceRetired => {}
                 Err(problem) if problem.code == Code::PlaceLost => sweep.silent.push(place),
                 Err(problem) => return Err(problem),
@@ -113,12 +118,12 @@ impl Call {
         Ok(sweep)
     }
 
-    /// What the names of all the batches that the caller may see begin with.
+    /// The common prefix of the names of all batches that the caller may see.
     fn prefix(&self) -> Name {
         full_batch_name(self.caller.owner().map(|owner| &*owner.name), "").into()
     }
 
-    /// The name by which the caller knows one of those.
+    /// Returns a batch's name as the caller knows it, without the owner's prefix.
     pub fn own_name(&self, batch: &str) -> String {
         batch.strip_prefix(&*self.prefix()).unwrap_or(batch).to_owned()
     }

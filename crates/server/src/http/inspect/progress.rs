@@ -1,4 +1,5 @@
-//! How batches are getting on. Each home keeps its counts, so this reads no outcomes.
+//! Reports the progress and the failures of batches. Each home keeps running counts, so no outcomes
+//! have to be read.
 
 use std::collections::BTreeMap;
 
@@ -40,7 +41,8 @@ pub async fn batches(call: Call, Query(After { after }): Query<After>) -> Answer
             add(sums.entry(name).or_default(), tally);
         }
     }
-    // Beyond where any home stopped, its part of the counts would be missing.
+    // The page ends where the first home's list was cut off, because later batches would lack its
+    // counts.
     cuts.extend(sums.keys().nth(BATCHES_MAX - 1).cloned());
     let last: Option<Name> = cuts.into_iter().min();
     sums.retain(|name, _| last.as_ref().is_none_or(|last| name <= last));

@@ -1,5 +1,7 @@
-//! The longest waits. Groups are ranked by cause before length, so that a long sleep, which is as it
-//! should be, never hides a short doubt, which is not.
+//! Lists the agents that have waited longest, grouped by cause and by the place that they wait for.
+//!
+//! Groups are ranked by cause before duration. So a long sleep, which is normal, never hides a
+//! shorter wait for a hop in doubt, which is a sign of trouble.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -71,7 +73,9 @@ fn list_failed_children(call: &Call, sweep: &Sweep) -> Vec<api::FailedChild> {
     listed.map(|(batch, child)| call.failed_child(batch, child, true)).collect()
 }
 
-/// A home knows which of its answers have not got through, and only their places know whose they are.
+/// Finds the agents that are waiting for undelivered answers. A home knows which of its answers
+/// have not been delivered, but only the destination places know which agents those answers are
+/// for.
 async fn find_addressees(call: &Call, sweep: &Sweep) -> Result<Sweep, Problem> {
     let mut by_place: BTreeMap<PlaceId, Vec<Undelivered>> = BTreeMap::new();
     for (_, view) in &sweep.views {
@@ -82,7 +86,7 @@ async fn find_addressees(call: &Call, sweep: &Sweep) -> Result<Sweep, Problem> {
     }
     let mut walks = Vec::new();
     for (place, answers) in &mut by_place {
-        // One that is at the edge of a part is told twice.
+        // An answer at the boundary between two views appears in both.
         answers.sort_unstable_by_key(|answer| answer.resident);
         answers.dedup_by_key(|answer| answer.resident);
         for answers in answers.chunks(Undelivered::COUNT_MAX) {
@@ -162,7 +166,8 @@ fn publish(call: &Call, ranked: Ranked, troubles: &Troubles) -> Option<api::Wait
 }
 
 impl Troubles {
-    /// Launches also wait their turn in a cluster that is well, and merely has enough to do.
+    /// Whether a group of waits needs attention. Launches also wait to start in a healthy cluster
+    /// that is merely busy, so they count only if their place is silent or full.
     fn hold_up(&self, (cause, towards): Key) -> bool {
         match (cause, towards) {
             (Cause::NotStarted, Some(start)) => {

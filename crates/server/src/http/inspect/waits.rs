@@ -1,4 +1,5 @@
-//! A wait as the API shows it, in words too, so that every client says the same.
+//! Converts a wait to the form that the API shows. That includes a description in words, so that
+//! every client shows the same text.
 
 use waypoint_client::api::{self, describe_seconds};
 use waypoint_place::{Cause, Directory, Waited};

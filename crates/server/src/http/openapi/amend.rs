@@ -1,4 +1,5 @@
-//! Where the generator's schemas differ from what `serde` does, or would make a poor client.
+//! Corrects the generated schemas where they differ from what `serde` does, or would produce a poor
+//! client.
 
 use serde_json::{Value, json};
 

@@ -1,9 +1,8 @@
 //! The OpenAPI document, made from the same list of routes as the router.
 //!
-//! A handler's `#[utoipa::path]` says only what is its own: its name, its query, its body and its
-//! answer. Its doc comment is the summary. What the guard does for every route (the token, the
-//! headers and the errors) is added here, and so are the names in a path, which mean the same
-//! wherever they come.
+//! A handler's `#[utoipa::path]` describes only what is specific to it: its name, query, body and
+//! response. Its doc comment becomes the summary. This module adds what all routes have in common:
+//! the token, the headers, the errors, and the descriptions of path parameters.
 
 mod amend;
 mod common;
@@ -54,7 +53,7 @@ fn document() -> Value {
         }
     }
     amend::amend(&mut document["components"]["schemas"]);
-    // Or the order would depend on which features of `serde_json` a build happens to have.
+    // Otherwise the order would depend on which features of `serde_json` a build happens to have.
     document.sort_all_objects();
     document
 }

@@ -1,12 +1,13 @@
-//! The cluster at a glance, for consoles that ask every second or two.
+//! A summary of the whole cluster, for consoles that poll every second or two.
 //!
-//! One round asks every node for its metrics, and for the steps of its history that are new to this one.
-//! Its answer is then shared for a while, so that the cluster pays the same for one console as for
-//! many, and nothing at all for none.
+//! One collection round asks every node for its metrics, and for the part of its history that this
+//! node has not fetched yet. The result is cached briefly, so many consoles cost the cluster no
+//! more than one. Nothing is collected while no console is polling.
 //!
-//! The nodes do not answer at one instant, and a busy cluster moves leads all the time. So a healthy
-//! place can be in nobody's answer: its heir was asked too early, and its old leader too late. The
-//! replicas of such a place are asked again before it is called unavailable.
+//! The nodes answer at different moments, and a busy cluster transfers leaderships all the time. So
+//! a healthy place can be missing from every answer, if its new leader was asked too early and its
+//! old leader too late. The replicas of such a place are asked again before it is reported as
+//! unavailable.
 
 mod past;
 #[cfg(test)]
@@ -37,9 +38,11 @@ use super::recent::Recent;
 use crate::clock::wall_clock;
 
 const SHARED_FOR: Duration = Duration::from_millis(1500);
-/// For a whole round. History that has not come by then is fetched in the next.
+/// The time limit for a whole round. History that has not arrived by then is fetched in the next
+/// round.
 const ROUND_TIMEOUT: Duration = Duration::from_millis(1500);
-/// For a lead that is changing hands, even if a silent node has used up the round.
+/// The least time to wait for a leadership transfer, even if a silent node has used up the round's
+/// time.
 const HANDOVER_TIME_MIN: Duration = Duration::from_millis(500);
 const HANDOVER_PAUSE: Duration = Duration::from_millis(50);
 
@@ -121,7 +124,8 @@ fn node_health(metrics: Option<&NodeMetrics>) -> NodeHealth {
 
 type Leader = Option<(NodeId, PlaceMetrics)>;
 
-/// By place.
+/// Returns each place's leader, indexed by place. If a place has a quorum but no node reported
+/// leading it, its replicas are asked again until the deadline.
 async fn find_leaders<Asking: Future<Output = Option<NodeMetrics>>>(
     map: &ClusterMap,
     by_node: &[Option<NodeMetrics>],
@@ -201,7 +205,7 @@ fn place_health(
     let is_up = |node: &NodeId| health_of(*node, by_node) == NodeHealth::Up;
     match leader {
         Some((_, led)) if led.place_summary.is_halted => PlaceHealth::Halted,
-        // A leader that has lost its followers still takes itself for one.
+        // A leader that has lost its followers may still report that it leads.
         _ if leader.is_none() || lacks_quorum(place, by_node) => PlaceHealth::Unavailable,
         _ if place.replicas.iter().all(is_up) => PlaceHealth::Healthy,
         _ => PlaceHealth::Degraded,

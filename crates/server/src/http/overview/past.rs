@@ -1,8 +1,9 @@
 //! The sum of the nodes' histories, as far as this node has fetched them.
 //!
-//! Only the sum is kept, with a cursor for each node, so every step of every node is fetched once and
-//! added once. Each step counts the nodes that have told all of it: that is how a sum that lacks some
-//! is known to be partial.
+//! A history is a series of counts, one for each fixed interval of time, which is called a *step*
+//! here. Only the sum is kept, with a cursor for each node, so every step of every node is fetched
+//! and added once. Each step also counts the nodes that have not reported all of it, so that an
+//! incomplete sum can be marked as partial.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,12 +12,13 @@ use waypoint_client::api::Sample;
 use waypoint_node::{HistoryPage, NodeId, STEP, STEPS_KEPT, Tally};
 use waypoint_place::Timestamp;
 
-/// A step is shown this long after it has ended, so that clocks a little behind have ended it too.
+/// A step is shown this long after its end, so that it has also ended on nodes whose clocks are
+/// slightly behind.
 const SETTLING_MICROS: u64 = 500_000;
 
 #[derive(Default)]
 pub struct Past {
-    /// By this node's wall clock.
+    /// The steps, numbered by this node's wall clock.
     steps: BTreeMap<u64, Step>,
     cursors: BTreeMap<NodeId, Cursor>,
     /// The first step that is not shown yet.
@@ -26,15 +28,15 @@ pub struct Past {
 
 struct Step {
     tally: Tally,
-    /// How many nodes have yet to tell all of it.
+    /// How many nodes have not reported the whole step yet.
     missing: usize,
 }
 
 struct Cursor {
     started: Timestamp,
-    /// By that node's own numbers.
+    /// The next step to fetch, in the other node's numbering.
     next: u64,
-    /// What must be added to those, since no clock needs to be right.
+    /// What to add to that node's step numbers to get this node's, because their clocks may differ.
     shift: i64,
 }
 
@@ -51,7 +53,8 @@ impl Past {
         self.cursors.get(&node).map_or(0, |cursor| cursor.next)
     }
 
-    /// The page must have been asked for by [`Past::next_step_of`]. Says whether there is no more.
+    /// Adds a page of a node's history, which must have been requested from [`Past::next_step_of`].
+    /// Returns whether the node has no further pages.
     pub fn add(&mut self, node: NodeId, page: &HistoryPage, now: Timestamp) -> bool {
         let behind = (now.0 as f64 - page.now.0 as f64) / STEP.as_micros() as f64;
         let fresh = Cursor { started: page.started, next: 0, shift: behind.round() as i64 };
@@ -60,13 +63,15 @@ impl Past {
             *cursor = fresh;
             return false;
         }
-        // It changes only for a real drift, for a step then counts twice or not at all.
+        // The shift changes only when the clocks have really drifted, because each change makes a
+        // step count twice or not at all.
         if (behind - cursor.shift as f64).abs() > 1.0 {
             cursor.shift = fresh.shift;
         }
         cursor.next = page.until;
         let shift = cursor.shift;
-        // What the node did in the step in which it started, before it did, is lost.
+        // The step in which the node started is incomplete, because any counts from before its
+        // restart are lost.
         let first_whole = HistoryPage::step_of(page.started) + 1;
         for step in (page.from.max(first_whole)..page.until).take(STEPS_KEPT as usize) {
             let step = self.step(step.saturating_add_signed(shift));

@@ -66,7 +66,7 @@ async fn healths(
     watched(&map, &leaders).map(|(place, leader)| place_health(place, leader, &by_node)).collect()
 }
 
-/// By the time that the one has arrived, the other is between two leaders.
+/// When one place's leadership transfer has finished, the other place is between two leaders.
 #[tokio::test]
 async fn a_place_whose_lead_is_changing_hands_is_healthy() {
     let asked = Cell::new(0);

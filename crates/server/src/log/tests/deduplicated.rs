@@ -1,4 +1,5 @@
-//! That entries are in fact deduplicated, which the model cannot see, and what they then depend on.
+//! Tests that entries really are deduplicated, which the model cannot see, and which segments they
+//! then need.
 
 use bytes::Bytes;
 use waypoint_node::{Entry, GroupId, Write};

@@ -1,4 +1,4 @@
-//! A file system in memory that does the worst that a real one may.
+//! An in-memory file system that injects the worst faults that a real one is allowed to have.
 
 use std::cell::{RefCell, RefMut};
 use std::collections::BTreeMap;

@@ -1,5 +1,5 @@
-//! The log must read back as [`Stored::apply`] folds, whatever happened in between; or, if its files
-//! were altered, say so.
+//! Tests that the log reads back the state that [`Stored::apply`] builds from the same writes,
+//! whatever crashes happened in between. If its files were altered, the log must report the damage.
 
 mod deduplicated;
 mod disk;
@@ -158,7 +158,8 @@ fn many_more_seeds() {
     });
 }
 
-/// Checksums keep chance from ever getting this far, so these frames are given right ones.
+/// Random damage would fail a checksum before it reached the decoder, so these frames get valid
+/// checksums.
 #[test]
 fn nonsense_with_the_right_checksums_causes_no_panic() {
     for seed in 0..20_000 {

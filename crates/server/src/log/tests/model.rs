@@ -1,4 +1,4 @@
-//! Makes the writes that a node might, and remembers what they amount to.
+//! Generates random writes like a node's, and tracks the state that they should produce.
 
 use bytes::Bytes;
 use fastrand::Rng;

@@ -1,4 +1,4 @@
-//! Those who are not what they claim, or do not speak the protocol, get nothing.
+//! Tests that the transport rejects connections with a false identity or the wrong protocol.
 
 use std::sync::Arc;
 
