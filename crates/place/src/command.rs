@@ -1,4 +1,5 @@
-//! What outside clients ask of a place. Every command can be repeated without harm.
+//! The commands that outside clients send to a place, and their replies. Every command is safe to
+//! repeat.
 
 use std::sync::Arc;
 
@@ -23,30 +24,32 @@ pub(crate) const ARGUMENTS_SHOWN_BYTES_MAX: usize = 1000;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Ticket(pub u64);
 
-/// Each says what replies to it. [`Reply::Rejected`] can reply to any.
+/// A request to a place. Each variant's comment begins with the [`Reply`] that answers it. Any command
+/// can also be answered with [`Reply::Rejected`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Command {
     /// `Done`, once the place has shown that it can commit.
     Ping,
-    /// `Done`. Each change is made in a session opened for it alone, and does nothing once a change
-    /// in a later session has applied. So no stray copy can undo what was asked for after it.
+    /// `Done`. Each change of capacity uses a new session, and is ignored once a change from a later
+    /// session has applied. So a late duplicate cannot undo a newer change.
     SetCapacity { capacity: u64, session: SessionId },
     /// `Done`.
     CreateTable(Name),
     /// `Occupancy`.
     GetOccupancy,
-    /// `Occupancy`. From now on the place refuses arrivals. The first part of retiring.
+    /// `Occupancy`. From now on the place refuses arrivals. This is the first stage of retirement.
     Close,
-    /// `Occupancy` for as long as that does not allow freezing. Otherwise
-    /// the place stops for good, and replies `Busy` until the successor has taken over, then `Done`.
-    /// Only one place may be at this stage at a time, and each attempt has a higher number.
+    /// `Occupancy`, while the place is too full to freeze. Otherwise the place freezes permanently, and
+    /// replies `Busy` until the successor has taken over, and then `Done`. Only one place may be at
+    /// this stage at a time, and each attempt must have a higher number than the last.
     Freeze { attempt: u64, successor: PlaceId, drops_tables: bool },
-    /// `Published`: the newest document, which is this one if its version is higher than any before.
-    /// It makes a place a register, and that is how the cluster map is kept.
+    /// `Published`, with the newest document. This document is stored if its version is higher than any
+    /// before. The metadata group is a place that stores the cluster map in this way.
     Publish(Document),
     /// `Batches` once this place has finished the phase, and `Busy` until then.
     LossRecovery(LossRecoveryOrder),
-    /// `Done`. It does nothing if a newer copy of the lease is stored, or the batch is forgotten.
+    /// `Done`. The command does nothing if a newer copy of the lease is stored, or the batch is
+    /// forgotten.
     WriteLease { batch: Name, lease: Lease },
     /// `Leases`: those of this batch.
     ListLeases(Name),
@@ -54,29 +57,30 @@ pub enum Command {
     KnowsBatch(Name),
     /// `ClosedBatches`.
     ListClosedBatches,
-    /// `Done`. A place that has just been added learns the names that an older one has listed.
+    /// `Done`. Tells a newly added place the names that an older place gave for `ListClosedBatches`.
     CloseBatches(ClosedBatches),
-    /// `Session`. One that is never used is forgotten in time.
+    /// `Session`. An idle session eventually expires.
     OpenSession,
-    /// `Answers`. The operations are one atomic step. Any that writes needs `once`.
+    /// `Answers`. The operations are one atomic step. If any of them writes, `once` is required.
     Table { name: Name, operations: Vec<TableOperation>, once: Option<Once> },
 
     // These go to the launches' registrar.
-    /// `Done`, once its home has it durably, or if a launch with its key exists already.
+    /// `Done`, once the launch's home has committed it, or if a launch with the same key exists
+    /// already.
     Launch(NewLaunch),
     /// `Home`.
     Locate(LaunchKey),
-    /// `Done`. A replica of a lost place has traces of these launches, whose homes are lost. Each
-    /// gets an outcome, unless it has one.
+    /// `Done`. These launches, whose homes are lost, were found on a surviving replica of a lost place.
+    /// Each gets an outcome, unless it has one already.
     Salvage(Vec<KnownLaunch>),
 
     // The rest go to a home.
-    /// `Results`: the outcomes from position `from` on, in the order in which they ended. Without
-    /// `wait` it is current. With it, it comes when there is news or after a pause, and its count of
-    /// running launches may be stale.
+    /// `Results`: the outcomes from position `from` on, in the order in which the launches ended.
+    /// Without `wait`, the reply is up to date. With `wait`, the reply comes when there are new
+    /// outcomes or after a timeout, and its count of running launches may be stale.
     Results { batch: Name, from: u64, wait: bool },
-    /// `Progress`: the output from byte `from` on, and any trace from entry `notes_from` on. It comes
-    /// when there is news or after a pause.
+    /// `Progress`: the output from byte `from` on, and any trace from entry `notes_from` on. The reply
+    /// comes when there is something new, or after a timeout.
     Follow { launch: LaunchKey, from: u64, notes_from: u64 },
     /// `Done`.
     Cancel(LaunchKey),
@@ -85,7 +89,7 @@ pub enum Command {
     /// `Done`. Every place must be told, not only the homes.
     Forget(Name),
 
-    /// `View`. It changes nothing, and costs no record.
+    /// `View`. The query changes nothing, and needs no commit.
     Inspect(Box<InspectQuery>),
 }
 
@@ -96,8 +100,8 @@ pub struct NewLaunch {
     pub arguments: Bytes,
 }
 
-/// Names a write, so that it applies once however often it is sent. A session has one write under
-/// way at a time, and numbers them upwards from 1.
+/// Identifies a write, so that it applies once however often it is sent. A session has one write in
+/// progress at a time, and numbers its writes upwards from 1.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Once {
     pub session: SessionId,
@@ -108,7 +112,7 @@ pub struct Once {
 pub enum Reply {
     Done,
     Occupancy(Occupancy),
-    /// After `Phase::Report`, those of which the place knows.
+    /// The batches that the place knows of. The list is complete only after `Phase::Report`.
     Batches(Vec<Name>),
     Published(Document),
     Leases(Vec<Lease>),
@@ -140,15 +144,15 @@ pub struct Occupancy {
     pub agents: u64,
     pub servers: u64,
     pub rows: u64,
-    /// Of the results and mailboxes that a successor would be sent.
+    /// The size of the outcomes and mailboxes that a successor would be sent.
     pub handover_bytes: u64,
-    /// The launches of the first few.
+    /// The launches that the first few residents belong to.
     pub launches: Vec<LaunchKey>,
 }
 
 impl Occupancy {
-    /// A handover state is one letter, and a freeze cannot be undone. So this is far enough under what the
-    /// network and the log can carry to allow for what the successor holds already.
+    /// The handover state travels as one letter, and a freeze cannot be undone. So this limit is well
+    /// below what the network and the log can carry, leaving room for what the successor already holds.
     pub const HANDOVER_BYTES_MAX: u64 = 256 << 20;
 
     pub fn is_handover_too_large(&self) -> bool {
@@ -170,7 +174,7 @@ pub struct Results {
     pub running: u64,
     /// The home was lost while the batch existed, so some launches may have left no trace.
     pub may_be_incomplete: bool,
-    /// It rises each time the home is lost. The stand-in then lists the outcomes in a new order.
+    /// The era rises each time the home is lost. The stand-in then lists the outcomes in a new order.
     pub era: Era,
 }
 
@@ -179,15 +183,17 @@ pub enum Rejection {
     /// Nothing was done. Try again shortly.
     #[error("the place is busy")]
     Busy,
-    /// The same as `Busy`, for a reason that needs an operator.
+    /// The same as `Busy`, but the cause needs an operator's attention.
     #[error(
         "the disk of its node is nearly full, and it takes no launches until some space is freed"
     )]
     ShortOfDisk,
-    /// From a registrar. Nothing was done, so try again shortly.
+    /// A registrar reports that this home cannot take the launch now. Nothing was done, so try again
+    /// shortly.
     #[error("it has too many launches waiting to start, or is short of memory or disk")]
     HomeBusy(PlaceId),
-    /// From a registrar, which goes on offering the launch to this home. Ask again.
+    /// A registrar reports that this home has not answered yet. The registrar keeps offering the
+    /// launch, so ask again.
     #[error("it has not answered the offer of a launch")]
     HomeSilent(PlaceId),
     #[error("there is no table `{0}`")]
@@ -198,7 +204,7 @@ pub enum Rejection {
          launched before; if it was not, launch it in a new batch"
     )]
     Lost,
-    /// Its successor answers for its launches, and for nothing else.
+    /// The place has retired. Its successor answers for its launches, but for nothing else.
     #[error("the place is gone, and its tables with it")]
     Retired,
     #[error("there is no such launch")]
@@ -210,7 +216,7 @@ pub enum Rejection {
     /// Whether the write applied cannot be known.
     #[error("the session has expired")]
     SessionExpired,
-    /// A later write of the session has applied, so this one is a stray copy.
+    /// A later write of the session has applied, so this write is a late duplicate.
     #[error("the session has gone past this write")]
     Superseded,
     #[error("{0}")]
@@ -224,7 +230,7 @@ pub struct Outcome {
     /// The JSON that `main` returned, or why it did not.
     pub result: Result<String, Box<Report>>,
     pub output: String,
-    /// Of its other agents.
+    /// The reports of the launch's other agents that failed.
     pub failures: Vec<Report>,
     pub dead_letters: u64,
     pub trace: Option<Box<Trace>>,
@@ -240,7 +246,7 @@ pub struct Report {
 }
 
 impl Command {
-    /// The code that the place's node must have before it hands this to the place.
+    /// The program that the node must have before it passes this command to the place.
     pub fn program(&self) -> Option<ProgramHash> {
         match self {
             Command::Launch(launch) => Some(launch.terms.program),
@@ -296,13 +302,13 @@ impl Report {
         !self.failure.is_exception && self.failure.kind == Cancellation::Requested.describe().0
     }
 
-    /// Whether the agent may have gone further than the state that is shown, at a place that was lost.
+    /// Whether the agent may have got further than the state that is shown, at a place that was lost.
     pub fn may_be_stale(&self) -> bool {
         !self.failure.is_exception && self.failure.kind == Cancellation::PlaceLost.describe().0
     }
 
-    /// Shows a launch's arguments as the state, when nothing newer is known. Without the program they
-    /// are not kept whole.
+    /// Shows the launch's arguments as the agent's state, for when nothing newer is known. The full
+    /// arguments are saved only if the program is known.
     pub(crate) fn with_arguments(mut self, program: Option<ProgramHash>, json: &Bytes) -> Report {
         let (shown, rest) = json.split_at(json.len().min(ARGUMENTS_SHOWN_BYTES_MAX));
         let mut text = shown.utf8_chunks().next().map_or("", |chunk| chunk.valid()).to_owned();
@@ -326,7 +332,7 @@ impl Report {
             + variables.map(|each| size_of_val(each) + each.0.len() + each.1.len()).sum::<usize>()
     }
 
-    /// For an agent that has no frames to show.
+    /// A report for an agent that has no frames to show.
     pub(crate) fn bare(kind: &str, message: &str, place: PlaceId) -> Report {
         let failure = Failure {
             kind: kind.to_owned(),
@@ -338,7 +344,7 @@ impl Report {
     }
 }
 
-/// What the report itself takes.
+/// The memory that the report itself occupies.
 pub(crate) fn memory_bytes(report: &MemoryReport) -> usize {
     let size = |holder: &Holder| {
         let variable_bytes = holder.variable.as_ref().map_or(0, String::len);

@@ -92,7 +92,7 @@ impl Directory {
         (0..self.listings.len() as u32).map(PlaceId).filter(|place| self.resolve(*place) == *place)
     }
 
-    /// Every place that there has ever been. Retired and lost ones are still the homes of launches.
+    /// Every place that has ever existed. Retired and lost places are still the homes of launches.
     pub fn places(&self) -> impl ExactSizeIterator<Item = PlaceId> + use<> {
         (0..self.listings.len() as u32).map(PlaceId)
     }
@@ -102,8 +102,8 @@ impl Directory {
         (0..self.registrars).map(PlaceId)
     }
 
-    /// Where the launch's id is claimed. It depends on nothing that changes, so a launch that is
-    /// repeated meets its first claim.
+    /// The place where the launch's id is claimed. The answer never changes, so a repeated launch finds
+    /// its earlier claim.
     pub fn registrar_of(&self, launch: &LaunchKey) -> PlaceId {
         launch.registrar(self.registrars)
     }

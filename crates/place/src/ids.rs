@@ -31,7 +31,7 @@ numbers! {
     AgentId(u128);
     /// An outside client, as one place knows it.
     SessionId(u64);
-    /// Microseconds since 1970, or a reading of a place's steady clock. Safety never rests on either.
+    /// Microseconds since 1970, or a reading of a place's steady clock. Safety never depends on either.
     Timestamp(u64);
     /// Microseconds on a host's steady clock, since any start. It times retries, and is never stored.
     Moment(u64);

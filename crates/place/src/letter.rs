@@ -23,28 +23,29 @@ pub enum Letter {
     Wakeup { resident: ResidentId, wakeup: Wakeup },
     /// A call through a `resource` handle.
     TableCall { reply_to: Address, table: String, operation: TableOperation },
-    /// All that the sender wants stopped. It replaces any earlier version from that sender, and
-    /// all from the retired places that it answers for.
+    /// The full list of what the sender wants stopped. It replaces any earlier version from that
+    /// sender, and any list from `predecessors`, the retired places that the sender answers for.
     Cancellations {
         version: u64,
         predecessors: Vec<PlaceId>,
         cancellations: Vec<(Target, Cancellation)>,
     },
-    /// To a home: the last state of an agent that was in doubt towards a place that is lost. A home
-    /// also files one for itself, from a loan.
+    /// To a home: the last state of an agent that was in doubt towards a place that is now lost. A home
+    /// also files such a letter with itself, made from a loan.
     Stranded { launch: LaunchKey, agent: AgentId, report: Box<Report> },
-    /// To a home: whom a loss recovery has seen alive at the sender.
+    /// To a home: the agents that the sender has seen alive during a loss recovery.
     LiveAgents(Vec<(LaunchKey, LiveAgents)>),
     /// To the stand-in of a lost registrar: launches whose ids were claimed there.
     Claims(Vec<KnownLaunch>),
     /// To the stand-in of a lost home: launches that started there.
     LostRecords(Vec<KnownLaunch>),
-    /// To a stand-in that was added after the cluster began. It lacks these if `place add` was
-    /// interrupted.
+    /// To a stand-in that was added after the cluster began. The stand-in may not know these names yet,
+    /// if `place add` was interrupted.
     ClosedBatches(ClosedBatches),
     /// From a retiring place to its successor.
     HandoverState(Box<HandoverState>),
-    /// A `Wakeup` for a machine that has taken steps at its home, with its image after the last.
+    /// A `Wakeup` for a lent machine that has taken steps at its home, with its image after the last of
+    /// them.
     GiveBack { resident: ResidentId, image: Bytes, wakeup: Wakeup },
 }
 
@@ -55,18 +56,20 @@ pub struct ClosedBatches {
     pub forgotten: Vec<Name>,
 }
 
-/// What one step has to tell the home.
+/// Everything that one step has to tell the launch's home. Each item is a *post*.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Posts {
     pub launch: LaunchKey,
-    /// The machine's outermost agent. With `number` it lets the home restore the order.
+    /// The machine's outermost agent. Together with `number`, it lets the home put the letters back in
+    /// order.
     pub machine: AgentId,
     pub number: u64,
     pub address: Address,
     pub posts: Vec<Post>,
 }
 
-/// Where a waiting machine is. It cannot move until it is answered.
+/// Where a waiting machine is. The machine cannot move until it is answered, so the address stays
+/// valid.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Address {
     pub place: PlaceId,
@@ -103,10 +106,11 @@ pub enum Post {
         end: End,
         unreceived: u64,
     },
-    /// The machine is about to end because its launch is cancelled. A place can hear of a cancelled
-    /// batch before the home does, and no other agent may take that end for a failure and go on.
+    /// The machine is about to end because its launch was cancelled. A place can learn of a cancelled
+    /// batch before the home does. Without this post, another agent could mistake the end for an
+    /// ordinary failure and carry on.
     Cancelled,
-    /// Only if the launch is traced.
+    /// A trace note, which is sent only if the launch is traced.
     Note(Box<Note>),
 }
 
@@ -115,9 +119,10 @@ pub enum Post {
 pub struct Loan {
     pub program: ProgramHash,
     pub image: Bytes,
-    /// Whether the home has taken any, so that the image at the machine's own place is out of date.
+    /// Whether the home has taken any steps, so that the image at the machine's own place is out of
+    /// date.
     pub is_ahead: bool,
-    /// For the report, if this is all that survives of the agent.
+    /// The hop count and the trail are for the failure report, in case this is the only surviving copy.
     pub hops: u64,
     pub trail: Trail,
 }
@@ -147,7 +152,7 @@ pub struct Target {
 }
 
 impl Target {
-    /// What the map holds for this machine's launch, or else for its innermost agent.
+    /// The map's entry for this machine's whole launch, or else for its innermost agent.
     pub(crate) fn find<'a, T>(map: &'a BTreeMap<Target, T>, resident: &Resident) -> Option<&'a T> {
         if map.is_empty() {
             return None;
@@ -157,7 +162,7 @@ impl Target {
     }
 }
 
-/// Why an agent is to be stopped at its next wait that is not in doubt.
+/// Why an agent must stop. It stops at its next wait, but never while it is in doubt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Cancellation {
     Requested,
@@ -167,14 +172,14 @@ pub enum Cancellation {
     PlaceLost,
     TooManyAgents,
     TooMuchOutput,
-    /// The only one that spares the launch's other agents.
+    /// This is the only reason that stops one agent and lets the rest of the launch continue.
     MailboxFull,
     TooMuchKept,
-    /// Some of what its agents had told their home was lost with a place.
+    /// Some letters from the launch's agents to their home were lost with a place.
     LettersLost,
     /// Every agent that is left waits for another, after one was lost with a place.
     WaitsForLostAgent,
-    /// Its record was lost with its home, and it cannot be rebuilt from the agents that survive.
+    /// The launch record was lost with its home, and cannot be rebuilt from the surviving agents.
     HomeLost,
 }
 
@@ -219,7 +224,8 @@ impl Cancellation {
 }
 
 impl End {
-    /// The size of a failed agent's whole state. No budget of the program is charged for it.
+    /// The size of a failed agent's saved state, which does not count against any of the program's
+    /// budgets.
     pub fn saved_bytes(&self) -> usize {
         if let End::Failed(report) = self { report.saved_bytes() } else { 0 }
     }
@@ -254,7 +260,7 @@ impl Post {
 }
 
 impl Letter {
-    /// The code that a place needs once it has read this.
+    /// The programs that a place needs once it has read this letter.
     pub fn programs(&self) -> impl Iterator<Item = ProgramHash> {
         let (handover_state, posts, stranded) = match self {
             Letter::HandoverState(handover_state) => (Some(handover_state), &[][..], None),

@@ -94,7 +94,7 @@ impl Cargo {
 }
 
 impl Message {
-    /// The code that the destination's node must have before it hands this to the place.
+    /// The programs that the destination's node must have before it passes this message to the place.
     pub fn programs(&self) -> impl Iterator<Item = ProgramHash> {
         let (of_agent, letter) = match &self.body {
             Body::Offer { cargo: Cargo::Agent(traveller), .. } => {
@@ -109,8 +109,9 @@ impl Message {
         of_agent.into_iter().chain(letter.into_iter().flat_map(Letter::programs))
     }
 
-    /// The size of the cargo that it carries or asks about. A transport that keeps large messages
-    /// apart should go by this, so that a probe does not overtake its own offer.
+    /// The size of the cargo that the message carries or asks about. A transport that has a separate
+    /// lane for large messages should choose the lane by this size, so that a probe cannot overtake its
+    /// own offer.
     pub fn cargo_bytes(&self) -> usize {
         match &self.body {
             Body::Offer { cargo, .. } => cargo.size_bytes(),

@@ -26,21 +26,22 @@ pub struct Context<'a> {
     pub wall_clock: Timestamp,
     pub directory: &'a Arc<Directory>,
     pub map_freshness: MapFreshness,
-    /// It must hold all that the place's state names, and that of each message and command given.
+    /// Must contain every program that the place's state refers to, and the programs of every message
+    /// and command that is passed in.
     pub programs: &'a HashMap<ProgramHash, Arc<Program>>,
     pub hints: &'a Hints,
-    /// Whether the node has enough agents under way to keep it working. Its homes then hold their
-    /// launches back, and take few more.
+    /// Whether the node has enough agents under way to keep it busy. Its homes then delay the start of
+    /// launches, and accept few new ones.
     pub is_saturated: bool,
-    /// Whether it has far more than that. Only a trickle of launches starts here then.
+    /// Whether the node has far more agents under way than that. Very few launches start here then.
     pub is_congested: bool,
-    /// Whether the node is short of memory or disk. No launch is recorded here then.
+    /// Whether the node is short of memory or disk. If so, the place accepts no new launches.
     pub is_short_of_room: bool,
-    /// Whether it is disk that it lacks. Arrivals are refused as full then, too.
+    /// Whether the node is short of disk in particular. If so, arrivals are also refused as full.
     pub is_short_of_disk: bool,
     /// Whether the node's disk or link makes it far slower than its neighbours.
     pub is_impaired: bool,
-    /// How long a verdict may take for distance alone, with no queue anywhere.
+    /// How long a verdict may take because of network distance alone, without any queueing.
     pub transit: Duration,
     pub backstop: &'a dyn Backstop,
 }
@@ -52,15 +53,15 @@ pub struct MapFreshness {
     pub confirmed_at: Option<Moment>,
     /// When the node last started or woke from a pause, during which it may have missed a change.
     pub suspect_since: Moment,
-    /// By then any peer that can reach it has told it so.
+    /// By this moment, any peer that can reach the node will have told it about a missed change.
     pub suspect_until: Moment,
 }
 
 pub enum Output {
     /// A step waits for a later [`MapFreshness::confirmed_at`]. Call [`Place::advance`] once there is one.
     ConfirmMap,
-    /// For the leader of the place that answers for `message.to`. A retry is a sign that the
-    /// message has been going to the wrong node.
+    /// Send this to the leader of the place that answers for `message.to`. A retry suggests that
+    /// earlier attempts went to the wrong node.
     Send {
         message: Message,
         is_retry: bool,
@@ -70,17 +71,18 @@ pub enum Output {
         reply: Reply,
     },
     Run(Box<Step>),
-    /// For every node, this one included. It may be lost.
+    /// Send this to every node, including this one. Delivery need not be reliable.
     Broadcast(Hint),
-    /// An agent from here was accepted, this long after it was first offered, less the time that the
-    /// verdict was held. For display only.
+    /// An agent from this place was accepted. The duration runs from the first offer to the verdict,
+    /// minus the time for which the verdict was held. It is for display only.
     Hopped(Duration),
 }
 
-/// A record to replicate. Once it is polled it must be committed next, or the place deposed.
+/// A record to replicate. Proposals must be committed in the order in which they were polled. If that
+/// is impossible, the node must call [`Place::depose`].
 pub struct Proposal {
     pub record: Bytes,
-    /// The code that it brings to the place, which a replica must store before it stores the record.
+    /// The programs that the record refers to. A replica must store them before it stores the record.
     pub programs: BTreeSet<ProgramHash>,
 }
 
@@ -92,14 +94,14 @@ pub struct Counters {
     /// Agents refused here.
     pub refusals: u64,
     pub steps: u64,
-    /// Those that were too long for the place's own thread.
+    /// Steps that were too long for the place's own thread.
     pub long_steps: u64,
-    /// Those that a home took for a machine that was lent to it.
+    /// Steps that this place took as the home of a lent machine.
     pub steps_at_home: u64,
     pub letters: u64,
-    /// Those whose home this is.
+    /// Launches that have ended with this place as their home.
     pub launches_ended: u64,
-    /// Those of them that have a failure for their result.
+    /// How many of the ended launches failed.
     pub launches_failed: u64,
 }
 
@@ -116,8 +118,11 @@ impl std::ops::AddAssign for Counters {
     }
 }
 
-/// Inputs for a leader are ignored by a replica that does not lead. After any input, call
-/// [`Place::advance`], then poll for a proposal and for outputs, then ask for the next deadline.
+/// One replica of a place. A replica that is not the leader ignores the inputs that are meant for a
+/// leader.
+///
+/// After any input, call [`Place::advance`], then poll for a proposal and for outputs, and then ask for
+/// the next deadline.
 pub struct Place {
     committed: State,
     leader: Option<Box<Leader>>,
@@ -133,16 +138,19 @@ impl Place {
         &self.committed
     }
 
-    /// The committed state, for a checkpoint. It also frees the rows that writes have replaced.
+    /// A copy of the committed state, for a checkpoint. This first applies the backlog of table writes,
+    /// which frees the rows that they replace.
     pub fn copy_state(&mut self) -> State {
         self.committed.tables.catch_up();
         self.committed.clone()
     }
 
-    /// Moves what lasts into new memory, and changes nothing else. It is for a place that is quiet.
+    /// Copies long-lived data into new memory, and changes nothing else. Call it when the place is
+    /// idle.
     ///
-    /// What was made in busy times lies scattered among much that has since been freed, and keeps the
-    /// allocator from giving any of that back. Copies that are made together lie together.
+    /// Data that was allocated under load is scattered among memory that has since been freed, which
+    /// keeps the allocator from returning that memory to the system. Copies that are made together are
+    /// adjacent.
     pub fn repack(&mut self) {
         self.committed.tables.catch_up().repack();
         self.committed = self.committed.clone();
@@ -155,8 +163,9 @@ impl Place {
         self.leader.is_some()
     }
 
-    /// Call it once every record of earlier leaders has been applied. The seed must be new each time.
-    /// `heard` is the place's steady clock, if this replica has heard of it. Returns the clock that it leads by.
+    /// Makes this replica the leader. Call it once every record of earlier leaders has been applied.
+    /// The seed must be new each time. `heard` is the place's steady clock, if this replica knows its
+    /// reading. Returns the steady clock that the new leader uses.
     pub fn lead(
         &mut self,
         context: Context<'_>,
@@ -167,7 +176,8 @@ impl Place {
         self.leader.insert(Box::new(leader)).steady_clock()
     }
 
-    /// Drops all that was not committed. Commands that have no reply yet will get none from here.
+    /// Ends the leadership, and discards everything that is not committed. Commands that have no reply
+    /// yet will never get one from this replica.
     pub fn depose(&mut self) {
         self.leader = None;
     }
@@ -184,8 +194,8 @@ impl Place {
         self.committed.apply_record(record).map(|()| Counters::default())
     }
 
-    /// Whether a record can be read, and needs no code but what it is said to. One that fails must
-    /// never reach a log, where it would stop every replica.
+    /// Whether a record can be decoded, and needs no programs other than `programs`. A record that
+    /// fails this check must never reach a log, where it would stop every replica.
     pub fn can_read(record: &[u8], programs: &[ProgramHash]) -> bool {
         let mut has_code = true;
         let read = stored::decode_without_images(record, |change| {
@@ -218,13 +228,14 @@ impl Place {
         }
     }
 
-    /// The node has been sent a new hint. Says whether that has given the place anything to do.
+    /// Call this when the node has received a new hint. Returns whether the place now has work to do.
     pub fn handle_hints(&mut self, hints: &Hints) -> bool {
         self.leader.as_mut().is_some_and(|leader| leader.stop_hinted_sleepers(hints))
     }
 
-    /// What was sent to this place, or to those that it answers for, may have been lost: it has a
-    /// new leader, or a connection to it broke. This only hastens the retries.
+    /// Call this when messages to `place`, or to the places that it answers for, may have been lost,
+    /// because it has a new leader or a connection to it broke. This only makes the retries happen
+    /// sooner.
     pub fn handle_rerouted(&mut self, context: Context<'_>, place: PlaceId) {
         if let Some(leader) = &mut self.leader {
             leader.handle_rerouted(context, place);
@@ -246,32 +257,34 @@ impl Place {
         self.leader.as_mut()?.poll_output()
     }
 
-    /// When it next has something to do without any input. It may be now.
+    /// When the place next has something to do without any input. That may be now.
     pub fn next_deadline(&self, now: Moment) -> Option<Moment> {
         self.leader.as_ref()?.next_deadline(now)
     }
 
-    /// How many agents it has recently offered or has yet to run: a measure of the work under way
-    /// that leaves out sleepers, and those in doubt towards a place that has long been silent.
+    /// A measure of the work in progress: how many agents the place has recently offered or has yet to
+    /// run. It leaves out sleeping agents, and agents in doubt towards a place that stopped answering
+    /// long ago.
     pub fn agents_under_way(&self) -> usize {
         self.leader.as_ref().map_or(0, |leader| leader.agents_under_way())
     }
 
-    /// The code that a leader has been given work for, and that no proposal names yet.
+    /// The programs that the leader's queued work needs, and that no proposal has named yet.
     pub fn programs_not_proposed(&self) -> impl Iterator<Item = ProgramHash> + '_ {
         self.leader.iter().flat_map(|leader| leader.programs_not_proposed())
     }
 
-    /// Of what is committed.
+    /// A summary of the committed state.
     pub fn place_summary(&self, now: Moment) -> PlaceSummary {
         let oldest_doubt = self.leader.as_ref().and_then(|leader| leader.oldest_doubt(now));
         PlaceSummary::of(&self.committed, oldest_doubt)
     }
 
-    /// For display only: a leader's includes what it has yet to commit.
+    /// A summary for display only. A leader's summary includes changes that are not committed yet.
     pub fn summary(&self) -> Summary {
         let state = self.leader.as_ref().map_or(&self.committed, |leader| leader.speculative());
-        // A leader that has been deposed, and does not know it, may well think that it has forgotten.
+        // A leader that has been deposed without knowing it may wrongly conclude that it has lost data,
+        // so only a committed halt is shown.
         Summary { is_halted: self.committed.is_halted, ..state.summary() }
     }
 }

@@ -134,7 +134,7 @@ pub enum Change {
 }
 
 impl Change {
-    /// The code that a replica must have before it stores this.
+    /// The programs that a replica must have before it stores this change.
     pub fn programs(&self) -> impl Iterator<Item = ProgramHash> {
         let (program, letter) = match self {
             Change::Put { resident, .. } => (Some(resident.terms.program), None),

@@ -14,15 +14,16 @@ use crate::letter::Cancellation;
 use crate::trace::Tracing;
 use crate::trail::Trail;
 
-/// What was settled when a launch was made. All its agents share it for life.
+/// The settings that were fixed when a launch was made. All its agents share them, and they never
+/// change.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Terms {
     pub launch: LaunchKey,
-    /// The place where it starts, which keeps its record, its mailboxes and its outcome.
+    /// The place where the launch starts, which keeps its launch record, its mailboxes and its outcome.
     pub home: PlaceId,
     pub program: ProgramHash,
     pub limits: Limits,
-    /// The only tables that it may use, if its owner is so limited.
+    /// The only tables that the launch may use, if its owner is restricted to some.
     pub tables: Option<Vec<Name>>,
     pub tracing: Tracing,
 }
@@ -43,29 +44,30 @@ impl Default for Limits {
     }
 }
 
-/// One machine, with what the runtime knows of the agents in it. There is one agent, unless some
-/// are inside others by `agent(f)` and have not left yet.
+/// One machine at a place, with what the runtime knows about the agents in it. A machine usually holds
+/// one agent. It holds more while an agent that was called through `agent(f)` has not left its caller.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Resident {
     pub terms: Arc<Terms>,
-    /// Outermost first, and never empty. The usual one is held inline.
+    /// One boundary for each agent, outermost first. A stored resident always has at least one.
     pub boundaries: SmallVec<[Boundary; 1]>,
     /// How many letters this machine has sent to its launch's home.
     pub letters_sent: u64,
-    /// What it last read from `now()`, plus all that it has slept since. See `step/clock.rs`.
+    /// The machine's last reading of `now()`, plus the time that it has slept since. See
+    /// `step/clock.rs`.
     pub last_reading: Option<Timestamp>,
     pub form: Form,
     pub wait: Wait,
-    /// When the wait began, by the steady clock. It is set as the resident is stored, so a hop's
-    /// record need not carry it. This and `refusals` are for display only.
+    /// When the wait began, by the steady clock. It is set when the resident is stored, so that a hop's
+    /// record need not carry it. This field and `refusals` are for display only.
     pub since: Option<Timestamp>,
     pub refusals: Option<Box<Refusals>>,
 }
 
-/// A run of hops that were refused as full, with at most one sleep after each.
+/// A series of consecutive hops that were refused as full, with at most one sleep after each.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Refusals {
-    /// The last to refuse.
+    /// The place that refused the latest hop.
     pub by: PlaceId,
     pub count: u64,
     pub since: Option<Timestamp>,
@@ -73,8 +75,9 @@ pub struct Refusals {
     backoff: Backoff,
 }
 
-/// Where in its program an agent has slept after its refusals. One sleep may be that of an agent which
-/// has given up. A second at the same call shows a loop, be it `travel` or one written by hand.
+/// Where in its program an agent has slept after its refusals, as a fingerprint of its call stack.
+/// After one sleep, the agent may have given up on the hop. A second sleep at the same call shows a
+/// retry loop, whether that is `travel` or a hand-written one.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 enum Backoff {
     None,
@@ -101,18 +104,19 @@ pub struct Boundary {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Form {
-    /// It has yet to call `main` with this JSON array.
+    /// The agent has not started. It will call `main` with this JSON array.
     Arguments(Bytes),
-    /// It has yet to start what `spawn` or `ref` captured.
+    /// The agent has not started. It will run what `spawn` or `ref` captured.
     Task(Bytes),
     Image(Bytes),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Wait {
-    /// It can take its next step.
+    /// The wait is over, and the machine can take its next step.
     Over(Wakeup),
-    /// In doubt. `traveller` is the image of the innermost boundary, if that is not the whole.
+    /// The hop is in doubt. If the agent leaves a caller behind, `traveller` is the image of the part
+    /// that leaves.
     Hop {
         to: PlaceId,
         traveller: Option<Bytes>,
@@ -120,13 +124,13 @@ pub enum Wait {
     Sleep {
         until: Timestamp,
     },
-    /// For exactly one letter from its launch's home.
+    /// The machine waits for exactly one letter from its launch's home.
     Home {
         home: PlaceId,
         /// The home has a copy of the image, and may have taken further steps with it.
         is_lent: bool,
     },
-    /// For exactly one letter from a remote table.
+    /// The machine waits for exactly one letter from the place of a remote table.
     Table {
         place: PlaceId,
     },
@@ -137,12 +141,13 @@ pub enum Wait {
 pub enum Wakeup {
     Start,
     Answer(Answer),
-    /// The first is received now, and the rest go into the inbox.
+    /// The first message is received now, and the rest go into the inbox.
     Messages(Vec<Bytes>),
     /// This agent, which was the innermost boundary, has left. Its frames are still in the image.
     Parted(AgentId),
     Cancelled(Cancellation),
-    /// It was in doubt towards a place that has been declared lost, and must never run here again.
+    /// The agent was in doubt towards a place that has been declared lost, and must never run here
+    /// again.
     Stranded,
     /// After `go(here())`, which succeeds without being a hop.
     Stayed,
@@ -222,7 +227,7 @@ impl Resident {
         size_of::<Resident>() + self.form.bytes().len() + traveller
     }
 
-    /// Its wait is a new one.
+    /// Notes that the resident has begun a new wait, which may end its series of refusals.
     pub fn begin_wait(&mut self, clock: Timestamp) {
         self.since = Some(clock);
         let Some(refusals) = &mut self.refusals else { return };
@@ -233,7 +238,7 @@ impl Resident {
         }
     }
 
-    /// Its hop has been refused as full.
+    /// Notes that the resident's hop has been refused as full.
     pub fn count_refusal(&mut self) {
         let Wait::Hop { to: by, .. } = self.wait else { return };
         let first =
@@ -243,7 +248,8 @@ impl Resident {
         refusals.count += 1;
     }
 
-    /// It is about to sleep. At another call than before, it has left its loop.
+    /// Notes that the resident is about to sleep. A sleep at a different call than before means that
+    /// the agent has left its retry loop.
     pub fn note_sleep(&mut self, fingerprint_of_calls: impl FnOnce() -> u64) {
         let Some(refusals) = &mut self.refusals else { return };
         let now = fingerprint_of_calls();
@@ -256,12 +262,14 @@ impl Resident {
         }
     }
 
-    /// Whether its image has been left out, because it is known to have gone. No image is empty.
+    /// Whether the image has been elided, because the resident is known to have left. A real image is
+    /// never empty.
     pub fn is_hollow(&self) -> bool {
         matches!(&self.form, Form::Image(image) if image.is_empty())
     }
 
-    /// Only bytes go. That it has a traveller's image is a fact that a loss recovery asks for.
+    /// Removes the bytes of the images. `traveller` stays `Some`, because a loss recovery needs to know
+    /// that the agent was leaving a caller.
     pub fn hollow_out(&mut self) {
         let Form::Image(image) = &mut self.form else { return };
         *image = Bytes::new();
@@ -270,7 +278,8 @@ impl Resident {
         }
     }
 
-    /// The innermost boundary as it would leave, given its image if it leaves a caller behind.
+    /// The innermost agent in the form in which it travels. Pass its `image` if it leaves a caller
+    /// behind.
     pub fn traveller(&self, image: Option<&Bytes>) -> Option<Traveller> {
         Some(Traveller {
             terms: self.terms.clone(),
@@ -283,8 +292,8 @@ impl Resident {
 }
 
 impl Traveller {
-    /// An agent that leaves from inside another holds that one up until its verdict. One that has
-    /// hopped before has left nothing behind.
+    /// Whether a caller at the source may be waiting for the verdict on this hop. That is possible only
+    /// on a child's first hop, because after that the child has no caller to leave behind.
     pub fn may_be_awaited(&self) -> bool {
         self.boundary.hops == 0 && self.boundary.agent != AgentId::FIRST
     }

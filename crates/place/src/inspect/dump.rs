@@ -13,18 +13,18 @@ use crate::backstop::unmetered_time;
 use crate::ids::LaunchKey;
 
 const DUMPS_MAX: usize = 8;
-/// No more images are taken on once they come to this.
+/// No more images are added to a dump once they reach this total.
 const IMAGES_BYTES_MAX: usize = 32 << 20;
-/// Of images, and of the sources in which their lines are sought. More is too much for the place's own thread.
+/// The most bytes of images and source code that are dumped on the place's own thread.
 const QUICK_BYTES_MAX: usize = 64 << 10;
-/// Some tens of milliseconds.
+/// Measuring this many values takes some tens of milliseconds.
 const MEASURED_VALUES_MAX: usize = 1 << 20;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct AgentDump {
     pub frames: Vec<FrameReport>,
     pub image_bytes: u64,
-    /// Not for an agent that has another inside it.
+    /// `None` for an agent that has another agent inside it.
     pub memory: Option<MemoryReport>,
 }
 
@@ -32,12 +32,12 @@ pub struct AgentDump {
 pub struct PendingDump {
     view: View,
     agents_to_dump: Vec<AgentToDump>,
-    /// The one that all the images belong to.
+    /// The launch that all the images belong to.
     launch: Option<LaunchKey>,
 }
 
 struct AgentToDump {
-    /// Among the view's agents.
+    /// The agent's position among the view's agents.
     index: usize,
     program: Arc<Program>,
     image: Bytes,
@@ -54,7 +54,8 @@ impl PendingDump {
         PendingDump { launch, ..self }
     }
 
-    /// It is left out if there is no room.
+    /// Adds an agent to be dumped. The agent is left out if the limits are reached or its program is
+    /// missing.
     pub fn invite(
         &mut self,
         index: usize,
@@ -93,7 +94,8 @@ impl PendingDump {
         if let View::Agents { agents, .. } | View::Running { waiting: agents, .. } = &mut self.view
         {
             for agent_to_dump in self.agents_to_dump {
-                // A bug in the machine must not let a look stop the node.
+                // Catch panics, so that a bug in the interpreter cannot let an inspect query stop the
+                // node.
                 let dump = catch_unwind(AssertUnwindSafe(|| agent_to_dump.dump_agent()));
                 let seen = &mut agents[agent_to_dump.index];
                 seen.dump = dump.ok().flatten().map(Box::new);

@@ -1,4 +1,4 @@
-//! Answering each kind of look, within its bounds.
+//! Answering each kind of inspect query with a bounded amount of work.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -17,7 +17,7 @@ use crate::ids::{AgentId, LaunchKey, Name, PlaceId, Sequence, Timestamp};
 use crate::resident::{Form, Resident};
 use crate::state::{Home, State};
 
-/// For one look. It comes to a millisecond or two.
+/// The most items that one query visits, which takes a millisecond or two.
 const STOPS_MAX: usize = 8192;
 const AGENTS_MAX: usize = 64;
 const SOURCES_BYTES_MAX: usize = 1 << 20;
@@ -80,7 +80,7 @@ impl<'a> Inspector<'a> {
             }
             let example = Example { launch, place, wait };
             match bookmark {
-                // An agent's oldest letter stands for all of them.
+                // Count only the oldest of an agent's letters.
                 Bookmark::Outbox(..) if !writers.insert((example.launch.clone(), agent)) => {}
                 _ => count_in(&mut groups, example),
             }
@@ -142,7 +142,7 @@ impl<'a> Inspector<'a> {
                 let agents = self.callers(resident).chain([seen]).enumerate();
                 found.extend(agents.map(|(depth, seen)| (seen, Some((resident, depth)))));
             }
-            // The resident that waits for that letter says as much, and more.
+            // Skip the letter, because the resident that waits for its answer gives more detail.
             _ if seen.wait.cause == Cause::Home => {}
             _ => found.push((seen, None)),
         });
@@ -219,7 +219,7 @@ fn count_in(groups: &mut Groups, example: Example) {
     groups.entry((example.wait.cause, example.wait.towards)).or_default().add(example);
 }
 
-/// Gives where the next part begins.
+/// Visits one page of a walk, and returns where the next page begins.
 fn take_a_part(
     mut stops: impl Iterator<Item = Stop>,
     mut visit: impl FnMut(Bookmark, LaunchKey, Seen),
@@ -232,7 +232,8 @@ fn take_a_part(
     stops.next().map(|(bookmark, _)| bookmark)
 }
 
-/// Lowest first. A place cannot tell what an agent wants of its home, and it is usually a message.
+/// The sort key for showing agents, lowest first. A place cannot tell what an agent wants from its
+/// home, so it assumes the usual case, a message.
 fn interest(seen: &Seen) -> impl Ord + use<> {
     let cause = if seen.wait.cause == Cause::Home { Cause::Message } else { seen.wait.cause };
     (seen.agent != AgentId::FIRST, cause, seen.agent)

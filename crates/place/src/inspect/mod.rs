@@ -1,11 +1,11 @@
-//! Looking at a place: what its agents wait for, and how its batches are getting on.
+//! Inspect queries: what a place's agents are waiting for, and how far its batches have got.
 //!
-//! Nothing tracks agents, so whoever wants one asks every place. A look is answered by the leader
-//! from its committed state, and costs no record. So it is for display only: a leader that has been
-//! deposed, and does not know it yet, shows the recent past.
+//! Nothing tracks where agents are, so a client that wants to find one asks every place. The leader
+//! answers a query from its committed state, without committing a record. The answers are therefore for
+//! display only: a leader that has been deposed, and does not know it yet, shows a slightly old state.
 //!
-//! Each look does a bounded amount of work. One that would have to go through more says where it
-//! stopped, and the asker goes on from there, so the place keeps nothing between looks.
+//! Each query does a bounded amount of work. If there is more, the answer contains a [`Bookmark`], and
+//! the client sends another query from there. So the place keeps no state between queries.
 
 mod dump;
 mod gather;
@@ -26,7 +26,7 @@ use crate::ids::{AgentId, LaunchKey, Name, PlaceId, ResidentId, Timestamp};
 use crate::resident::Boundary;
 use crate::trail::Trail;
 
-/// Each says which [`View`] answers it.
+/// A read-only query. Each variant's comment begins with the [`View`] that answers it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum InspectQuery {
     /// `Waits`, of the batches whose names begin with the prefix.
@@ -37,7 +37,8 @@ pub enum InspectQuery {
     Sources(ProgramHash),
 
     // The rest go to a home.
-    /// `Running` or `Ended`. It tells of these agents, and of the first few others that wait here.
+    /// `Running` or `Ended`. The view describes these agents, and the first few others that wait at the
+    /// home.
     Launch { launch: LaunchKey, agents: Vec<AgentId> },
     /// `Batches`: the first few by name that begin with the prefix and come after `after`.
     Batches { prefix: Name, after: Name },
@@ -55,7 +56,7 @@ pub enum InspectQuery {
 pub enum View {
     Waits {
         groups: Vec<WaitGroup>,
-        /// With the place that each is for, which is to be asked for its `Addressees`.
+        /// Each with its destination, which the client should then ask with an `Addressees` query.
         undelivered: Vec<(PlaceId, Undelivered)>,
         is_full: bool,
         /// Some failed children of launches that still run, each with its batch. Only in the first part.
@@ -105,29 +106,31 @@ pub struct Seen {
     pub agent: AgentId,
     pub is_server: bool,
     pub place: PlaceId,
-    /// Of two copies of an agent, the one with more is the newer. A home knows neither these
-    /// nor the trail.
+    /// Of two copies of an agent, the one with more hops is the newer. A home knows neither the hop
+    /// count nor the trail.
     pub hops: u64,
     pub trail: Trail,
     pub wait: Waited,
     pub dump: Option<Box<AgentDump>>,
-    /// Its home may have a newer image than any that is portrayed here.
+    /// The agent's home may have a newer image than the one that is dumped here.
     pub is_stale: bool,
 }
 
-/// A wait so far. Its times are lengths, since no two places need agree on the time of day.
+/// A wait that is in progress. Its times are durations, because places need not agree on the time of
+/// day.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Waited {
     pub cause: Cause,
     pub towards: Option<PlaceId>,
     pub length: Option<Duration>,
-    /// Only this leader has timed it, and it may have begun under another.
+    /// The length is a lower bound, because the wait may have begun under an earlier leader.
     pub is_at_least: bool,
     pub left: Option<Duration>,
     pub refusals: u64,
 }
 
-/// The API's type of the same name describes each. The earlier, the more likely to need an operator.
+/// What an agent waits for. The API's type of the same name describes each variant. Earlier variants
+/// are more likely to need an operator's attention.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Cause {
     InDoubt,
@@ -160,8 +163,8 @@ pub struct Example {
     pub wait: Waited,
 }
 
-/// An answer that a home has been offering for so long. Neither its mailbox nor its agent's place
-/// takes that agent to be held up.
+/// An answer to an agent that its home has been offering for `length` without a verdict. It is reported
+/// separately, because neither the mailbox nor the agent's place counts that agent as waiting.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Undelivered {
     pub resident: ResidentId,
@@ -169,7 +172,7 @@ pub struct Undelivered {
 }
 
 impl Undelivered {
-    /// In one look.
+    /// The most that one query asks about.
     pub const COUNT_MAX: usize = 8192;
 }
 
@@ -182,14 +185,15 @@ pub struct Tally {
     pub failed_children: u64,
     pub began: Option<Timestamp>,
     pub last_ended: Option<Timestamp>,
-    /// The home stands in for a lost one, which may have had launches of it.
+    /// The home stands in for a lost one, which may have had launches of this batch.
     pub is_lost: bool,
 }
 
-/// A summary of a failed agent, kept apart so that no outcomes are searched for it.
+/// A summary of a failed agent. It is stored separately, so that listing failures needs no search of
+/// the outcomes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Failed {
-    /// That of its launch.
+    /// The id of the agent's launch.
     pub id: Name,
     pub agent: AgentId,
     pub kind: String,
@@ -248,7 +252,8 @@ impl WaitGroup {
         self.consider(example);
     }
 
-    /// A launch is named once, however many of its agents wait.
+    /// Adds the example if it is among the longest. A launch is listed once, however many of its agents
+    /// wait.
     fn consider(&mut self, example: Example) {
         let is_as_long = |each: &Example| each.wait.length >= example.wait.length;
         let rank = self.longest.partition_point(is_as_long);

@@ -1,4 +1,5 @@
-//! Going through all that waits at a place, a part at a time, and saying what each waits for.
+//! Walking through everything that waits at a place, one page at a time, and saying what each item
+//! waits for.
 
 use std::time::Duration;
 
@@ -10,10 +11,11 @@ use crate::letter::{Letter, Post, Posts};
 use crate::resident::{Resident, Wait};
 use crate::state::{Item, Queued};
 
-/// An agent that tries again after a refusal counts as running, or in doubt, only after this long.
+/// An agent that retries after a refusal is shown as refused, unless it has been running or in doubt
+/// for this long.
 const RETRY_TIME_MAX: Duration = Duration::from_secs(2);
 
-/// Where a walk is. It goes through the variants in their order.
+/// A position in a walk. The walk goes through the variants in their order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Bookmark {
     #[default]
@@ -24,11 +26,12 @@ pub enum Bookmark {
     Mailbox(PlaceId, LaunchKey, AgentId),
 }
 
-/// What is not an agent's wait is a stop all the same, since it takes time to pass.
+/// One item of a walk. An item that is not an agent's wait has `None`, but still counts towards the
+/// page's limit, because it takes time to visit.
 pub type Stop = (Bookmark, Option<(LaunchKey, Seen)>);
 
 impl<'a> Inspector<'a> {
-    /// Machines, and what is on its way from them or has yet to become one.
+    /// Walks the residents, then the outbox, and then the launches that wait to start.
     pub(super) fn walk_agents(self, from: &Bookmark) -> impl Iterator<Item = Stop> + use<'a> {
         let (resident, item, queued) = match *from {
             Bookmark::Start => Default::default(),
@@ -70,7 +73,8 @@ impl<'a> Inspector<'a> {
         })
     }
 
-    /// Its innermost agent, which is the only one that can be waiting for anything outside it.
+    /// Describes the resident's innermost agent, which is the only one that can wait for anything
+    /// outside the machine.
     fn resident(self, resident: &Resident) -> Option<(LaunchKey, Seen)> {
         let boundary = resident.boundaries.last()?;
         let seen = Seen {
@@ -114,7 +118,8 @@ impl<'a> Inspector<'a> {
         }
     }
 
-    /// Any letter holds up its launch, for the home reads none of that machine's later ones before it.
+    /// Describes a letter to a home. Any undelivered letter holds up its launch, because the home
+    /// cannot read that machine's later letters before it.
     fn letter(self, to: PlaceId, sequence: Sequence, letter: &Posts) -> Option<(LaunchKey, Seen)> {
         let (agent, cause) = match letter.posts.last()? {
             Post::Ended { agent, .. } => (*agent, Cause::Reporting),
@@ -124,7 +129,8 @@ impl<'a> Inspector<'a> {
         Some((letter.launch.clone(), Seen::new(agent, self.state.id, wait)))
     }
 
-    /// The answer at this stop, if it is one. It does not say whose it is: only its place knows that.
+    /// The answer to an agent that is at this position in the outbox, if there is one. The answer names
+    /// only a resident id, so only its destination knows which agent it is for.
     pub(super) fn undelivered(self, bookmark: &Bookmark) -> Option<(PlaceId, Undelivered)> {
         let Bookmark::Outbox(to, sequence) = *bookmark else { return None };
         let Item::Letter(letter) = self.state.outbox.get(to, sequence)? else { return None };
@@ -134,7 +140,8 @@ impl<'a> Inspector<'a> {
         Some((to, Undelivered { resident, length: (self.offered_for)(to, sequence)? }))
     }
 
-    /// Whoever still waits for that answer. A wait that is younger than the answer is a later one.
+    /// The agent that still waits for this answer. A wait that began after the answer was offered is a
+    /// different, later wait.
     pub(super) fn addressee(self, answer: Undelivered) -> Option<Example> {
         let resident = self.state.residents.get(answer.resident)?;
         let Wait::Home { home, .. } = resident.wait else { return None };

@@ -1,4 +1,5 @@
-//! The destination's end of a handoff: one verdict for each offer, committed before it is told.
+//! The destination's end of a handoff: deciding one verdict for each offer, and committing the verdict
+//! before sending it.
 
 use std::time::Duration;
 
@@ -15,12 +16,12 @@ use crate::state::{Inbound, Known, Lifecycle, State};
 
 /// Launches may fill the upper half of a place no faster than this.
 const UPPER_HALF_FILL_TIME: Duration = Duration::from_secs(2);
-/// Longer than the longest backoff of `travel`.
+/// How long a refusal is remembered. This is longer than the longest backoff of `travel`.
 const REFUSAL_MEMORY: Duration = Duration::from_secs(3);
 const CROWDING_MEMORY: Duration = Duration::from_millis(200);
 
-/// Whether to let a launch start. Two full places can refuse each other's agents for ever, so
-/// launches give way long before hops are refused.
+/// Decides whether this place has room to start a launch. Two full places can refuse each other's
+/// agents for ever, so launches are delayed long before the place is full enough to refuse hops.
 #[derive(Clone, Default)]
 pub struct Admission {
     /// Until then, some agent here is taken to be waiting for room elsewhere.
@@ -28,8 +29,8 @@ pub struct Admission {
     /// Until then, some place that agents go to from here is taken to be over half full.
     crowded_until: Moment,
     next_paced_launch: Moment,
-    /// A congested node lets a launch in now and then, or a few large agents that never end would
-    /// keep all others out for ever.
+    /// A congested node still starts a launch now and then. Otherwise a few large agents that never end
+    /// would keep all others out for ever.
     next_trickle: Moment,
 }
 
@@ -54,7 +55,8 @@ impl Admission {
         !(is_full || is_shut || is_jammed || is_too_soon || state.residents.in_doubt() >= half)
     }
 
-    /// A little unused allowance is kept, since launches come in bursts.
+    /// Notes that a launch has started. A little unused allowance carries over, because launches come
+    /// in bursts.
     pub fn count_launch(&mut self, state: &State, context: Context<'_>) {
         let now = context.now;
         self.next_trickle = now + trickle_gap(context);
@@ -83,7 +85,7 @@ fn answer(to: &Message, body: Body) -> Message {
 }
 
 impl Leader {
-    /// An offer or a probe.
+    /// Handles an offer or a probe.
     pub(super) fn handle_offer(
         &mut self,
         committed: &State,
@@ -95,7 +97,7 @@ impl Leader {
             let message = answer(&message, Body::Verdict { verdict, advice });
             return self.outputs.push_back(Output::Send { message, is_retry: false });
         }
-        // A verdict that is still on its way to being committed will be told when it is.
+        // If the verdict is decided but not committed yet, do nothing. It is sent when it commits.
         let key = (message.to, message.from, message.sequence);
         let is_scanned = message.to == committed.id
             && self.scanned_offers.contains(&(message.from, message.sequence));
@@ -123,7 +125,7 @@ impl Leader {
         }
     }
 
-    /// Whether it is this place's to decide, and has not been.
+    /// Whether this place should decide the offer, and has not done so yet.
     pub(super) fn is_undecided(&self, offer: &Message) -> bool {
         let state = self.draft.state();
         state.listens_to(offer.from) && known(state, offer) == Some(Known::New)
@@ -170,7 +172,7 @@ impl Leader {
         }
     }
 
-    /// An offer's turn has come.
+    /// Decides an offer that has reached the front of the input queue.
     pub(super) fn decide(&mut self, context: Context<'_>, message: Message) {
         self.queued_offers.remove(&(message.to, message.from, message.sequence));
         let Body::Offer { floor, ref cargo } = message.body else { return };
@@ -196,7 +198,7 @@ impl Leader {
                 self.draft.change(Change::Launch(claimed));
             }
             Body::Offer { cargo: Cargo::Letter(letter), .. } => {
-                // A timeout that it sets counts from now.
+                // Update the clock first, so that a timeout in the letter counts from now.
                 self.draft.change(Change::Clock(self.clock.now()));
                 self.draft.change(Change::Read { at: message.to, from: message.from, letter });
                 self.run_woken_loans(context);

@@ -16,17 +16,18 @@ use crate::ids::{Moment, ResidentId};
 use crate::place::MapFreshness;
 use crate::step::MapUse;
 
-/// How often it is checked whether an agent that waits has been cancelled.
+/// How often to check whether a waiting agent has been cancelled.
 const REVIEW_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Default)]
 pub struct Unconfirmed {
     waiting: Vec<Waiting>,
-    /// These have waited, and their next step does not wait again for the same use of the map.
+    /// The residents that have already waited. Their next step does not wait again for the same use of
+    /// the map.
     released: BTreeMap<ResidentId, MapUse>,
     /// The confirmation that the waiting steps were last compared with.
     confirmed_at: Option<Moment>,
-    /// When they are next looked through, if no confirmation comes first.
+    /// When the waiting steps are next checked, unless a confirmation comes first.
     next_deadline: Option<Moment>,
 }
 
@@ -34,9 +35,9 @@ pub struct Unconfirmed {
 struct Waiting {
     id: ResidentId,
     used: MapUse,
-    /// It goes on once the map is known to have been current at this moment, or later.
+    /// The step may run once the map is known to have been current at this moment or later.
     since: Moment,
-    /// At this moment it goes on anyway.
+    /// At this moment the step may run even without a confirmation.
     deadline: Option<Moment>,
 }
 
@@ -52,7 +53,8 @@ impl Waiting {
 }
 
 impl Unconfirmed {
-    /// Says whether the step must be dropped. If so, [`Unconfirmed::release`] gives its agent back later.
+    /// Returns whether the step must be discarded. If so, [`Unconfirmed::release`] returns its agent
+    /// later.
     pub fn hold(&mut self, now: Moment, map: MapFreshness, id: ResidentId, used: MapUse) -> bool {
         let has_waited = self.released.remove(&id) >= Some(used);
         let waiting = match used {

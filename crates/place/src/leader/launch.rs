@@ -1,5 +1,5 @@
-//! The way of a launch: its registrar claims the id, and its home accepts it and then starts it.
-//! `state/claims.rs` explains why there are two places.
+//! The leader's handling of a launch: its registrar claims the id, and then its home accepts it and
+//! starts it. `state/claims.rs` explains why two places are involved.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -25,7 +25,7 @@ const BACKLOG_LAUNCHES_MAX: usize = 65_536;
 const VERDICT_TIMEOUT: Duration = Duration::from_secs(1);
 const TIMEOUT_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
-/// The clients of a registrar whose launches have been offered to their homes.
+/// The clients that wait at a registrar for their launches' homes to give a verdict.
 #[derive(Clone, Default)]
 pub struct WaitingClients {
     /// Each with the launch's home, and when to stop waiting for it.
@@ -101,8 +101,8 @@ impl Leader {
         Ok(None)
     }
 
-    /// At the home. A launch that can never start here is accepted, so that it gets an outcome.
-    /// The key is missing if the registrar has only asked whether there is room.
+    /// The home's verdict on a launch. A launch that can never start here is accepted, so that it gets
+    /// an outcome. `key` is `None` for a probe.
     pub(super) fn judge_launch(
         &self,
         context: Context<'_>,
@@ -148,8 +148,9 @@ fn check_new_claim(
     launch: &NewLaunch,
 ) -> Result<(), Rejection> {
     let (batch, home) = (&launch.terms.launch.batch, launch.terms.home);
-    // If this registrar and a launch's home were both lost, the launch may have run and left no
-    // trace. It is safe to let a repeat in only if that cannot start either.
+    // If this registrar and a launch's home were both lost, the launch may have run and left no trace.
+    // So an unknown id may be claimed only if its home is lost, because the launch then cannot start
+    // again.
     if state.home_for(at, batch)?.may_lack_launches_of(batch) && !state.loss_recovery.is_lost(home)
     {
         return Err(Rejection::Lost);

@@ -208,7 +208,7 @@ impl Leader {
         self.transmitter.hasten(context, place);
     }
 
-    /// Says whether there was room.
+    /// Queues an input, and returns whether there was room for it.
     fn enqueue(&mut self, input: Input) -> bool {
         let has_room = self.input_bytes < QUEUED_BYTES_MAX;
         if has_room {

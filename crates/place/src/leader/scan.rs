@@ -95,7 +95,7 @@ impl Leader {
         }
     }
 
-    /// Says whether there was room.
+    /// Starts a long scan, and returns whether there was room for it.
     fn start_scan(&mut self, work: Work) -> bool {
         let has_room = self.long_scans < LONG_SCANS_AT_ONCE_MAX;
         if has_room {

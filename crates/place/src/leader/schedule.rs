@@ -25,7 +25,7 @@ use crate::resident::{Resident, Wait, Wakeup};
 use crate::state::State;
 use crate::step::{AgentStep, AgentStepped, Effects, TableCall};
 
-/// About a third of a millisecond.
+/// The fuel for an inline attempt, which lasts about a third of a millisecond.
 const INLINE_FUEL: u64 = 100_000;
 /// Merely restoring and saving a larger image is too long for the place's own thread.
 const INLINE_BYTES_MAX: usize = 6 << 20;
@@ -191,7 +191,7 @@ impl Leader {
         self.scheduler.defer(id, reason);
     }
 
-    /// Says whether there was anything to run.
+    /// Runs or starts one step, and returns whether there was any.
     pub(super) fn run_next(&mut self, context: Context<'_>) -> bool {
         if let Some(id) = self.scheduler.contended.pop_front() {
             self.scheduler.exclusive = Some(id);

@@ -24,7 +24,7 @@ use crate::state::{Item, State};
 
 /// A larger cargo is preceded by a probe, so that a full place can refuse it without receiving it.
 const UNANNOUNCED_BYTES_MAX: usize = 256 << 10;
-/// The same, towards a place that has just refused an agent.
+/// The same limit, for an agent bound for a place that has just refused one as full.
 const UNANNOUNCED_TO_FULL_BYTES_MAX: usize = 1 << 10;
 const FIRST_RETRY_AFTER: Duration = Duration::from_millis(500);
 const RETRY_AFTER_MAX: Duration = Duration::from_secs(2);
@@ -55,9 +55,9 @@ struct Attempts {
     since: Moment,
     due: Moment,
     probes: u32,
-    /// How many probes had gone when the cargo last went.
+    /// How many probes had been sent when the cargo was last sent.
     probes_before_cargo: u32,
-    /// How many agents it counts as, in the work under way.
+    /// How many agents the offer counts as for backpressure.
     weight: u8,
     share: Share,
 }

@@ -1,4 +1,5 @@
-//! One batch at one home, with the little that is kept so that its progress can be shown at once.
+//! One batch at one home: its running launches, its outcomes, and counters that show its progress
+//! without a search of the outcomes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -13,15 +14,17 @@ use crate::ids::{Name, Timestamp};
 use crate::inspect::{Failed, Tally, View};
 
 const FAILURES_LISTED_MAX: usize = 32;
-/// So that one launch with many children does not fill the list.
+/// This limit keeps one launch with many children from filling the list.
 const CHILDREN_LISTED_PER_LAUNCH_MAX: usize = 4;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Batch {
     pub running: BTreeMap<Name, Launch>,
-    /// Those of its launches, until none runs. A lent agent's report needs its code.
+    /// The programs of the batch's launches, kept until none is running. The report on a lent agent
+    /// needs its program.
     pub programs: BTreeSet<ProgramHash>,
-    /// Those that stay until the batch is forgotten, because a failed agent's state needs them.
+    /// The programs that are kept until the batch is forgotten, because a failed agent's saved state
+    /// needs them.
     programs_of_failures: BTreeSet<ProgramHash>,
     pub outcomes: Outcomes,
     pub began: Option<Timestamp>,
@@ -30,14 +33,14 @@ pub struct Batch {
     first_failures: Vec<Arc<Failed>>,
     /// How many agents other than `main` have failed, not counting those that were cancelled.
     failed_children: u64,
-    /// The first few of them in each launch that still runs.
+    /// The first few failed children of each launch that is still running.
     children_of_running: BTreeMap<Name, Vec<Arc<Failed>>>,
-    /// The first few of them in launches that have ended.
+    /// The first few failed children of the launches that have ended.
     children_of_ended: Vec<Arc<Failed>>,
 }
 
 impl Batch {
-    /// Says whether it has frozen a block of outcomes.
+    /// Stores an outcome, and returns whether that filled a block of outcomes.
     pub fn file(&mut self, outcome: Outcome, clock: Timestamp) -> bool {
         let states = outcome.reports().filter_map(|report| report.failure.saved.as_ref());
         self.programs_of_failures.extend(states.map(|saved| saved.program));

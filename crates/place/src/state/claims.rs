@@ -38,7 +38,7 @@ pub struct Claim {
     pub home: PlaceId,
     /// Whether the home has accepted the launch. From then on the claim never changes.
     pub is_confirmed: bool,
-    /// As much of them as a report shows, in case the home is lost.
+    /// As much of the arguments as a report shows, in case the home is lost.
     arguments: Bytes,
 }
 
@@ -47,7 +47,7 @@ pub struct Claim {
 pub struct KnownLaunch {
     pub key: LaunchKey,
     pub home: PlaceId,
-    /// As much of them as a report shows, or nothing if the place does not have them.
+    /// As much of the arguments as a report shows, or nothing if the place does not have them.
     pub(super) arguments: Bytes,
 }
 
@@ -84,7 +84,7 @@ impl Claims {
         self.0.get(&key.batch)?.0.get(&key.id)
     }
 
-    /// The launches whose claims are confirmed, or else those whose claims are not.
+    /// The launches whose claims are confirmed, or with `false`, those whose claims are not.
     pub fn launches(&self, is_confirmed: bool) -> impl Iterator<Item = KnownLaunch> {
         self.0.iter().flat_map(move |(batch, claims)| {
             let key = |id: &Name| LaunchKey { batch: batch.clone(), id: id.clone() };
@@ -93,7 +93,7 @@ impl Claims {
         })
     }
 
-    /// About what they come to when they are encoded. It takes time for each claim.
+    /// The size of the claims when they are encoded. This takes time in proportion to their number.
     pub fn size_bytes(&self) -> u64 {
         postcard::experimental::serialized_size(self).expect("claims can be encoded") as u64
     }

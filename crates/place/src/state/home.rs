@@ -23,23 +23,26 @@ use crate::trace::Trace;
 const RESULTS_BYTES_MAX: usize = 1 << 20;
 const BATCHES_LISTED_MAX: usize = 256;
 
-/// The launch is new to the survivors, but `Refused` would say that it never began.
+/// The message for a launch that the surviving places do not know. It is not reported as `Refused`,
+/// because that would promise that it never began.
 const MAY_HAVE_RUN: &str = "the launch's first place was declared lost, so it was not run; if it \
                             had been launched before, it may have run then";
 const RETIRED: (&str, &str) = ("Refused", "the launch's first place refused it: retired");
 const LOST: (&str, &str) =
     ("Refused", "the launch's first place has been declared lost, and refused it: retired");
 
-/// All that other places and clients may want of a place even after it has retired.
+/// The part of a place's state that other places and clients may still need after the place has
+/// retired.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Home {
     pub inbound: Inbound,
     pub claims: Claims,
     batches: BTreeMap<Name, Batch>,
     loss: Loss,
-    /// Batches that it forgot before it retired, and that its successor could not forget then.
+    /// Batches that the place forgot before it retired. Its successor could not forget them at the
+    /// handover, because it still had running launches in them.
     pub forgotten: BTreeSet<Name>,
-    /// It answers only to the numbers of this era.
+    /// The home accepts only the sequence numbers of this era.
     pub era: Era,
 }
 
@@ -125,7 +128,8 @@ impl Home {
         })
     }
 
-    /// A stand-in cannot say that a batch is whole before the loss recovery has told it which are not.
+    /// A page of the batches' tallies. A stand-in is busy until the loss recovery has told it which
+    /// batches may be incomplete.
     pub fn tallies(
         &self,
         prefix: &Name,
@@ -176,7 +180,7 @@ impl Home {
         self.batches.get(&key.batch)?.outcomes.get(&key.id)
     }
 
-    /// About what it comes to when it is encoded. It takes time for each running launch.
+    /// The approximate size of the home when it is encoded. This takes time for each running launch.
     pub fn size_bytes(&self) -> u64 {
         let of_batch = |batch: &Batch| {
             let running = postcard::experimental::serialized_size(&batch.running);
@@ -243,7 +247,7 @@ impl State {
         self.counted_home(at)
     }
 
-    /// A stand-in can answer for nothing until the loss recovery has told it what survives.
+    /// The home `at`. A stand-in is busy until the loss recovery has told it what survives.
     pub(crate) fn counted_home(&self, at: PlaceId) -> Result<&Home, Rejection> {
         self.homes.get(&at).filter(|home| home.loss != Loss::Uncounted).ok_or(Rejection::Busy)
     }
@@ -302,8 +306,8 @@ impl State {
         }
     }
 
-    /// If `home` is lost, and its stand-in has no record of the launch, gives it a blank one. Says
-    /// whether it did. If none of the launch's letters were lost, the launch can then go on.
+    /// If `home` is lost and its stand-in has no record of the launch, creates a blank record, and
+    /// returns `true`. The launch can then continue, provided that none of its letters were lost.
     fn rebuild_record(&mut self, home: PlaceId, key: &LaunchKey) -> bool {
         self.homes.get(&home).is_some_and(|home| home.loss != Loss::None)
             && !self.forgotten.contains(&key.batch)
@@ -334,7 +338,8 @@ impl State {
 
     pub(super) fn read_lost_record(&mut self, known: KnownLaunch, events: &mut Vec<Event>) {
         let KnownLaunch { key, home, arguments } = known;
-        // A loss recovery finds every living agent, so a launch that is first heard of after it has none.
+        // A loss recovery finds every living agent. So if a launch first becomes known after the
+        // recovery, it has no living agents.
         let is_too_late = self.rebuild_record(home, &key) && self.counted_home(home).is_ok();
         self.with_launch(home, &key, events, |launch, effects| {
             launch.restore_arguments(arguments);
@@ -395,14 +400,16 @@ impl State {
         }
     }
 
-    /// Learns the names that another place knew, before answering in that place's stead.
+    /// Learns the names of the batches that another place had closed, before answering on that place's
+    /// behalf.
     pub(super) fn close_batches(&mut self, closed: ClosedBatches, events: &mut Vec<Event>) {
         for batch in closed.cancelled {
             if !self.is_closed(&batch) {
                 self.cancel_batch(batch, events);
             }
         }
-        // A launch can slip in while a batch is being forgotten, and must not lose its record.
+        // A launch can be accepted while its batch is being forgotten, and must not lose its launch
+        // record.
         for batch in closed.forgotten {
             if self.running_in(&batch) == 0 {
                 self.forget(batch, events);
@@ -419,7 +426,8 @@ impl State {
         self.cancellations.cancelled_batches.contains(batch) || self.forgotten.contains(batch)
     }
 
-    /// So that a leader does not hold every outcome twice.
+    /// Shares the full blocks of outcomes with the committed state, so that a leader does not hold them
+    /// twice.
     pub(crate) fn share_outcomes_of(&mut self, committed: &State, home: PlaceId, batch: &Name) {
         let own = self.homes.get_mut(&home).and_then(|home| home.batches.get_mut(batch));
         let other = committed.homes.get(&home).and_then(|home| home.batches.get(batch));
@@ -439,7 +447,8 @@ impl State {
         }
     }
 
-    /// Lets a running launch act, carries out what it asks for, and files its outcome if it has ended.
+    /// Calls `act` on a running launch, carries out the effects, and stores the outcome if the launch
+    /// has ended.
     pub(super) fn with_launch(
         &mut self,
         home: PlaceId,
@@ -494,7 +503,7 @@ impl State {
                 self.alarms.remove(&alarm)
             };
         }
-        // Every place hears of a cancelled batch from the client.
+        // A cancelled batch needs no announcement, because the client tells every place about it.
         if !self.cancellations.cancelled_batches.contains(&key.batch) {
             for (agent, cancellation) in effects.cancellations {
                 let target = Target { launch: key.clone(), agent };

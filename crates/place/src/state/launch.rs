@@ -23,20 +23,21 @@ use crate::resident::{Limits, Wakeup};
 use crate::trace::{Happening, Note, Trace};
 
 const OUTPUT_BYTES_MAX: usize = 64 << 20;
-/// A budget of children does not stop children that each have a few, so the launch has one too:
-/// this many at once, on top of one agent's budget.
+/// The budget of children applies to each agent, so it cannot stop a deep tree of agents. The launch as
+/// a whole may therefore have only this many living agents more than one agent's budget.
 const AGENTS_HEADROOM: u64 = 100_000;
-/// An agent may be joined at any time, so its value or report is kept until the launch ends. They
-/// may come to so many of an agent's memory budgets, and the spare bytes on top.
+/// An agent may be joined at any time, so its value or report is kept until the launch ends. Together
+/// they may take this many times an agent's memory budget, plus `KEPT_BYTES_HEADROOM`.
 const KEPT_BUDGETS_MAX: u64 = 4;
 const KEPT_BYTES_HEADROOM: u64 = 64 << 20;
-/// An outcome travels in one piece, so reports beyond this are cut down to their gist.
+/// An outcome travels in one piece, so reports beyond this total are cut down to the start of their
+/// message.
 const WHOLE_FAILURES_BYTES_MAX: u64 = 128 << 20;
 const GIST_BYTES_MAX: usize = 80;
-/// The whole states of failed children are kept up to this, which leaves the home's own state well
-/// under what can be sent to a replica. That of `main` is always kept.
+/// The saved states of failed children are kept up to this total, which keeps the home's own state well
+/// below what can be sent to a replica. The state of `main` is always kept.
 const SAVED_BYTES_MAX: u64 = 1 << 30;
-/// A launch with more agents than this is lent no more, which bounds the images that its home holds.
+/// A launch with more agents than this makes no new loans, which limits the images that its home holds.
 const LENDERS_MAX: u64 = 4096;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -44,9 +45,9 @@ pub struct Launch {
     pub(super) limits: Limits,
     /// `None` if the record was rebuilt after its home was lost.
     program: Option<ProgramHash>,
-    /// For the report, if an agent is lost and nothing newer survives.
+    /// The launch's arguments, for the report on a lost agent of which nothing newer survives.
     arguments: Bytes,
-    /// By their outermost agents.
+    /// The launch's machines, by their outermost agents.
     pub(super) machines: BTreeMap<AgentId, Correspondent>,
     pub(super) members: BTreeMap<AgentId, Member>,
     pub(super) cancellation: Option<Cancellation>,
@@ -68,7 +69,7 @@ pub struct Launch {
     failures: Vec<Report>,
     failures_bytes: u64,
     saved_bytes: u64,
-    /// What its ended agents have left behind.
+    /// The size of the values and reports of the agents that have ended.
     kept_bytes: u64,
 }
 
@@ -92,15 +93,16 @@ impl Correspondent {
 pub struct Effects {
     pub clock: Timestamp,
     pub wakeups: Vec<(Address, Wakeup)>,
-    /// In place of wakeups, for the machines that are lent.
+    /// The lent machines whose waits have ended. They get no entry in `wakeups`.
     pub woken: Vec<Woken>,
-    /// Each with whether it is to be set or cleared.
+    /// The timeouts to set (`true`) or to clear (`false`).
     pub alarms: Vec<(AgentId, Timestamp, bool)>,
     pub cancellations: Vec<(Option<AgentId>, Cancellation)>,
     pub has_news: bool,
     /// The children that have just failed, other than by being cancelled.
     pub failed_children: Vec<Failed>,
-    /// The launch has been written off, but some of its agents may still be about.
+    /// The launch has been stopped because of lost letters, and may have agents that its home does not
+    /// know of. Its cancellation must therefore outlast it.
     pub leaves_orphans: bool,
 }
 
@@ -157,7 +159,8 @@ impl Launch {
         }
     }
 
-    /// A blank record for a launch whose home was lost. A liveness report of any agent corrects its limits.
+    /// A blank record for a launch whose home was lost. Its limits are corrected when any of its agents
+    /// is reported alive.
     pub fn rebuilt() -> Launch {
         let mut launch = Launch { is_rebuilt: true, ..Launch::blank() };
         launch.list_the_living(false);
@@ -212,7 +215,8 @@ impl Launch {
         self.members.values().filter(|member| member.has_mailbox()).count() as u64
     }
 
-    /// If its counts are wrong, its owner is told so, and the place's other launches go on.
+    /// If the launch ended without a result, the home miscounted its agents. That is reported as a
+    /// failure of this launch, so that the place's other launches can continue.
     pub fn into_outcome(self, id: Name, home: PlaceId) -> Outcome {
         let message = "the launch's home lost count of its agents";
         let miscounted = || Err(Box::new(Report::bare("MachineFault", message, home)));
@@ -232,7 +236,8 @@ impl Launch {
         self.end(AgentId::FIRST, End::Failed(Box::new(report)), effects);
     }
 
-    /// Most launches say nothing until they end, so nothing is kept for them until they do.
+    /// Creates the entries for the first agent. That is put off until they are needed, because most
+    /// launches send nothing until they end.
     pub(super) fn meet_first_agent(&mut self) {
         if self.members.is_empty() {
             self.members.insert(AgentId::FIRST, Member::new(false));
@@ -259,8 +264,8 @@ impl Launch {
         self.stop_if_deadlocked_by_loss(effects);
     }
 
-    /// The posts of a step taken here. All of that machine's letters have been read, and it sends no
-    /// more until it is given back.
+    /// Reads the posts of a step that a lent machine took here. They need no number: all the machine's
+    /// letters have been read, and it sends no more until it is given back.
     pub(super) fn read_unnumbered(
         &mut self,
         machine: AgentId,
@@ -280,7 +285,8 @@ impl Launch {
         }
     }
 
-    /// Whether a machine that has sent so many letters has had fewer read.
+    /// Whether the home has yet to read some of the first `sent` letters of a machine that has not
+    /// ended.
     pub(super) fn lacks_letters(&self, machine: AgentId, sent: u64) -> bool {
         let has_ended = self.members.get(&machine).is_some_and(|member| !member.has_mailbox());
         !has_ended
@@ -307,7 +313,8 @@ impl Launch {
         Some(letter)
     }
 
-    /// Returns a machine whose letters may now be read.
+    /// Acts on one post. If the post announces a new machine, returns that machine, whose letters may
+    /// now be read.
     fn read_post(
         &mut self,
         machine: AgentId,
@@ -422,7 +429,8 @@ impl Launch {
         self.failures.push(report);
     }
 
-    /// Stops every agent. Those that wait here are told at once, and the rest must be found.
+    /// Stops every agent of the launch. The agents that wait here are told at once. The others may be
+    /// at any place, so the cancellation has to be announced.
     pub fn cancel(&mut self, cancellation: Cancellation, effects: &mut Effects) {
         if self.cancellation.is_some() || self.has_ended() {
             return;
@@ -434,8 +442,8 @@ impl Launch {
         for agent in waiting {
             self.wake(agent, Wakeup::Cancelled(cancellation), effects);
         }
-        // With no agent left to call it, a server is on its way to wait here, unless it is still
-        // at work for a caller that has failed.
+        // Once no agent is left to call it, a server will come to wait here and needs no announcement.
+        // The exception is a server that is still working for a caller that has failed.
         let will_all_come = cancellation == Cancellation::LaunchEnded
             && !self.members.values().any(Member::is_serving);
         if !is_everyone && !will_all_come {

@@ -33,7 +33,8 @@ impl Launch {
         let living =
             self.members.iter().filter(|(_, member)| member.has_mailbox() && !is_unstarted);
         let unseen = living.map(|(agent, _)| *agent).collect();
-        // A machine whose birth was lost may have ended long since, and left only these.
+        // If the post that announced a machine was lost, the machine may have ended long ago. Its
+        // unread letters are then the only sign of it.
         let unread =
             self.machines.iter().filter_map(|(id, each)| Some((*id, each.last_unread()? + 1)));
         let letters_sent = unread.collect();
@@ -53,8 +54,8 @@ impl Launch {
         }
     }
 
-    /// A letter that was lost may have held a message or a birth, so nothing after it can be
-    /// trusted to mean what its source says. The launch is then written off as a whole.
+    /// Whether any of the launch's letters were lost. A lost letter may have held a message or a birth,
+    /// so what follows it may not be what the program's source says. The whole launch is then stopped.
     fn has_gap(&self, loss_check: &LossCheck) -> bool {
         self.has_lost_letters
             || loss_check
@@ -64,7 +65,8 @@ impl Launch {
             || loss_check.unseen.iter().any(|agent| self.has_unread_letters(*agent))
     }
 
-    /// The copies of those whom `judge` would fail, where they are newer than any report so far.
+    /// The home's copies of the lent agents that `judge` would fail, if they are newer than any report
+    /// so far.
     pub fn unreported_loans(&self) -> impl Iterator<Item = (AgentId, PlaceId, &Loan)> {
         self.loss_check.iter().flat_map(move |loss_check| {
             let has_gap = self.has_gap(loss_check);
@@ -73,7 +75,8 @@ impl Launch {
                 members.filter(move |(agent, _)| has_gap || loss_check.unseen.contains(agent));
             failing.filter_map(|(agent, member)| {
                 let (place, loan) = member.newest_loan()?;
-                // Of two states at one place, that of the departure is the later.
+                // With equal hop counts, the stranded copy is the newer, because it was made when the
+                // agent left that place.
                 let is_newer = loss_check.stranded.get(agent).is_none_or(|it| it.hops < loan.hops);
                 is_newer.then_some((*agent, place, loan))
             })
@@ -101,7 +104,8 @@ impl Launch {
             self.has_lost_an_agent |= !self.has_seen_end_of(agent);
             self.end_as_lost(agent, cancellation, None, lost_place, effects);
         }
-        // An agent that got away may be lost another day, and leave nothing newer.
+        // Keep the stranded copies of agents that survived. If such an agent is lost later, its copy
+        // may be the newest state that remains.
         let stranded = self.loss_check.take().map(|it| it.stranded).filter(|it| !it.is_empty());
         self.loss_check =
             stranded.map(|stranded| Box::new(LossCheck { stranded, ..LossCheck::default() }));
@@ -135,15 +139,16 @@ impl Launch {
         self.end(agent, End::Failed(Box::new(report)), effects);
     }
 
-    /// Reads a letter of a launch that has lost others. Its messages and output cannot be trusted, so all
-    /// that counts is which agents have stopped, and in what state. Each of them fails as lost.
+    /// Reads a letter of a launch that has lost other letters. Its messages and output cannot be
+    /// trusted, so the only thing that counts is which agents have stopped, and in what state. Each of
+    /// those agents fails as lost.
     pub(super) fn read_after_gap(
         &mut self,
         address: Address,
         posts: Vec<Post>,
         effects: &mut Effects,
     ) {
-        // Agents whose births were lost may still be about when the last known one has ended.
+        // Agents whose births were lost may still be running when the last known agent has ended.
         effects.leaves_orphans = true;
         for post in posts {
             match post {
@@ -159,11 +164,11 @@ impl Launch {
         }
     }
 
-    /// A lost agent may have been about to send what the others wait for. On machines that never fail
-    /// they would have gone on, so they must not wait for ever in silence.
+    /// Stops the launch if its agents are deadlocked because one was lost. The lost agent may have been
+    /// about to send what the others wait for, and they must not wait for ever without a report.
     ///
-    /// Only an agent of the launch can end a wait that has no timeout, and a machine that waits here
-    /// has no letter on its way. So once every machine waits like that, none can ever go on.
+    /// Only another agent of the launch can end a wait that has no timeout, and a machine that waits
+    /// here has no letter in flight. So once every machine is in such a wait, none can ever continue.
     pub(super) fn stop_if_deadlocked_by_loss(&mut self, effects: &mut Effects) {
         if self.has_lost_an_agent && self.untimed_waiters == self.machines.len() as u64 {
             self.cancel(Cancellation::WaitsForLostAgent, effects);

@@ -1,7 +1,7 @@
 //! The replicated state of a place, and how each change applies to it.
 //!
-//! Applying is deterministic and cannot fail. Besides changing the state it reports [`Event`]s,
-//! which only a leader has a use for.
+//! Applying a change is deterministic and cannot fail. It also reports [`Event`]s, which only a leader
+//! uses.
 
 mod backlog;
 mod batch;
@@ -61,7 +61,7 @@ pub struct State {
     pub(crate) id: PlaceId,
     pub(crate) lifecycle: Lifecycle,
     pub(crate) capacity: u64,
-    /// The session in which it was last changed.
+    /// The session in which the capacity was last changed.
     pub(crate) capacity_session: SessionId,
     /// The steady clock, which times every wait. See `leader/clock.rs`.
     pub(crate) clock: Timestamp,
@@ -71,13 +71,13 @@ pub struct State {
     pub(crate) residents: Residents,
     pub(crate) alarms: BTreeSet<(Timestamp, Alarm)>,
     pub(crate) outbox: Outbox,
-    /// Its own, and those of the retired places that it answers for.
+    /// The place's own home, and the homes of the retired and lost places that it answers for.
     pub(crate) homes: BTreeMap<PlaceId, Home>,
     pub(crate) woken: WokenLoans,
     pub(crate) queue: Queue,
     pub(crate) cancellations: Cancellations,
     pub(crate) loss_recovery: LossRecovery,
-    /// It knows that it has forgotten its past, and does nothing more.
+    /// The place has found that it lost committed data, and has stopped serving.
     pub(crate) is_halted: bool,
     pub(crate) forgotten: imbl::OrdSet<Name>,
     pub(crate) sessions: Sessions,
@@ -93,7 +93,7 @@ pub enum Alarm {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Event {
-    /// Its wait is over.
+    /// The resident's wait is over.
     Runnable(ResidentId),
     /// There is something new in the outbox.
     Outbound { to: PlaceId, sequence: Sequence },
@@ -107,23 +107,23 @@ pub enum Event {
     BlockFull { home: PlaceId, batch: Name },
 }
 
-/// A place in numbers.
+/// Statistics about a place, for display.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
     pub capacity: u64,
-    /// It includes all that are in doubt, and so a server too, but only while it is.
+    /// Includes the agents that are in doubt. A server is included only while it is in doubt.
     pub agents: u64,
     pub in_doubt: u64,
     pub servers: u64,
     pub mailboxes: u64,
     /// Launches whose home this is, and that have not ended.
     pub launches_running: u64,
-    /// Those of them that wait for room at their first place.
+    /// How many of the running launches still wait for room to start.
     pub launches_waiting: u64,
     /// Offers and letters that have no verdict yet.
     pub unsettled: u64,
     pub rows: u64,
-    /// Its disks have forgotten what it had committed, and it waits to be declared lost.
+    /// The place has lost committed data, and waits to be declared lost.
     pub is_halted: bool,
 }
 
@@ -138,7 +138,7 @@ impl From<postcard::Error> for Malformed {
 }
 
 impl State {
-    /// A place as it begins. Every replica must be given the same.
+    /// The initial state of a place. Every replica must start from the same arguments.
     pub fn new(id: PlaceId, capacity: u64, tables: &[Name]) -> State {
         let mut state = State {
             id,
@@ -176,7 +176,7 @@ impl State {
 
     /// The state after these records, as far as they can be read.
     pub fn with_records<'a>(mut self, records: impl Iterator<Item = &'a Bytes>) -> State {
-        // An empty entry only begins a leader's term.
+        // An empty entry only marks the start of a leader's term.
         let _ = records
             .filter(|record| !record.is_empty())
             .try_for_each(|record| self.apply_record(record));
@@ -199,7 +199,7 @@ impl State {
         of_residents.chain(of_homes).chain(on_their_way).collect()
     }
 
-    /// The memory held by agents and by launches that wait, which is what a flood would fill.
+    /// The memory that is held by agents and by waiting launches, which is what grows under overload.
     pub fn load_bytes(&self) -> usize {
         self.residents.size_bytes() + self.queue.size_bytes()
     }
@@ -208,7 +208,7 @@ impl State {
         &self.document
     }
 
-    /// Each by its destination and its number on that channel.
+    /// The hops that are in doubt, each as its destination and its sequence number on that channel.
     pub fn hops_in_doubt(&self) -> impl Iterator<Item = (PlaceId, Sequence)> {
         let hops = self.outbox.iter().filter(|(_, _, item)| matches!(item, Item::Hop(_)));
         hops.map(|(to, sequence, _)| (to, sequence))
@@ -220,7 +220,7 @@ impl State {
         self.accepted_launches().chain(unconfirmed)
     }
 
-    /// The same, without those that their homes may yet refuse.
+    /// Like `known_launches`, without the launches that their homes may still refuse.
     fn accepted_launches(&self) -> impl Iterator<Item = KnownLaunch> {
         let of_homes = self.homes.iter().flat_map(|(id, home)| home.known_launches(*id));
         let terms = self.residents.iter().map(|(_, resident)| &resident.terms);
@@ -244,7 +244,8 @@ impl State {
     }
 
     pub(crate) fn apply(&mut self, change: Change, events: &mut Vec<Event>) {
-        // Only after these does the leader look for woken loans.
+        // The leader checks for woken loans only after these changes. After any other, they are given
+        // back at once.
         let may_leave_loans =
             matches!(change, Change::Read { .. } | Change::StepAtHome(_) | Change::GiveBack);
         match change {
@@ -366,7 +367,7 @@ impl State {
         }
     }
 
-    /// As of the last record of the time. It is for display.
+    /// The time of day as of the last `Clock` change. It is for display only.
     pub(crate) fn time_of_day(&self) -> Timestamp {
         Timestamp(self.clock.0.saturating_add_signed(self.wall_offset_micros))
     }
@@ -386,7 +387,7 @@ pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Malformed> {
     decode_first(bytes).map(|(value, _)| value)
 }
 
-/// Also gives the bytes that follow it.
+/// Decodes a value, and also returns the bytes that follow it.
 pub fn decode_first<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8]), Malformed> {
     match bytes.split_first() {
         Some((&FORMAT_VERSION, rest)) => Ok(postcard::take_from_bytes(rest)?),

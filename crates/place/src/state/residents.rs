@@ -59,7 +59,7 @@ impl Residents {
         self.next_id
     }
 
-    /// Ids are never used again, so it has left for good.
+    /// Whether the resident has left for good. Ids are never reused, so it cannot come back.
     pub fn has_left(&self, id: ResidentId) -> bool {
         id < self.next_id && self.get(id).is_none()
     }
@@ -102,7 +102,8 @@ impl State {
         if hollow.is_empty() { self == other } else { hollowed(self) == hollowed(other) }
     }
 
-    /// Whether it lacks the image of a resident that has not left by this or a later committed state.
+    /// Whether this state lacks the image of a resident that is still present in `later`, which is this
+    /// committed state or a later one.
     pub fn lacks_payload_for(&self, later: &State) -> bool {
         self.hollow_residents().any(|id| later.residents.get(id).is_some())
     }
@@ -188,7 +189,8 @@ impl State {
         }
     }
 
-    /// The only way out of doubt.
+    /// Applies the verdict on a hop. Apart from a fence, this is the only way in which a hop stops
+    /// being in doubt.
     pub(super) fn settle_hop(&mut self, id: ResidentId, verdict: Verdict, events: &mut Vec<Event>) {
         let in_doubt = self.take(id).filter(|resident| matches!(resident.wait, Wait::Hop { .. }));
         let mut resident = in_doubt.expect("a verdict is for an agent in doubt");

@@ -10,8 +10,9 @@ use crate::backstop::{Backstop, Fault, unmetered_time};
 use crate::command::Report;
 use crate::resident::{Form, Wait};
 
-/// Collecting, saving and measuring a heap cost no fuel, and a large allocation is paid for once it is
-/// filled. They are allowed the time that decoding this fraction of the memory budget would be.
+/// Collecting, saving and measuring a heap cost no fuel, and a large allocation is charged only after
+/// it is filled. To cover that work, a step is allowed the time that it would take to decode its memory
+/// budget divided by this number.
 const HEAP_DIVISOR: u64 = 256;
 
 impl AgentStep {
@@ -28,7 +29,7 @@ impl AgentStep {
         backstop.run(launch, unmetered_time(self.input_bytes()), || self.attempt(fuel))
     }
 
-    /// For a run with all the fuel of its budget.
+    /// The CPU time that a long step may take without spending fuel.
     pub(crate) fn unmetered_time(&self) -> Duration {
         let heap_bytes = self.memory_bytes() / HEAP_DIVISOR;
         unmetered_time(self.input_bytes() + heap_bytes as usize)
@@ -46,7 +47,8 @@ impl AgentStep {
         self.resident.terms.limits.memory_bytes.min(self.host_memory_bytes)
     }
 
-    /// The report shows the state before the step. If reading that state is blamed too, it is dropped.
+    /// Makes the step fail its agent without running it. The report shows the state before the step. If
+    /// decoding that state hangs or crashes too, a second call discards the state.
     pub(crate) fn blame(&mut self, fault: Fault) {
         if self.fault.replace(fault).is_some() {
             self.resident.form = Form::Image(Bytes::new());

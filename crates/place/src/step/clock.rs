@@ -8,13 +8,16 @@
 
 use crate::ids::Timestamp;
 
-/// Slower than any real machine runs ordinary instructions.
+/// The rate at which fuel advances the time. Real hosts spend fuel on ordinary instructions more slowly
+/// than this, so those instructions do not put an agent ahead of its place.
 const FUEL_PER_MICROSECOND: u64 = 1000;
-/// While an agent is ahead of its place, only its calls of `now()` move its clock. Some builtins take far
-/// less time than their fuel suggests, so by fuel its lead could grow from step to step.
+/// While an agent is ahead of its place, only its calls of `now()` advance its clock. Fuel is not used
+/// then, because some builtins take far less time than their fuel suggests, and the agent could get
+/// further ahead with every step.
 const READINGS_PER_MICROSECOND: u64 = 20;
-/// If the place is further behind than this, one of the clocks was wrong. The agent then takes the
-/// place's time, or else one brief jump ahead would leave it wrong for days.
+/// If the place is further behind the agent than this, one of the clocks was wrong. The agent then
+/// takes the place's time. Otherwise one brief forward jump of a clock could leave the agent wrong for
+/// days.
 const LEAD_MAX_MICROS: u64 = 2_000_000;
 
 pub struct AgentClock {

@@ -10,8 +10,9 @@ use crate::command::Report;
 use crate::letter::{Cancellation, End, Letter, Post};
 use crate::resident::{Form, Wait, Wakeup};
 
-/// Many agents inside one machine can fail in one step, and each may reach all of its data. Once their
-/// whole states come to this, only that of the outermost agent is still saved.
+/// Many agents inside one machine can fail in one step, and the state of each may include all the
+/// machine's data. Once their saved states reach this total, only the outermost agent's state is still
+/// saved.
 pub(super) const SAVED_BYTES_MAX: usize = 64 << 20;
 
 pub(super) fn dropped(kind: &str, message: &str) -> Dropped {
@@ -33,7 +34,8 @@ impl AgentStep {
         effects
     }
 
-    /// Whether the agent is lost is for the loss recovery to say. To any caller it has left either way.
+    /// Reports an agent that was in doubt towards a lost place. The loss recovery decides whether the
+    /// agent is lost. Either way, any caller continues as if the agent had left.
     pub(super) fn stranded(&self) -> Effects {
         let mut effects = self.no_effects();
         let Some(boundary) = effects.resident.boundaries.pop() else { return effects };
@@ -55,7 +57,8 @@ impl AgentStep {
         effects
     }
 
-    /// The traceback shows where the step broke off, and the frames show the state before it.
+    /// Fails an agent whose step was discarded. The traceback shows where the step stopped, and the
+    /// frames show the state before the step.
     pub(super) fn dropped(&self, failure: Failure) -> Effects {
         self.fail(true, |machine, _| {
             Some(match machine {
@@ -65,7 +68,8 @@ impl AgentStep {
         })
     }
 
-    /// Before an agent's first step, all its state is its arguments.
+    /// Completes the failure of an agent that has no image yet. Its only state is its arguments or its
+    /// task.
     fn without_machine(&self, mut failure: Failure) -> Failure {
         let at_failure = std::mem::take(&mut failure.frames);
         if let Form::Task(task) = &self.resident.form {
@@ -100,7 +104,8 @@ impl AgentStep {
         Some(SavedState { program, encoding: Encoding::Image, bytes })
     }
 
-    /// Fails the innermost boundary, and unless its callers are spared, each of those in turn.
+    /// Fails the innermost agent and then, unless `exempts_callers` is set, each of its callers in
+    /// turn.
     fn fail(
         &self,
         exempts_callers: bool,

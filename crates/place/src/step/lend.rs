@@ -7,7 +7,7 @@ use super::{AgentStep, Effects};
 use crate::letter::{Loan, Post};
 use crate::resident::{Boundary, Wait, Wakeup};
 
-/// A step at the home may use this much. A longer one is better spread over the places.
+/// The fuel for a step at the home. Longer steps run at the agents' own places, which spreads the load.
 pub const HOME_FUEL: u64 = 5_000;
 /// Only small images are lent, because the home stores the image after each step there, and letters
 /// carry it even when it turns out not to be needed.

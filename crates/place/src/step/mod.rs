@@ -58,15 +58,16 @@ pub struct Effects {
     pub posts: Vec<Post>,
     /// New machines at this place.
     pub spawned: Vec<Resident>,
-    /// Its outermost agent, in whose name the posts go.
+    /// The machine's outermost agent, in whose name the posts are sent.
     pub machine: AgentId,
-    /// The machine afterwards. With no boundaries it is no more.
+    /// The machine after the step. If it has no boundaries left, it has ended.
     pub resident: Resident,
     pub table_call: Option<TableCall>,
-    /// For its home. It is no post, since the agent may be posting from somewhere else by now.
+    /// The report on a stranded agent, for its home. It is not a numbered post, because the agent may
+    /// be sending posts from another place by now.
     pub stranded: Option<Letter>,
     pub map_use: MapUse,
-    /// When it began, by the place's steady clock.
+    /// When the step began, by the place's steady clock.
     pub clock: Timestamp,
 }
 
@@ -77,7 +78,7 @@ pub enum MapUse {
     None,
     /// The answer to `places()`.
     Listed,
-    /// That there is no place of some name. Nothing follows this in a step.
+    /// That no place has some name. The step ends right after this answer.
     NotFound,
 }
 
@@ -100,7 +101,7 @@ impl Reads {
     pub fn still_hold(&self, tables: &Tables) -> bool {
         let mut transaction = Transaction::new(tables);
         let repeats = |(name, operation, answer): &(String, TableOperation, Answer)| {
-            // A scan that has grown differs, and need not be finished to show it.
+            // A scan whose result has grown is already known to differ, so it need not be finished.
             let bytes_max = answer_bytes(answer);
             transaction.perform_within(name, operation, bytes_max).as_ref() == Some(answer)
         };
@@ -111,20 +112,21 @@ impl Reads {
 
 /// Why a step has no effects of its own.
 enum Dropped {
-    /// It has used up an inline attempt's allowance of fuel, not its budget. Or it is at home, and needs its place.
+    /// The step used up the fuel of an inline attempt, but not its budget. Or it ran at the home, and
+    /// needs its own place.
     Unfinished,
     Failed(Box<waypoint_machine::Failure>),
 }
 
 impl AgentStep {
-    /// Runs it with all the fuel of its budget.
+    /// Runs the step with all the fuel of its budget.
     pub fn run(self) -> AgentStepped {
         let (effects, reads) =
             self.attempt(u64::MAX).expect("only an inline attempt is left unfinished");
         AgentStepped { id: self.id, effects, reads }
     }
 
-    /// Runs it with at most so much fuel, or gives `None` if that is too little.
+    /// Runs the step with at most this much fuel, or returns `None` if that is too little.
     pub(crate) fn attempt(&self, fuel: u64) -> Option<(Effects, Reads)> {
         let cancellation = match self.resident.wait {
             Wait::Over(Wakeup::Cancelled(cancellation)) => Some(cancellation),
@@ -140,13 +142,14 @@ impl AgentStep {
         if let Some(fault) = self.fault {
             return Some((self.blamed(fault), unread));
         }
-        // A bug in the machine must not kill each new leader in turn.
+        // Catch panics, so that a bug in the interpreter cannot crash each new leader in turn.
         let ran = catch_unwind(AssertUnwindSafe(|| run::run(self, fuel)));
         match ran.unwrap_or_else(|_| Err(failure::dropped("MachineFault", "the machine panicked")))
         {
             Ok(done) => Some(done),
             Err(Dropped::Unfinished) => None,
-            // No read can be held against a step that leaves no trace: it failed as of its start.
+            // A discarded step writes nothing and counts as having failed when it began, so its reads
+            // need no check.
             Err(Dropped::Failed(failure)) => Some((self.dropped(*failure), unread)),
         }
     }

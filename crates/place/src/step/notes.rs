@@ -15,7 +15,8 @@ impl AgentStep {
         self.resident.terms.tracing != Tracing::Off
     }
 
-    /// It is posted even if the step is dropped, for an arrival stands.
+    /// The note on how the last wait ended. It is posted even if the step is discarded, because an
+    /// arrival has happened either way.
     pub(super) fn opening_note(&self) -> Option<Post> {
         let boundary = self.resident.boundaries.last().filter(|_| self.is_traced())?;
         let Wait::Over(wakeup) = &self.resident.wait else { return None };
@@ -53,7 +54,8 @@ impl Run<'_> {
         Ok(())
     }
 
-    /// The walk costs less than the exact image that has just been made in vain.
+    /// Notes why a hop is too large. Measuring costs less than making the image that has just been
+    /// rejected.
     pub(super) fn note_too_large(&mut self, image_bytes: usize) -> Result<(), Dropped> {
         if self.step.is_traced() {
             let memory = self.measure(&self.machine, Extent::Agent)?;
@@ -63,7 +65,8 @@ impl Run<'_> {
         Ok(())
     }
 
-    /// Unlike other posts it is not held against the budget, or tracing could fail an agent.
+    /// Posts a note. Unlike other posts, it does not count against the budget, so tracing cannot fail
+    /// an agent.
     fn note(&mut self, happening: Happening) {
         let Some(boundary) = self.effects.resident.boundaries.last() else { return };
         let whereabouts = self.machine.whereabouts();

@@ -24,7 +24,8 @@ pub(super) const HOP_BYTES_MAX: usize = 16 << 20;
 /// What one step may ask its place to store, whatever its budget.
 const EFFECT_BYTES_MAX: u64 = 256 << 20;
 const READS_KEPT_BYTES_MAX: usize = 8 << 20;
-/// An inline attempt that has saved this much of failed agents leaves any further one to another thread.
+/// An inline attempt that has saved this many bytes of failed agents' states gives up at the next
+/// failure, and the step runs on a worker thread instead.
 const INLINE_SAVED_BYTES_MAX: usize = 64 << 10;
 /// What a request costs, in instructions, besides its bytes.
 const REQUEST_FUEL: u64 = 100;
@@ -54,7 +55,7 @@ pub(super) struct Run<'a> {
 enum Next {
     Continue,
     Wait(Wait),
-    /// The machine is no more.
+    /// The machine's last agent has ended.
     Finish,
 }
 
@@ -198,7 +199,8 @@ impl Run<'_> {
             .ok_or_else(|| dropped("MachineFault", "the machine has a boundary that nobody made"))
     }
 
-    /// What the program did wrong itself ends its step like any other end. The rest drops the step.
+    /// Handles an agent's failure. An error in the program ends the agent like a return, and the step's
+    /// effects are kept. Any other failure, such as an exceeded budget, discards the step.
     fn fail(&mut self, failure: Failure) -> Result<Next, Dropped> {
         let mut failure = self.with_memory_if_to_blame(failure)?;
         if !failure.is_exception && failure.kind != "Unsupported" {
@@ -238,7 +240,8 @@ impl Run<'_> {
         self.effects.resident.boundaries.pop();
         Ok(match self.effects.resident.boundaries.len() {
             0 => Next::Finish,
-            // The caller's step is its own, with its own fuel and its own blame.
+            // The caller resumes in a new step, so that it gets its own fuel, and its failure cannot
+            // undo this step.
             depth if depth < self.first_depth => {
                 Next::Wait(Wait::Over(Wakeup::Answer(Answer::Ended)))
             }
@@ -397,7 +400,8 @@ impl Run<'_> {
         if self.innermost()?.inbox.is_empty() {
             return self.ask_home(Awaited::Message { timeout_seconds });
         }
-        // At home the next step follows at once: all stand or none does, so nobody can tell.
+        // At the home, the next step continues within this one. Either all of them commit or none does,
+        // so the program cannot see the difference.
         if self.step.is_at_home
             && let Some(message) = self.innermost()?.inbox.pop_front()
         {
@@ -422,7 +426,8 @@ impl Run<'_> {
         self.ask_home(Awaited::End { agent })
     }
 
-    /// The source may refuse by itself only here, before it has committed the departure.
+    /// Begins a hop. This is the only point at which the source itself may refuse the hop, because it
+    /// has not committed the departure yet.
     fn go(&mut self, name: &str) -> Result<Next, Dropped> {
         let refused = |reason| Ok(Next::Wait(Wait::Over(Wakeup::Answer(Answer::Refused(reason)))));
         let Some(to) = self.step.directory.find(name) else {
@@ -438,7 +443,7 @@ impl Run<'_> {
             true => self.machine.capture_traveller(),
             false => Some(self.whole_image()?),
         };
-        // The capture has raised in the agent.
+        // The capture failed, and has raised an exception in the agent.
         let Some(image) = image else { return Ok(Next::Continue) };
         if is_here {
             return Ok(self.go_nowhere(image, has_caller));
@@ -454,7 +459,8 @@ impl Run<'_> {
         Ok(Next::Wait(Wait::Hop { to, traveller: None }))
     }
 
-    /// Garbage must never be why a hop is refused.
+    /// The machine's image. If it is too large, it is saved again without garbage, so that garbage
+    /// never causes a refusal.
     fn whole_image(&self) -> Result<Bytes, Dropped> {
         let image = self.machine.save().map_err(|error| self.unsaved(error))?;
         if image.len() > HOP_BYTES_MAX {

@@ -1,7 +1,9 @@
-//! Saying which variables hold the bytes, when an agent fails for its size.
+//! Measuring which variables hold an agent's memory, for the report on an agent that fails because of
+//! its size.
 //!
-//! Nothing is measured until then, and an agent fails only once. The walk looks at each object at most
-//! once, so it costs less than the fuel that made them. A long one is never made on the place's thread.
+//! An untraced agent is not measured until it fails, and it fails only once. The measurement visits
+//! each object at most once, so it costs less than the fuel that created the objects. A long
+//! measurement never runs on the place's own thread.
 
 use waypoint_machine::{Answer, Extent, Failure, ImageError, Machine, MemoryReport, RefusalReason};
 
@@ -9,9 +11,10 @@ use super::Dropped;
 use super::run::{Run, unusable};
 use crate::resident::{Wait, Wakeup};
 
-/// In values looked at. About an inline attempt's time.
+/// How many values an inline measurement may visit. That takes about as long as an inline attempt.
 const INLINE_WORK_MAX: usize = 20_000;
-/// More than the default budget of memory can hold, and about a step's time.
+/// More values than the default memory budget can hold. Visiting them takes about as long as a full
+/// step.
 const WORK_MAX: usize = 32 << 20;
 
 const ASKED_AT_ONCE: &str = "its variables held under half of its budget, so the last line of the \
@@ -31,8 +34,9 @@ impl Run<'_> {
         Ok(Box::new(report))
     }
 
-    /// Size is to blame if it ran out of memory, or fails in the step that a `too_large` began. Its
-    /// frames have unwound by then, so what is measured is the state that was refused.
+    /// Adds a memory report if the agent's size may have caused the failure: it ran out of memory, or
+    /// it failed in the step after a `too_large` refusal. In the second case its frames have already
+    /// unwound, so the report measures the state that was refused.
     pub(super) fn with_memory_if_to_blame(&self, mut failure: Failure) -> Result<Failure, Dropped> {
         let refusal = Wait::Over(Wakeup::Answer(Answer::Refused(RefusalReason::TooLarge)));
         let was_refused = self.step.resident.wait == refusal
