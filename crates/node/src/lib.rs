@@ -1,15 +1,22 @@
-//! One node: many replicas, each in its place's Raft group, and all that they share.
+//! The logic of one node: its replicas, each a member of one place's Raft group, and everything that
+//! those replicas share.
 //!
-//! There is no IO here, and no clock, thread or randomness but the seed: the same inputs give the
-//! same outputs. Give the [`Node`] any number of inputs (`handle_*`), call [`Node::advance`], poll
-//! its outputs, and call `advance` again by [`Node::next_deadline`]. Each call of `advance` gives at
-//! most one batch of writes, and about one packet for each peer and lane, so the busier a node is,
-//! the less each hop costs it.
+//! This crate does no IO and has no clock or threads. Its only randomness comes from a seed, so the
+//! same inputs always give the same outputs. The *host*, which is the server or the simulator, drives a
+//! [`Node`] in a loop:
+//!
+//! 1. Give the node any number of inputs (`handle_*`).
+//! 2. Call [`Node::advance`], which does one *round* of work.
+//! 3. Poll the node's outputs and carry them out.
+//! 4. Wait for more input, but no longer than until [`Node::next_deadline`].
+//!
+//! A round produces at most one batch of writes, and about one packet for each peer and lane. A busier
+//! node therefore forms larger batches, and each hop costs it less.
 //!
 //! | module | what it decides |
 //! |---|---|
 //! | `group` | everything about one replica: elections, replication, snapshots, checkpoints |
-//! | `recovery` | when a replica whose disk may have forgotten can take part again |
+//! | `recovery` | when a replica whose disk may have lost data can take part again |
 //! | `peers` | which neighbours are alive, and what goes in which packet |
 //! | `mesh` | how a large cluster's nodes reach each other through relays |
 //! | `detour` | how a node is reached when the network has failed in part |
@@ -18,14 +25,14 @@
 //! | `disk_watch` | whether the disk has hung |
 //! | `code` | which programs the node holds, and how it gets those that it lacks |
 //! | `router` | which node leads each place |
-//! | `balance` | which places a busy node hands the lead of to others |
-//! | `coordinator` | how what the cluster map calls for gets done: retirements, a loss recovery |
-//! | `map` | which node sits in which group's slots, and which slot changes hands next |
-//! | `requests` | how clients' commands outlast failovers |
-//! | `metrics` | nothing: it is what those who watch the node are told |
+//! | `balance` | which leaderships a busy node transfers to other nodes |
+//! | `coordinator` | which commands carry out retirements and loss recovery |
+//! | `map` | which nodes hold each group's replicas, and which replica moves next |
+//! | `requests` | how clients' commands are retried across failovers |
+//! | `metrics` | nothing: it only collects figures for monitoring |
 //!
-//! Raft is never ticked. An idle group has no timer and sends nothing: it is woken by a message, or
-//! by a change in the liveness of one of its nodes.
+//! Raft is never ticked, so an idle group has no timer and sends nothing. A group wakes when it gets a
+//! message, or when one of its nodes is found to have died or returned.
 
 mod balance;
 mod code;

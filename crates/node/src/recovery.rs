@@ -1,18 +1,22 @@
-//! The rule by which a replica rejoins its group after any start, whatever its disk has forgotten.
+//! Recovery: how a replica safely resumes its part in Raft after any start, even if its disk has lost
+//! data.
 //!
-//! Raft trusts a replica to remember its votes and the entries that it acknowledged. A disk that was
-//! emptied or rolled back breaks that trust, and looks healthy. But every vote was given to a peer
-//! that had stored the term first, and every entry came from a peer that had it. So *all* the peers
-//! together know a bound on what this replica ever promised, and it asks them.
+//! Raft relies on a replica to remember its votes and the entries that it acknowledged. A disk that was
+//! emptied or rolled back breaks that assumption, and yet looks healthy. However, every vote went to a
+//! peer that had already stored the term, and every entry came from a peer that had it. So *all* the
+//! peers together know an upper bound on what this replica ever promised, and the replica asks them for
+//! it.
 //!
-//! 1. **Asking.** It takes no part in Raft until every peer has answered.
-//! 2. **Catching up.** It takes the highest term reported, as if it had voted in it, and
-//!    acknowledges appends. It does not stand, nor vote for a candidate that is behind the highest
-//!    position reported.
-//! 3. **Done**, once its own log has reached that position.
+//! 1. **Asking.** The replica takes no part in Raft until every peer has reported its term and the
+//!    position of the end of its log.
+//! 2. **Catching up.** The replica adopts the highest term reported, as if it had already voted in that
+//!    term, and acknowledges appends. It does not campaign, and it does not vote for a candidate whose
+//!    log is behind the highest position reported.
+//! 3. **Done.** Recovery ends when the replica's own log has reached that position.
 //!
-//! The caller must see to it that an answer was given after this start, and that the peer had synced
-//! what it reports. This module knows nothing else of the node, so that `crates/model` can check it.
+//! The caller must ensure that each answer was given after this start, and that the peer had synced
+//! what it reports. This module depends on nothing else in the node, so that `crates/model` can check
+//! it.
 
 use std::collections::BTreeMap;
 
@@ -29,7 +33,7 @@ pub struct Position {
     pub index: u64,
 }
 
-/// What a peer has on its disk. One that is itself rejoining answers too.
+/// What a peer has on its disk. A peer answers even while it is itself recovering.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Answer {
     pub term: u64,
@@ -38,7 +42,7 @@ pub struct Answer {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Recovery {
-    /// Empty once it is done.
+    /// What each peer has answered. The map is empty once recovery is done.
     peers: BTreeMap<NodeId, Heard>,
 }
 
@@ -46,7 +50,8 @@ pub struct Recovery {
 enum Heard {
     Nothing,
     Current(Answer),
-    /// The peer has restarted since. The answer still binds, until a new one replaces it.
+    /// The peer has restarted since it answered. The old answer still applies until a new one replaces
+    /// it.
     Outdated(Answer),
 }
 
@@ -68,8 +73,9 @@ impl Recovery {
         matches!(self.peers.get(&peer), Some(Heard::Nothing | Heard::Outdated(_)))
     }
 
-    /// Once all have answered, gives the term that the replica must take if its own is lower, and in
-    /// which it must count itself as having voted, before it handles any message of Raft's.
+    /// Records an answer. Once all peers have answered, returns the highest term reported. Before the
+    /// replica handles any Raft message, it must adopt that term if its own is lower, and count itself
+    /// as having voted in it.
     #[must_use]
     pub fn handle_answer(&mut self, peer: NodeId, answer: Answer) -> Option<u64> {
         if !self.wants_answer_from(peer) {
@@ -87,8 +93,8 @@ impl Recovery {
         others.highest(|answer| answer.position)
     }
 
-    /// Goes on without the peer, which is safe only if no other disk of the group is bad. Gives the
-    /// same as [`Recovery::handle_answer`].
+    /// Continues without the peer's answer, which is safe only if no other disk of the group is bad.
+    /// Returns the same as [`Recovery::handle_answer`].
     #[must_use]
     pub fn excuse(&mut self, peer: NodeId) -> Option<u64> {
         self.highest_position_without(peer)?;
@@ -96,8 +102,9 @@ impl Recovery {
         self.highest(|answer| answer.term)
     }
 
-    /// The peer may have lost the position that it reported, which then nobody could ever reach.
-    /// Taking a lower one is safe: only one disk is bad at a time, so if the peer's is, ours is not.
+    /// Marks the peer to be asked again. It may have lost the position that it reported, and then no
+    /// replica could ever reach that position. Accepting a lower one is safe: only one disk is bad at a
+    /// time, so if the peer's disk is bad, ours is not.
     pub fn handle_peer_restarted(&mut self, peer: NodeId) {
         if let Some(heard) = self.peers.get_mut(&peer)
             && let Heard::Current(answer) = *heard
@@ -122,7 +129,7 @@ impl Recovery {
         self.highest(|answer| answer.position).is_some_and(|highest| candidate >= highest)
     }
 
-    /// Only then may it stand for election.
+    /// Whether recovery has finished. Only then may the replica campaign.
     pub fn is_done(&self) -> bool {
         self.peers.is_empty()
     }

@@ -1,5 +1,8 @@
-//! Getting code from other nodes. Whatever names a program that is not here is parked, and however
-//! much is parked, each missing module is asked for once, and again only if it does not come.
+//! Fetches programs from other nodes.
+//!
+//! An item that refers to a program which this node lacks is *parked*: it waits in memory while the
+//! node fetches the program's manifest and then its missing modules. However many items are parked,
+//! each module is requested once, and again only if it does not arrive.
 
 use std::collections::BTreeMap;
 
@@ -54,7 +57,7 @@ impl Fetches {
         fetch.parked
     }
 
-    /// All that the programs on their way are known to need.
+    /// The modules that the programs being fetched are known to need.
     pub fn modules(&self) -> impl Iterator<Item = ModuleHash> + '_ {
         let manifests = self.by_program.values().filter_map(|fetch| fetch.manifest.as_ref());
         manifests.flat_map(|manifest| manifest.modules.iter().copied())
@@ -62,7 +65,8 @@ impl Fetches {
 }
 
 impl Shared {
-    /// Whether it is worth queueing behind. Code that a stray message named may never come.
+    /// Whether the program is being fetched and has needed no retry, so that it is worth waiting for. A
+    /// program that a stray message referred to may never arrive.
     pub fn is_coming_soon(&self, hash: ProgramHash) -> bool {
         self.code.fetches.by_program.get(&hash).is_some_and(|fetch| fetch.retries == 0)
     }
@@ -155,8 +159,9 @@ impl Shared {
                 self.code.fetches.finish(hash);
                 continue;
             }
-            // A neighbour may have it too. But those that named it surely do, so they get every other
-            // try: it may only have been the way to them that was broken.
+            // Alternate between the nodes that referred to the program, which certainly had it, and
+            // neighbours, which may have it. The first attempt may have failed only because of the
+            // route.
             let is_other =
                 |node: &NodeId| self.peers.is_alive(*node) && !fetch.sources.contains(node);
             let others: Vec<NodeId> = self.peers.neighbours().filter(is_other).collect();
@@ -186,7 +191,8 @@ impl Shared {
         }
     }
 
-    /// It is known by the hash of the bytes that came, so wrong bytes are simply not what was wanted.
+    /// Handles a fetched module. It is identified by the hash of its bytes, so wrong bytes match no
+    /// request and are ignored.
     pub fn handle_module(&mut self, bytes: Bytes) {
         let Ok(module) = Module::from_bytes(bytes) else { return };
         if self.code.fetches.asked.remove(&module.hash()).is_none() {

@@ -1,8 +1,9 @@
-//! The node's one store of code: manifests and modules by hash, and each program linked once.
+//! The node's store of code, which all its replicas share. It holds manifests and modules by hash, and
+//! links each program once.
 //!
-//! A program is written to disk when it comes into the store, and the disk keeps order. So any entry
-//! that names a program in the store is durable no sooner than the program is. Likewise a program is
-//! dropped only after the checkpoint that stopped naming it.
+//! A program is written to disk when it enters the store, and the disk completes writes in order. A log
+//! entry that refers to a program is therefore never durable before the program is. For the same
+//! reason, a program is deleted only after the checkpoint that stopped referring to it.
 
 mod fetch;
 
@@ -22,14 +23,14 @@ use crate::job::{Linked, Work};
 use crate::shared::Shared;
 use crate::writer::Writer;
 
-/// How many times in a program's period of grace the store looks for what it can free.
+/// How many times the store looks for unused programs in each period of `Settings::code_kept_for`.
 const SWEEPS_PER_GRACE: u32 = 4;
 
 #[derive(Default)]
 pub struct Code {
     /// Never iterated, for its order differs from run to run.
     programs: HashMap<ProgramHash, Arc<Program>>,
-    /// It has the same keys.
+    /// When each program in `programs` was last used.
     used_at: BTreeMap<ProgramHash, Moment>,
     modules: BTreeMap<ModuleHash, Module>,
     fetches: Fetches,
@@ -37,7 +38,8 @@ pub struct Code {
 }
 
 impl Code {
-    /// What does not match its hash or does not link is left out, and dropped from the disk.
+    /// Loads the stored code. Anything that does not match its hash or does not link is deleted from
+    /// the disk.
     pub fn recover(blobs: BTreeMap<BlobKey, Bytes>, now: Moment, writer: &mut Writer) -> Code {
         let mut code = Code { swept_at: now, ..Code::default() };
         // Backwards, because modules sort after the manifests that need them.
@@ -74,7 +76,7 @@ impl Code {
         self.programs.contains_key(&hash)
     }
 
-    /// Renews the program's period of grace, and says whether it is here.
+    /// Marks the program as recently used, and returns whether the store has it.
     pub fn touch(&mut self, now: Moment, hash: ProgramHash) -> bool {
         self.used_at.get_mut(&hash).map(|used_at| *used_at = now).is_some()
     }
@@ -132,7 +134,7 @@ impl Shared {
         self.respond(id, Response::UnknownProgram(hash));
     }
 
-    /// Gives what was parked for the program.
+    /// Stores a program that has been linked, and returns the items that were parked for it.
     pub fn handle_linked(&mut self, linked: Linked) -> Vec<Parked> {
         let Linked { hash, modules, request, program } = linked;
         let parked = self.code.fetches.finish(hash);
@@ -166,7 +168,8 @@ impl Shared {
         (!self.code.modules.is_empty()).then(|| self.code.swept_at + pause)
     }
 
-    /// Frees the programs that have long been neither named nor used, and the modules only they had.
+    /// Frees the programs that are not in `named` and have not been used recently, and the modules that
+    /// only they needed.
     pub fn sweep_code(&mut self, named: &BTreeSet<ProgramHash>) {
         let (now, Shared { code, writer, settings, .. }) = (self.now.moment, self);
         code.swept_at = now;

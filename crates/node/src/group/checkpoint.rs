@@ -1,11 +1,14 @@
-//! Keeping a replica's log on disk short, and knowing which code that disk still names.
+//! Checkpoints, which keep a replica's log on disk short, and the set of programs that the disk still
+//! refers to.
 //!
-//! A busy group checkpoints when its log has grown to four times its last checkpoint, so checkpoints
-//! add at most a quarter to what it writes. A quiet one checkpoints in the end however little it has
-//! logged, for a small record can free a great deal of state.
+//! A *checkpoint* is the replica's whole state, written to the log so that earlier entries can be
+//! deleted. A busy group takes one when its log has grown to four times the size of the previous one,
+//! so checkpoints add at most a quarter to what the group writes. A quiet group eventually takes one
+//! however little it has logged, because a small record can free a lot of state.
 //!
-//! A busy place is full of agents that are only passing through. So its state is set aside for a
-//! moment, and then written without the images of those that have left.
+//! A busy place is full of agents that will soon leave. The group therefore copies its state and waits
+//! for a moment, which the code calls *ripening*. It then writes the copy without the images of the
+//! agents that have left in the meantime.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,7 +22,8 @@ use crate::packet::Snapshot;
 use crate::recovery::Position;
 use crate::shared::Shared;
 
-/// More would write less, but make a restart replay more, and outgrow the budget of the disk's log.
+/// A higher ratio would write less, but a restart would replay more, and the log would outgrow its
+/// budget.
 const LOG_PER_CHECKPOINT: usize = 4;
 /// A group whose log is too small to be worth a checkpoint must be quiet this many times as long.
 const SMALL_LOG_TIMEOUT: u32 = 6;
@@ -28,13 +32,13 @@ const REPACKED_BYTES_MAX: usize = 2 << 20;
 
 #[derive(Default)]
 pub struct Checkpoints {
-    /// Of the last checkpoint.
+    /// The index of the last checkpoint. The next two fields describe the same checkpoint.
     index: u64,
     bytes: usize,
     programs: BTreeSet<ProgramHash>,
-    /// The programs that entries name, each with the last index that may name it.
+    /// The programs that entries refer to, each with the index of the last entry that may refer to it.
     logged: BTreeMap<ProgramHash, u64>,
-    /// Of the entries applied since the last checkpoint was begun.
+    /// The size of the entries that have been applied since the last checkpoint was begun.
     log_bytes: usize,
     applied_at: Moment,
     is_wanted: bool,
@@ -42,7 +46,7 @@ pub struct Checkpoints {
     ripening: Option<Ripening>,
 }
 
-/// The state for the next checkpoint.
+/// A copy of the state, which waits until `ripe_at` before it is written as the next checkpoint.
 struct Ripening {
     position: Position,
     state: Box<State>,
@@ -73,13 +77,14 @@ impl Checkpoints {
         self.applied_at = now;
     }
 
-    /// An entry names its programs until it is gone from both the disk and memory.
+    /// Forgets the programs whose entries are gone from both the disk and memory.
     pub fn release_programs(&mut self, trimmed_index: u64) {
         let gone = self.index.min(trimmed_index);
         self.logged.retain(|_, index| *index > gone);
     }
 
-    /// They include those of the current state, which came by the checkpoint or by an entry.
+    /// The programs that the checkpoint or the log refers to. These include all that the current state
+    /// needs.
     pub fn programs(&self) -> impl Iterator<Item = ProgramHash> + '_ {
         self.programs.iter().chain(self.logged.keys()).copied()
     }
@@ -157,7 +162,8 @@ impl Group {
         let Snapshot { position, data, programs } = snapshot;
         let checkpoints = &mut self.checkpoints;
         let was_awaited = std::mem::take(&mut checkpoints.is_encoding);
-        // A snapshot from the leader may have overtaken it, or an earlier replica here begun it.
+        // A snapshot from the leader may have superseded this checkpoint, or an earlier replica on this
+        // node may have started it.
         if was_awaited && (checkpoints.index + 1..=self.applied.index).contains(&position.index) {
             (checkpoints.index, checkpoints.bytes) = (position.index, data.len());
             checkpoints.programs = programs.into_iter().collect();
@@ -174,7 +180,8 @@ impl Group {
         }
     }
 
-    /// Every spell of work ends with a checkpoint, so this needs no timer of its own.
+    /// Frees unused memory if the group is quiet. Every period of activity ends with a checkpoint, so
+    /// this needs no timer of its own.
     fn repack_if_quiet(&mut self, shared: &Shared) {
         let Checkpoints { bytes, applied_at, .. } = self.checkpoints;
         if shared.now.moment < applied_at + shared.settings.quiet_after {

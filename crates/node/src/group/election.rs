@@ -1,9 +1,15 @@
-//! Who leads, without ticks. None of this bears on safety, which is Raft's and `recovery`'s.
+//! When a replica campaigns, and when a leader steps down.
 //!
-//! A replica that has no living leader holds a pre-vote election, Raft's pre-vote. One that has ignores
-//! such pre-votes, so a replica with a bad link cannot unseat a leader that has a quorum. A leader
-//! without a quorum steps down. So does one whose disk has hung, if the others can replace it.
-//! Any other gives up the lead only by a `transfer`.
+//! Raft's election timer is not used. Instead, `peers` says which nodes are alive, and these rules
+//! apply:
+//!
+//! - A replica that has no living leader starts a pre-vote.
+//! - A replica that has a living leader ignores pre-votes, so a replica with a bad link cannot depose a
+//!   leader that has a quorum.
+//! - A leader steps down if it has no quorum, or if its disk has hung and the others can replace it.
+//! - Any other leader gives up leadership only by a `transfer`.
+//!
+//! These rules affect only availability. Safety comes from Raft itself and from `recovery`.
 
 use raft::eraftpb::MessageType;
 use raft::{INVALID_ID, StateRole};
@@ -16,8 +22,9 @@ use crate::recovery::Position;
 use crate::schedule::backoff;
 use crate::shared::Shared;
 
-/// In a new cluster the first replica is usually just slower to connect. Whoever won in its stead
-/// would only have to hand over, so the others wait this many times as long as after a failure.
+/// In a group's first election, the other replicas wait this many times as long as usual for the
+/// preferred leader. That node is usually just slow to connect, and any other winner would only have to
+/// transfer the leadership to it.
 const FIRST_ELECTION_TIMEOUT: u32 = 10;
 
 #[derive(Default)]
@@ -30,7 +37,7 @@ pub struct Election {
 }
 
 impl Group {
-    /// It may be this replica.
+    /// The current leader, if its node is alive. The leader may be this replica.
     pub(super) fn living_leader(&self, shared: &Shared) -> Option<NodeId> {
         wire::node_id(self.raw.raft.leader_id).filter(|leader| shared.peers.is_alive(*leader))
     }
@@ -66,7 +73,8 @@ impl Group {
         if now < campaign_at {
             return Some(campaign_at);
         }
-        // While its own vote is not synced, nobody has been asked yet.
+        // A candidate's vote requests are held until its own vote is synced, so it must not start again
+        // yet.
         if shared.writer.is_synced(self.last_write) {
             let _ = self.raw.campaign();
         }
@@ -75,9 +83,11 @@ impl Group {
         self.election.campaign_at
     }
 
-    /// The living replicas stand in the order of the map, so that they seldom split the vote.
+    /// The living replicas campaign one after another in the map's order, so that they seldom split the
+    /// vote.
     fn first_campaign_at(&self, shared: &mut Shared) -> Moment {
-        // One that has stood already, and in vain, will not try again for a while.
+        // A replica whose pre-vote we have just ignored will not retry for a while, so do not wait for
+        // it.
         let is_recent = |moment| shared.now.moment.since(moment) < shared.settings.election_retry;
         if self.election.ignored_at.is_some_and(is_recent) {
             return shared.now.moment;
@@ -98,7 +108,8 @@ impl Group {
         self.election.campaign_at = Some(shared.now.moment + pause + shared.random.jitter(pause));
     }
 
-    /// It waits a little, for a broken connection is usually made again at once.
+    /// Steps down if necessary, but only after a delay, because a broken connection usually comes back
+    /// at once.
     fn tend_quorum(&mut self, shared: &Shared) -> Option<Moment> {
         let now = shared.now.moment;
         let step_down_at = self.election.step_down_at.take();
@@ -126,7 +137,8 @@ impl Group {
             return self.send_heartbeat(shared, from);
         }
         if is_pre_vote && term > self.raw.raft.term {
-            // A leader that stands has stepped down, and this is the only way that it says so.
+            // If our leader asks for a pre-vote, it has stepped down. It announces that in no other
+            // way.
             self.forget_leader_if(from);
         }
         let is_content = is_pre_vote && self.living_leader(shared).is_some_and(|node| node != from);
@@ -134,7 +146,8 @@ impl Group {
         if is_content {
             self.election.ignored_at = Some(shared.now.moment);
         } else if last < self.last_position() && !is_candidate {
-            // It trailed, and cannot win. There is no reason to wait for it.
+            // The candidate's log is behind ours, so it will not get our vote. Campaign without waiting
+            // for it.
             self.election.campaign_at = Some(shared.now.moment);
         }
         if is_content || !self.recovery.may_vote_for(last) {

@@ -1,14 +1,16 @@
-//! Letting one follower trail, so that it is never sent the images of agents that only pass through.
+//! The lazy follower: sending entries late to one follower, so that it never receives the images of
+//! agents that stay only briefly.
 //!
-//! A commit needs two disks: the leader's and that of one follower, its *partner*. The third replica
-//! is sent each entry a moment later, when it is committed and its agents have mostly left, and so
-//! elided of their images. To Raft it is just a follower that lags, so safety is untouched. An agent
-//! that stays has its third copy within [`TICKS_MAX`] ticks.
+//! A commit needs two disks: the leader's and that of one follower, which is called the *partner*. The
+//! other follower is *lazy*. The leader sends it each entry a moment later, on a periodic *tick*. By
+//! then the entry is committed and most of its agents have left the place, so their images can be
+//! elided (left out). To Raft, the lazy follower is just a follower that lags, so safety is unaffected.
+//! An agent that stays at the place gets its third copy within [`TICKS_MAX`] ticks.
 //!
-//! A commit no longer waits for the faster of two followers, but for a chosen one. So when the partner
-//! is much slower than partners usually are, or steadily slower than the other follower, the two
-//! change roles. With anything else amiss, nobody trails,
-//! and Raft sends as it always does.
+//! The cost is that a commit waits for one chosen follower instead of the faster of two. The followers
+//! therefore swap roles if the partner is much slower than partners usually are, or consistently slower
+//! than the lazy follower. If anything else is wrong, such as a follower being down, no follower is
+//! lazy and Raft replicates as usual.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -22,25 +24,25 @@ use crate::map::NodeId;
 use crate::packet::RaftMessage;
 use crate::shared::Shared;
 
-/// An entry waits no more ticks than this for its agents to leave. Nor may the trailing follower take
-/// longer to acknowledge it.
+/// The most ticks that an entry waits for its agents to leave. The lazy follower has the same time to
+/// acknowledge an entry.
 const TICKS_MAX: usize = 4;
 /// A partner is given this many times as long as acknowledgements have lately taken.
 const TIMEOUT_FACTOR: u32 = 4;
 /// How many acknowledgements that average is mostly made of.
 const AVERAGED_COUNT: u32 = 256;
-/// How long nobody trails after a follower could not keep up.
+/// How long the group goes without a lazy follower after one has failed to keep up.
 const REST: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct LazyFollower {
     roles: Option<Roles>,
-    /// Of the partner's acknowledgements.
+    /// Times the partner's acknowledgements.
     stopwatch: Stopwatch,
     tick_at: Option<Moment>,
-    /// One for each of the last ticks, oldest first.
+    /// The log's progress at each of the last few ticks, oldest first.
     marks: VecDeque<Mark>,
-    /// No entry up to this one will get any thinner.
+    /// Elision is finished for all entries up to this index, so they may be sent to the lazy follower.
     elided: u64,
     rests_until: Moment,
 }
@@ -54,12 +56,13 @@ struct Roles {
 #[derive(Clone, Copy)]
 struct Mark {
     applied: u64,
-    /// The last entry that the trailing follower had been sent.
+    /// The index of the last entry that had been sent to the lazy follower.
     sent: u64,
 }
 
-/// How long the partners of all of a node's groups take to acknowledge. `Lags` would not do: it
-/// follows each node quickly, and a partner that slows down would raise its own allowance.
+/// The average time that partners take to acknowledge, over all of a node's groups. `Lags` is
+/// unsuitable for this: it tracks each node closely, so a partner that slowed down would raise its own
+/// timeout.
 #[derive(Default)]
 pub struct Promptness {
     usual: Duration,
@@ -117,7 +120,8 @@ impl Group {
         self.followers.iter().all(|follower| self.progress(follower.node).next_idx > committed)
     }
 
-    /// Raft sends nothing by itself to a follower that may have no append in flight.
+    /// Assigns the roles. A limit of zero appends in flight stops Raft from sending to the lazy
+    /// follower.
     fn cast(&mut self, roles: Roles) {
         self.raw.raft.adjust_max_inflight_msgs(wire::raft_id(roles.lazy), 0);
         self.lazy_follower.roles = Some(roles);
@@ -156,8 +160,8 @@ impl Group {
         self.lazy_follower.stopwatch.started_at().map(|since| since + timeout)
     }
 
-    /// Entries are elided for a follower that is away, too. Its backlog then takes little memory,
-    /// and little time when it returns.
+    /// Runs the tick if it is due. Entries are also elided while a follower is down, so that its
+    /// backlog takes little memory and is quick to send when it returns.
     fn tend_ticks(&mut self, shared: &mut Shared) -> Option<Moment> {
         let now = shared.now.moment;
         if self.lazy_follower.tick_at.take_if(|due| *due <= now).is_some() && self.is_raft_leader()
@@ -211,7 +215,8 @@ impl Group {
         self.end_lazy_mode();
     }
 
-    /// Entries up to `overdue` are as thin as they will get, whoever is still here.
+    /// Elides the entries up to `last`. Those up to `overdue` count as finished even if they still have
+    /// images.
     fn elide_through(&mut self, last: u64, overdue: u64) {
         let first = self.lazy_follower.elided.max(self.raw.store().base().index) + 1;
         self.lazy_follower.elided = first - 1;
@@ -223,8 +228,9 @@ impl Group {
         }
     }
 
-    /// Says whether all that was ripe could go. Even an empty append is sent, for it carries the
-    /// commit index, and its refusal would show that an earlier one was lost.
+    /// Sends the entries whose elision is finished, and returns whether all of them could be sent. Even
+    /// an empty append is sent: it carries the commit index, and a rejection shows that an earlier one
+    /// was lost.
     fn send_elided(&mut self, shared: &mut Shared, to: NodeId) -> bool {
         let (term, ripe) = (self.raw.raft.term, self.lazy_follower.elided);
         let (commit, held_by_all) = (self.raw.raft.raft_log.committed, self.held_by_all);

@@ -1,7 +1,9 @@
-//! Between a place and the world, while this replica leads it; and redirects while it does not.
+//! Connects a place to the rest of the cluster while this replica leads it, and redirects senders to
+//! the leader at other times.
 //!
-//! The place leads from when the entry that began Raft's term is applied, for then all the records of
-//! earlier leaders are too, until Raft's term or role changes in any way.
+//! A *tenure* is the period in which the place acts as leader. It begins when the empty entry that
+//! starts the Raft term is applied, because all the records of earlier leaders have then been applied
+//! too. It ends when Raft's term or role changes in any way.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -23,7 +25,7 @@ pub struct Tenure {
     term: u64,
     /// Commands that the place has yet to reply to.
     callers: BTreeMap<Ticket, (NodeId, Call)>,
-    /// The same, so that a command that is sent again is not queued again.
+    /// The same commands by caller, so that a command that is sent again is not queued twice.
     calls: BTreeSet<(NodeId, Call)>,
     tickets_issued: u64,
     /// The one entry whose commit is being timed, and when it was proposed.
@@ -31,7 +33,7 @@ pub struct Tenure {
     pub(super) hops: Rate,
 }
 
-/// A first retry is common in a busy cluster.
+/// Whether the message is at least a second retry. A first retry is common in a busy cluster.
 fn is_long_unanswered(message: &Message) -> bool {
     matches!(message.body, Body::Probe { attempt: 2.., .. })
 }
@@ -45,11 +47,12 @@ impl Group {
         shared.led.insert(self.id);
         shared.counters.elections += 1;
         self.transfer.begin_tenure();
-        // Whoever is sending to a leader that froze gets no redirect, and would be slow to ask.
+        // A leader that has hung sends no redirects, so announce the new leader to recent senders
+        // unasked.
         self.askers.extend(shared.router.correspondents(shared.now.moment));
     }
 
-    /// The term, if the place leads and Raft still agrees.
+    /// The current term, if the place is in a tenure and Raft is still the leader of that same term.
     pub(super) fn leading_term(&self) -> Option<u64> {
         let term = self.tenure.as_ref()?.term;
         (self.is_raft_leader() && term == self.raw.raft.term).then_some(term)
@@ -61,7 +64,8 @@ impl Group {
         {
             self.place.depose();
             shared.led.remove(&self.id);
-            // The place has just dropped their offers and commands. Told so, they need not time out.
+            // The place has just dropped these nodes' offers and commands. A redirect saves them a
+            // timeout.
             let mut senders = shared.router.correspondents(shared.now.moment);
             senders.extend(tenure.calls.iter().map(|(node, _)| *node));
             senders.into_iter().for_each(|node| self.tell_leader(shared, node, true));
@@ -82,7 +86,8 @@ impl Group {
         })
     }
 
-    /// A leader that cannot serve yet is no use to anyone who asks.
+    /// The leader to which senders should be directed. This replica counts only once its tenure has
+    /// begun.
     pub fn serving_leader(&self, shared: &Shared) -> Option<NodeId> {
         self.living_leader(shared)
             .filter(|node| *node != shared.me || self.leading_term().is_some())
@@ -168,7 +173,8 @@ impl Group {
         self.handle_place_input(shared);
     }
 
-    /// What the input let out goes at once. Any work that it calls for waits for the place's turn.
+    /// Sends the place's outputs at once, and queues the place for a turn in which to do any further
+    /// work.
     pub(super) fn handle_place_input(&mut self, shared: &mut Shared) {
         if self.tenure.is_some() {
             self.send_outputs(shared);
@@ -202,7 +208,8 @@ impl Group {
         }
     }
 
-    /// A commit that has outlasted a whole round is news already.
+    /// Reports a commit that has been pending for a whole balancing round, without waiting for it to
+    /// finish.
     pub(super) fn note_stall(&self, shared: &mut Shared, round: Duration) {
         let timed = self.tenure.as_ref().and_then(|it| it.timed);
         let taken = timed.map(|(_, since)| shared.now.moment.since(since));

@@ -1,5 +1,5 @@
-//! The entries that a replica has in memory. Raft reads only these, never the disk, and they are
-//! trimmed with no regard to checkpoints.
+//! The log entries that a replica holds in memory. Raft reads only these and never the disk. They are
+//! trimmed independently of checkpoints.
 
 use std::collections::VecDeque;
 
@@ -12,9 +12,9 @@ use crate::disk::Entry;
 use crate::recovery::Position;
 
 pub struct Log {
-    /// As they were when the node started.
+    /// Raft's hard state and voters, as they were when the replica was opened.
     initial: RaftState,
-    /// Of the entry before the first.
+    /// The position of the entry just before the first one in `entries`.
     base: Position,
     entries: VecDeque<Entry>,
     bytes: usize,
@@ -38,7 +38,7 @@ impl Log {
         self.bytes
     }
 
-    /// They replace any from the first one's index on.
+    /// Appends the entries, replacing any existing entries from the first one's index onwards.
     pub fn append(&mut self, entries: &[Entry]) {
         let Some(first) = entries.first() else { return };
         while let Some(replaced) = self.entries.pop_back_if(|entry| entry.index >= first.index) {
@@ -73,7 +73,8 @@ impl Log {
         has_images
     }
 
-    /// The position of one entry, and as many of those after it, up to `last`, as one append takes.
+    /// Returns the position of the entry at `index`, and as many of the following entries, up to
+    /// `last`, as fit in one append.
     pub fn run_after(
         &self,
         index: u64,
@@ -85,7 +86,7 @@ impl Log {
         Some((after, run.cloned().collect()))
     }
 
-    /// It has the first entry, however large that is.
+    /// The entries in `low..high` that fit in `bytes_max`. The first is included however large it is.
     fn run(
         &self,
         low: u64,

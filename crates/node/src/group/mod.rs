@@ -1,8 +1,11 @@
-//! One replica: a place, and the Raft that replicates it.
+//! One node's replica of one place: the place's state machine, and the Raft instance that replicates
+//! it.
 //!
-//! Inputs only change the group's state. [`Group::tend`] then looks at that state as a whole, does
-//! whatever it calls for, and says when to look again. Nothing depends on catching a particular
-//! event, so tending too often is harmless, and no order of events can leave a duty forgotten.
+//! An input, such as a message from a peer, changes the group's state. The node then calls
+//! [`Group::tend`], which examines the state as a whole, does whatever is due, and returns the time at
+//! which it must be called again. For example, `tend` schedules an election because it finds no living
+//! leader, and not because it was told that the leader died. Extra calls are therefore harmless, and no
+//! order of events can cause work to be forgotten.
 
 mod checkpoint;
 mod election;
@@ -46,16 +49,16 @@ pub struct Group {
     id: GroupId,
     replicas: Vec<NodeId>,
     slot_assignment: SlotAssignment,
-    /// Those of them whose answers it needs in order to rejoin.
+    /// The other replicas that must answer before this one can finish its recovery.
     recovery_peers: Vec<NodeId>,
     raw: RawNode<Log>,
     place: Place,
     /// The place's steady clock, once this replica has led or has heard from one that knows it.
     clock: Option<SteadyClock>,
-    /// Of the last entry in the place's committed state.
+    /// The position of the last entry that has been applied to the place's committed state.
     applied: Position,
     recovery: Recovery,
-    /// The write with which it was done rejoining.
+    /// The batch of writes that completed this replica's recovery.
     recovered_by: Option<WriteNumber>,
     started_empty: bool,
     /// See [`LogEnds::fenced`](crate::map::LogEnds::fenced). It is noted when first asked for in an epoch.
@@ -66,15 +69,15 @@ pub struct Group {
     followers: Vec<Follower>,
     lazy_follower: LazyFollower,
     appends_in_flight_max: usize,
-    /// There is one while the place leads, which begins a little after Raft does.
+    /// Present while the place acts as leader, which begins shortly after Raft's election is won.
     tenure: Option<Tenure>,
-    /// Nodes to tell when there is a leader.
+    /// The nodes to notify as soon as there is a leader.
     askers: BTreeSet<NodeId>,
-    /// The last leader that they were told of, and its term.
+    /// The last leader that was announced, and its term.
     announced: Option<(NodeId, u64)>,
     checkpoints: Checkpoints,
 
-    /// The batch with the last of Raft's writes.
+    /// The batch that contains Raft's most recent write.
     last_write: WriteNumber,
     /// The term and the vote, as last written.
     written_vote: (u64, u64),
@@ -89,7 +92,7 @@ pub struct Group {
 }
 
 impl Group {
-    /// The state in what was stored. The error says what is wrong with it.
+    /// Decodes the stored checkpoint, or returns a new place's state if there is no checkpoint.
     pub fn stored_state(
         shared: &Shared,
         id: GroupId,
@@ -102,7 +105,7 @@ impl Group {
         }
     }
 
-    /// The error says what is wrong with what was stored.
+    /// Rebuilds a replica from what was stored. The error says what is wrong with the stored data.
     pub fn recover(
         shared: &Shared,
         id: GroupId,
@@ -180,13 +183,14 @@ impl Group {
         [election, transfer, followers, checkpoint, more, place].into_iter().flatten().min()
     }
 
-    /// Gives back all that it holds of its node's.
+    /// Shuts the replica down, and releases its permits and its share of the node's totals.
     pub fn dissolve(mut self: Box<Self>, shared: &mut Shared) {
         for node in self.replicas.clone() {
             self.end_snapshot(shared, node);
         }
         self.release_transfer(shared);
-        // Those who wait for its replies should look for the next leader at once.
+        // Stepping down redirects the nodes that wait for replies, so they find the next leader at
+        // once.
         self.raw.raft.become_follower(self.raw.raft.term, raft::INVALID_ID);
         self.tend_tenure(shared);
         shared.totals.replace_share(self.share, Totals::default());
@@ -206,8 +210,9 @@ impl Group {
         self.replicas.contains(&node)
     }
 
-    /// Whether its disk can be relied on again, so that another of the group's may be replaced. Until
-    /// what it caught up on is synced, a power cut would take that away.
+    /// Whether this replica's disk can be relied on again, so that another disk of the group may be
+    /// replaced. Catching up is not enough: until the new entries are synced, a power cut would lose
+    /// them.
     pub fn has_recovered(&self, shared: &Shared) -> bool {
         self.recovered_by.is_some_and(|write| shared.writer.is_synced(write))
     }

@@ -58,7 +58,7 @@ impl Group {
             self.checkpoints.note_logged(&entries);
             self.last_write = shared.writer.write(Write::Entries { group, entries });
         }
-        // The commit index gets no write of its own: after a restart, the leader says what it is.
+        // A new commit index alone is not worth a write, because the leader repeats it after a restart.
         let eraftpb::HardState { term, vote, commit, .. } = self.raw.raft.hard_state();
         if self.written_vote != (term, vote) {
             self.written_vote = (term, vote);
@@ -88,7 +88,7 @@ impl Group {
         if !entry.data.is_empty() {
             match self.place.handle_committed(shared.context(), &entry.data) {
                 Ok(counters) => self.count_record(shared, entry.data.len(), counters),
-                // To skip it would be to differ from the other replicas for ever.
+                // Skipping the entry would make this replica differ from the others for ever.
                 Err(error) => {
                     panic!("entry {} of {:?} is committed, but {error}", entry.index, self.id)
                 }
@@ -98,8 +98,9 @@ impl Group {
         }
     }
 
-    /// Applied entries are of use only to a replica that lacks them. While one may, they stay until
-    /// the node's budget of bytes or of time runs out.
+    /// Trims applied entries from memory. They are useful only to a replica that lacks them. While
+    /// there may be such a replica, they are kept until the node's limit on their size or age is
+    /// reached.
     pub(super) fn tend_memory(&mut self, shared: &mut Shared) {
         self.trim(self.held_by_all);
         if !self.is_in_retained && self.raw.store().base().index < self.applied.index {

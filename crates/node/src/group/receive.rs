@@ -1,4 +1,5 @@
-//! What a replica hears from and about its peers, and what of it Raft is allowed to see.
+//! Handles Raft messages and recovery answers from the other replicas, and filters out the messages
+//! that Raft must not see.
 
 use raft::INVALID_ID;
 use waypoint_machine::ProgramHash;
@@ -53,8 +54,9 @@ impl Group {
         }
     }
 
-    /// The leader's reading is the true one. A replica that has just started takes anybody's, so that the
-    /// votes that elect it also tell it the time.
+    /// Updates the place's steady clock from a message. The leader's reading is authoritative. A
+    /// replica that has no reading yet accepts any peer's, so the votes that elect it also tell it the
+    /// time.
     fn hear_clock(
         &mut self,
         shared: &Shared,
@@ -82,7 +84,8 @@ impl Group {
         is_peer && !is_silenced && !shared.removed.contains(&node)
     }
 
-    /// Raft panics at some things that no working peer says.
+    /// Whether a correct peer could have sent the message. The `raft` crate panics on some that it
+    /// could not.
     fn is_possible(&self, term: u64, message: &RaftMessage) -> bool {
         let last_index = self.raw.raft.raft_log.last_index();
         let is_stale = term < self.raw.raft.term;
@@ -107,7 +110,7 @@ impl Group {
     fn missing_program(&self, shared: &Shared, message: &RaftMessage) -> Option<ProgramHash> {
         let is_missing = |hash: &&ProgramHash| !shared.code.has(**hash);
         match message {
-            // Raft stores nothing of a late copy, whose code may have been freed everywhere.
+            // Raft stores nothing from a stale append, and its code may have been freed on every node.
             RaftMessage::Append { after, .. } if after.index < self.raw.raft.raft_log.committed => {
                 None
             }
@@ -130,11 +133,12 @@ impl Group {
                 .mut_metadata()
                 .set_conf_state(self.raw.raft.prs().conf().to_conf_state());
         }
-        // It fails only for a message that it has no use for.
+        // `step` fails only for a message that Raft has no use for.
         let _ = self.raw.step(message);
     }
 
-    /// It must not be sent before all that the group has written is synced.
+    /// This replica's answer to a recovering peer. The caller must not send it until all the group's
+    /// writes are synced.
     pub fn answer(&mut self, asker: NodeId) -> Answer {
         self.expect_progress(asker);
         Answer { term: self.raw.raft.term, position: self.last_position() }
@@ -154,13 +158,13 @@ impl Group {
         if term > raft.term {
             raft.become_follower(term, INVALID_ID);
         }
-        // A vote for itself is one that no other candidate can claim.
+        // Recording a vote for itself stops this replica from voting for anyone else in this term.
         if raft.term == term && raft.vote == INVALID_ID && term > 0 {
             raft.vote = raft.id;
         }
     }
 
-    /// Nothing that was known of the peer holds any more, and it leads nothing.
+    /// Forgets what was known about a peer that has restarted, including that it was the leader.
     pub fn handle_peer_restarted(&mut self, shared: &mut Shared, peer: NodeId) {
         self.recovery.handle_peer_restarted(peer);
         self.raw.raft.msgs.retain(|message| message.to != wire::raft_id(peer));

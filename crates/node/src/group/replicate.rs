@@ -1,7 +1,8 @@
-//! A leader's care for its followers. Raft sends the appends; this makes up for what gets lost.
+//! Heartbeats and probes, with which a leader repairs lost appends. Raft itself sends the appends.
 //!
-//! There is a heartbeat only for a living follower that lacks entries or the commit index, and that
-//! no append has gone to lately. Its answer makes Raft send whatever is needed.
+//! Heartbeats are not periodic. The leader sends one only to a living follower that lacks entries or
+//! the commit index, and to which no append has been sent recently. The follower's answer makes Raft
+//! send whatever is missing.
 //!
 //! Heartbeats overtake appends. While Raft is probing for the end of a follower's log, it repeats its
 //! append at every answer to a heartbeat, even if the first copy is still crossing a slow link. So a
@@ -18,8 +19,8 @@ use crate::packet::RaftMessage;
 use crate::schedule::backoff;
 use crate::shared::Shared;
 
-/// Nothing waits for a partner to learn the commit index, so it is left this many intervals for the
-/// next append to bring it.
+/// Nothing depends on the partner learning the commit index quickly. The leader therefore waits this
+/// many heartbeat intervals, in case the next append carries it.
 const COMMIT_NEWS_FACTOR: u32 = 5;
 /// A probe whose entries are larger than this is sent without them.
 const PROBE_BYTES_MAX: usize = 1 << 10;
@@ -27,9 +28,9 @@ const PROBE_BYTES_MAX: usize = 1 << 10;
 pub struct Follower {
     pub node: NodeId,
     sent_at: Moment,
-    /// How many heartbeats have gone since it last made progress.
+    /// How many heartbeats have been sent since the follower last made progress.
     stalls: u32,
-    /// What it had matched and knew to be committed then.
+    /// The follower's match index and commit index when it last made progress.
     progress: (u64, u64),
     pub snapshot: Option<Sending>,
     stopwatch: Stopwatch,
@@ -68,14 +69,14 @@ impl Group {
         }
     }
 
-    /// Whatever kept the follower from answering may be over, so heartbeats start afresh.
+    /// Resets the backoff of heartbeats, because whatever kept the follower from answering may be over.
     pub fn expect_progress(&mut self, node: NodeId) {
         if let Some(follower) = self.follower(node) {
             follower.stalls = 0;
         }
     }
 
-    /// What it acknowledged before may be gone from its disk.
+    /// Forgets the follower's acknowledgements, because the entries may be gone from its disk.
     pub(super) fn forget_progress(&mut self, shared: &mut Shared, node: NodeId) {
         self.end_snapshot(shared, node);
         self.probe_afresh(node);
@@ -83,7 +84,7 @@ impl Group {
         (progress.matched, progress.committed_index) = (0, 0);
     }
 
-    /// Has Raft find out again where the follower's log ends, starting from the end of ours.
+    /// Makes Raft find out again where the follower's log ends, starting from the end of ours.
     pub(super) fn probe_afresh(&mut self, node: NodeId) {
         let next_index = self.raw.raft.raft_log.last_index() + 1;
         let progress = self.progress_mut(node);
@@ -100,7 +101,8 @@ impl Group {
         }
     }
 
-    /// Raft ends a probe only when it learns something new, which an empty probe need not tell it.
+    /// Ends a probe that the follower has accepted. Raft does so itself only if the match index rises,
+    /// which need not happen after an empty probe.
     pub(super) fn end_probe_if_accepted(&mut self, from: NodeId, term: u64, index: u64) {
         let is_accepted = |progress: &Progress| progress.next_idx == index + 1;
         if term == self.raw.raft.term && self.is_probing(from) && is_accepted(self.progress(from)) {

@@ -1,4 +1,5 @@
-//! What a replica does when a slot of its group changes hands, its own or another's.
+//! What a replica does when one of its group's replica slots moves to another node. `map::slots`
+//! explains the protocol.
 
 use raft::eraftpb::{ConfChange, ConfChangeType};
 use waypoint_place::State;
@@ -10,9 +11,12 @@ use crate::map::{LogEnds, NodeId};
 use crate::recovery::{Position, Recovery};
 use crate::shared::Shared;
 
-/// Those that a rejoining replica must hear from. A removed node is excused, since its disk is the
-/// group's one bad disk; but not if there are more, or the group would go on without what it lost;
-/// nor if it was the only other, or a disk rolled back to that time would have nobody to ask.
+/// The peers that a recovering replica must hear from.
+///
+/// A removed node is left out, because its disk counts as the group's one bad disk. There are two
+/// exceptions. If a quorum of disks is gone, the group must not continue without the data that it lost.
+/// If the removed node was the only other replica, a disk rolled back to that time would have no peer
+/// to ask.
 pub(super) fn recovery_peers(shared: &Shared, id: GroupId) -> Vec<NodeId> {
     let is_stopped = shared.map.is_stopped(id.place(), &shared.removed);
     let others = shared.map.replicas(id.place()).iter().filter(|node| **node != shared.me);
@@ -28,8 +32,8 @@ impl Group {
         self.slot_assignment.founded == shared.map.slot_assignment(self.id.place()).founded
     }
 
-    /// Follows the map and the removals, and says whether they made any difference. This node must
-    /// still have a slot.
+    /// Applies the current map and removals to this replica, and returns whether anything changed. This
+    /// node must still have a slot in the group.
     pub fn reassign_slots(&mut self, shared: &mut Shared) -> bool {
         let (slot_assignment, recovery_peers) =
             (shared.map.slot_assignment(self.id.place()), recovery_peers(shared, self.id));
@@ -55,14 +59,14 @@ impl Group {
             self.followers.retain(|follower| follower.node != *node);
             self.change_voters(ConfChangeType::RemoveNode, *node);
         }
-        // It left and came back in maps that this node skipped. Its replica is a new one all the same.
+        // The node left and came back in maps that this node skipped, so its replica is a new one.
         if let Some(arrival) = slot_assignment.arrival.filter(|_| is_new_epoch)
             && arrival.node != shared.me
             && earlier.contains(&arrival.node)
         {
             self.handle_peer_restarted(shared, arrival.node);
         }
-        // One that had nobody to ask may have been going by an old map.
+        // A replica that had no peers to ask may have been using an old map, so it recovers again too.
         if !self.recovery.is_done() || self.recovery_peers.is_empty() {
             self.recovered_by = None;
             self.recovery = Recovery::new(recovery_peers.iter().copied());
@@ -71,8 +75,8 @@ impl Group {
         true
     }
 
-    /// Whether it has yet to rejoin, and started with nothing although it may have held something.
-    /// A newcomer that did not take over a replica has had nothing to lose.
+    /// Whether this replica is still recovering, and started empty although it may once have held data.
+    /// A new replica that did not take over an old one's data had nothing to lose.
     pub fn may_be_emptied(&self) -> bool {
         let is_new = self.slot_assignment.arrival.is_some_and(|arrival| {
             wire::raft_id(arrival.node) == self.raw.raft.id
@@ -81,8 +85,9 @@ impl Group {
         self.started_empty && !self.recovery.is_done() && !is_new
     }
 
-    /// Rejoins without the answer of a dead node, or of the newcomer that waits for its replica. It does
-    /// not if there is any sign that the dead node holds the only copy of something.
+    /// Lets recovery continue without the answer of a dead node, or of the new node that is waiting for
+    /// the dead node's replica. Does nothing if there is any sign that the dead node holds the only
+    /// copy of some data.
     pub fn stop_waiting_for(&mut self, shared: &Shared, dead: NodeId) {
         let arrival = self.slot_assignment.arrival;
         let waiting = arrival.filter(|it| {
@@ -101,7 +106,8 @@ impl Group {
         }
     }
 
-    /// `None` until it has rejoined, for its disk may have forgotten.
+    /// Where this replica's log ends. Returns `None` during recovery, because the disk may have lost
+    /// entries.
     pub fn log_ends(&mut self) -> Option<LogEnds> {
         let last = Some(self.last_position()).filter(|_| self.recovery.is_done())?;
         let log = &self.raw.raft.raft_log;
@@ -114,12 +120,14 @@ impl Group {
         self.raw.apply_conf_change(&change).expect("one voter comes or goes, and this one stays");
     }
 
-    /// It says nothing until what it was recovered from is synced.
+    /// Holds back this replica's replies until the given batch, which stores its initial data, is
+    /// synced.
     pub fn note_written(&mut self, number: WriteNumber) {
         self.last_write = number;
     }
 
-    /// All that it has written, with the state that stands for the checkpoint's data.
+    /// Everything that this replica has stored. The checkpoint's data is left empty, and the state is
+    /// returned in its place, not yet encoded.
     pub fn belongings(&self) -> (StoredGroup, State) {
         let (log, (term, vote)) = (self.raw.store(), self.written_vote);
         let (index, data) = (self.applied.index, Default::default());

@@ -13,7 +13,7 @@ use crate::map::NodeId;
 use crate::packet::{Item, RaftMessage, Snapshot};
 use crate::shared::Shared;
 
-/// A snapshot on its way to one follower. It holds one of the node's slots.
+/// A snapshot on its way to one follower. It holds one of the node's snapshot permits.
 #[derive(Clone, Copy)]
 pub struct Sending {
     index: u64,
@@ -25,7 +25,8 @@ impl Group {
         self.followers.iter().filter_map(|follower| Some(follower.snapshot?.index)).min()
     }
 
-    /// For a living follower of this leader.
+    /// Starts, ends or abandons a snapshot. This replica must be the leader, and the follower must be
+    /// alive.
     pub(super) fn tend_snapshot(&mut self, shared: &mut Shared, position: usize) {
         let node = self.followers[position].node;
         let is_awaited = self.progress(node).state == ProgressState::Snapshot;
@@ -62,7 +63,7 @@ impl Group {
         progress.recent_active && progress.next_idx <= base
     }
 
-    /// Says whether there was one.
+    /// Stops sending a snapshot to the node, and returns whether one was being sent.
     pub(super) fn end_snapshot(&mut self, shared: &mut Shared, node: NodeId) -> bool {
         let sending = self.follower(node).and_then(|follower| follower.snapshot.take());
         if sending.is_some() {
@@ -72,7 +73,8 @@ impl Group {
         sending.is_some()
     }
 
-    /// It may have arrived for all that, so the follower is asked before it is sent another.
+    /// Gives up on a snapshot. It may have arrived anyway, so the follower is probed before another is
+    /// sent.
     pub(super) fn abandon_snapshot(&mut self, shared: &mut Shared, node: NodeId) {
         if self.end_snapshot(shared, node) {
             self.probe_afresh(node);
@@ -110,7 +112,8 @@ impl Group {
         }
     }
 
-    /// Only now does Raft see it, as if it had been slow to arrive.
+    /// Passes a decoded snapshot to Raft. To Raft, the time spent decoding is just a delay in the
+    /// network.
     pub fn handle_snapshot_decoded(
         &mut self,
         shared: &Shared,
@@ -130,7 +133,8 @@ impl Group {
         self.step(origin.node, origin.term, RaftMessage::Snapshot(bare));
         if self.raw.snap().is_some_and(|taken| taken.get_metadata().index == position.index) {
             self.installing = Some(decoded);
-            // Raft reads the entries after this index when it stands, and they are gone.
+            // When Raft campaigns, it reads the entries after `applied`. Those before the snapshot are
+            // gone.
             self.raw.raft.raft_log.applied = position.index;
         }
     }

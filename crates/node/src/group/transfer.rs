@@ -1,8 +1,8 @@
-//! Handing over the lead to the transferee that `balance` names, or `node::stop`.
+//! Leadership transfer, to a replica (the *transferee*) that `balance` or `node::stop` has chosen.
 //!
-//! The place proposes nothing while Raft brings the transferee level and has it stand, so a transfer stops
-//! it for about three syncs. What was offered to it meanwhile is dropped, and offered again as soon as
-//! the transferee serves: see `lead`.
+//! Raft brings the transferee's log up to date and then tells it to campaign. The place proposes
+//! nothing meanwhile, so a transfer pauses it for about three disk syncs. Offers that arrive in that
+//! time are dropped, and their senders repeat them as soon as the transferee is serving (see `lead`).
 
 use std::time::Duration;
 
@@ -16,22 +16,23 @@ use crate::map::{METADATA_GROUP, NodeId};
 use crate::schedule::backoff;
 use crate::shared::Shared;
 
-/// A place stays for this many rounds, by when its load is known and shows in its node's.
+/// A busy place is not transferred again for this many balancing rounds. By then its load has been
+/// measured, and is included in its node's load.
 const ROUNDS_LED_MIN: u32 = 4;
-/// A transferee with a slow disk is never level in time, and each try stops the place for the whole
-/// timeout. So the pause between tries doubles, up to this many times.
+/// A transferee with a slow disk never catches up in time, and each attempt pauses the place for the
+/// whole timeout. The pause between attempts therefore doubles, up to this many times.
 const PAUSE_DOUBLINGS_MAX: u32 = 4;
 
 #[derive(Default)]
 pub struct Transfer {
-    /// Of the work that would go with the lead.
+    /// Measures the work that would move to another node with the leadership.
     meter: Meter,
     rounds_led: u32,
     transferee: Option<NodeId>,
-    /// When the transfer under way is given up. While there is one, it holds a slot.
+    /// When the current transfer times out. While this is set, the group holds a transfer permit.
     ends_at: Option<Moment>,
     not_before: Moment,
-    /// How many have run out of time in this tenure.
+    /// How many transfers have timed out in this tenure.
     timeouts: u32,
 }
 
@@ -59,7 +60,8 @@ impl Group {
         }
     }
 
-    /// For a place that this node leads. Describes it, if it is free to move.
+    /// Ends a balancing round for a place that this node leads. Returns a description of the place for
+    /// the balancer, if its leadership may be transferred now.
     pub fn end_round(&mut self, shared: &mut Shared, length: Duration) -> Option<Lead> {
         self.note_stall(shared, length);
         let transfer = &mut self.transfer;
@@ -72,11 +74,12 @@ impl Group {
         if is_settled || is_leaving || is_too_soon || shared.now.moment < transfer.not_before {
             return None;
         }
-        // A node that is first for one place only is that depot's own machine.
+        // A node that is the preferred leader of only one place is taken to be that depot's own
+        // machine.
         let is_tied = self.id.place() == METADATA_GROUP
             || shared.first_slots.get(&preferred_leader) == Some(&1);
-        // A slow node does little, and so may look as if it had room. Only an idle place, which has no
-        // way to learn that the node is quick again, may go back to it.
+        // A slow node gets little done, so its load can look low. Only an idle place may be transferred
+        // to such a node, because an idle place has no way to measure that the node is fast again.
         let transferees =
             self.transferees(shared).filter(|node| load == 0 || !shared.lags.is_slow_peer(*node));
         Some(Lead {
@@ -96,7 +99,8 @@ impl Group {
         self.transfer.is_under_way()
     }
 
-    /// None, after a try that has just failed: an election costs less than a second timeout.
+    /// The possible transferees when this node is stopping. There are none just after an attempt has
+    /// timed out, because an election costs less than a second timeout.
     pub fn transferees_before_stop(&self, shared: &Shared) -> impl Iterator<Item = NodeId> {
         self.transferees(shared).filter(|_| {
             self.transfer.timeouts == 0 || self.transfer.not_before <= shared.now.moment
@@ -107,9 +111,11 @@ impl Group {
         self.replicas.iter().copied().filter(|node| self.is_fit_to_lead(shared, *node))
     }
 
-    /// One that is short of disk would refuse arrivals.
+    /// Whether the node could take over now. A node that is short of disk is unfit: it would refuse
+    /// arrivals.
     fn is_fit_to_lead(&self, shared: &Shared, node: NodeId) -> bool {
-        // A transferee can lose its slot while it waits for a slot, and Raft then knows nothing of it.
+        // A transferee can lose its replica slot while the transfer waits for a permit. Raft then has
+        // no progress for it.
         let alive_since = shared.peers.alive_since(node).filter(|_| self.replicas.contains(&node));
         let Some(alive_since) = alive_since else { return false };
         let progress = self.progress(node);

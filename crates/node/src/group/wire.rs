@@ -1,4 +1,5 @@
-//! Between our own types and the `raft` crate's. Its protobuf never touches a wire or a disk.
+//! Conversions between our types and those of the `raft` crate. That crate's protobuf encoding is never
+//! used on the network or on disk.
 
 use raft::eraftpb::{self, Message, MessageType};
 use waypoint_machine::ProgramHash;
@@ -8,10 +9,11 @@ use crate::map::NodeId;
 use crate::packet::RaftMessage;
 use crate::recovery::Position;
 
-/// No honest term or index comes near it, and below it Raft's sums cannot overflow.
+/// An upper bound on terms and indexes. No correct peer comes near it, and below it Raft's sums cannot
+/// overflow.
 pub const NUMBER_MAX: u64 = 1 << 62;
 
-/// Raft keeps 0 for "nobody".
+/// Raft's ids are one higher than ours, because Raft reserves 0 to mean "no node".
 pub fn raft_id(node: NodeId) -> u64 {
     u64::from(node.0) + 1
 }
@@ -41,7 +43,7 @@ pub fn entry_from_raft(entry: eraftpb::Entry) -> Entry {
     Entry { index: entry.index, term: entry.term, data: entry.data, programs }
 }
 
-/// `None` for the kinds that are never used here.
+/// Converts a message for sending. Returns `None` for the kinds of message that are never used here.
 pub fn from_raft(message: Message, held_by_all: u64) -> Option<RaftMessage> {
     let Message { index, commit, msg_type, .. } = message;
     let position = Position { term: message.log_term, index };
@@ -69,7 +71,7 @@ pub fn from_raft(message: Message, held_by_all: u64) -> Option<RaftMessage> {
     })
 }
 
-/// All but the sender, the receiver, the term and a snapshot's members.
+/// Converts a received message. The caller fills in the sender, receiver, term and a snapshot's voters.
 pub fn to_raft(message: RaftMessage) -> Message {
     let of = |msg_type| Message { msg_type, ..Default::default() };
     match message {

@@ -1,4 +1,5 @@
-//! One round of the node's work. It touches only the groups that have had an input or are due.
+//! One round of the node's work. A round visits only the groups that have had an input or whose timer
+//! is due.
 
 use waypoint_place::Moment;
 
@@ -18,7 +19,8 @@ impl Node {
         self.balance();
         self.hand_over_leads();
         self.hand_out_slots();
-        // Commits come first, so that what they send to places on this node is in time for its turn.
+        // Apply commits first, so that the messages that they send to places on this node arrive before
+        // those places take their turns.
         self.deliver_locally();
         self.tend_dirty_groups();
         self.tend_map();
@@ -26,7 +28,8 @@ impl Node {
         self.deliver_locally();
         self.give_turns();
         self.tend_dirty_groups();
-        // From here on, all that any group holds has been written or is about to be.
+        // From here on, every group has handed all its changes to the writer, which `answer_questions`
+        // needs.
         self.answer_questions();
         self.trim_memory();
         self.free_code();
@@ -38,7 +41,7 @@ impl Node {
         shared.counters.packets_sent += shared.peers.flush(now.moment, &mut shared.outputs);
     }
 
-    /// When to call `advance` if there is no input first. It may have passed.
+    /// When the host must call `advance` if no input arrives first. The time may be in the past.
     pub fn next_deadline(&self) -> Option<Moment> {
         let (shared, now) = (&self.shared, self.shared.now.moment);
         let slots = [&shared.checkpoint_slots, &shared.snapshot_slots, &shared.transfer_slots];
@@ -120,7 +123,7 @@ impl Node {
         let leads: Vec<Lead> = led.iter().filter_map(end_round).collect();
         let load_reports = shared.peers.load_reports();
         shared.balancer.judge_self(&load_reports, &shared.settings);
-        // A node that is short of disk refuses arrivals, so it gives up all that it can.
+        // A node that is short of disk refuses arrivals, so it transfers every leadership that it can.
         let moves = match shared.room {
             Room::Plenty => shared.balancer.plan(leads, &load_reports, &shared.settings),
             _ => leads
@@ -134,7 +137,8 @@ impl Node {
         }
     }
 
-    /// Before any other group is tended, so that those that have waited get the slots.
+    /// Wakes the groups that are waiting for permits. This runs before other groups are tended, so that
+    /// they cannot take the permits first.
     fn hand_out_slots(&mut self) {
         while let Some(group) = (self.shared.checkpoint_slots.pop_to_wake())
             .or_else(|| self.shared.snapshot_slots.pop_to_wake())
@@ -145,7 +149,7 @@ impl Node {
     }
 
     fn deliver_locally(&mut self) {
-        // What these give rise to waits for the next call, which bounds this one.
+        // Items that these handlers send wait for the next call, which bounds the work of this one.
         for _ in 0..self.shared.peers.local_len() {
             let Some(item) = self.shared.peers.pop_local() else { break };
             self.handle_item(self.shared.me, item);
@@ -183,7 +187,8 @@ impl Node {
 
     fn trim_memory(&mut self) {
         let shared = &mut self.shared;
-        // A group that cannot let go of its entries goes to the back, and is not asked twice.
+        // A group that cannot release its entries goes to the back of the queue. The fixed count keeps
+        // it from being asked twice.
         for _ in 0..shared.retained.len() {
             let is_over_budget = shared.totals.retained_bytes > shared.settings.retained_bytes_max;
             let (now, age_max) = (shared.now.moment, shared.settings.retained_age_max);
@@ -196,7 +201,7 @@ impl Node {
         }
     }
 
-    /// The only work that visits every group, a few times a minute.
+    /// Frees unused programs. This has to visit every group, so it runs only a few times a minute.
     fn free_code(&mut self) {
         if self.shared.next_sweep().is_some_and(|due| due <= self.shared.now.moment) {
             let of_groups = self.groups.values().flat_map(|group| group.programs());

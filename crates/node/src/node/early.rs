@@ -1,9 +1,10 @@
-//! Packets that arrive before the map that their sender had.
+//! Holds back *early* packets: those whose sender has a newer list of places or tokens than this node.
 //!
 //! A node acts on a packet only once it knows of every change to the places and tokens that the sender
-//! knew of. So that knowledge travels with every agent, letter, command, reply and log entry, and none
-//! of them carries a version of its own. For example, an agent that has seen a new place in `places()`
-//! can only hop to nodes that know the place, and a place's next leader knows all that the last one did.
+//! knew of. This knowledge therefore travels with every agent, letter, command, reply and log entry,
+//! although none of them carries a version of its own. For example, an agent that has seen a new place
+//! in `places()` only ever arrives at nodes that know the place, and a place's next leader knows
+//! everything that the previous leader did.
 //!
 //! The packet waits for a copy of the map from a peer, and never for the metadata group. To the
 //! protocols this is a delay in the network, which they tolerate in any case.
@@ -23,7 +24,7 @@ const PACKETS_MAX: usize = 4096;
 const BYTES_MAX: usize = 64 << 20;
 const AGE_MAX: Duration = Duration::from_secs(5);
 
-/// Oldest first.
+/// The packets that are waiting for a newer map, oldest first.
 #[derive(Default)]
 pub struct EarlyPackets {
     packets: VecDeque<EarlyPacket>,
@@ -72,7 +73,8 @@ impl Node {
         None
     }
 
-    /// A ping has nothing to act on, and a node that has been removed is given no map.
+    /// A ping is never early, because it has nothing to act on. Nor is a notice that this node has been
+    /// removed, because a removed node is never sent the new map.
     fn is_early(&self, packet: &Packet) -> bool {
         packet.directory_version > self.shared.map.version
             && packet.item_count() > 0

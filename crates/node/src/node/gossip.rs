@@ -1,15 +1,18 @@
-//! How a new map reaches every node without all of them fetching it from one.
+//! Gossip: how a new cluster map reaches every node without all of them fetching it from the same one.
 //!
-//! A map is as large as the cluster, so one node that sent it to all would do work that grows with the
-//! square of the size. It goes down a tree instead: the metadata group's leader tells the first few nodes, and
-//! each node that gets a map tells a few more, and its neighbours. Those make up for a branch that is
-//! dead. Telling is only a packet with the new version on it, and the hearer then asks for the map.
+//! A map's size grows with the cluster, so a node that sent it to all the others would do quadratic
+//! work. Instead, the map spreads down a tree. The metadata group's leader notifies the first few
+//! nodes. Each node that adopts the map notifies its children in the tree, and also its neighbours,
+//! which makes up for dead branches. A notification is just a packet that carries the new version
+//! number. The receiver then asks for the map.
 //!
-//! A node that has just changed the map often has something to say to everybody. So the word of a
-//! stranger is acted on only if the tree has had its chance.
+//! A node that has just changed the map often sends packets to every other node, and they must not all
+//! ask it for the map. So a node asks a sender other than its parent or a neighbour only after the tree
+//! has had time to deliver the map.
 //!
-//! Neighbours are of one region, but for the metadata replicas. An idle region that has no metadata group would never
-//! hear of a map that the tree failed to bring, so its nodes take turns to call on the metadata replicas.
+//! Neighbours are in the same region, except for the metadata group's replicas. An idle region without
+//! such a replica would never hear of a map that the tree failed to deliver, so its nodes take turns to
+//! poll those replicas.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -20,10 +23,11 @@ use super::Node;
 use crate::map::{METADATA_GROUP, NodeId};
 use crate::packet::Item;
 
-/// How many nodes each tells. In a cluster of no more than this, the metadata group's leader tells them all.
+/// How many children each node has. In a cluster up to this size, the metadata group's leader notifies
+/// every node itself.
 const BRANCHES: u32 = 16;
 const ROOTS: Range<u32> = 0..BRANCHES;
-/// Between the calls of a whole region.
+/// The interval between polls, for a region as a whole.
 const CALL_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
@@ -42,7 +46,8 @@ fn children_of(node: NodeId) -> Range<u32> {
 }
 
 impl Node {
-    /// This node has just adopted a map. A packet that is lost is made up for by the next.
+    /// Notifies other nodes of the map that this node has just adopted. A lost notification does no
+    /// harm, because every later packet carries the version too.
     pub(super) fn spread_map(&mut self) {
         self.gossip.heard_at = None;
         let shared = &mut self.shared;
@@ -54,7 +59,8 @@ impl Node {
         }
     }
 
-    /// A metadata group answers only if its map is newer. There is no timer, since the node wakes to ping.
+    /// Polls a replica of the metadata group if it is this node's turn. The replica answers only if its
+    /// map is newer. This needs no timer, because the node wakes regularly to ping.
     pub(super) fn poll_metadata_group(&mut self) {
         let (shared, gossip) = (&mut self.shared, &mut self.gossip);
         if shared.now.moment < gossip.next_turn_at {
@@ -71,18 +77,21 @@ impl Node {
         let Some(position) = region.iter().position(|node| *node == shared.me) else { return };
         gossip.turns += 1;
         if gossip.turns % region.len() == position {
-            // Always the same one, so that each metadata group has a third of the connections.
+            // A node always polls the same replica, so that each replica has a third of the
+            // connections.
             gossip.called = map.metadata_replicas.iter().copied().cycle().nth(position);
             gossip.called.into_iter().for_each(|metadata_group| shared.peers.greet(metadata_group));
         }
     }
 
-    /// A packet has said which version its sender has.
+    /// Handles the map version in a packet: asks for the map if it is newer, and notifies the sender if
+    /// older.
     pub(super) fn compare_maps(&mut self, from: NodeId, version: u64) {
         if version > self.shared.map.version {
             self.ask_for_map(from);
         } else if version < self.shared.map.version {
-            // It may be a neighbour only by its old map, and then nothing else is ever sent to it.
+            // The sender may be our neighbour only in its old map, and then we would never send it
+            // anything.
             self.shared.peers.greet(from);
         }
     }

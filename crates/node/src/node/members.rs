@@ -1,18 +1,19 @@
-//! Removing nodes, and the coordinator's part in moving slots.
+//! Removing nodes, and the coordinator's part in moving replica slots.
 //!
-//! A removal is an edit of the map, after which the coordinator moves the node's slots as it becomes safe
-//! to (`map::arrange`). There are two additions, for a node that is dead:
+//! A removal is an edit of the map. The coordinator then moves each of the node's slots as soon as that
+//! is safe (`map::arrange`). Two more mechanisms deal with a node that is dead:
 //!
-//! - A replica that has restarted must hear from both its peers, so it would wait for ever. If the
-//!   operator asked for the removal when the node was already down, it stops waiting after a while.
-//!   The dead node's disk then counts as the group's one bad disk. Nothing is stored for this, and
-//!   the node is listened to again if it returns.
-//! - A forced removal gives up the disk for good. It needs no quorum: it spreads with every packet,
-//!   and each node stores it.
+//! - *Presuming it dead.* A replica that has restarted must hear from both its peers, so it would wait
+//!   for ever for a dead one. If the node was already down when the operator asked to remove it, the
+//!   replica stops waiting after a while. The dead node's disk then counts as the group's one bad disk.
+//!   The replica stores nothing about this, and listens to the node again if it returns.
+//! - *Forced removal.* This gives up the node's disk permanently. It needs no quorum, because every
+//!   packet carries the news and each node stores it.
 //!
-//! While the map calls for moves, the coordinator asks every node for a report, and edits the map by
-//! them. If the metadata group itself has lost its quorum of disks, the first remaining node asks instead.
-//! Once all have the same map, and know enough to keep the old metadata group silent, it founds a new one.
+//! While slots need to move, the coordinator runs a *survey*: it asks every node for a report, and
+//! edits the map according to the reports. If the metadata group itself has lost a quorum of its disks,
+//! the first remaining node runs the survey instead. Once all nodes have the same map and know of the
+//! removals, which silence the old metadata group, that node founds a new one.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -26,18 +27,19 @@ use crate::packet::{Item, Packet};
 
 /// A larger cluster is surveyed less often, so that the coordinator's work does not grow with it.
 const REPORTS_PER_INTERVAL_MAX: usize = 64;
-/// A node calls on the others less often for each so many of them. Any one will usually do, and when
-/// all start together, each call is a new connection.
+/// The interval at which a node contacts others in search of a newer map grows by one step for this
+/// many nodes. Any one answer is usually enough, and when all nodes start together, each contact opens
+/// a new connection.
 const NODES_PER_CALL_INTERVAL: usize = 32;
 const CALL_INTERVALS_MAX: usize = 16;
 
 #[derive(Default)]
 pub struct Members {
-    /// The last from each node, and when it came.
+    /// The latest report from each node, and when it arrived.
     reports: BTreeMap<NodeId, (Moment, Report)>,
     survey_at: Moment,
     ask_for_reports_at: Moment,
-    /// How many nodes this one has called on in search of a newer map.
+    /// How many nodes this one has contacted in search of a newer map.
     calls_paid: usize,
     calls_put_off: usize,
     introduce_at: Moment,
@@ -62,7 +64,8 @@ impl Members {
 }
 
 impl Node {
-    /// The node's peers are told directly, because the metadata group too may be waiting for it.
+    /// Starts to remove a node that is down. Its peers are told directly, because the metadata group
+    /// may itself be waiting for that node and unable to commit the edit.
     pub(super) fn presume_dead(&mut self, id: RequestId, node: NodeId) {
         let shared = &mut self.shared;
         if let Err(error) = shared.map.check_removal(node, &shared.removed, false) {
@@ -130,7 +133,8 @@ impl Node {
         }
     }
 
-    /// A node whose map is very old may have no neighbour left to tell it so.
+    /// Contacts the other nodes in turn. If this node's map is very old, none of the neighbours that it
+    /// lists may be left to supply a newer one.
     pub(super) fn call_on_next_node(&mut self) {
         let intervals = self.shared.map.nodes.len().div_ceil(NODES_PER_CALL_INTERVAL);
         self.members.calls_put_off += 1;
@@ -144,8 +148,9 @@ impl Node {
         self.shared.peers.greet(NodeId(next as u32));
     }
 
-    /// An older node that has lost its disk may know none of those that remain, and so can neither
-    /// answer them nor ask for their map. A neighbour that is silent is therefore sent it unasked.
+    /// Sends the map, unasked, to silent neighbours that are older than this node. An older node that
+    /// has lost its disk may know none of the current nodes, and then it can neither answer them nor
+    /// ask for their map.
     pub(super) fn introduce_self(&mut self) {
         let shared = &mut self.shared;
         if shared.map.slot_assignments.is_empty() || shared.now.moment < self.members.introduce_at {
@@ -158,7 +163,8 @@ impl Node {
         }
     }
 
-    /// From a node that is newer than this one's map.
+    /// Handles a packet from a node that this node's map does not list yet. Only a map is accepted from
+    /// it.
     pub(super) fn handle_introduction(&mut self, packet: Packet) {
         for item in packet.items {
             if let Item::Map(bytes) = item {
@@ -205,7 +211,8 @@ impl Node {
 
     pub(super) fn survey(&mut self) {
         if self.shared.is_metadata_group_lost {
-            // The lost metadata replicas may have told these to exit, and told nobody else.
+            // The lost metadata group may have told drained nodes to exit without telling any other
+            // node.
             let drained = self.remaining_nodes().filter(|it| self.shared.map.is_drained(*it));
             self.learn_removals(&drained.collect::<Vec<_>>());
         }

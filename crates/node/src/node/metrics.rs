@@ -6,7 +6,7 @@ use crate::map::METADATA_GROUP;
 use crate::metrics::{NodeMetrics, Unreachable};
 
 impl Node {
-    /// With a page of its history, from the step `since`.
+    /// Returns the node's metrics, with a page of its history that starts at the step `since`.
     pub fn metrics(&mut self, since: u64) -> NodeMetrics {
         let history = self.shared.history.page(self.shared.now.moment, since);
         let (shared, peers) = (&self.shared, &self.shared.peers);

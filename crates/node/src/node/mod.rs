@@ -1,4 +1,5 @@
-//! The node as its host sees it: starting, and the inputs other than packets.
+//! [`Node`], the type that the host drives. This file starts a node and handles its inputs, except for
+//! packets (`receive.rs`). `advance.rs` does the work that the inputs call for.
 
 mod advance;
 mod early;
@@ -55,11 +56,11 @@ pub struct Node {
     /// Groups that have had an input since they were last tended.
     dirty: Line,
     timers: Timers<GroupId>,
-    /// Groups that have not finished rejoining.
+    /// The groups whose replicas have not finished recovery.
     recovering: BTreeSet<GroupId>,
-    /// When their peers are next asked.
+    /// When to next ask the recovering replicas' peers for their answers.
     ask_at: Moment,
-    /// What other nodes' rejoining replicas have asked since the last call of `advance`.
+    /// The questions that other nodes' recovering replicas have asked since the last call of `advance`.
     questions: Vec<Question>,
     stopping: Option<Stopping>,
     release: String,
@@ -67,7 +68,7 @@ pub struct Node {
 }
 
 impl Node {
-    /// The seed must be new at each start.
+    /// Starts a node from what its disk holds. The seed must be different at each start.
     pub fn new(
         settings: Settings,
         id: NodeId,
@@ -79,7 +80,8 @@ impl Node {
         let given: Arc<ClusterMap> = map.into();
         let seen = stored.blobs.get(&BlobKey::Map).and_then(|bytes| ClusterMap::decode(bytes));
         let needs_storing = seen.is_none() && given.version > 1;
-        // The stored replicas are those of the stored map, so a newer one is taken as news.
+        // The stored replicas match the stored map, so start from that and adopt a newer map
+        // afterwards.
         let map = seen.map_or(given.clone(), Arc::new);
         map.node(id).ok_or(StartError::UnknownNode(id))?;
         let mut shared = share(settings, id, map.clone(), seed, now);
@@ -129,12 +131,12 @@ impl Node {
         }
     }
 
-    /// Names the binary, for [`Status`] alone.
+    /// Sets the name of the binary's release, which is used only in [`Status`].
     pub fn with_release(self, release: &str) -> Node {
         Node { release: release.to_owned(), ..self }
     }
 
-    /// A node has none unless it is given one before its first input.
+    /// Sets the backstop, which a node lacks by default. Call this before the first input.
     pub fn with_backstop(mut self, backstop: &'static dyn Backstop) -> Node {
         self.shared.backstop = backstop;
         self
@@ -162,7 +164,7 @@ impl Node {
         }
     }
 
-    /// Every batch up to and including this one is on disk.
+    /// Reports that every batch up to and including this one is on disk.
     pub fn handle_synced(&mut self, now: Now, number: WriteNumber) {
         self.handle_disk_progress(now);
         for held in self.shared.writer.handle_synced(number) {
@@ -181,7 +183,7 @@ impl Node {
         self.shared.disk_watch.note_progress(now.moment);
     }
 
-    /// A node starts with plenty, and must be told of every change.
+    /// Reports a change in free disk space. A node assumes [`Room::Plenty`] when it starts.
     pub fn handle_room(&mut self, now: Now, room: Room) {
         self.note_input(now);
         self.shared.room = room;
@@ -196,7 +198,7 @@ impl Node {
                 self.with_group(group, |group, shared| group.handle_stepped(shared, *stepped));
             }
             Done::Encoded { group, purpose, snapshot } => {
-                // Whether or not the group is still here.
+                // Return the permit even if the group is no longer on this node.
                 if matches!(purpose, Purpose::Checkpoint) {
                     self.shared.checkpoint_slots.give_back();
                 }
@@ -256,12 +258,14 @@ impl Node {
         }
     }
 
-    /// It is not sent again, but may still take effect, and a response may already be on its way.
+    /// Stops retrying a request. The request may still take effect, and a response may already be on
+    /// its way.
     pub fn cancel_request(&mut self, id: RequestId) {
         self.requests.cancel(self.tasks.cancel(id).unwrap_or(id));
     }
 
-    /// These groups' old entries keep the log from freeing space.
+    /// Asks these groups to take a checkpoint, because their old entries keep the log from freeing
+    /// space.
     pub fn handle_checkpoints_wanted(&mut self, groups: impl IntoIterator<Item = GroupId>) {
         for group in groups {
             self.with_group(group, |group, _| group.handle_checkpoint_wanted());

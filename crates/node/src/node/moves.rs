@@ -1,8 +1,9 @@
-//! Keeping the node's replicas those that the map gives it, and carrying one to its slot's next
-//! replica. `map::slots` says why that is safe.
+//! Opens and closes replicas to match the map, and moves a replica to its slot's new node. `map::slots`
+//! explains why a move is safe.
 //!
-//! The old replica keeps what it had stored, unchanged, until the map says that the new one has
-//! rejoined. The new one has no replica until the moved replica comes, so it is as if it were down.
+//! The old node stops its replica, and keeps the stored data unchanged until the map says that the new
+//! replica has recovered. The new node asks the old one for that data. Until the data arrives, the new
+//! node has no replica, so to the rest of the group the slot looks like a node that is down.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,7 +21,7 @@ use crate::packet::{Item, MovedReplica};
 
 #[derive(Default)]
 pub struct Moves {
-    /// Slots of this node's whose replicas have yet to come, and whether each is being unpacked.
+    /// The groups whose replicas this node is waiting to receive, and whether each is being decoded.
     pub awaited: BTreeMap<GroupId, bool>,
     pub leaving: BTreeMap<GroupId, Leaving>,
 }
@@ -29,7 +30,8 @@ pub struct Moves {
 pub struct Leaving {
     moved: MovedReplica,
     state: State,
-    /// The code that its disk names. After a restart the moved replica is made from that, and needs it.
+    /// The programs that the replica's data on disk refers to. After a restart, the replica is rebuilt
+    /// from that data and needs them.
     on_disk: Vec<ProgramHash>,
     is_packing: bool,
 }
@@ -42,7 +44,7 @@ impl Moves {
 }
 
 impl Node {
-    /// Whether this node is the old replica of a slot that is changing hands.
+    /// Whether one of the group's slots is moving away from this node.
     fn is_source(&self, id: GroupId) -> bool {
         let arrival = self.shared.map.slot_assignment(id.place()).arrival;
         arrival.is_some_and(|arrival| arrival.from == Some(self.shared.me))
@@ -59,7 +61,8 @@ impl Node {
         self.shared.map.replicas(id.place()).contains(&self.shared.me)
     }
 
-    /// The map must be the one that was stored with it.
+    /// Opens a stored replica, or keeps or deletes it if its slot has moved. The current map must be
+    /// the one that was stored with the replica.
     pub(super) fn recover_group(
         &mut self,
         id: GroupId,
@@ -107,7 +110,8 @@ impl Node {
         self.moves.leaving.insert(group, Leaving { moved, state, on_disk, is_packing: false });
     }
 
-    /// After any change to the map or to the removals.
+    /// Brings the node's replicas into line with the map. Call it after any change to the map or the
+    /// removals.
     pub(super) fn regroup(&mut self) {
         for id in self.groups.keys().copied().collect::<Vec<_>>() {
             if !self.has_slot(id) || !self.groups[&id].is_founded_as_in(&self.shared) {
@@ -183,7 +187,8 @@ impl Node {
         }
     }
 
-    /// It waits for the sync of the map, or a restart could put this replica back in its slot.
+    /// Sends an encoded replica once the map is synced. Otherwise a restart could bring back the old
+    /// map, and this node would use the slot again.
     pub(super) fn handle_packed(&mut self, moved: Box<MovedReplica>) {
         let shared = &mut self.shared;
         let (group, written) = (moved.group, shared.writer.latest());
@@ -222,7 +227,7 @@ impl Node {
             Some(state) => Ok(*state),
             None => Group::stored_state(&self.shared, group, &stored),
         };
-        // One that cannot be used is asked for again.
+        // A replica that cannot be opened stays in `awaited`, so it is requested again.
         if state.and_then(|state| self.open_group(group, &stored, state)).is_ok() {
             self.store_replica(group, stored);
         }

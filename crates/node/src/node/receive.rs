@@ -1,4 +1,4 @@
-//! What the node hears from and about other nodes, and who it is for.
+//! Handles packets from other nodes, and passes each item to the part of the node that it is for.
 
 use waypoint_place::PlaceId;
 
@@ -26,7 +26,7 @@ impl Node {
         if self.shared.map.node(from).is_none() {
             return self.handle_introduction(packet);
         }
-        // A node whose disk has hung still sends packets, but cannot answer a replica that rejoins.
+        // A node whose disk has hung still sends packets, but cannot answer a recovering replica.
         if packet.envelope.is_some_and(|envelope| !envelope.is_disk_hung) {
             self.members.note_alive(from);
         }
@@ -39,7 +39,7 @@ impl Node {
         let Some(packet) = self.hold_if_early(from, packet) else { return };
         self.shared.counters.packets_received += 1;
         self.compare_maps(from, packet.map_version);
-        // With an older map, this node could not tell whom the removed have left their slots to.
+        // With an older map, this node could not tell which nodes took over the removed nodes' slots.
         if packet.map_version <= self.shared.map.version {
             self.learn_removals(&packet.removed);
         }
@@ -64,7 +64,8 @@ impl Node {
             if self.is_from_an_earlier_slot(from, packet.map_version, &item) {
                 continue;
             }
-            // What Raft said to an earlier incarnation rests on promises that this one may not keep.
+            // A Raft message for an earlier incarnation relies on promises that this one may have
+            // forgotten.
             if news.is_for_me || !item.is_raft() {
                 self.shared.peers.detours.hear_the_usual_way(from, &item);
                 self.handle_item(from, item);
@@ -85,7 +86,8 @@ impl Node {
         }
     }
 
-    /// A node that is back in a group has a new replica, which neither leads nor holds what its old one did.
+    /// Whether the item is from a replica that the sender had before it left the group and came back.
+    /// Its new replica neither leads nor holds what the old one did.
     fn is_from_an_earlier_slot(&self, from: NodeId, map_version: u64, item: &Item) -> bool {
         let map = &self.shared.map;
         let Item::Raft { group, .. } = item else { return false };
@@ -120,7 +122,7 @@ impl Node {
         self.shared.counters.neighbours_lost += 1;
         self.shared.lags.forget(peer);
         self.shared.router.handle_unreachable(self.shared.now.moment, peer);
-        // Tending them is enough: each looks at who is alive.
+        // Marking the groups dirty is enough, because `tend` checks which nodes are alive.
         self.with_groups_of(peer, |_, _| {});
     }
 
@@ -251,7 +253,7 @@ impl Node {
         self.groups.get(&id).is_some_and(|group| group.epoch() == epoch)
     }
 
-    /// One question for all the rejoining replicas that still need this peer's answer.
+    /// Sends the peer one question on behalf of all the recovering replicas that still need its answer.
     pub(super) fn ask(&mut self, peer: NodeId) {
         let wants_answer = |id: &GroupId| self.groups[id].recovery().wants_answer_from(peer);
         let groups = self.recovering.iter().copied().filter(wants_answer);
@@ -262,7 +264,8 @@ impl Node {
         }
     }
 
-    /// Every group must have been tended since its last input, so that all it knows is written.
+    /// Answers other nodes' recovering replicas. Every group must have been tended since its last
+    /// input, so that the answers report only what has been written.
     pub(super) fn answer_questions(&mut self) {
         for Question { from, nonce, groups } in std::mem::take(&mut self.questions) {
             let mut answers = Vec::new();

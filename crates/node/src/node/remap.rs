@@ -1,10 +1,10 @@
-//! How the cluster map changes, and what a node does when it has.
+//! How the cluster map is edited, and how a node adopts a new version.
 //!
-//! The map is a document in a group of its own, the *metadata group*, which is a place that no agent can
-//! name. An edit reads it, changes it and publishes the next version, and starts again if another got
-//! there first. So any map that a node holds has been committed, and nodes pass them on freely: each
-//! packet says which version its sender has. Besides edits, only the confirmations of `freshness.rs`
-//! wait for the metadata group.
+//! The map is a document stored in the *metadata group*, a special place that no agent can name. To
+//! edit the map, a node reads it, changes it and publishes the next version. If another edit was
+//! published first, the node starts again. Any map that a node holds has therefore been committed, and
+//! nodes can pass maps to each other freely (`gossip.rs`). Apart from edits, only the confirmations in
+//! `freshness.rs` wait for the metadata group.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,7 +18,7 @@ use crate::disk::{BlobKey, Write};
 use crate::interface::{Output, RequestId, Response};
 use crate::map::{ClusterMap, Edit, METADATA_GROUP};
 
-/// What the node has asked on its own account.
+/// The commands that the node has sent on its own behalf, and that have no reply yet.
 #[derive(Default)]
 pub struct Tasks {
     coordinator: Coordinator,
@@ -34,7 +34,7 @@ pub(super) enum Task {
     },
     Coordinator(CoordinatorTask),
     ConfirmMap,
-    /// With the registrar that it is for.
+    /// A report of a lost place's launches to this registrar. See `salvage.rs`.
     Salvage(PlaceId),
 }
 
@@ -43,7 +43,7 @@ impl Tasks {
         self.pending.values().any(|it| matches!(it, Task::Edit { edit: Edit::Arrange(_), .. }))
     }
 
-    /// Gives up a client's edit, and says which request of the node's own was serving it.
+    /// Abandons a client's edit, and returns the id of the node's own request that was carrying it out.
     pub fn cancel(&mut self, id: RequestId) -> Option<RequestId> {
         let serves = |_: &RequestId, task: &mut Task| matches!(task, Task::Edit { client, .. } if *client == Some(id));
         self.pending.extract_if(.., serves).next().map(|(own, _)| own)
@@ -161,9 +161,12 @@ impl Node {
         }
     }
 
-    /// A group's only replica has nobody to ask, so it serves at once from whatever its disk holds.
-    /// If it then hears that it had shared the group, it has begun a second history, whose entries
-    /// Raft could not tell from the true ones. So it must never take its slot.
+    /// Adopts a peer's map, unless the map shows that this node has *forked* a group.
+    ///
+    /// A group's only replica has no peer to ask during recovery, so it serves at once from whatever
+    /// its disk holds. If the node then learns that the group had gained other replicas, it has begun a
+    /// second history. Raft could not tell those entries from the true ones, so the node must never
+    /// take part in the group.
     pub(super) fn handle_map_from_peer(&mut self, bytes: &Bytes) {
         let (own, me) = (&self.shared.map, self.shared.me);
         let Some(map) = ClusterMap::decode(bytes).filter(|map| map.version > own.version) else {

@@ -1,12 +1,13 @@
 //! Reporting the launches that a replica of a lost place knows of, before the replica is deleted.
 //!
-//! The operator may declare a place lost while some of its replicas still exist. If two of them
-//! are running, cut off from the rest of the cluster, they even go on acknowledging launches, and no
-//! other place has a trace of those. So when a node learns of the loss, it sends the name of each
-//! launch to that launch's registrar, which sees to it that the launch gets an outcome.
+//! The operator may declare a place lost while some of its replicas still exist. If two of them are
+//! running, cut off from the rest of the cluster, they even continue to acknowledge launches, of which
+//! no other place has any trace. So when a node learns of the loss, it sends the name of each launch to
+//! that launch's registrar, which ensures that the launch gets an outcome.
 //!
-//! Places that fail together are declared lost one at a time. So the node keeps every name until the
-//! loss recovery is over, and only then drops those whose homes have survived and have told the loss recovery.
+//! Places that fail together are declared lost one at a time. The node therefore keeps every name until
+//! loss recovery is over. Only then does it drop the launches whose homes survived, because those homes
+//! have reported them already.
 
 use std::collections::BTreeMap;
 

@@ -1,8 +1,9 @@
-//! Making a planned stop cheap: the node hands over the places that it leads, and then goes.
+//! Graceful shutdown: the node transfers the leadership of its places before it stops.
 //!
-//! This is a courtesy, and nothing relies on it. It stores nothing, the node may be killed at any
-//! point of it, and the next start is a recovery like any other. Meanwhile the node serves as usual,
-//! and tells its neighbours that it is stopping, so that they hand it no lead and let no follower trail.
+//! This is only an optimisation. Nothing is stored for it, the node may be killed at any point, and the
+//! next start goes through recovery like any other. Meanwhile the node serves as usual. It tells its
+//! neighbours that it is stopping, so that they transfer no leadership to it and use no lazy follower
+//! in the groups that they share with it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,9 +15,11 @@ use crate::disk::GroupId;
 use crate::interface::Now;
 use crate::map::NodeId;
 
-/// The places that it still leads after this long hold an election, as after a crash.
+/// The node stops after this long in any case. Places that it still leads hold an election, as after a
+/// crash.
 const HANDING_OVER_MAX: Duration = Duration::from_secs(3);
-/// It stays this long after the last handover, to vote for the transferee and redirect what is on its way.
+/// The node keeps running for this long after the last transfer, to vote for the transferee and to
+/// redirect messages that are already on their way.
 const LINGER: Duration = Duration::from_millis(150);
 
 pub struct Stopping {
@@ -27,7 +30,8 @@ pub struct Stopping {
 }
 
 impl Node {
-    /// The host means to stop the node, and will wait until [`Node::may_stop`].
+    /// Begins a graceful shutdown. The host should keep driving the node until [`Node::may_stop`] is
+    /// true.
     pub fn handle_stop_wanted(&mut self, now: Now) {
         self.note_input(now);
         let peers = &mut self.shared.peers;
@@ -40,7 +44,7 @@ impl Node {
         });
     }
 
-    /// As of the last call of `advance`.
+    /// Whether the graceful shutdown had finished at the last call of `advance`.
     pub fn may_stop(&self) -> bool {
         self.stop_deadline().is_some_and(|deadline| deadline <= self.shared.now.moment)
     }
