@@ -1,8 +1,13 @@
-//! Carrying out what the map says is to happen: retirements, and the loss recovery after a loss.
+//! The coordinator, which carries out the retirements and the loss recovery that the cluster map calls
+//! for.
 //!
-//! The node that leads the map's own group does it, so an operator's command may be interrupted
-//! without leaving anything half done. It keeps nothing that matters: every task can be repeated,
-//! and the next coordinator starts again from the map. Two at once would only repeat each other.
+//! The coordinator is the node that leads the metadata group. An operator's command only records its
+//! intent in the map, so interrupting the command leaves nothing half done. The coordinator then sends
+//! commands (*tasks*) to places, and edits the map according to their replies.
+//!
+//! The coordinator has no durable state of its own. Every task can be repeated, and the next
+//! coordinator starts again from the map. Two coordinators at once would only duplicate each other's
+//! work.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,8 +20,8 @@ use crate::map::{ClusterMap, Edit};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum CoordinatorTask {
     Close(PlaceId),
-    /// A handover cannot be taken back, so a place that is handing over is lost if its successor is.
-    /// None is therefore begun until the successor has answered.
+    /// Checks that the successor is up before a handover begins. A handover cannot be undone, so if the
+    /// successor is lost during one, the retiring place is lost too.
     PingSuccessor {
         place: PlaceId,
         successor: PlaceId,
@@ -52,7 +57,7 @@ impl Coordinator {
         map.loss_recovery.is_some() || retiring(map).next().is_some()
     }
 
-    /// All that should be under way now.
+    /// The tasks that should be running now, each with the place to send it to and its command.
     pub fn tasks(&mut self, map: &ClusterMap) -> BTreeMap<CoordinatorTask, (PlaceId, Command)> {
         let mut tasks = self.loss_recovery_tasks(map);
         match map.handover {
@@ -86,8 +91,9 @@ impl Coordinator {
             self.loss_recovery = Progress { era: loss_recovery.era, ..Progress::default() };
         }
         let Progress { era, phase, ref finished, ref batches } = self.loss_recovery;
-        // A handover state must not change hands while its launches are being counted. Fencing comes
-        // first, because the handover may be waiting for a verdict from the lost place.
+        // Launch records must not move between places while they are being counted, so the later phases
+        // wait for a handover to end. Fencing does not, because the handover may need a verdict from
+        // the lost place.
         if phase != Phase::Fence && map.handover.is_some() {
             return BTreeMap::new();
         }
@@ -114,7 +120,7 @@ impl Coordinator {
             .collect()
     }
 
-    /// Gives the edit that the reply calls for, if any.
+    /// Handles the reply to a task, and returns the edit of the map that should follow, if any.
     pub fn handle_reply(
         &mut self,
         map: &ClusterMap,
@@ -150,7 +156,8 @@ impl Coordinator {
         }
     }
 
-    /// Moves on if every place has finished the phase.
+    /// Starts the next phase of loss recovery if every place has finished the current one. After the
+    /// last phase, returns the edit that ends the recovery.
     pub fn review_loss_recovery(&mut self, map: &ClusterMap) -> Option<Edit> {
         let loss_recovery = &mut self.loss_recovery;
         let is_over =

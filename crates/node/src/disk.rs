@@ -9,7 +9,7 @@ use waypoint_place::{Place, PlaceId};
 
 use crate::map::{ClusterMap, NodeId};
 
-/// A Raft group. A place's has the number of the place.
+/// Identifies a Raft group. A place's group has the same number as the place.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
@@ -21,7 +21,7 @@ pub struct WriteNumber(pub u64);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Write {
-    /// They are consecutive, and replace all of the group's entries from the first one's index on.
+    /// Consecutive entries. They replace all the group's entries from the first one's index onwards.
     Entries {
         group: GroupId,
         entries: Vec<Entry>,
@@ -59,7 +59,8 @@ pub struct Entry {
     pub term: u64,
     /// A place's record, or nothing for the entry with which a leader begins its term.
     pub data: Bytes,
-    /// The code that the record brings to the place.
+    /// The programs that the record brings to the place. A node must have them before it stores the
+    /// entry.
     pub programs: Vec<ProgramHash>,
 }
 
@@ -69,9 +70,10 @@ pub enum BlobKey {
     Module(ModuleHash),
     /// The newest cluster map that the node has seen.
     Map,
-    /// The nodes that it knows to have been removed.
+    /// The nodes that this node knows to have been removed.
     Removed,
-    /// The launches that its replicas of lost places knew of, until their registrars have been told.
+    /// The launches that this node's replicas of lost places knew of, until their registrars have been
+    /// told.
     Salvage,
 }
 
@@ -80,15 +82,16 @@ pub enum BlobKey {
 pub enum Room {
     #[default]
     Plenty,
-    /// Writes succeed, but what is left is kept for refusals and departures. The node hands its places
-    /// to replicas that have room, and those that it must lead take no launch and no arrival.
+    /// Writes succeed, but the remaining space is reserved for refusals and departures. The node
+    /// transfers leadership to replicas that have room. Places that it must still lead accept no
+    /// launches or arrivals.
     Short,
-    /// Writes wait. The node could only hold up its places and pile up what it cannot store, so it
-    /// neither hears nor speaks to its peers, who carry on as if it were down.
+    /// Writes cannot complete. The node would only delay its places and accumulate data that it cannot
+    /// store, so it stops exchanging packets with its peers, which carry on as if it were down.
     Full,
 }
 
-/// What a series of writes amounts to.
+/// The contents of a node's disk: the result of applying a series of writes.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Stored {
     pub groups: BTreeMap<GroupId, StoredGroup>,
@@ -99,10 +102,10 @@ pub struct Stored {
 pub struct StoredGroup {
     pub term: u64,
     pub vote: Option<NodeId>,
-    /// It may be out of date.
+    /// The commit index when it was last written. The true one may be higher.
     pub commit: u64,
     pub checkpoint: Option<Checkpoint>,
-    /// Consecutive, from just after the checkpoint.
+    /// Consecutive entries, starting just after the checkpoint.
     pub entries: Vec<Entry>,
 }
 
@@ -114,9 +117,12 @@ pub struct Checkpoint {
 }
 
 impl Stored {
-    /// For a binary that did not write this, before it writes anything. A node takes these parts on trust:
-    /// without its map it would go back to an older one and drop the replicas that it has gained
-    /// since, and it reads a record only when it is too late to refuse.
+    /// Describes the first stored item that this binary cannot decode, if there is one. Call this
+    /// before writing anything to a disk that another release wrote.
+    ///
+    /// A starting node does not check these items itself. With an unreadable map, it would fall back to
+    /// an older one and delete the replicas that it has gained since. It decodes a record only when it
+    /// applies the record, and by then it is too late to refuse to start.
     pub fn find_unreadable(&self) -> Option<String> {
         let blob = |key| self.blobs.get(&key);
         if blob(BlobKey::Map).is_some_and(|bytes| ClusterMap::decode(bytes).is_none()) {
@@ -159,7 +165,7 @@ impl Stored {
 }
 
 impl Write {
-    /// Roughly what it takes on disk.
+    /// The approximate size of the write on disk.
     pub fn size_bytes(&self) -> usize {
         let contents = match self {
             Write::Entries { entries, .. } => entries.iter().map(Entry::size_bytes).sum(),

@@ -1,10 +1,11 @@
 //! Notices that the node's disk has hung: writes are waiting, and nothing completes.
 //!
-//! A node with a hung disk stays connected, so it can say what is wrong. Its neighbours count it as
-//! down, it gives up the places that they can lead without it, and it turns clients away. All of that
-//! ends as soon as the disk completes anything. A disk that is slow but makes progress is not hung.
+//! A node with a hung disk stays connected, so that it can report what is wrong. Its neighbours count
+//! it as down, it steps down in the places that they can lead without it, and it rejects clients'
+//! commands. All of that ends as soon as the disk completes anything. A disk that is slow but makes
+//! progress is not hung.
 //!
-//! An idle node would never find out, so it gives its disk an empty batch of writes now and then.
+//! An idle node would never notice a hang, so it regularly gives its disk an empty batch of writes.
 
 use std::time::Duration;
 

@@ -1,10 +1,11 @@
-//! A packet as it crosses threads and the wire: one small head, and its large byte strings apart.
+//! The form in which a packet crosses threads and the network: one small *head*, and separate *bodies*,
+//! which are the packet's large byte strings (entries, images, snapshots).
 //!
-//! A packet is a tree of many small allocations. To hand that tree to another thread costs a cache
-//! miss for each of them there, and another when the memory is next used here, which is more than
-//! encoding it does. So the node's own thread encodes and decodes the head, and the *bodies* (entries,
-//! images, snapshots) are never copied by it. Each body arrives in an allocation of its own, so one that
-//! is kept for hours pins nothing else.
+//! A decoded packet is a tree of many small allocations. Handing that tree to another thread costs a
+//! cache miss for each allocation there, and another when the memory is next used here. That is slower
+//! than encoding the tree. So the node's own thread encodes and decodes the head, and never copies the
+//! bodies. Each body arrives in its own allocation, so a body that is kept for hours keeps no other
+//! memory alive.
 //!
 //! ```text
 //! head    for each body, which of the packet's byte strings it is | the packet, with those left empty
@@ -45,13 +46,14 @@ impl Encoded {
     /// How many bodies follow this head.
     pub fn bodies_after(head: &[u8]) -> Result<usize, MalformedPacket> {
         let count = postcard::from_bytes(head)?;
-        // Each takes a byte of the head at least, so a false count cannot make us hoard frames.
+        // Each body takes at least one byte of the head. This check stops a false count from making the
+        // receiver buffer frames without end.
         (count < head.len()).then_some(count).ok_or_else(miscounted)
     }
 
     pub fn decode(self) -> Result<Packet, MalformedPacket> {
         let (slots, rest): (Vec<u32>, _) = postcard::take_from_bytes(&self.head)?;
-        // A string that stayed empty would pass for an entry that says nothing.
+        // If a body were missing, its string would stay empty and look like a valid empty entry.
         if slots.len() != self.bodies.len() {
             return Err(miscounted());
         }
@@ -74,7 +76,7 @@ fn miscounted() -> MalformedPacket {
     MalformedPacket("it has the wrong number of bodies".to_owned())
 }
 
-/// Visits those that are often large. Any other just stays in the head.
+/// Visits the byte strings that are often large. All others stay in the head.
 fn visit_strings(packet: &mut Packet, mut visit: impl FnMut(&mut Bytes)) {
     let relayed = packet.relayed.iter_mut().map(|relayed| &mut relayed.item);
     let detoured = packet.detoured.iter_mut().map(|detoured| &mut detoured.item);

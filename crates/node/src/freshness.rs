@@ -1,8 +1,8 @@
-//! Confirming that this node's map lists every place, for the few steps that must be sure of that.
+//! Confirms that this node's map lists every place, for the few agent steps that must be sure of that.
 //!
-//! The node pings the metadata group. It handles the reply only once it has the map of that group's
-//! leader (`node/early.rs`), so its own map is then at least as new as the one that was current when it
-//! asked. One ping is under way at a time, and none is sent unless a step waits for it.
+//! The node pings the metadata group. It handles the reply only once it knows every place that the
+//! group's leader knew (`node/early.rs`), which includes every place that existed when the ping was
+//! sent. At most one ping is in flight, and none is sent unless a step is waiting for it.
 
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ use waypoint_place::{MapFreshness, Moment};
 
 /// For this long after a start or a pause, `places()` waits for a confirmation.
 const SUSPECT_TIME: Duration = Duration::from_secs(2);
-/// After a ping that was turned down.
+/// How long to wait before repeating a ping that was rejected.
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
@@ -27,7 +27,8 @@ impl Freshness {
         self.known
     }
 
-    /// The node has not been listening, so `place add` may have returned without it.
+    /// Marks the map as possibly stale after a start or a pause. A `place add` command may have
+    /// completed while this node was not listening.
     pub fn suspect(&mut self, now: Moment) {
         (self.known.suspect_since, self.known.suspect_until) = (now, now + SUSPECT_TIME);
     }

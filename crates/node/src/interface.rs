@@ -1,4 +1,5 @@
-//! What passes between a node and its host.
+//! The types that pass between a node and its *host*: the server or the simulator, which does the
+//! node's IO.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -16,44 +17,47 @@ use crate::packet::{Incarnation, Lane, Packet};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Now {
-    /// It must never go back while the node runs.
+    /// The monotonic clock. It must never go backwards while the node runs.
     pub moment: Moment,
     pub wall_clock: Timestamp,
 }
 
 #[derive(Debug)]
 pub enum Output {
-    /// It may be lost. Never to the node itself.
+    /// Send a packet to another node, never to this one. The packet may be lost.
     Send {
         to: NodeId,
         lane: Lane,
         packet: Packet,
     },
-    /// To be stored all or not at all, and after every batch with a lower number. Report it with
-    /// [`Node::handle_synced`](crate::Node::handle_synced). An empty batch only asks whether the
-    /// disk still responds.
+    /// Store a batch atomically, and after every batch with a lower number. Report completion with
+    /// [`Node::handle_synced`](crate::Node::handle_synced). An empty batch only checks that the disk
+    /// still responds.
     Store {
         number: WriteNumber,
         writes: Vec<Write>,
     },
-    /// To be run on another thread. Every job must come back.
+    /// Run a job on another thread. The host must return the result of every job.
     Job(Job),
     /// The node has a newer map.
     Map(Arc<ClusterMap>),
-    /// This is to be the map that the node is given at its next start, and must be kept apart from its
-    /// disk before any later output is carried out. By an older one the node has a group to itself, so
-    /// with an empty or an old disk it would ask nobody, and begin a second history.
+    /// Save this map separately from the node's disk before carrying out any later output, and give it
+    /// to the node at its next start. In older maps the node is a group's only replica. If it started
+    /// from one of those with an empty or old disk, it would have no peer to ask, and would begin a
+    /// second history.
     StartFrom(Arc<ClusterMap>),
-    /// It has served as a group's only replica, from a disk and a map that had both forgotten that it
-    /// no longer was. It must be stopped, and its disk never used again.
+    /// The node has served as a group's only replica, because both its disk and its map dated from
+    /// before the group gained other replicas. The host must stop the node, and never use its disk
+    /// again.
     Forked,
     /// The node has been removed from the cluster, and is to stop for good.
     Removed,
-    /// For the operator, at most every few seconds: the peers that have not answered by the usual way.
+    /// A report for the operator, at most every few seconds, of peers that do not answer by the usual
+    /// route.
     OutOfReach {
-        /// These are well, and are reached through other nodes.
+        /// The peers that are healthy, and are reached through other nodes.
         detoured: BTreeSet<NodeId>,
-        /// These answer by no way, and may be down.
+        /// The peers that answer by no route, and may be down.
         silent: BTreeSet<NodeId>,
     },
     Respond {
@@ -62,7 +66,8 @@ pub enum Output {
     },
 }
 
-/// The host chooses it, and below 2⁶³, and never uses it twice in one run.
+/// Identifies a request. The host chooses the number, which must be below 2⁶³ and unique within one
+/// run.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
@@ -81,28 +86,30 @@ impl RequestId {
     }
 }
 
-/// Each says what responds to it.
+/// A request from the host. Each variant's comment names the [`Response`] that answers it.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Request {
-    /// `Reply`, however many failovers that takes; or at once `UnknownPlace`, or `UnknownProgram` for
-    /// a launch whose code this node lacks.
+    /// Answered by `Reply`, however many failovers that takes. Answered at once by `UnknownPlace`, or
+    /// by `UnknownProgram` for a launch whose code this node lacks.
     Command { place: PlaceId, command: Command },
-    /// `ProgramStored` or `InvalidProgram`. Modules that the node has may be left
-    /// out. It is kept for a while after its last use.
+    /// Answered by `ProgramStored` or `InvalidProgram`. Modules that the node already has may be left
+    /// out. The node keeps the program for a while after its last use.
     PutProgram { manifest: Manifest, modules: Vec<Bytes> },
-    /// `Program`, or at once `UnknownProgram` if this node lacks it. The node then fetches it from the
-    /// replicas of the place, and should be asked again.
+    /// Answered by `Program`, or at once by `UnknownProgram` if this node lacks the program. The node
+    /// then fetches it from the replicas of the place `from`, and the host should ask again.
     GetProgram { program: ProgramHash, from: PlaceId },
-    /// `Map`, once the edit is committed, or `EditRefused`.
+    /// Answered by `Map` once the edit is committed, or by `EditRefused`.
     EditMap(Edit),
-    /// [`Edit::ForceRemoval`] for a node that is down, when the metadata group may have no quorum either.
-    /// `Map` or `EditRefused`, at once. A later map will show it, and it should be repeated until then.
+    /// Like [`Edit::ForceRemoval`], but works even if the metadata group has no quorum. Answered at
+    /// once by `Map` or `EditRefused`. The host should repeat the request until a later map shows the
+    /// removal.
     ForceRemoval { node: NodeId, may_lose: BTreeSet<PlaceId> },
-    /// `Status`, at once.
+    /// Answered at once by `Status`.
     Status,
-    /// `Status`, or `Unreachable`. While the peer is merely silent it is asked again.
+    /// Answered by `Status` or `Unreachable`. A peer that is silent but still connected is asked again.
     PeerStatus(NodeId),
-    /// `NodeMetrics`, with history from the step `since`, or `Unreachable`. The node may be this one.
+    /// Answered by `NodeMetrics`, with history from the step `since`, or by `Unreachable`. The node may
+    /// be this one.
     NodeMetrics { node: NodeId, since: u64 },
 }
 
@@ -116,20 +123,21 @@ pub enum Response {
         has_main: bool,
     },
     InvalidProgram(String),
-    /// Its modules, in the order in which they link.
+    /// The program's modules, in the order in which they are linked.
     Program(Vec<Bytes>),
     Status(Box<Status>),
     NodeMetrics(Box<NodeMetrics>),
     Unreachable,
-    /// To a command, a program or an edit. Nothing was done, and another node should be asked.
+    /// A command, a program or an edit was rejected because the disk is full. Nothing was done, and the
+    /// client should ask another node.
     DiskFull,
-    /// The same, from a node whose disk has hung.
+    /// Like `DiskFull`, but because the disk has hung.
     DiskHung,
     Map(Arc<ClusterMap>),
     EditRefused(EditError),
 }
 
-/// One node's own view.
+/// One node's report on itself.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Status {
     pub node: NodeId,
@@ -138,9 +146,10 @@ pub struct Status {
     pub replicas: u64,
     /// How many of its replicas have yet to catch up and sync. Until then its disk counts as bad.
     pub recovering: u64,
-    /// The groups of those among them that may have lost their data, for they started with none.
+    /// The groups whose recovering replicas started empty, and so may have lost their data.
     pub emptied: Vec<PlaceId>,
-    /// The places that it leads, the metadata group among them. Should two nodes claim one, the higher term is right.
+    /// The groups that the node leads, including the metadata group. If two nodes claim the same group,
+    /// the one with the higher term is right.
     pub led: Vec<LedPlace>,
     pub counters: Counters,
     /// How many programs it holds.
@@ -148,7 +157,7 @@ pub struct Status {
     /// The size of the log entries that it holds in memory.
     pub retained_bytes: u64,
     pub is_congested: bool,
-    /// Then it answers no peer, so only its own clients can learn of this.
+    /// A node with a full disk answers no peer, so only its own clients can see this.
     pub is_disk_full: bool,
     /// Writes wait for its disk, which completes nothing. Its peers count it as down meanwhile.
     pub is_disk_hung: bool,
@@ -164,14 +173,14 @@ pub struct LedPlace {
     pub summary: Summary,
 }
 
-/// Since the node started. The first eight count what it committed as a leader.
+/// Counts of events since the node started. The first eight count what it committed as a leader.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Counters {
     pub hops: u64,
     pub refusals: u64,
     pub steps: u64,
     pub long_steps: u64,
-    /// Those that a home took for a machine that was lent to it.
+    /// Steps that a launch's home ran on a loan, which is its copy of an agent.
     pub steps_at_home: u64,
     pub letters: u64,
     pub launches_ended: u64,
@@ -181,11 +190,11 @@ pub struct Counters {
     /// Modules that it had to get from another node.
     pub code_fetches: u64,
     pub code_bytes: u64,
-    /// Those that it won.
+    /// Elections that the node won.
     pub elections: u64,
-    /// How often it has come to take a neighbour for dead.
+    /// How often the node has declared a neighbour dead.
     pub neighbours_lost: u64,
-    /// How often a leader's two followers changed roles, because the prompt one was slow.
+    /// How often a lazy follower and the other follower swapped roles, because the other was slow.
     pub partners_changed: u64,
     pub snapshots_sent: u64,
     pub snapshots_installed: u64,
@@ -212,16 +221,16 @@ impl Counters {
 /// Why a node cannot start.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StartError {
-    /// The map does not list it.
+    /// The map does not list the node.
     #[error("the cluster has no node {0}")]
     UnknownNode(NodeId),
-    /// The operator has removed it.
+    /// The operator has removed the node.
     #[error(
         "{0} has been removed from the cluster, and cannot come back: delete its data, and use \
          `waypoint node add` to give this machine a new node"
     )]
     Removed(NodeId),
-    /// What was stored for a group is not what a node writes.
+    /// A group's stored data is invalid.
     #[error("the stored replica of place {} cannot be used: {reason}", group.0)]
     DamagedGroup { group: GroupId, reason: String },
 }

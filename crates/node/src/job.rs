@@ -1,4 +1,4 @@
-//! Work that is too long for the node's own thread.
+//! Jobs: work that takes too long for the node's own thread, and that the host runs on worker threads.
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -41,7 +41,7 @@ pub enum Done {
         decoded: Option<Box<Decoded>>,
     },
     Packed(Box<MovedReplica>),
-    /// With the state in its checkpoint, if it has one that can be read.
+    /// A received replica, with the decoded state of its checkpoint if it has a readable one.
     Unpacked(Box<MovedReplica>, Option<Box<State>>),
     Linked(Linked),
 }
@@ -70,7 +70,7 @@ pub struct Decoded {
 pub struct Linked {
     pub hash: ProgramHash,
     pub modules: Vec<Module>,
-    /// The client that put it, if it was not fetched.
+    /// The client's request that supplied the program, or `None` if it was fetched from a peer.
     pub request: Option<RequestId>,
     pub program: Result<Arc<Program>, ModuleError>,
 }
@@ -121,8 +121,8 @@ impl Job {
         }
     }
 
-    /// Whether it runs an agent, and so may take as long as its fuel lasts. A host should not let
-    /// such jobs occupy all of its workers.
+    /// Whether the job runs an agent, and so may last as long as the agent's fuel. A host should not
+    /// let such jobs occupy all of its workers.
     pub fn is_step(&self) -> bool {
         matches!(self.0, Work::Step(..))
     }

@@ -1,8 +1,8 @@
-//! Telling which neighbours are slow, by their disks or their links.
+//! Detects neighbours that are slow because of their disks or their links.
 //!
-//! Nothing is known of how fast things should be, so every judgement is a comparison with neighbours,
-//! which are in the same region. A node times its followers' acknowledgements, to choose whom its
-//! commits wait for and who may be handed a lead.
+//! A node times its followers' acknowledgements. It uses the times to choose which follower its commits
+//! wait for, and which may receive a leadership transfer. The node cannot know how fast the hardware
+//! should be, so it only ever compares neighbours with each other. They are all in the same region.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,12 +11,13 @@ use waypoint_place::Moment;
 
 use crate::map::NodeId;
 
-/// An average is mostly made of this many times, or of fewer if they add up to the span.
+/// The moving average covers about this many samples, or fewer if they add up to `AVERAGED_SPAN`.
 const AVERAGED_COUNT: u32 = 32;
 const AVERAGED_SPAN: Duration = Duration::from_secs(2);
-/// What has taken this long is noted without waiting for its end, and none is noted as longer.
+/// The longest sample. An acknowledgement that is still missing after this long is recorded as this
+/// long.
 pub const TIME_MAX: Duration = Duration::from_millis(500);
-/// A smaller difference may be only the scheduler's.
+/// A smaller difference may be caused by the operating system's scheduler alone.
 const NOISE: Duration = Duration::from_millis(5);
 
 /// Times one entry of a log at a time, from when it was first seen waiting.
@@ -24,14 +25,15 @@ const NOISE: Duration = Duration::from_millis(5);
 pub struct Stopwatch(Option<(u64, Moment)>);
 
 pub struct Lap {
-    /// No longer than the limit.
+    /// The measured time, capped at the limit.
     pub taken: Duration,
-    /// The limit came first.
+    /// Whether the limit was reached before the entry was done.
     pub is_overdue: bool,
 }
 
 impl Stopwatch {
-    /// Entries up to `begun` are under way, and those up to `done` are over.
+    /// Returns a measurement if the timed entry is done or overdue, and starts to time another. Entries
+    /// up to `begun` have been started, and entries up to `done` have finished.
     pub fn lap(&mut self, now: Moment, begun: u64, done: u64, limit: Duration) -> Option<Lap> {
         let ended = self.0.take_if(|(index, since)| *index <= done || now.since(*since) >= limit);
         if done < begun {
@@ -57,7 +59,7 @@ impl Lags {
         blend(self.followers.entry(follower).or_default(), taken);
     }
 
-    /// It may return as another process, or on another disk.
+    /// Forgets a dead follower's times, because it may return as another process or with another disk.
     pub fn forget(&mut self, follower: NodeId) {
         self.followers.remove(&follower);
     }
@@ -81,14 +83,14 @@ fn blend(average: &mut Duration, taken: Duration) {
     *average = (earlier * (count - 1) + taken) / count;
 }
 
-/// The middle one of those that have been timed.
+/// The median of the times, ignoring zeros, which mean that nothing was measured.
 pub fn usual(all: impl IntoIterator<Item = Duration>) -> Option<Duration> {
     let mut timed: Vec<Duration> = all.into_iter().filter(|lag| !lag.is_zero()).collect();
     timed.sort_unstable();
     timed.get(timed.len().saturating_sub(1) / 2).copied()
 }
 
-/// Whether it is far above what is usual.
+/// Whether `lag` is far above the median of `all`.
 pub fn is_outlier(lag: Duration, all: impl Iterator<Item = Duration>) -> bool {
     usual(all).is_some_and(|usual| lag > 2 * usual + 4 * NOISE)
 }

@@ -18,7 +18,8 @@ impl<Sink: FnMut(Packet)> Packer<Sink> {
         Packer { packet: blank, bytes: 0, sink }
     }
 
-    /// Puts them, each given with its size, in one of the packet's lists.
+    /// Adds items, each with its size, to one of the packet's lists. Starts a new packet whenever one
+    /// is full.
     pub fn add<T>(&mut self, items: Vec<(T, usize)>, list: impl Fn(&mut Packet) -> &mut Vec<T>) {
         list(&mut self.packet).reserve_exact(items.len());
         for (item, bytes) in items {
@@ -38,7 +39,7 @@ impl<Sink: FnMut(Packet)> Packer<Sink> {
         self.bytes = 0;
     }
 
-    /// The last goes even if it is empty.
+    /// Sends the last packet, even if it is empty.
     pub fn finish(mut self) {
         (self.sink)(self.packet);
     }

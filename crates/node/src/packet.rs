@@ -17,7 +17,8 @@ use crate::recovery::{Answer, Position};
 /// The first byte of an encoded packet. It changes whenever packets, frames or the code in them do.
 pub const PROTOCOL_VERSION: u8 = 5;
 
-/// Each lane between two nodes is ordered by itself, and may lose packets.
+/// One of the three channels between two nodes. A lane delivers packets in order but may lose some, and
+/// there is no order between lanes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Lane {
     /// Small things that must not wait: pings, votes, acknowledgements and verdicts.
@@ -32,17 +33,18 @@ impl Lane {
     pub const ALL: [Lane; 3] = [Lane::Control, Lane::Normal, Lane::Bulk];
 }
 
-/// One start of one node. It is random, so that it needs nothing from a disk that may have forgotten.
+/// Identifies one run of one node. It is random, so that it does not depend on a disk that may have
+/// lost data.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Incarnation(pub [u8; 8]);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Packet {
-    /// Only between nodes that share a group.
+    /// Present only between nodes that share a group.
     pub(crate) envelope: Option<Envelope>,
     /// The version of the sender's cluster map.
     pub(crate) map_version: u64,
-    /// The oldest version that the receiver may have when it acts on the items.
+    /// The oldest version of the map with which the receiver may act on the items. See `node/early.rs`.
     pub(crate) directory_version: u64,
     /// Nodes that have been removed, though that map does not say so yet.
     pub(crate) removed: Vec<NodeId>,
@@ -54,13 +56,13 @@ pub struct Packet {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Envelope {
     pub sender: Incarnation,
-    /// As far as the sender knows.
+    /// The receiver's incarnation, as far as the sender knows.
     pub receiver: Option<Incarnation>,
     /// Whether the sender has lately heard from the receiver.
     pub is_hearing: bool,
-    /// Whether the sender would rather not lead.
+    /// Whether the sender is short of disk space, and so should not be given leadership.
     pub is_short_of_disk: bool,
-    /// Whether the sender's disk has hung. If so, the packet does not keep the sender alive.
+    /// Whether the sender's disk has hung. If so, the packet does not count as a sign that it is alive.
     pub is_disk_hung: bool,
     /// Whether the sender is about to stop.
     pub is_stopping: bool,
@@ -71,7 +73,8 @@ pub struct Envelope {
     pub appends_seen: u64,
 }
 
-/// Names a client's request in a way that a later start of its node cannot mistake for its own.
+/// Identifies a client's request. The incarnation keeps a later run of the node from taking the reply
+/// for its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Call {
     pub incarnation: Incarnation,
@@ -87,7 +90,8 @@ pub enum Item {
         /// The place's steady clock, if the sender knows it.
         clock: Option<Timestamp>,
     },
-    /// From replicas that are rejoining, each with its epoch.
+    /// Asks for the receiver's term and log position in each group, on behalf of recovering replicas.
+    /// Each group comes with its epoch.
     Question {
         nonce: Incarnation,
         groups: Vec<(GroupId, u64)>,
@@ -129,7 +133,7 @@ pub enum Item {
     WantMap,
     Map(Bytes),
 
-    /// From a slot's new replica to its old.
+    /// The new node of a replica slot asks the old node for its replica.
     WantReplica {
         group: GroupId,
         epoch: u64,
@@ -146,8 +150,9 @@ pub enum Item {
     Report(Report),
     /// The only answer that a removed node gets.
     Removed,
-    /// To the node's peers, since the metadata group may be unable to record this in the map until its replicas
-    /// have stopped waiting for the node. See [`Membership::PresumedDead`](crate::Membership::PresumedDead).
+    /// Sent directly to a dead node's peers, because the metadata group may be unable to record this in
+    /// the map until its own replicas have stopped waiting for the node. See
+    /// [`Membership::PresumedDead`](crate::Membership::PresumedDead).
     PresumedDead(NodeId),
 
     WantStatus(Call),
@@ -158,13 +163,13 @@ pub enum Item {
     },
     Metrics(Call, Box<NodeMetrics>),
 
-    /// Times a relay, by the sender's clock.
+    /// Measures the round trip to a relay, which returns the sender's timestamp in `Checked`.
     Check(Moment),
     Checked(Moment),
-    /// From a relay: what it was given for this node may have been lost.
+    /// A relay cannot reach this node, so items that it was given for the node may have been lost.
     CannotReach(NodeId),
 
-    /// Tries a way to a node that has not answered.
+    /// Tests a route to a node that has not answered. See `detour/inquiry.rs`.
     PathPing {
         sent_at: Moment,
         lane: Lane,
@@ -175,7 +180,8 @@ pub enum Item {
     },
 }
 
-/// `held_by_all` is an index up to which no replica will need entries from another's memory.
+/// A message between the replicas of a group. `held_by_all` is the index up to which every replica has
+/// the committed entries, so none needs to keep them in memory for another.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum RaftMessage {
     Append {
@@ -209,7 +215,7 @@ pub enum RaftMessage {
         is_pre_vote: bool,
         is_granted: bool,
     },
-    /// The leader hands over.
+    /// The leader tells the transferee to campaign at once.
     TimeoutNow,
 }
 
@@ -220,7 +226,7 @@ pub struct Snapshot {
     pub programs: Vec<ProgramHash>,
 }
 
-/// All that a replica had stored when it gave up its slot.
+/// Everything that a replica had stored when its slot moved to another node.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct MovedReplica {
     pub group: GroupId,
@@ -240,7 +246,8 @@ impl From<postcard::Error> for MalformedPacket {
 }
 
 impl Packet {
-    /// For a simulated network that cuts off some places, and spares their nodes' others.
+    /// Drops some of the items. The simulator uses this to cut off some places but not others on the
+    /// same nodes.
     pub fn retain(
         &mut self,
         keeps_raft_of: impl Fn(PlaceId) -> bool,
@@ -256,7 +263,7 @@ impl Packet {
         self.detoured.retain(|detoured| keeps(&detoured.item));
     }
 
-    /// It is from a neighbour, and has nothing in its envelope.
+    /// Whether the packet is a ping: it has an envelope and no items.
     pub fn is_ping(&self) -> bool {
         self.envelope.is_some() && self.item_count() == 0
     }
@@ -271,7 +278,7 @@ impl Packet {
         self.items.len() + self.relayed.len() + self.detoured.len()
     }
 
-    /// Appends it to the buffer.
+    /// Appends the encoded packet to the buffer.
     pub fn encode_into(&self, buffer: &mut Vec<u8>) {
         buffer.push(PROTOCOL_VERSION);
         postcard::to_io(self, buffer).expect("writing to a vector cannot fail");
@@ -307,7 +314,8 @@ impl Item {
         matches!(self, Item::Raft { message: RaftMessage::Append { .. }, .. })
     }
 
-    /// What every hop causes, and no failover waits for.
+    /// Whether this is an acknowledgement or a verdict. Every hop causes these, and no failover waits
+    /// for them.
     pub fn is_routine_answer(&self) -> bool {
         matches!(
             self,
@@ -319,7 +327,7 @@ impl Item {
     pub fn lane(&self, size_bytes: usize, bulk_bytes_min: usize) -> Lane {
         let by_size = |bytes| if bytes >= bulk_bytes_min { Lane::Bulk } else { Lane::Normal };
         match self {
-            // Whatever their size, for one that overtook another would be turned down.
+            // Appends of all sizes share a lane, because one that overtook another would be rejected.
             Item::Raft { message: RaftMessage::Append { .. }, .. } => Lane::Normal,
             Item::Raft { message: RaftMessage::Snapshot(_), .. } | Item::Replica(_) => Lane::Bulk,
             Item::WantReceipt { .. } => Lane::Bulk,
@@ -328,10 +336,11 @@ impl Item {
                 Body::Want { .. } | Body::Verdict { .. } => Lane::Control,
             },
             Item::Command { .. } | Item::Reply { .. } | Item::Module(_) => by_size(size_bytes),
-            // Its history must not hold up a ping.
+            // Metrics include a page of history, which must not delay a ping.
             Item::Metrics(..) | Item::Hint(_) => Lane::Normal,
             Item::PathPing { lane, .. } => *lane,
-            // A bulk lane that works one way is of use, so it is not tried the other way as well.
+            // A bulk lane that works in one direction is useful, so a bulk ping's answer uses the
+            // control lane.
             Item::PathPong { lane: Lane::Normal, .. } => Lane::Normal,
             _ => Lane::Control,
         }

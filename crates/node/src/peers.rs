@@ -1,12 +1,14 @@
-//! Other nodes: which of them are alive, and what goes to them in which packet.
+//! Failure detection, and the grouping of outgoing items into packets.
 //!
-//! A *neighbour* is a node that shares a group with this one. Only neighbours are watched, and one
-//! watch serves all the groups that they share. A neighbour is alive if it has lately said that it
-//! hears us, so a link that works one way only is dead at both ends. One that says that its disk has
-//! hung is dead too, unless ours has hung as well.
+//! A *neighbour* is a node that shares a group with this one. Only neighbours are monitored, and one
+//! series of pings serves all the groups that two nodes share. A neighbour counts as alive if it has
+//! recently said that it hears us, so when a link works in one direction only, each end considers the
+//! other dead. A neighbour that reports a hung disk also counts as dead, unless our own disk has hung
+//! too.
 //!
-//! Silence is counted in ticks, not by the clock. A node that was itself stalled has heard nothing
-//! through no fault of its neighbours, and to it the whole stall is one tick.
+//! Silence is counted in *ticks*, one for each ping interval, and not by the clock. If this node is
+//! itself paused, the whole pause counts as one tick, so the node does not blame its neighbours for the
+//! silence.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::take;
@@ -24,9 +26,11 @@ use crate::packer::Packer;
 use crate::packet::{Envelope, Incarnation, Item, Lane, Packet};
 use crate::settings::Settings;
 
-/// Answers leave their own lane only if no more than this is ahead of them in the other.
+/// Answers move from the control lane to the normal lane only if at most this many bytes are in flight
+/// there.
 const RIDE_FLIGHT_BYTES_MAX: u64 = 512 << 10;
-/// Appends that wait for room in a neighbour's window beyond this are dropped, and Raft sends again.
+/// The most appends that may wait for room in a neighbour's window. Further ones are dropped, and Raft
+/// sends them again.
 const WAITING_APPENDS_MAX: usize = 16_384;
 
 pub struct Peers {
@@ -44,7 +48,7 @@ pub struct Peers {
     neighbours: BTreeMap<NodeId, Neighbour>,
     next_tick: Moment,
     outgoing: BTreeMap<(NodeId, Lane), Vec<(Item, usize)>>,
-    /// What the node says to itself.
+    /// Items that the node has sent to itself.
     local: VecDeque<Item>,
     pub mesh: Mesh,
     pub detours: Detours,
@@ -53,9 +57,9 @@ pub struct Peers {
 #[derive(Default)]
 struct Neighbour {
     incarnation: Option<Incarnation>,
-    /// How many more ticks we go on saying that we hear it.
+    /// For how many more ticks we tell this neighbour that we hear it.
     hearing_ticks: u32,
-    /// How many more ticks it stays alive.
+    /// For how many more ticks this neighbour counts as alive.
     alive_ticks: u32,
     alive_since: Moment,
     control_sent_at: Moment,
@@ -71,25 +75,26 @@ struct Neighbour {
 #[derive(Default)]
 struct Window {
     sent: u64,
-    /// How much of that the neighbour has seen, or seen to be lost.
+    /// How many of the bytes in `sent` the neighbour has received, or knows to be lost.
     passed: u64,
-    /// The same for what it sends to us.
+    /// The same count for the bytes that the neighbour sends to us.
     seen: u64,
     waiting: VecDeque<(Item, usize)>,
 }
 
-/// What an envelope told of its sender.
+/// What an envelope revealed about its sender.
 #[derive(Clone, Copy, Default)]
 pub struct News {
-    /// It is not the incarnation that we knew, or we knew none.
+    /// The sender's incarnation differs from the one that we knew, or we knew none.
     pub has_restarted: bool,
     pub has_revived: bool,
-    /// The packet is for this very incarnation of ours.
+    /// The packet was addressed to this node's current incarnation.
     pub is_for_me: bool,
 }
 
-/// Ticks drift towards whole intervals of the wall clock. Neighbours' pings then come together, and one
-/// wake-up serves them all. No tick is moved by much, so a clock that jumps does no harm.
+/// Shifts ticks gradually towards multiples of the interval on the wall clock. Neighbours' pings then
+/// arrive together, and one wake-up handles them all. Each shift is small, so a jump of the clock does
+/// no harm.
 fn time_to_next_tick(wall_clock: Timestamp, interval: Duration) -> Duration {
     let late = Duration::from_micros(wall_clock.0 % (interval.as_micros() as u64).max(1));
     interval - late.min(interval / 16)
@@ -169,7 +174,7 @@ impl Peers {
         self.load_report = load_report;
     }
 
-    /// Those of the living neighbours.
+    /// The load reports of the living neighbours.
     pub fn load_reports(&self) -> BTreeMap<NodeId, LoadReport> {
         let living = self.neighbours.iter().filter(|(_, neighbour)| neighbour.alive_ticks > 0);
         living.map(|(id, neighbour)| (*id, neighbour.load_report)).collect()
@@ -222,7 +227,8 @@ impl Peers {
         let has_restarted = neighbour.incarnation != Some(envelope.sender);
         let is_new_to_us = has_restarted || neighbour.hearing_ticks == 0;
         if has_restarted {
-            // The count goes on, for a stray packet of an old incarnation can bring us here too.
+            // The count is not reset, because a late packet from an old incarnation also looks like a
+            // restart.
             let sent = neighbour.window.sent;
             let window = Window { sent, passed: sent, ..Window::default() };
             let incarnation = Some(envelope.sender);
@@ -232,7 +238,8 @@ impl Peers {
         neighbour.load_report = envelope.load_report;
         neighbour.is_short_of_disk = envelope.is_short_of_disk;
         neighbour.is_disk_hung = envelope.is_disk_hung;
-        // Lanes overtake each other, and an incarnation never changes its mind.
+        // The flag is never cleared: an older packet may arrive late in another lane, and a stop is
+        // final.
         neighbour.is_stopping |= envelope.is_stopping;
         let is_for_me = envelope.receiver == Some(self.incarnation);
         // Disks that hang together usually respond again together, and that should cost no election.
@@ -262,19 +269,19 @@ impl Peers {
         News { has_restarted, has_revived, is_for_me }
     }
 
-    /// Says whether it was alive.
+    /// Marks the peer as dead, and returns whether it counted as alive until now.
     pub fn handle_unreachable(&mut self, peer: NodeId) -> bool {
         let Some(neighbour) = self.neighbours.get_mut(&peer) else { return false };
         neighbour.window.waiting.clear();
         take(&mut neighbour.alive_ticks) > 0
     }
 
-    /// Whether the node has stood still for so long that its neighbours have taken it for dead.
+    /// Whether this node has been paused for so long that its neighbours will have declared it dead.
     pub fn was_paused(&self, now: Moment) -> bool {
         now.since(self.next_tick) >= self.settings.dead_after
     }
 
-    /// Pings where that is due, and gives the neighbours that have just died.
+    /// Sends the pings that are due, and returns the neighbours that have just been declared dead.
     pub fn tick(&mut self, Now { moment: now, wall_clock }: Now) -> Vec<NodeId> {
         let mut dead = Vec::new();
         if now < self.next_tick {
@@ -298,7 +305,8 @@ impl Peers {
             if now.since(neighbour.control_sent_at) >= self.settings.ping_interval / 2 {
                 self.outgoing.entry((id, Lane::Control)).or_default();
             }
-            // If what fills the window was lost, only a packet behind it can show that.
+            // If the appends that fill the window were lost, only a later packet in their lane can show
+            // that.
             if !neighbour.window.waiting.is_empty() {
                 self.outgoing.entry((id, Lane::Normal)).or_default();
             }
@@ -329,7 +337,7 @@ impl Peers {
         }
     }
 
-    /// Even if there is a detour.
+    /// Sends the item directly or through a relay, even if a detour to the node is in use.
     pub fn send_the_usual_way(&mut self, to: NodeId, item: Item) {
         let bytes = item.size_bytes();
         self.queue(to, item.lane(bytes, self.settings.bulk_bytes_min), item, bytes);
@@ -342,7 +350,7 @@ impl Peers {
         }
     }
 
-    /// Whether what is small is left to the mesh.
+    /// Whether small items for the node are routed by the mesh of relays.
     pub fn relays_to(&self, node: NodeId) -> bool {
         let is_far = self.settings.relays_to_neighbours || !self.neighbours.contains_key(&node);
         is_far && self.mesh.reaches(node)
@@ -356,7 +364,7 @@ impl Peers {
         self.local.len()
     }
 
-    /// Turns all that may go into packets, and says how many.
+    /// Packs everything that may be sent now into packets, and returns how many packets there are.
     pub fn flush(&mut self, now: Moment, outputs: &mut VecDeque<Output>) -> u64 {
         self.open_windows();
         let has_packet = |node| self.outgoing.contains_key(&(node, Lane::Normal));
@@ -387,8 +395,9 @@ impl Peers {
         (outputs.len() - before) as u64
     }
 
-    /// A packet costs far more than the items in it. So acknowledgements and verdicts go with the
-    /// appends for the same neighbour, unless so many are on their way that they would be held up.
+    /// Moves acknowledgements and verdicts into the packet of appends for the same neighbour, because a
+    /// packet costs far more than the items in it. They stay in the control lane if many appends are in
+    /// flight.
     fn share_rides(&mut self, now: Moment) {
         for (&id, Neighbour { window, control_sent_at, .. }) in &self.neighbours {
             let may_ride = |items: &Vec<(Item, usize)>| {
@@ -397,7 +406,7 @@ impl Peers {
             if window.sent - window.passed <= RIDE_FLIGHT_BYTES_MAX
                 && self.outgoing.contains_key(&(id, Lane::Normal))
                 && self.outgoing.get(&(id, Lane::Control)).is_some_and(may_ride)
-                // A ping keeps to its own lane.
+                // When a ping is due, the control lane needs its own packet anyway.
                 && now.since(*control_sent_at) < self.settings.ping_interval / 2
                 && let Some(answers) = self.outgoing.remove(&(id, Lane::Control))
             {

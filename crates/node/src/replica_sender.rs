@@ -19,7 +19,7 @@ use crate::shared::Shared;
 
 #[derive(Default)]
 pub struct ReplicaSender {
-    /// Those that have no receipt yet, oldest first.
+    /// The transfers that have no receipt yet, oldest first.
     transfers: Vec<Transfer>,
     next_number: u64,
     ask_at: Moment,
@@ -30,7 +30,7 @@ struct Transfer {
     group: GroupId,
     to: NodeId,
     bytes: usize,
-    /// It may not leave before this write is synced.
+    /// The transfer must not be sent before this batch is synced.
     after: WriteNumber,
     /// `None` once it has been sent.
     item: Option<Item>,

@@ -27,7 +27,7 @@ struct Pending {
 
 #[derive(Clone)]
 pub enum RequestBody {
-    /// With the place that it names, which may be retired.
+    /// A command and the place that it names. If that place is retired, the target is its successor.
     Command(PlaceId, Command),
     Status,
     Metrics {
@@ -104,7 +104,8 @@ impl Requests {
                 shared.peers.detours.suspect(to);
             }
         }
-        // Slower than this, and the router would take it that nobody wants the place any more.
+        // The pause doubles only once. After a longer one, the router would stop searching for the
+        // leader.
         self.retries.set(id, now + backoff(first_pause, pending.retries.min(1)));
     }
 
@@ -114,7 +115,7 @@ impl Requests {
         }
     }
 
-    /// Says whether it was pending.
+    /// Stops retrying the request, and returns whether it was pending.
     pub fn cancel(&mut self, id: RequestId) -> bool {
         let Some(pending) = self.pending.remove(&id) else { return false };
         self.by_target.remove(&(pending.target, id));
@@ -128,7 +129,7 @@ impl Requests {
         }
     }
 
-    /// What waited for a place that has ended now waits for its successor.
+    /// Redirects the requests for a retired or lost place to its successor.
     pub fn retarget(&mut self, place: PlaceId, successor: PlaceId) {
         for id in self.waiting_for(Target::Place(place)) {
             self.by_target.remove(&(Target::Place(place), id));
@@ -159,7 +160,7 @@ impl Requests {
         self.retries.next_deadline()
     }
 
-    /// The code that homes may yet want to fetch from here.
+    /// The programs of pending launches, which their homes may still need to fetch from this node.
     pub fn programs(&self) -> impl Iterator<Item = ProgramHash> + '_ {
         self.pending.values().filter_map(|pending| match &pending.body {
             RequestBody::Command(_, command) => command.program(),

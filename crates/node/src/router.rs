@@ -1,8 +1,9 @@
-//! Which node leads each place, as far as this one knows.
+//! Tracks which node leads each place, as far as this node knows.
 //!
-//! A hint is only ever a guess. What goes to the wrong node is dropped there, and its sender, a place
-//! or a client's request, will try again in any case. The router's job is to make that happen soon:
-//! it asks the replicas who leads, and reports a place as *rerouted* once there is a better guess.
+//! The router's answer is only a guess. A message that goes to the wrong node is dropped there, and its
+//! sender, which is a place or a client's request, eventually retries. The router's job is to make that
+//! retry come sooner. It runs a *search*, in which it asks the place's replicas who leads. As soon as
+//! it has a better guess, it reports the place as *rerouted*, and the senders retry at once.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -18,11 +19,12 @@ use crate::schedule::{Timers, backoff};
 /// pause between a place's retries.
 const DEMAND_LASTS: Duration = Duration::from_secs(3);
 
-/// Through relays, asking three replicas takes twelve packets. In a cluster that is merely overloaded
-/// every retry begins a search, and at the usual pace those would be most of its work.
+/// Searches through relays are this many times less frequent, because asking three replicas takes
+/// twelve packets. In an overloaded cluster every retry starts a search, and they would become most of
+/// its work.
 const RELAYED_SEARCH_FACTOR: u32 = 4;
 
-/// After so many rounds of a search, it may be the way to the replicas that is at fault.
+/// After this many unanswered attempts in a search, the network route to the replicas is tested too.
 const SEARCHES_BEFORE_SUSPICION: u32 = 3;
 
 pub struct Router {
@@ -40,7 +42,7 @@ struct Route {
     term: u64,
     used_at: Option<Moment>,
     heard_at: Option<Moment>,
-    /// Something that was sent has probably not arrived.
+    /// Whether something that was sent to this leader has probably not arrived.
     has_lost: bool,
     /// How often the replicas have been asked in this search, if there is one.
     search: Option<u32>,
@@ -64,7 +66,7 @@ impl Router {
         Router { search_interval, routes, searches, rerouted }
     }
 
-    /// Keeps each hint that still names one of its place's replicas.
+    /// Adopts a new map. A known leader is kept if it is still one of its place's replicas.
     pub fn adopt(&mut self, map: &ClusterMap) {
         self.routes.resize_with(self.routes.len().max(map.places.len() + 1), Route::default);
         for place in map.place_ids().chain([METADATA_GROUP]) {
@@ -98,7 +100,7 @@ impl Router {
         }
     }
 
-    /// The place has sent something to one of this node's.
+    /// Notes that the place, led by `from` in this term, has sent a message to a place on this node.
     pub fn hear(&mut self, now: Moment, from: NodeId, place: PlaceId, term: u64) {
         self.learn(from, place, from, term);
         if let Some(route) = self.routes.get_mut(slot(place)) {
@@ -117,7 +119,7 @@ impl Router {
     pub fn learn(&mut self, from: NodeId, place: PlaceId, leader: NodeId, term: u64) {
         let Some(route) = self.routes.get_mut(slot(place)) else { return };
         let is_first_hand = from == leader;
-        // A deposed leader's word is better than a hint that is known not to work.
+        // A node's own claim to lead, even in an older term, beats a guess that is known not to work.
         if term < route.term && !(is_first_hand && route.has_lost) {
             return;
         }
@@ -150,7 +152,7 @@ impl Router {
         }
     }
 
-    /// What was sent to the node is worth sending again at once.
+    /// Reroutes the places that the node leads, because a new detour to it has been found.
     pub fn handle_new_way(&mut self, now: Moment, node: NodeId) {
         for (slot, route) in (0u32..).zip(&self.routes) {
             if route.leader == node && route.is_in_demand(now) {
@@ -159,8 +161,8 @@ impl Router {
         }
     }
 
-    /// A replica that knows of no leader remembers who asked, and tells them when there is one. So
-    /// asking again is only for what gets lost, and can slow down.
+    /// Continues the searches that are due. A replica that knows no leader remembers who asked, and
+    /// tells them when there is one. Asking again only makes up for lost messages, so it can back off.
     pub fn advance(&mut self, now: Moment, map: &ClusterMap, peers: &mut Peers) {
         while let Some(place) = self.searches.pop_due(now) {
             let route = &mut self.routes[slot(place)];

@@ -1,4 +1,5 @@
-//! Ways to wait that cost nothing for those that are not waiting.
+//! Timers, queues and permits. Their cost depends only on the groups that use them, so idle groups cost
+//! nothing.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -27,7 +28,7 @@ impl<Key> Default for Timers<Key> {
 }
 
 impl<Key: Copy + Ord> Timers<Key> {
-    /// An earlier timer for the key stands.
+    /// Sets a timer for the key, unless the key already has an earlier one.
     pub fn wake_by(&mut self, key: Key, due: Moment) {
         if self.by_key.get(&key).is_none_or(|armed| due < *armed) {
             self.set(key, due);
@@ -58,7 +59,7 @@ impl<Key: Copy + Ord> Timers<Key> {
     }
 }
 
-/// First come, first served, and no group is in it twice.
+/// A first-in, first-out queue of groups, in which no group appears twice.
 #[derive(Default)]
 pub struct Line {
     order: VecDeque<GroupId>,
@@ -98,7 +99,8 @@ impl Permits {
         Permits { free: count.max(1), waiting: Line::default() }
     }
 
-    /// A group that gets none is woken when it should try again.
+    /// Takes a permit if one is free. Otherwise the group is queued, and is woken when it should try
+    /// again.
     pub fn take(&mut self, group: GroupId) -> bool {
         if self.free == 0 {
             self.waiting.push(group);

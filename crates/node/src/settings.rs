@@ -1,4 +1,4 @@
-//! Every timeout and bound of a node. None of them bears on safety.
+//! A node's configurable timeouts and limits. Safety does not depend on any of them.
 
 use std::time::Duration;
 
@@ -12,27 +12,30 @@ pub struct Settings {
     pub disk_hung_after: Duration,
     /// A disk that has had nothing to do for this long is probed with an empty batch.
     pub disk_probe_interval: Duration,
-    /// How much later than the rank before it a follower stands for election.
+    /// The delay between the campaigns of successive replicas, in the map's order, after a leader
+    /// fails.
     pub election_stagger: Duration,
     /// A failed election is tried again after this, doubled with each failure.
     pub election_retry: Duration,
     pub election_retry_max: Duration,
-    /// How often a leader prods a follower that is behind and making no progress.
+    /// How often a leader sends a heartbeat to a follower that is behind and making no progress.
     pub heartbeat_interval: Duration,
-    /// How long a replica must have been alive before it is handed the lead.
+    /// How long a replica must have been alive before leadership may be transferred to it.
     pub stable_after: Duration,
     pub transfer_timeout: Duration,
     pub transfers_max: usize,
-    /// With less work than this, in microseconds a second, a node keeps the lead of all its own places.
+    /// A node with less work than this, in microseconds per second, sheds no leadership to balance
+    /// load.
     pub busy_load: u64,
-    /// And with fewer agents under way than this, for then it is keeping up.
+    /// Nor does a node with fewer agents under way than this, because it is keeping up.
     pub busy_agents: usize,
-    /// Until it is answered, a rejoin question or a request for code, status or a receipt is repeated so often.
+    /// How often an unanswered recovery question, or a request for code, status or a receipt, is
+    /// repeated.
     pub ask_again_after: Duration,
-    /// How long a node that the operator is removing as dead must stay silent, before a replica that
-    /// has restarted rejoins without its answer.
+    /// How long a node that the operator is removing as dead must stay silent before a restarted
+    /// replica recovers without its answer.
     pub presumed_dead_after: Duration,
-    /// A neighbour that stays silent is sent the cluster map so often.
+    /// How often a silent neighbour is sent the cluster map.
     pub introduction_interval: Duration,
     /// A place's replicas are asked who leads it no more often than this.
     pub search_interval: Duration,
@@ -44,28 +47,33 @@ pub struct Settings {
     pub append_bytes_max: usize,
     /// No append goes to a follower that has this many bytes of one group unacknowledged.
     pub group_flight_bytes_max: usize,
-    /// The same for all the groups that a peer follows, and separately for snapshots and moving replicas.
+    /// The same limit for all the groups that one peer follows. It applies separately to snapshots and
+    /// moving replicas.
     pub peer_flight_bytes_max: usize,
     /// Anything larger goes by the bulk lane.
     pub bulk_bytes_min: usize,
 
-    /// In a region of no more nodes than this, each dials every other.
+    /// In a region with at most this many nodes, nodes connect to each other directly and use no
+    /// relays.
     pub unrelayed_nodes_max: usize,
-    /// Only for a simulator, whose few nodes are nearly all neighbours.
+    /// Uses relays even for neighbours. This is for the simulator, whose few nodes are nearly all
+    /// neighbours.
     pub relays_to_neighbours: bool,
-    /// A node that is sent more than this is worth a connection of its own.
+    /// A node that is sent more than this gets a direct connection instead of a relay.
     pub relayed_bytes_per_second_max: usize,
-    /// How long a verdict that nobody waits for may wait for a packet, at its sender and at its relay.
+    /// How long a verdict that is not urgent may wait to share a packet, at its sender and again at its
+    /// relay.
     pub verdict_wait: Duration,
 
-    /// How often the follower that trails is sent what has ripened.
+    /// How often the lazy follower is sent the entries whose elision is finished.
     pub lazy_follower_tick: Duration,
-    /// The least that the other follower is given to acknowledge, before the two change roles.
+    /// The minimum time that the other follower gets to acknowledge, before the two followers swap
+    /// roles.
     pub partner_timeout_min: Duration,
 
     /// Applied entries stay in memory for followers that lag, up to this size for the whole node.
     pub retained_bytes_max: usize,
-    /// And for no longer than this.
+    /// Applied entries stay in memory for no longer than this.
     pub retained_age_max: Duration,
     pub snapshots_max: usize,
     /// A busy group does not checkpoint before its log is this large.
@@ -75,21 +83,24 @@ pub struct Settings {
     /// A quiet group with a smaller log waits several times as long before it checkpoints.
     pub quiet_log_bytes_min: usize,
     pub checkpoints_max: usize,
-    /// How long a checkpoint waits for the agents in it to leave, so that it can do without their images.
+    /// How long a checkpoint waits for the agents in it to leave, so that their images can be left out.
     pub checkpoint_ripening: Duration,
 
-    /// How long code that no replica names is kept after its last use.
+    /// How long a program that no replica refers to is kept after its last use.
     pub code_kept_for: Duration,
-    /// What waits for code beyond this is dropped, and its sender tries again.
+    /// The most bytes of items that may wait for code. Further items are dropped, and their senders
+    /// retry.
     pub parked_bytes_max: usize,
 
-    /// With more agents under way than this, the node starts only a trickle of launches.
+    /// With more agents under way than this, the node starts very few launches.
     pub agents_under_way_max: usize,
-    /// In a cluster with regions, an agent on offer is not among those until it has waited this long.
+    /// In a cluster with regions, an offered agent counts as under way only after it has waited this
+    /// long.
     pub wide_area_transit: Duration,
-    /// The same with more bytes than this waiting to be synced.
+    /// With more bytes than this waiting to be synced, the node also starts very few launches.
     pub unsynced_bytes_max: usize,
-    /// With more than this held by agents and waiting launches, it records no launches either.
+    /// With more bytes than this held by agents and waiting launches, the node does not even record new
+    /// launches.
     pub load_bytes_max: usize,
     /// How many leaders get a turn in one call of `advance`, which bounds how long the call takes.
     pub turns_per_advance_max: usize,

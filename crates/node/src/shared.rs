@@ -1,4 +1,5 @@
-//! All of a node but its groups, so that a group can use it while the node holds the group.
+//! The state that a node's groups share: everything except the groups themselves. It is a separate
+//! struct so that the node can borrow a group and this state mutably at the same time.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -32,10 +33,11 @@ pub struct Shared {
     pub settings: Settings,
     pub backstop: &'static dyn Backstop,
     pub map: Arc<ClusterMap>,
-    /// It only grows, and is ahead of the map: a removal must not wait for the metadata group, which may
-    /// itself be waiting for the removed node.
+    /// The nodes that are known to be removed. The set only grows, and may be ahead of the map: a
+    /// removal must not wait for the metadata group, which may itself be waiting for the removed node.
     pub removed: BTreeSet<NodeId>,
-    /// If so its replicas fall silent, and a new one is founded.
+    /// Whether removals have stopped the metadata group. If so, its replicas ignore each other, and a
+    /// new group is founded.
     pub is_metadata_group_lost: bool,
     pub needs_arranging: bool,
     pub directory: Arc<Directory>,
@@ -54,7 +56,7 @@ pub struct Shared {
     pub router: Router,
     pub balancer: Balancer,
     pub outputs: VecDeque<Output>,
-    /// To the node's own requests.
+    /// Responses to the requests that the node made on its own behalf.
     pub own_responses: VecDeque<(RequestId, Response)>,
     pub has_coordinator_work: bool,
     pub counters: Counters,
@@ -65,7 +67,7 @@ pub struct Shared {
 
     /// The groups whose places this node leads.
     pub led: BTreeSet<GroupId>,
-    /// Those of them that have work to do.
+    /// The led groups whose places have work to do.
     pub runnable: Line,
     /// Groups with applied entries in memory, oldest first.
     pub retained: VecDeque<Retained>,
@@ -74,11 +76,11 @@ pub struct Shared {
     pub transfer_slots: Permits,
 }
 
-/// A node is saturated at this fraction of what would congest it. The gap takes up bursts, so that
-/// launches are seldom refused.
+/// A node is *saturated* when it reaches its limits for congestion divided by this number. The gap
+/// absorbs bursts, so that launches are seldom refused.
 const SATURATED_DIVISOR: usize = 2;
 
-/// Sums over all groups, which each keeps up to date with its own share.
+/// Sums over all groups. Each group keeps its own share of them up to date.
 #[derive(Clone, Copy, Default)]
 pub struct Totals {
     pub agents_under_way: usize,
@@ -139,7 +141,8 @@ impl Shared {
         }
     }
 
-    /// A disk that is merely full is left out: launches that wait here can start elsewhere.
+    /// A lack of disk space does not count as saturation, because launches that wait here can start
+    /// elsewhere.
     fn is_saturated(&self) -> bool {
         self.totals.agents_under_way > self.settings.agents_under_way_max / SATURATED_DIVISOR
             || self.writer.unsynced_bytes() > self.settings.unsynced_bytes_max / SATURATED_DIVISOR
@@ -188,7 +191,7 @@ impl Random {
         bytes
     }
 
-    /// Anything from nothing to `most`.
+    /// A random duration from zero to `most`.
     pub fn jitter(&mut self, most: Duration) -> Duration {
         most * u32::from(u16::from_le_bytes(self.bytes())) / u32::from(u16::MAX)
     }

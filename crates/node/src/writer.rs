@@ -1,4 +1,5 @@
-//! Gathers all the groups' writes into one batch, and holds back what depends on them.
+//! Gathers all the groups' writes into one batch for each round, and holds back the actions that depend
+//! on a batch until it is synced.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -7,10 +8,11 @@ use crate::interface::Output;
 use crate::map::NodeId;
 use crate::packet::Item;
 
-/// Something that would be a lie if the node crashed before a write was synced.
+/// An action that must wait for a sync, because it would claim something false if the node crashed
+/// first.
 pub enum Held {
     Send(NodeId, Box<Item>),
-    /// Telling Raft that this one of its `Ready`s is on disk.
+    /// Telling Raft that the `Ready` with this number is on disk.
     Persisted {
         group: GroupId,
         ready: u64,
@@ -30,14 +32,14 @@ pub struct Writer {
 }
 
 impl Writer {
-    /// Gives the batch that it will be in.
+    /// Adds a write to the open batch, and returns that batch's number.
     pub fn write(&mut self, write: Write) -> WriteNumber {
         self.open_bytes += write.size_bytes();
         self.open.push(write);
         self.latest()
     }
 
-    /// The batch that completes all that has been written so far.
+    /// The number of the batch that must be synced for all writes so far to be durable.
     pub fn latest(&self) -> WriteNumber {
         WriteNumber(self.issued.0 + u64::from(!self.open.is_empty()))
     }
@@ -67,7 +69,8 @@ impl Writer {
         }
     }
 
-    /// A later replica of the group would take them for its own.
+    /// Drops a closed replica's held notifications, which a later replica of the group would take for
+    /// its own.
     pub fn purge_persisted(&mut self, id: GroupId) {
         for held in self.held.values_mut() {
             held.retain(|held| !matches!(held, Held::Persisted { group, .. } if *group == id));
@@ -86,7 +89,8 @@ impl Writer {
         Output::Store { number: self.issued, writes: std::mem::take(&mut self.open) }
     }
 
-    /// Releases what waited, in the order in which it was held.
+    /// Records a sync, and returns the actions that waited for it, in the order in which they were
+    /// held.
     pub fn handle_synced(&mut self, number: WriteNumber) -> impl Iterator<Item = Held> + use<> {
         assert!(number <= self.issued, "the disk has synced a batch that it was never given");
         self.synced = self.synced.max(number);

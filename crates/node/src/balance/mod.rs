@@ -1,19 +1,24 @@
-//! Which places a node should hand the lead of to others, so that no one thread limits the cluster.
+//! Leadership balancing: deciding which leaderships a node should transfer to others, so that no single
+//! node's thread limits the cluster.
 //!
-//! Nobody decides for all. A node counts its own work, tells its neighbours in every envelope, and a
-//! few times a second looks at the places that it leads:
+//! There is no central decision. Each node measures its own load and reports it to its neighbours in
+//! every envelope. A few times a second, in a *balancing round*, it applies two rules to the places
+//! that it leads:
 //!
-//! - A node at which agents queue, and which is clearly above the mean of its neighbourhood, *sheds*
-//!   places, down to that mean, each to a replica that would still be clearly less busy than it was.
-//! - A place goes *home*, to its first replica, unless that would bring that node near the load at
-//!   which it last had to shed. So a cluster that keeps up is led as its map says.
+//! - If agents are queueing at the node, and its load is clearly above the mean of itself and its
+//!   neighbours, it *sheds* places until it is down to that mean. It transfers each to a replica that
+//!   would still be clearly less busy than this node.
+//! - A place returns to its preferred leader, unless that would bring the preferred leader close to the
+//!   load at which it last had to shed. A cluster that keeps up with its work is therefore led as its
+//!   map says.
 //!
-//! The gap between the two rules usually keeps a place from going back and forth, and [`Pauses`] slows
-//! one that does. Shedding no more than its own excess keeps many nodes from swamping one that has
-//! just come back.
+//! The gap between the two rules usually keeps a leadership from moving back and forth, and [`Pauses`]
+//! slows down any that still does. Each node sheds only its own excess, so that many nodes together do
+//! not overload one that has just come back.
 //!
-//! Work is counted, not timed. A thread that batches looks busy at any load, and on a crowded machine
-//! its time says more about the scheduler. A node that proves slow has its count weighed by a [`SlowScore`].
+//! Load is estimated by counting work, not by timing it. A thread that works in batches looks busy at
+//! any load, and on a crowded machine its times mostly reflect the scheduler. If a node proves to be
+//! slow, its count is multiplied by its [`SlowScore`].
 
 mod pause;
 mod slow_score;
@@ -32,17 +37,18 @@ use crate::lag;
 use crate::map::NodeId;
 use crate::settings::Settings;
 
-/// Roughly the microseconds of its node's thread that something takes in each second.
+/// A rate of work: roughly the microseconds of a node's thread that are used in each second.
 pub type Load = u64;
 
 const ROUND: Duration = Duration::from_millis(250);
 /// One load is clearly above another if they differ by this fraction of it.
 const MARGIN_DIVISOR: u64 = 16;
-/// A reason to move must hold for this many rounds on end. Nodes measure at different moments, so a
-/// surge or a stall of the whole cluster looks at first like a difference between them.
+/// A reason for a transfer must hold for this many consecutive rounds. Nodes measure at different
+/// moments, so a surge or a stall of the whole cluster looks at first like a difference between them.
 const ROUNDS_BEFORE_SHEDDING: u32 = 3;
 const ROUNDS_BEFORE_RETURNING: u32 = 8;
-/// A node that is seldom used has rounds in which nothing is timed.
+/// For how many rounds a node stays impaired. A node that is seldom used has rounds with no timed
+/// commit.
 const ROUNDS_IMPAIRED: u32 = 12;
 /// A node takes its places back up to this share of the load at which it shed them.
 const WELCOME_PERCENT: u64 = 67;
@@ -61,7 +67,7 @@ pub fn replica_cost(record_bytes: usize) -> u64 {
     RECORD_COST + record_bytes as u64 / BYTES_PER_MICROSECOND
 }
 
-/// What it costs the leader besides, which is the part that moves with the lead.
+/// What a record costs the leader in addition. This is the part that moves with the leadership.
 pub fn leader_cost(record_bytes: usize, counters: Counters) -> u64 {
     let verdicts = counters.hops + counters.refusals + counters.letters;
     let bytes_cost = record_bytes as u64 / BYTES_PER_MICROSECOND;
@@ -91,15 +97,15 @@ impl Meter {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LoadReport {
     load: u32,
-    /// The load at which it last shed, unless it has been idle since.
+    /// The load at which the node last shed a place, unless it has been idle since.
     ceiling: Option<u32>,
-    /// How far its slow score is above even. The load has been weighed by it already.
+    /// The node's slow score, minus the neutral 100%. `load` has already been multiplied by the score.
     slow_score_percent: u16,
     commit_time_ms: u16,
 }
 
 impl LoadReport {
-    /// What a load that was counted elsewhere would add to this one.
+    /// Scales a load that another node counted by this node's slow score.
     fn weigh(&self, load: Load) -> Load {
         load * (EVEN_PERCENT + u64::from(self.slow_score_percent)) / EVEN_PERCENT
     }
@@ -112,7 +118,7 @@ pub struct Lead {
     /// The other replicas that could take over now.
     pub transferees: Vec<NodeId>,
     pub preferred_leader: NodeId,
-    /// It belongs at home whatever the load.
+    /// Whether the place should stay with its preferred leader whatever the load.
     pub is_tied: bool,
 }
 
@@ -120,16 +126,17 @@ pub struct Lead {
 pub struct Balancer {
     pub meter: Meter,
     pub slow_score: SlowScore,
-    /// For how many more rounds it takes itself to be slow for some other reason than its load.
+    /// For how many more rounds the node counts as *impaired*: slow for some reason other than its
+    /// load.
     impaired_rounds: u32,
     round_began_at: Moment,
-    /// Load that has been handed to each neighbour, and that its own word does not show yet.
+    /// The load that has been transferred to each neighbour, and that its reports do not show yet.
     handed: BTreeMap<NodeId, Load>,
     rounds_overloaded: u32,
     ceiling: Option<Load>,
     /// The agents under way here, smoothed as a load is.
     queue: usize,
-    /// For how many rounds each place could have gone home.
+    /// For how many consecutive rounds each place could have returned to its preferred leader.
     rounds_away: BTreeMap<GroupId, u32>,
     pauses: Pauses,
 }
@@ -170,7 +177,8 @@ impl Balancer {
         self.impaired_rounds > 0
     }
 
-    /// A node that is overloaded is slow too. But it has much to do, and no less than its neighbours.
+    /// Decides whether this node is impaired. An overloaded node also commits slowly, so a slow node
+    /// counts as impaired only if its load is light, or clearly below its neighbours'.
     pub fn judge_self(&mut self, load_reports: &BTreeMap<NodeId, LoadReport>, settings: &Settings) {
         let times = load_reports.values().map(|it| Duration::from_millis(it.commit_time_ms.into()));
         let total: Load = load_reports.values().map(|it| Load::from(it.load)).sum();
@@ -192,7 +200,8 @@ impl Balancer {
         load * self.slow_score.percent() / EVEN_PERCENT
     }
 
-    /// Gives the places to hand over, and to whom. `load_reports` are those of the living neighbours.
+    /// Returns the places to transfer, each with its transferee. `load_reports` are the living
+    /// neighbours'.
     pub fn plan(
         &mut self,
         mut leads: Vec<Lead>,
@@ -241,7 +250,8 @@ impl Balancer {
         moves
     }
 
-    /// Call it once a round: what was handed over fades here as it comes to show in their word.
+    /// Estimates the neighbours' loads, including recent transfers to them. Call this once in each
+    /// round: it halves those additions, as the neighbours' own reports begin to include them.
     fn estimate(&mut self, load_reports: &BTreeMap<NodeId, LoadReport>) -> BTreeMap<NodeId, Load> {
         let handed = |node| self.handed.get(node).copied().unwrap_or(0);
         let loads =

@@ -1,18 +1,19 @@
 //! How long a node must wait before it sheds the same place again.
 //!
-//! Each node judges by loads that are a round old, and a move changes them, so two nodes can each
-//! find the other less busy for ever. Going home cannot make a circle by itself, so every circle has
-//! a shedding in it, and slowing those is enough. The pause runs from the last shedding, so a place
-//! that has been away for a while can be shed as soon as it is back.
+//! Each node decides from loads that are a round old, and a transfer changes those loads, so two nodes
+//! could each find the other less busy for ever. Returns to the preferred leader cannot form a cycle by
+//! themselves, so every cycle includes a shedding, and it is enough to slow those down. The pause
+//! starts at the last shedding, so a place that has been away for a long time can be shed as soon as it
+//! returns.
 
 use std::collections::BTreeMap;
 
 use crate::disk::GroupId;
 
-/// Two seconds and about a minute.
+/// The first pause is two seconds, and the longest is about a minute.
 const FIRST_ROUNDS: u32 = 8;
 const ROUNDS_MAX: u32 = 256;
-/// A place that is shed again within this many times its pause has that doubled.
+/// If a place is shed again within this many times its pause, the pause doubles.
 const MEMORY_FACTOR: u32 = 4;
 
 #[derive(Default)]

@@ -1,9 +1,9 @@
-//! How much more a piece of work weighs on this node than on a sound one.
+//! The slow score: a factor by which a slow node multiplies its load, so that it sheds leadership.
 //!
-//! Machines differ, and one may have a slow disk, a slow link or a greedy neighbour. Whichever it is,
-//! it shows in how long the node's own records take to commit. While that is far longer than at its
-//! neighbours, its slow score grows, so its load looks higher and it sheds places. The slow score then
-//! fades slowly, since the only way to learn that it could take more is to give it more.
+//! Machines differ, and one may have a slow disk, a slow link or another process that competes for it.
+//! Any of these makes the node's own records take longer to commit. While they take far longer than at
+//! its neighbours, and agents are queueing, the score grows. Afterwards it decays slowly, because the
+//! only way to learn that the node could handle more work is to give it more.
 
 use std::time::Duration;
 
@@ -11,19 +11,21 @@ use crate::lag;
 
 pub const EVEN_PERCENT: u64 = 100;
 const PERCENT_MAX: u64 = 1600;
-/// In each round. It doubles in under a second, and halves in about twenty.
+/// The score's change in each round. The score doubles in under a second, and halves in about twenty.
 const GROWTH_DIVISOR: u64 = 4;
 const FADING_DIVISOR: u64 = 100;
-/// A node lags if its commits take this many times as long as its neighbours', and at least so long.
-/// That is sooner than `lag::is_outlier` says so, for here agents must be queueing as well.
+/// A node is slow if its commits take this many times as long as its neighbours', and at least
+/// `LAG_MIN`. This threshold is lower than that of `lag::is_outlier`, because here agents must be
+/// queueing as well.
 const LAG_FACTOR: u32 = 2;
 const LAG_MIN: Duration = Duration::from_millis(20);
 
 pub struct SlowScore {
     percent: u64,
-    /// Smoothed as a load is.
+    /// The time that commits take, as a moving average in which each round counts half as much as the
+    /// next.
     commit_time: Duration,
-    /// Of the commits that were timed in this round.
+    /// The total time of the commits that were timed in this round.
     total: Duration,
     count: u32,
 }
@@ -49,7 +51,7 @@ impl SlowScore {
         self.count += 1;
     }
 
-    /// `others` are the commit times of the neighbours. One that leads nothing has none.
+    /// `others` are the neighbours' commit times. A neighbour that leads nothing reports zero.
     pub fn end_round(&mut self, others: Vec<Duration>, has_queue: bool) {
         let (total, count) = (std::mem::take(&mut self.total), std::mem::take(&mut self.count));
         self.commit_time = (self.commit_time + total.checked_div(count).unwrap_or_default()) / 2;

@@ -14,7 +14,8 @@ fn load_report(load: Load) -> LoadReport {
     LoadReport { load: load as u32, ceiling: Some(500), ..LoadReport::default() }
 }
 
-/// Each place is its load and its home. Gives the number of each that moves, and where to.
+/// Each place is given as its load and its preferred leader. Returns the number of each place that
+/// moves, with its transferee.
 fn plan(loads: [Load; 3], places: &[(Load, NodeId)], is_tied: bool) -> Vec<(u32, NodeId)> {
     let meter = Meter { cost: 0, load: loads[0] };
     let rounds_overloaded = ROUNDS_BEFORE_SHEDDING;
@@ -65,7 +66,8 @@ fn a_node_is_impaired_if_it_is_far_slower_than_its_neighbours_and_not_from_work(
     }
 }
 
-/// For ten minutes, a node seems overloaded and a place comes back so long after each shedding.
+/// Counts the sheddings in ten minutes at an overloaded node, if the place returns `rounds_away` rounds
+/// after each.
 fn count_sheddings(rounds_away: u32) -> u32 {
     let mut balancer = Balancer { queue: 10, ..Balancer::default() };
     let load_reports = BTreeMap::from([(A, load_report(100))]);
@@ -91,7 +93,7 @@ fn a_lead_that_keeps_coming_straight_back_is_shed_ever_more_seldom() {
     }
 }
 
-/// As at a slow node, which is tried with more whenever its slow score has faded.
+/// This happens at a slow node, which is given more work whenever its slow score has decayed.
 #[test]
 fn a_lead_that_was_long_away_is_shed_again_at_once() {
     assert_eq!(count_sheddings(80), 30);

@@ -1,11 +1,14 @@
-//! Finding out why a node does not answer: is it slow, is it gone, or is the way to it broken?
+//! Inquiries, which find out whether a node that does not answer is slow, dead, or behind a broken
+//! route.
 //!
-//! Only a repeat begins an inquiry, so a healthy cluster has none. *Path pings* go first by the usual way,
-//! in each lane that is in use, and a node echoes them at once, however long its places take. If an
-//! path pong is missing, more go along a few detours, and the first whose path pong comes back is taken. So a node
-//! that is gone costs a few small items every few seconds, and nothing large is sent on a guess.
+//! An inquiry begins only when something has to be sent again, so a healthy cluster has none. The node
+//! first sends a *path ping* by the usual route, in each lane that is in use. The receiver answers at
+//! once with a *path pong*, however busy its places are. If a pong is missing, the node sends pings
+//! along a few detours, and uses the first detour that returns a pong. A dead node thus costs only a
+//! few small items every few seconds, and nothing large is sent along an untested detour.
 //!
-//! While a detour is in use the inquiry is repeated, and it is left as soon as the usual way works.
+//! While a detour is in use, the inquiry is repeated. The detour is dropped as soon as the usual route
+//! works.
 
 use std::collections::BTreeSet;
 use std::mem::take;
@@ -19,21 +22,22 @@ use crate::map::NodeId;
 use crate::packet::{Item, Lane};
 use crate::shared::Shared;
 
-/// For a path pong. It is long, for a cluster that is merely overloaded must not take to detours.
+/// How long to wait for a path pong. This is generous, so that overload alone does not cause detours.
 const TIMEOUT: Duration = Duration::from_secs(1);
-/// From the end of that to the next inquiry about the same node.
+/// The pause between the end of an inquiry and the next one about the same node.
 const PAUSE: Duration = Duration::from_secs(2);
 /// How many neighbours of each end are tried in one inquiry.
 const NEIGHBOURS_MAX: usize = 6;
-/// The bulk lane is in use for this long. Scouting it always would dial nodes that relays spare us.
+/// The bulk lane counts as in use for this long after its last item. Testing it in every inquiry would
+/// open the direct connections that relays exist to avoid.
 const BULK_IN_USE_FOR: Duration = Duration::from_secs(30);
 const REPORT_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct Inquiry {
-    /// Its path pings carry this.
+    /// The inquiry's path pings carry this time, which identifies their pongs.
     began_at: Moment,
     stage: Stage,
-    /// Those that have yet to path pong, by the usual way.
+    /// The lanes that have not yet returned a path pong by the usual route.
     silent_lanes: Vec<Lane>,
     has_detour: bool,
 }
@@ -43,7 +47,7 @@ enum Stage {
     /// The usual way, and the detour that is in use, if there is one.
     TryingKnownWays,
     TryingNewWays,
-    /// A late path pong still counts.
+    /// Waiting until another inquiry may begin. A late path pong still counts.
     Pausing,
 }
 
@@ -124,7 +128,8 @@ impl Shared {
         self.peers.detours.inquiry_timers.set(node, self.now.moment + wait);
     }
 
-    /// Through each of ours, through each of its own, and through one of ours to each of its own.
+    /// Some detours to try: through one of our neighbours, one of the node's neighbours, or one of
+    /// each.
     fn paths_to(&mut self, node: NodeId) -> Vec<Path> {
         let ours = self.peers.neighbours().filter(|it| self.peers.is_alive(*it) && *it != node);
         let ours = self.draw_some(ours.collect());
@@ -137,7 +142,7 @@ impl Shared {
         short.chain(long).filter(|path| !has_repeats(path)).collect()
     }
 
-    /// By chance, so that what one inquiry leaves out is tried by a later one.
+    /// Picks a few nodes at random, so that a later inquiry tries those that this one leaves out.
     fn draw_some(&mut self, mut nodes: Vec<NodeId>) -> Vec<NodeId> {
         nodes.sort_by_cached_key(|_| self.random.bytes::<2>());
         nodes.truncate(NEIGHBOURS_MAX);
@@ -146,7 +151,8 @@ impl Shared {
 
     pub fn handle_path_ping(&mut self, from: NodeId, sent_at: Moment, lane: Lane) {
         self.peers.send_the_usual_way(from, Item::PathPong { sent_at, lane });
-        // What it misses may be a large answer, and only this end can try that lane.
+        // The sender may be missing a large answer from us, and only we can test the bulk lane in that
+        // direction.
         if self.is_bulk_in_use(from) {
             self.peers.detours.suspect(from);
         }

@@ -1,13 +1,14 @@
-//! How a node reaches one that is well, though the usual way to it is not.
+//! Detours: how a node reaches a healthy node when the usual route to it is broken.
 //!
-//! Networks fail in part. A node may keep its place's replicas and lose most other peers, and then it
-//! still leads, and nothing else here notices. But a leader with a quorum has a neighbour that it can
-//! talk to. So a *detour* leads through a neighbour of either end, or one of each, and takes all but
-//! what belongs to a group's replicas, however large. `inquiry.rs` says when one is taken and left.
+//! Networks can fail partially. A node may still reach the other replicas of its place but few other
+//! peers. It then remains the leader, and no failover helps the nodes that cannot reach it. However, a
+//! leader with a quorum can always talk to at least one neighbour. A *detour* is therefore a route
+//! through a neighbour of either end, or through one of each. It carries items of any size, except for
+//! the traffic between a group's replicas. `inquiry.rs` decides when a detour is used.
 //!
-//! A detour is spelled out in each item, so the nodes on it decide and remember nothing. It keeps to
-//! the normal lane, whose connections between neighbours are the likeliest to be there. An answer goes
-//! back along the detour that its question came by. As ever, nothing promises delivery.
+//! Each item carries its whole path, so the nodes on the path decide and remember nothing. Detours use
+//! only the normal lane, whose connections between neighbours are the most likely to exist already. An
+//! answer returns along the detour that its question took. As on any route, items may be lost.
 
 mod inquiry;
 #[cfg(test)]
@@ -28,7 +29,8 @@ use crate::shared::Shared;
 
 /// Both ends, and a neighbour of each.
 const PATH_NODES_MAX: usize = 4;
-/// Longer than the pause between the repeats of a command, whose reply may rightly take long.
+/// For how long answers return along a question's detour. This is longer than the pause between the
+/// retries of a command, whose reply may legitimately take a long time.
 const WAY_BACK_LASTS: Duration = Duration::from_secs(3);
 
 /// From the sender to the receiver.
@@ -37,27 +39,27 @@ type Path = Vec<NodeId>;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Detoured {
     pub path: Path,
-    /// The first sender's, which a command for the metadata group is judged by.
+    /// The original sender's map version, which shows whether it knows the current metadata group.
     pub map_version: u64,
     pub item: Item,
 }
 
 #[derive(Default)]
 pub struct Detours {
-    /// To the nodes that did not answer by the usual way.
+    /// The detours to the nodes that did not answer by the usual route.
     paths: BTreeMap<NodeId, Path>,
-    /// To those whose questions have lately come by a detour.
+    /// The return paths to the nodes whose questions have recently come by a detour.
     ways_back: BTreeMap<NodeId, Path>,
     way_back_ends: Timers<NodeId>,
-    /// When each node last had something large for it, to within a round.
+    /// When a large item was last sent to each node, accurate to within a round.
     bulk_sent_at: BTreeMap<NodeId, Moment>,
     last_round_at: Moment,
-    /// Those about which an inquiry is to begin.
+    /// The nodes about which an inquiry is to begin.
     suspects: BTreeSet<NodeId>,
     inquiries: BTreeMap<NodeId, Inquiry>,
     inquiry_timers: Timers<NodeId>,
     troubles: Troubles,
-    /// By the next node on their way, with the size of each.
+    /// The items to send, each with its size, by the next node on their path.
     loads: BTreeMap<NodeId, Vec<(Detoured, usize)>>,
 }
 
@@ -66,14 +68,16 @@ fn may_take_detour(item: &Item) -> bool {
 }
 
 impl Detours {
-    /// Something for the node is being repeated, for want of an answer.
+    /// Asks for an inquiry about the node, because something that it has not answered is being sent
+    /// again.
     pub fn suspect(&mut self, node: NodeId) {
         if !self.inquiries.contains_key(&node) {
             self.suspects.insert(node);
         }
     }
 
-    /// Gives the item back if it is to go the usual way.
+    /// Queues the item on a detour if one applies. Otherwise returns the item, to be sent by the usual
+    /// route.
     pub fn divert(&mut self, to: NodeId, lane: Lane, map_version: u64, item: Item) -> Option<Item> {
         if lane == Lane::Bulk && may_take_detour(&item) {
             self.bulk_sent_at.insert(to, self.last_round_at);
@@ -81,7 +85,8 @@ impl Detours {
         let way_back = self.ways_back.get(&to).filter(|_| role(&item) == Some(Role::Answer));
         let path = way_back.or(self.paths.get(&to)).filter(|_| may_take_detour(&item));
         let Some(path) = path.cloned() else { return Some(item) };
-        // A detour that is in use is questioned again and again, or it would never be left.
+        // Keep running inquiries while a detour is in use, or the usual route would never be tried
+        // again.
         if self.paths.contains_key(&to) {
             self.suspect(to);
         }
@@ -89,7 +94,8 @@ impl Detours {
         None
     }
 
-    /// The item came by no detour. If it asks anything, its sender has left the one that it took.
+    /// Notes an item that came by the usual route. If it is a question, its sender no longer uses a
+    /// detour.
     pub fn hear_the_usual_way(&mut self, from: NodeId, item: &Item) {
         if self.ways_back.contains_key(&from)
             && matches!(role(item), Some(Role::Question | Role::Request))
@@ -114,14 +120,15 @@ impl Detours {
         std::mem::take(&mut self.loads)
     }
 
-    /// Ways back and reports need none, since they can wait until the node wakes to ping.
+    /// Return paths and reports need no deadline, because they can wait until the node wakes to ping.
     pub fn next_deadline(&self) -> Option<Moment> {
         self.inquiry_timers.next_deadline()
     }
 }
 
 impl Shared {
-    /// It came in a packet from `by`. Gives it back, with its sender, if it is for the rest of this node.
+    /// Handles an item that arrived in a packet from `by`. Returns the item and its original sender if
+    /// the rest of this node should handle it.
     pub fn handle_detoured(&mut self, by: NodeId, detoured: Detoured) -> Option<(NodeId, Item)> {
         let position = position_on(&detoured.path, by, self.me, |node| self.is_member(node))?;
         if let Some(&next) = detoured.path.get(position + 1) {
@@ -159,7 +166,7 @@ impl Shared {
         self.peers.detours.load(path[1], Detoured { path, map_version: self.map.version, item });
     }
 
-    /// At the end of each round.
+    /// Expires return paths and runs inquiries. Call this at the end of each round.
     pub fn tend_detours(&mut self) {
         let (now, detours) = (self.now.moment, &mut self.peers.detours);
         detours.last_round_at = now;
@@ -170,7 +177,8 @@ impl Shared {
     }
 }
 
-/// `None` unless the path is sound. No node is on it twice, so nothing can go round in circles.
+/// This node's position on the path, or `None` if the path is invalid. A valid path has no node twice,
+/// so items cannot loop.
 fn position_on(
     path: &[NodeId],
     previous: NodeId,

@@ -6,7 +6,8 @@
 use serde::{Deserialize, Serialize};
 use waypoint_place::{Limits, Name};
 
-/// Of all that were ever granted. Every node gets the whole map at each change.
+/// The most tokens that can ever be granted, counting revoked ones. The limit bounds the size of the
+/// map, which every node receives in full at each change.
 const TOKENS_MAX: usize = 8192;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -15,7 +16,8 @@ pub struct TokenHash(pub [u8; 32]);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Owner {
     pub name: Name,
-    /// The only tables that it and its agents may use, in order, if it is so limited.
+    /// The only tables that the owner and its agents may use, sorted, or `None` if there is no
+    /// restriction.
     pub tables: Option<Vec<Name>>,
     /// The largest budget that a launch made with this token may have.
     pub ceilings: Limits,
@@ -45,7 +47,8 @@ pub enum AccessError {
     UnknownToken,
     #[error("a token with this hash has been revoked, or is another owner's")]
     Taken,
-    /// They share their batches, so the narrower could read what the wider had fetched.
+    /// An owner's tokens share their batches, so a token with fewer tables could read what another had
+    /// fetched.
     #[error("all of an owner's tokens have the same tables, so revoke those that it has first")]
     OtherTables,
     #[error("the cluster has granted {TOKENS_MAX} tokens, which is the most that it can list")]
@@ -53,7 +56,8 @@ pub enum AccessError {
 }
 
 impl Access {
-    /// The time that it takes can tell of hashes, but nothing of the tokens behind them.
+    /// The search does not take constant time. Its timing can reveal hashes, but not the tokens behind
+    /// them.
     pub fn find(&self, hash: TokenHash) -> Option<&Grant> {
         self.grants.iter().find(|grant| grant.hash == hash)
     }

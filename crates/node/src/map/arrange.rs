@@ -1,13 +1,18 @@
-//! Deciding which slots change hands next. It is a function of the map and of what the nodes have
-//! lately reported, so any coordinator can carry on where another stopped.
+//! Decides which replica slots move next, and to which nodes. The decision depends only on the map and
+//! on the nodes' recent reports, so a new coordinator can continue where another stopped.
 //!
-//! In order of urgency: a removed node's slots are refilled, a group with too few slots grows, a
-//! leaving node's slots are handed on, and a joining node takes slots until it has its share. Only
-//! the first is begun while another of the group's nodes is down, since a move takes one more away.
+//! The moves are, in order of urgency:
 //!
-//! So a node that is leaving and silent loses a slot only in a group whose other replicas are all
-//! sound, and it is removed only once no group needs its disk. However many nodes are leaving, and
-//! however wrong the coordinator is about who is up, no group loses its quorum.
+//! 1. A removed node's slots are refilled.
+//! 2. A group with too few slots grows.
+//! 3. A leaving node's slots move to other nodes.
+//! 4. A joining node takes slots until it has its share.
+//!
+//! A move makes one replica unavailable for a while, so only the first kind may begin while another of
+//! the group's nodes is down. A node that is leaving and silent therefore loses a slot only in a group
+//! whose other replicas are all *sound* (up and recovered), and it is removed only once no group needs
+//! its disk. No group loses its quorum, however many nodes are leaving and however wrong the
+//! coordinator is about which nodes are up.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,20 +25,22 @@ use super::{
 };
 use crate::recovery::Position;
 
-/// How many slots change hands at once, not counting those that wait for a node that is down.
+/// The most slots that move at once, not counting moves that wait for a node that is down.
 const ARRIVALS_MAX: usize = 32;
 
-/// A founder cannot have seen what only removed nodes held, so its version must be clear of theirs.
+/// How far the map's version jumps when the metadata group is founded again. Removed nodes may have
+/// held newer maps that the founder never saw, and the new version must be higher than theirs.
 const FOUNDING_VERSION_GAP: u64 = 1000;
 
-/// What a node says of itself, once it is all on its disk.
+/// A node's report to the coordinator. The node sends it only once everything in it has been synced.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Report {
     pub map_version: u64,
     pub removed: BTreeSet<NodeId>,
-    /// The groups in which it has a slot and has not yet rejoined.
+    /// The groups in which the node has a slot and has not finished recovery.
     pub unsettled: BTreeSet<PlaceId>,
-    /// For each group in which it has rejoined, and in which a slot is changing hands.
+    /// Where the node's log ends, for each group in which it has recovered and in which a slot is
+    /// moving.
     pub logs: BTreeMap<PlaceId, LogEnds>,
     /// Whether it has yet to report launches of a lost place, of which it may hold the only trace.
     pub has_salvage: bool,
@@ -44,7 +51,7 @@ pub struct LogEnds {
     /// Where the replica's log ended at some time after it began to ignore the slot's old replica.
     /// So this covers every entry that the two of them committed together.
     pub fenced: Position,
-    /// Where it ends on the disk now.
+    /// Where the synced part of the log ends now.
     pub synced: Position,
 }
 
@@ -52,11 +59,11 @@ pub struct LogEnds {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Survey {
     pub removed: BTreeSet<NodeId>,
-    /// Of the nodes that are up.
+    /// The reports of the nodes that are up.
     pub reports: BTreeMap<NodeId, Report>,
 }
 
-/// How many of the places' slots a node has, and how many of them are first.
+/// How many of the places' slots a node has, and for how many places it is the preferred leader.
 #[derive(Clone, Copy, Default)]
 struct Load {
     slots: usize,
@@ -101,7 +108,8 @@ impl ClusterMap {
         self.conclude_memberships(survey, &loads);
     }
 
-    /// A new metadata group with one slot, which then grows. This must be the newest map that any node has.
+    /// Returns a map with a new metadata group, which has one slot and then grows. `self` must be the
+    /// newest map that any node has.
     pub(crate) fn with_metadata_group_refounded(
         &self,
         at: NodeId,
@@ -117,7 +125,8 @@ impl ClusterMap {
         next
     }
 
-    /// For a new place. A node that is down is chosen only if the others are too few, or share a host.
+    /// Chooses the replicas of a new place. A node that is down is chosen only if the others are too
+    /// few, or share a host.
     pub(super) fn choose_replicas(
         &self,
         region: Option<&str>,
@@ -144,7 +153,8 @@ impl ClusterMap {
         }
     }
 
-    /// Only a node that has this very map has surely been heard since it was presumed dead.
+    /// Notes which presumed-dead nodes have returned. Only a report with the current map's version
+    /// proves that the node was heard after it was presumed dead.
     fn note_returns(&mut self, survey: &Survey) {
         for (node, report) in &survey.reports {
             if self.membership(*node) == Membership::PresumedDead
@@ -172,7 +182,7 @@ impl ClusterMap {
         loads
     }
 
-    /// The node's report, if it is up and knows who sits in the group now.
+    /// The node's report, if the node is up and knows the group's current replicas.
     fn report_on<'a>(
         &self,
         survey: &'a Survey,
@@ -212,7 +222,7 @@ impl ClusterMap {
     fn silent_slot(&self, survey: &Survey, place: PlaceId) -> Option<usize> {
         let replicas = self.replicas(place);
         let slot = replicas.iter().position(|node| self.is_leaving_in_silence(survey, *node))?;
-        // Until it may start empty, a newcomer's replica may still be at the node before it.
+        // Unless the new node may start empty, its replica may still be on the slot's previous node.
         let is_free = (self.slot_assignment(place).arrival)
             .is_none_or(|arrival| arrival.node == replicas[slot] && arrival.may_start_empty);
         let is_sound =
@@ -277,7 +287,8 @@ impl ClusterMap {
         })
     }
 
-    /// Each slot taken makes the loads more even or the metadata replicas further apart, so the taking ends.
+    /// Chooses a slot for a joining node to take. Each such move makes the loads more even, or spreads
+    /// the metadata group over more regions, so the moves come to an end.
     fn slot_to_take(
         &self,
         node: NodeId,
@@ -307,7 +318,7 @@ impl ClusterMap {
         ranked.max().map(|(_, place, from)| (place, Arrival::new(node, Some(from))))
     }
 
-    /// Whether it was to leave, and has handed on all that it had. It is never given a slot again.
+    /// Whether the node is leaving and has no replicas left. Such a node is never given a slot again.
     pub(crate) fn is_drained(&self, node: NodeId) -> bool {
         self.membership(node).is_leaving()
             && self.is_still(node)

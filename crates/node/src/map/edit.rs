@@ -1,4 +1,4 @@
-//! The changes that can be made to the map. Making one twice is the same as making it once.
+//! The edits that can be made to the cluster map. Each is idempotent, so it is safe to retry.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,19 +15,20 @@ pub enum Edit {
     /// Changes nothing, and so is how to get the current map.
     Nothing,
     Access(super::AccessEdit),
-    /// The coordinator does the rest, once the place is empty.
+    /// Closes a place. The coordinator completes the retirement once the place is empty.
     Retire {
         place: PlaceId,
         drops_tables: bool,
     },
-    /// The coordinator then holds a loss recovery.
+    /// Declares a place lost. The coordinator then runs loss recovery.
     DeclareLost(PlaceId),
-    /// Its name must be that of the next id. The coordinator then gives it its share of the slots.
+    /// Adds a node, whose name must match the next id. The coordinator then gives it its share of the
+    /// slots.
     AddNode(NodeEntry),
-    /// The coordinator hands its slots on, and then removes it. That never costs a group its quorum,
-    /// whether or not the node answers meanwhile.
+    /// Tells the coordinator to move the node's slots away, and then to remove the node. This never
+    /// costs a group its quorum, whether or not the node answers meanwhile.
     DrainNode(NodeId),
-    /// The same for a node that is down. See [`Membership::PresumedDead`].
+    /// Like `DrainNode`, for a node that is down. See [`Membership::PresumedDead`].
     PresumeDead(NodeId),
     /// Gives up the node's disk at once. It is refused if that would lose a group that the operator
     /// has not agreed to lose.
@@ -41,10 +42,11 @@ pub enum Edit {
         /// The nodes that have answered since the command was given, each with its current run.
         up: BTreeMap<NodeId, Incarnation>,
     },
-    /// For places that are added later. Those that exist must be told.
+    /// Adds a table to the places that are added later. Existing places must be sent a command of their
+    /// own.
     AddTable(Name),
 
-    // The coordinator's own.
+    // Only the coordinator makes the remaining edits.
     Arrange(Survey),
     BeginHandover(PlaceId),
     AbandonHandover {
@@ -135,7 +137,7 @@ impl ClusterMap {
         Ok((next != *self).then(|| ClusterMap { version: self.version + 1, ..next }))
     }
 
-    /// Enough nodes must remain to fill every slot, or if it is forced, enough to meet every quorum.
+    /// Checks that enough nodes would remain to fill every slot or, for a forced removal, every quorum.
     pub fn check_removal(
         &self,
         node: NodeId,
@@ -263,7 +265,8 @@ impl ClusterMap {
         Ok(())
     }
 
-    /// One at a time, so that no handover state is sent to a place that is frozen, and none during a loss recovery.
+    /// Begins a handover, unless loss recovery or another handover is running. Handovers run one at a
+    /// time so that no state is sent to a place that is itself frozen.
     fn begin_handover(&mut self, place: PlaceId) -> Result<(), EditError> {
         if self.handover.is_none()
             && self.loss_recovery.is_none()
@@ -307,8 +310,8 @@ impl ClusterMap {
         }
     }
 
-    /// Ends a place, and gives a new standing to it and to all that it answered for, which it
-    /// returns. That is why successors never form a chain.
+    /// Ends a place, and gives a new standing to it and to every place that it answered for. Returns
+    /// all those places. Updating them together keeps successors from forming a chain.
     fn replace(
         &mut self,
         place: PlaceId,

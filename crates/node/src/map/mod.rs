@@ -19,8 +19,9 @@ pub use edit::{Edit, EditError};
 pub use slots::{Arrival, SlotAssignment};
 
 const REPLICAS_MAX: usize = 3;
-/// How far round the ring the replicas of half the places are. With near neighbours only, load could
-/// not leave a busy stretch of the ring. The gaps are uneven, and so are never those of the metadata replicas.
+/// The offsets in the ring of nodes at which half of the places have their replicas. If replicas were
+/// only on adjacent nodes, load could not leave a busy part of the ring. The gaps are uneven, so they
+/// never match the even gaps between the metadata group's replicas.
 const FAR_STEPS: [usize; REPLICAS_MAX] = [0, 5, 7];
 
 /// The place that holds the map itself. No directory lists it, so no agent can go there.
@@ -43,7 +44,7 @@ pub struct ClusterMap {
     pub nodes: Vec<NodeEntry>,
     /// By [`PlaceId`].
     pub places: Vec<PlaceEntry>,
-    /// Launches' ids are claimed at this many of the first places.
+    /// The number of places that act as registrars. They are the first ones in `places`.
     #[serde(rename = "homes")]
     pub registrars: u32,
     /// How many agents a new place holds before it refuses.
@@ -57,10 +58,12 @@ pub struct ClusterMap {
     pub handover: Option<Handover>,
     #[serde(rename = "census")]
     pub loss_recovery: Option<LossRecovery>,
-    /// Those created since, in order, so that a new place can begin with them.
+    /// The tables that were created after the cluster, in order, so that a new place can start with
+    /// them.
     #[serde(default)]
     pub added_tables: Vec<Name>,
-    /// By the number of the place, for groups that are not as they were first dealt.
+    /// The state of each group's slots, by the place's number. A group that is still as it was when the
+    /// cluster was created has no entry.
     #[serde(default, rename = "seatings")]
     pub slot_assignments: BTreeMap<u32, SlotAssignment>,
 }
@@ -99,14 +102,14 @@ pub struct NodeEntry {
 pub enum Membership {
     #[default]
     Member,
-    /// It is still taking its share of the slots.
+    /// The node is still taking its share of the slots.
     Joining,
-    /// It is handing its slots on, and is removed once it has none.
+    /// The node's slots are moving away, and it is removed once it has none.
     Leaving,
-    /// For good. No node listens to it.
+    /// The node is permanently removed. No other node listens to it.
     Removed,
-    /// It is leaving, and was already down when the operator asked for that. Replicas that cannot
-    /// rejoin without its answer stop waiting for it. If it returns, it is merely `Leaving`.
+    /// The node is leaving, and was already down when the operator asked for that. Replicas that cannot
+    /// recover without its answer stop waiting for it. If it returns, it becomes `Leaving`.
     PresumedDead,
 }
 
@@ -123,14 +126,14 @@ impl Membership {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PlaceEntry {
     pub listing: Listing,
-    /// The first leads whenever it can, unless it is too busy.
+    /// The first replica is the preferred leader, which leads unless it is down or too busy.
     pub replicas: Vec<NodeId>,
     /// Whether it may retire with rows in its tables.
     pub drops_tables: bool,
     /// How many of [`ClusterMap::added_tables`] it began with.
     #[serde(default)]
     pub added_tables: usize,
-    /// All its replicas are there.
+    /// The region that holds all the place's replicas.
     #[serde(default)]
     pub region: Option<String>,
 }
@@ -226,7 +229,7 @@ impl ClusterMap {
         self.nodes.get(id.0 as usize)
     }
 
-    /// One that is not in the map is as good as removed.
+    /// A node that is not in the map counts as removed.
     pub fn membership(&self, id: NodeId) -> Membership {
         self.node(id).map_or(Membership::Removed, |node| node.membership)
     }
@@ -235,7 +238,7 @@ impl ClusterMap {
         self.node_ids().filter(|node| self.membership(*node) == Membership::Removed).collect()
     }
 
-    /// Those that a replica of the place has before its first entry.
+    /// The tables that a replica of the place has before its first entry.
     pub fn first_tables(&self, place: PlaceId) -> Vec<Name> {
         let added = self.places.get(place.0 as usize).map_or(0, |place| place.added_tables);
         self.initial_tables.iter().chain(self.added_tables.iter().take(added)).cloned().collect()
@@ -262,8 +265,8 @@ impl ClusterMap {
     }
 }
 
-/// The places go round the nodes, and each is of the region of the node that it falls to. The nodes
-/// of a region are a ring of their own.
+/// Chooses the replicas of one of a new cluster's places. Places are assigned to nodes round-robin, and
+/// each belongs to its node's region. Its other replicas come from a ring of that region's nodes.
 fn deal_in_region(nodes: &[NodeEntry], place: usize) -> Vec<NodeId> {
     let (lap, first) = (place / nodes.len(), place % nodes.len());
     let ring: Vec<usize> =
@@ -273,9 +276,10 @@ fn deal_in_region(nodes: &[NodeEntry], place: usize) -> Vec<NodeId> {
     deal_replicas(&entries, place_in_ring).iter().map(|it| NodeId(ring[*it] as u32)).collect()
 }
 
-/// A place's copies go to the two nodes that follow its own in the ring, or to two further on, so
-/// that a node shares groups with eight others at most, however large the cluster. With each lap of
-/// the nodes another of the four is second in rank, so that a dead node's places are shared by all.
+/// Chooses a place's replicas from a ring of nodes: the place's own node, and either the next two nodes
+/// or the two at `FAR_STEPS`. A node thus shares groups with at most eight others, however large the
+/// cluster. A node's places take turns among those four as their second replica, so that all four share
+/// its load if it dies.
 fn deal_replicas(nodes: &[&NodeEntry], place: usize) -> Vec<usize> {
     let wanted = nodes.len().min(REPLICAS_MAX);
     let is_far = (place / nodes.len()) % 4 >= 2 && nodes.len() > FAR_STEPS[2];
@@ -295,8 +299,8 @@ fn deal_replicas(nodes: &[&NodeEntry], place: usize) -> Vec<usize> {
     chosen
 }
 
-/// In different regions, and far apart in the ring, so that losing all of one place's nodes does not
-/// lose the map as well.
+/// Chooses the metadata group's replicas in different regions and far apart in the ring, so that losing
+/// all of one place's nodes does not lose the map as well.
 fn deal_metadata_replicas(nodes: &[NodeEntry]) -> Vec<NodeId> {
     let wanted = nodes.len().min(REPLICAS_MAX);
     let mut chosen: Vec<usize> = Vec::new();

@@ -1,11 +1,13 @@
 //! Regions: groups of nodes that are near each other, and that may be cut off together.
 //!
-//! A place belongs to one region for life, and all its slots are there, each on a host of its own.
-//! So its commits never cross the wide area, and it serves whatever befalls the other regions. To
-//! make that always possible, a region must have three hosts for as long as it has a place. The
-//! metadata replicas are the opposite case: nothing urgent waits for them, and they are spread over regions.
+//! A place belongs to one region permanently, and all its replicas are there, each on a different host.
+//! Its commits therefore never cross the wide-area network, and it keeps serving if other regions fail.
+//! To make that possible, a region must have three hosts for as long as it has a place. The metadata
+//! group is the opposite case: nothing urgent waits for it, so its replicas are spread over the
+//! regions.
 //!
-//! Either every node has a region or none has. With none, hosts are shared if they are too few.
+//! Either every node has a region or none has. Without regions, replicas share hosts if there are too
+//! few.
 
 use std::collections::BTreeSet;
 
@@ -23,7 +25,7 @@ impl ClusterMap {
         self.places.get(place.0 as usize)?.region.as_deref()
     }
 
-    /// For a new map, which has been dealt as well as its nodes allow.
+    /// Checks that a newly created map follows the rules for regions.
     pub fn check_regions(&self) -> Result<(), EditError> {
         self.nodes.iter().try_for_each(|node| self.check_region_of(node))?;
         let regions: BTreeSet<&str> =
@@ -72,7 +74,8 @@ impl ClusterMap {
         region.map_or(Ok(()), |region| self.check_hosts(region, stays, REPLICAS_MAX))
     }
 
-    /// Whether the node's region can do with only the nodes that `remain`.
+    /// Checks that the node's region has enough hosts if only the nodes for which `remain` is true are
+    /// left.
     pub(super) fn check_region_without(
         &self,
         node: NodeId,

@@ -1,19 +1,22 @@
-//! Which node sits in which of a group's slots, and how a slot changes hands.
+//! Replica slots: which nodes hold a group's replicas, and how a replica moves to another node.
 //!
-//! Raft's own membership changes are not used. A group has *slots*, and the map says who sits in
-//! each. To the other replicas a new replica is the old one restarted, which the rule in `recovery`
-//! already makes safe whatever its disk holds:
+//! Raft's own protocol for membership changes is not used. Instead, a group has up to three *slots*,
+//! and the map assigns a node to each. When a slot moves, the other replicas treat the new replica as
+//! if the old one had restarted. The rule in `recovery` already makes that safe, whatever its disk
+//! holds. There are three cases:
 //!
-//! - If the old replica is alive, it stops and sends its replica over. The slot was down for a while.
-//! - If it is being removed and does not answer, the new one waits until the group's other replicas
-//!   each hold all that the old one may have helped to commit, and then starts empty. Until then the
+//! - If the old node is alive, it stops its replica and sends the data to the new node. To the group,
+//!   the slot was down for a while.
+//! - If the old node is being removed and does not answer, the new node waits until each other replica
+//!   holds everything that the old one may have helped to commit, and then starts empty. Until then the
 //!   old disk is not given up, and a node that was only paused can still send its replica.
-//! - If it has been removed by force, the new one starts empty at once. The slot lost its disk.
+//! - If the old node has been removed by force, the new node starts empty at once. To the group, the
+//!   slot lost its disk.
 //!
-//! Each change raises the group's *epoch*, and a replica answers a rejoining peer only in its own
-//! epoch. So by the time that the new replica takes part, all the others have stored a map by which
-//! they ignore the old one; and a node that starts from an old map gets no answers until it has the
-//! new. One slot of a group changes at a time.
+//! Each move raises the group's *epoch*, and a replica answers a recovering peer only if their epochs
+//! are equal. So by the time that the new replica takes part, all the others have stored a map that
+//! makes them ignore the old one. A node that starts from an old map gets no answers until it has the
+//! new map. Only one slot of a group moves at a time.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -24,17 +27,18 @@ use super::{ClusterMap, METADATA_GROUP, NodeId, REPLICAS_MAX};
 use crate::interface::Status;
 use crate::packet::Incarnation;
 
-/// What has become of a group's slots since the cluster was made.
+/// How a group's slots have changed since the cluster was created.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SlotAssignment {
-    /// The version of the map in which a slot last changed hands.
+    /// The version of the map in which a slot last moved, or in which the group was created.
     pub epoch: u64,
     /// The version in which the group last began from nothing.
     pub founded: u64,
-    /// Until the newcomer has rejoined.
+    /// The move that is in progress. It ends when the new replica has recovered.
     pub arrival: Option<Arrival>,
-    /// For a place that was added, until a slot changes hands: the runs of its nodes that began before
-    /// the place existed. They cannot have forgotten anything of it, so they need not rejoin.
+    /// For a place that was added later, the incarnations of its nodes that were running before the
+    /// place existed. They cannot have lost any of its data, so they skip recovery. Cleared when a slot
+    /// moves.
     #[serde(default)]
     pub first_runs: [Option<Incarnation>; REPLICAS_MAX],
 }
@@ -42,10 +46,10 @@ pub struct SlotAssignment {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Arrival {
     pub node: NodeId,
-    /// Who sat there before. Nobody did if the group is growing.
+    /// The slot's previous node, or `None` if the group is growing.
     pub from: Option<NodeId>,
-    /// The other replicas each hold all that `from` may have helped to commit, so the newcomer need
-    /// not wait for its replica.
+    /// Whether each other replica holds everything that `from` may have helped to commit, so that the
+    /// new node need not wait for the old replica.
     #[serde(default)]
     pub may_start_empty: bool,
 }
@@ -88,8 +92,8 @@ impl ClusterMap {
         is_quorum_gone(replicas) || is_quorum_gone(earlier)
     }
 
-    /// Whether the group cannot go on as it is seated. One of two slots is so when either is removed,
-    /// though the other has all that was committed.
+    /// Whether the group cannot continue with its current slots. This includes a group of two with one
+    /// node removed, even though the other node has everything that was committed.
     pub fn is_stopped(&self, place: PlaceId, removed: &BTreeSet<NodeId>) -> bool {
         let replicas = self.replicas(place);
         let is_half_a_pair = replicas.len() == 2 && replicas.iter().any(|it| removed.contains(it));
@@ -135,15 +139,15 @@ impl ClusterMap {
             || self.slot_assignment(place).arrival.is_some_and(|arrival| arrival.from == Some(node))
     }
 
-    /// Whether a group that was the node's alone has since taken in a newcomer. That needs the node's
-    /// answer or its replica, which it gives only once it has the map that slots the newcomer.
+    /// Whether a group that had only this node has since admitted another replica. That requires this
+    /// node's answer or its replica, which it gives only once it has the map that assigns the new slot.
     pub fn has_needed(&self, node: NodeId, place: PlaceId) -> bool {
         let (replicas, arrival) = (self.replicas(place), self.slot_assignment(place).arrival);
         let has_settled = arrival.is_none() && !replicas.is_empty() && replicas != [node];
         (has_settled || replicas.len() > 2) && !self.removed().contains(&node)
     }
 
-    /// Gives the node the slot of `from`, or a new one.
+    /// Gives the arriving node the slot of `arrival.from`, or a new slot, and starts a new epoch.
     pub(super) fn slot(&mut self, place: PlaceId, arrival: Arrival) {
         let replicas = match place {
             METADATA_GROUP => &mut self.metadata_replicas,

@@ -1,11 +1,12 @@
 //! Which nodes may relay between two others.
 //!
-//! The nodes of each region stand in a square, in the order of their ids. Between two nodes lie the
-//! other two corners of their rectangle: one in the sender's row and the receiver's column, and one
-//! the other way round. So a node talks only along its own row and column.
+//! The nodes of each region are arranged in a square grid, in the order of their ids. Two nodes are
+//! opposite corners of a rectangle, and the other two corners are their relays. For example, in a grid
+//! with the rows `0 1 2`, `3 4 5` and `6 7 8`, node 0 reaches node 4 through node 1 or node 3. A node
+//! therefore talks only to the nodes in its own row and column.
 //!
-//! Between regions, each corner is taken from the region of the node whose column it has. A message
-//! then crosses once, and never visits a third region.
+//! For two nodes in different regions, each relay is in the region of the node whose column it shares.
+//! A message then crosses between regions once, and never visits a third region.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,7 +17,8 @@ pub struct Grid {
     width: usize,
     /// By [`NodeId`].
     cells: Vec<Cell>,
-    /// Row after row. A removed node leaves a gap, or every link in the cluster would move.
+    /// Each region's nodes, row by row. A removed node leaves a gap, so that the other nodes keep their
+    /// relays.
     regions: Vec<Vec<Option<NodeId>>>,
 }
 
@@ -63,8 +65,8 @@ impl Grid {
         self.cell(node).map_or(0, |cell| self.regions[cell.region].len())
     }
 
-    /// The same two in the same order from either end, so that an answer finds company on its way.
-    /// There are none for nodes of one row or column.
+    /// The relays between two nodes, or `None` if the nodes share a row or a column. Both ends get the
+    /// same relays in the same order, so that an answer can share a packet with other traffic.
     pub fn relays(&self, a: NodeId, b: NodeId) -> Option<[NodeId; 2]> {
         let (low, high) = (self.cell(a.min(b))?, self.cell(a.max(b))?);
         let mut relays = [self.corner(low, high)?, self.corner(high, low)?];
@@ -73,7 +75,8 @@ impl Grid {
         (!relays.contains(&a) && !relays.contains(&b)).then_some(relays)
     }
 
-    /// Where there is a gap, or the last row is short, the next node of the column stands in.
+    /// The node in one cell's row and another's column. If there is none, the column's next node is
+    /// used.
     fn corner(&self, row_of: Cell, column_of: Cell) -> Option<NodeId> {
         let region = &self.regions[column_of.region];
         let (row, column) = (row_of.position / self.width, column_of.position % self.width);

@@ -1,9 +1,11 @@
-//! Copies of the offers that relays have been given, in case a relay has stopped without a word.
+//! Hedged requests: copies of the offers that were sent through relays, kept in case a relay fails
+//! silently.
 //!
-//! A place would ask again by itself, but only after half a second. So when a verdict is later than
-//! nearly all are, the relay is checked. Its lane is ordered, so an answer shows that it has passed the
-//! offer on, and that the delay is the destination's: a second copy would only add to that one's queue.
-//! If the check goes unanswered too, the copy goes by the other relay, once.
+//! A place retries an offer by itself, but only after half a second. To react sooner, the node sends
+//! the relay a check when a verdict is later than nearly all verdicts are. The lane is ordered, so an
+//! answer to the check shows that the relay has forwarded the offer. The delay is then at the
+//! destination, and a second copy would only lengthen its queue. If the check goes unanswered too, the
+//! copy is sent once through the other relay.
 //!
 //! A copy shares its image with the place's outbox, so it costs little.
 
@@ -16,14 +18,15 @@ use crate::map::NodeId;
 use crate::packet::Item;
 use crate::schedule::Timers;
 
-/// Further offers rely on their places alone.
+/// The most copies that are kept. Further offers rely on their places' own retries.
 const HEDGED_REQUESTS_MAX: usize = 1024;
-/// Beyond the time that a verdict may wait for company.
+/// Added to the time that a verdict may wait to share a packet, to give the shortest timeout.
 const TIMEOUT_SLACK: Duration = Duration::from_millis(15);
-/// Any later, and the place's own retry is as quick.
+/// With a longer timeout, the place's own retry would be just as quick.
 const TIMEOUT_MAX: Duration = Duration::from_millis(400);
-/// The timeout grows by one part in so many with each late verdict, and shrinks by one in so many with
-/// each other. It settles where one in 33 is late, so an overloaded cluster does not fill with checks.
+/// The timeout grows by 1/`GROWTH_PARTS` with each late verdict, and shrinks by 1/`SHRINKAGE_PARTS`
+/// with each timely one. It settles where one verdict in 33 is late, so checks cannot flood an
+/// overloaded cluster.
 const GROWTH_PARTS: u32 = 16;
 const SHRINKAGE_PARTS: u32 = 512;
 
@@ -36,7 +39,8 @@ pub struct HedgedRequest {
     pub sent_at: Moment,
     pub item: Item,
     pub bytes: usize,
-    /// Whether it is now the relay that is waited for, and no longer just the verdict.
+    /// Whether the verdict is already late, so that the timer now waits for the relay's answer to a
+    /// check.
     pub is_late: bool,
 }
 
@@ -61,7 +65,7 @@ impl HedgedRequests {
         HedgedRequests { hedged_requests, timers, timeout, timeout_min: timeout }
     }
 
-    /// Only if it is an offer or a probe.
+    /// Keeps a copy of the item, if it is an offer or a probe.
     pub fn keep(&mut self, now: Moment, to: NodeId, relay: NodeId, item: &Item, bytes: usize) {
         if offer_key(item).is_some() && self.hedged_requests.len() < HEDGED_REQUESTS_MAX {
             let hedged = HedgedRequest {
@@ -91,7 +95,8 @@ impl HedgedRequests {
         }
     }
 
-    /// There is no need to check this relay: it is gone.
+    /// Makes the copies of a relay's offers due at once. The relay is unreachable, so it needs no
+    /// check.
     pub fn hasten(&mut self, now: Moment, relay: NodeId) {
         for (key, hedged) in
             self.hedged_requests.iter_mut().filter(|(_, hedged)| hedged.relay == relay)

@@ -1,21 +1,24 @@
-//! How a node of a large cluster reaches those that are not its neighbours.
+//! Relays: how a node in a large cluster reaches the nodes that are not its neighbours.
 //!
-//! Any place may send to any other, and most pairs do so seldom. A connection for each pair would be
-//! cold when it was needed, and each packet would carry one item. So small items go through one
-//! *relay* (`grid.rs` says which), and a node talks to about twice the square root of the cluster's
-//! size, over links that stay warm and whose packets fill up. What is large goes direct, and so does
-//! a pair with much to say. A verdict that nobody waits for waits a moment for a packet to ride in.
+//! Any place may send to any other, but most pairs seldom do. If each pair of nodes had its own
+//! connection, most connections would be cold when they were needed, and each packet would carry one
+//! item. So small items go through one *relay*, another node that forwards them (`grid.rs` chooses it).
+//! A node then talks to about 2√n of the n nodes, over links that stay warm and whose packets fill up.
+//! Large items go directly, and so does the traffic between a busy pair. A verdict that is not urgent
+//! waits briefly so that it can share a packet.
 //!
-//! Nothing here promises delivery: all that is relayed may be lost, repeated or reordered in any
-//! case. This only sees to it that the next try has a better chance (`ways.rs`), and comes soon:
+//! Relays do not guarantee delivery: any item may be lost, repeated or reordered, and its sender
+//! retries. This module only makes the next attempt come sooner and have a better chance (`ways.rs`):
 //!
-//! - Relays in use are timed, and one that is clearly slower than others of its region is passed over.
-//! - An offer that a silent relay has been given is sent again by the other (`hedged_requests.rs`).
-//! - A node that does not answer is tried by the other relay, and then directly.
-//! - A relay that cannot reach a node says so, to those that have lately sent through it.
-//! - An answer goes back the way that the question came, since that way works.
+//! - Relays in use are timed by *checks*. One that is clearly slower than others in its region is
+//!   avoided.
+//! - If a relay goes silent, the offers that it was given are sent again through the other relay
+//!   (`hedged_requests.rs`).
+//! - A node that does not answer is tried through the other relay, and then directly.
+//! - A relay that cannot reach a node tells the senders that have recently used it to reach that node.
+//! - An answer returns by the route that its question took, because that route is known to work.
 //!
-//! When none of these ways works, or what is large does not get through, `detour` takes over.
+//! If none of these routes works, or large items do not get through, `detour` takes over.
 
 mod grid;
 mod hedged_requests;
@@ -39,7 +42,7 @@ use crate::settings::Settings;
 /// A sender is told of a broken link if it has sent that way within this time.
 const SENDERS_REMEMBERED_FOR: Duration = Duration::from_secs(3);
 
-/// An item with its two ends, either of which may be the packet's own.
+/// An item with its original sender and final receiver, which may differ from those of the packet.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Relayed {
     pub from: NodeId,
@@ -48,7 +51,7 @@ pub struct Relayed {
     pub item: Item,
 }
 
-/// What is to go in the next packet to one node, with the size of each.
+/// The items for the next packet to one node, each with its size.
 pub type Load = Vec<(Relayed, usize)>;
 
 struct Waiting {
@@ -62,28 +65,29 @@ pub struct Mesh {
     settings: Settings,
     grid: Grid,
     links: BTreeMap<NodeId, Link>,
-    /// By region, the middle one of the round trips to its relays.
+    /// For each region, the median round trip to its relays.
     usual_round_trips: BTreeMap<Option<usize>, Duration>,
     hedged_requests: HedgedRequests,
     correspondents: BTreeMap<NodeId, Correspondent>,
-    /// When something was last passed on, by its receiver and its sender.
+    /// When this node last forwarded an item, for each receiver and sender.
     passed_on: BTreeMap<(NodeId, NodeId), Moment>,
-    /// This node's own items, which are given their ways at the end of the round.
+    /// This node's own items, which are routed at the end of the round.
     unrouted: Vec<(NodeId, Item, usize)>,
-    /// By the next node on their way, and with the time by which they must leave.
+    /// The waiting items, by the next node on their route, with the time by which they must be sent.
     loads: BTreeMap<NodeId, (Moment, Vec<Waiting>)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Role {
-    /// Silence after it is a sign of trouble.
+    /// An item that should be answered soon, so that silence suggests a broken route.
     Question,
-    /// Its answer may rightly take long.
+    /// An item whose answer may legitimately take a long time.
     Request,
     Answer,
 }
 
-/// `None` for what means something only with its packet's envelope or map version.
+/// The item's role, or `None` if it cannot be relayed because it depends on its packet's envelope or
+/// map version.
 pub fn role(item: &Item) -> Option<Role> {
     match item {
         Item::Place { message, .. } => Some(match message.body {
@@ -98,7 +102,7 @@ pub fn role(item: &Item) -> Option<Role> {
         Item::Reply { .. } | Item::Leader { .. } | Item::Status(..) => Some(Role::Answer),
         Item::WantMetrics { .. } => Some(Role::Question),
         Item::Metrics(..) => Some(Role::Answer),
-        // Like an answer, a hint is followed by nothing.
+        // A hint counts as an answer, because no reply to it is expected.
         Item::Hint(_) => Some(Role::Answer),
         Item::Report(_) | Item::Manifest(_) | Item::Module(_) => Some(Role::Answer),
         _ => None,
@@ -119,7 +123,8 @@ fn is_verdict_awaited(item: &Item) -> bool {
 }
 
 impl Waiting {
-    /// A verdict says how long it has been held, or its hop would seem to have taken that long.
+    /// Releases the item. A verdict records how long it was held, so that this does not count as hop
+    /// time.
     fn leave(mut self, now: Moment) -> (Relayed, usize) {
         if let Item::Place { message, .. } = &mut self.relayed.item
             && let Body::Verdict { advice, .. } = &mut message.body
@@ -161,14 +166,15 @@ impl Mesh {
         self.unrouted.push((to, item, bytes));
     }
 
-    /// It came in a packet from `by`. Gives it back, with its sender, if it is for the rest of this node.
+    /// Handles an item that arrived in a packet from `by`. Returns the item and its original sender,
+    /// unless the item was forwarded, dropped or meant only for the mesh.
     pub fn receive(&mut self, now: Moment, by: NodeId, relayed: Relayed) -> Option<(NodeId, Item)> {
         let Relayed { from, to, .. } = relayed;
         if from == self.me || !self.grid.has(from) || !self.grid.has(to) {
             return None;
         }
         if to != self.me {
-            // Only once, so that nothing can go round in circles.
+            // An item is relayed only once, so that it cannot loop.
             if from == by {
                 self.passed_on.insert((to, from), now);
                 let bytes = relayed.item.size_bytes();
@@ -179,13 +185,14 @@ impl Mesh {
         self.hear(now, by, from, &relayed.item).then_some((from, relayed.item))
     }
 
-    /// Says whether the rest of the node is to see it.
+    /// Updates the routes from an item for this node, and returns whether the rest of the node should
+    /// handle it.
     fn hear(&mut self, now: Moment, by: NodeId, from: NodeId, item: &Item) -> bool {
         match (item, role(item)) {
             (Item::Check(sent_at), _) => self.tell(now, from, Item::Checked(*sent_at)),
             (Item::Checked(sent_at), _) => self.handle_checked(now, from, *sent_at),
             (Item::CannotReach(node), _) if self.grid.has(*node) => {
-                // If it is dead, dialling it says so at once. If not, that is the way to it.
+                // Connect directly: that fails at once if the node is dead, and reaches it otherwise.
                 self.correspondent(*node).fall_back(now, Way::Direct);
                 return true;
             }
@@ -214,7 +221,7 @@ impl Mesh {
         self.usual_round_trips.get(&self.grid.region(relay)).copied().unwrap_or_default()
     }
 
-    /// Gives the nodes beyond it for which something may have been lost.
+    /// Handles a broken connection, and returns the nodes whose items may have been lost at that relay.
     pub fn handle_unreachable(&mut self, now: Moment, peer: NodeId) -> Vec<NodeId> {
         self.links.entry(peer).and_modify(Link::handle_unreachable);
         self.hedged_requests.hasten(now, peer);
@@ -229,7 +236,7 @@ impl Mesh {
         others.filter(|(_, it)| it.is_awaited_by(peer)).map(|(node, _)| *node).collect()
     }
 
-    /// The loads that are due, and those that can ride in a packet that is going anyway.
+    /// Takes the items that are due, and those for nodes to which a packet is being sent anyway.
     pub fn take_loads(
         &mut self,
         now: Moment,
@@ -257,7 +264,8 @@ impl Mesh {
         self.loads.values().map(|(due, _)| *due).chain(self.hedged_requests.next_deadline()).min()
     }
 
-    /// An offer's verdict is late, or the check that this set off is too.
+    /// Handles a late verdict: first checks the relay, and uses the other relay if the check is late
+    /// too.
     fn follow_up(&mut self, now: Moment, hedged: HedgedRequest) {
         let HedgedRequest { relay, sent_at, .. } = hedged;
         if self.link(relay).has_received(sent_at) {
@@ -283,7 +291,7 @@ impl Mesh {
         }
     }
 
-    /// The next node on its way.
+    /// Chooses the next node for an item: a relay, or the receiver itself.
     fn route(&mut self, now: Moment, to: NodeId, item: &Item, bytes: usize) -> NodeId {
         let (role, volume_max) = (role(item), self.settings.relayed_bytes_per_second_max);
         let correspondent = self.correspondent(to);
@@ -310,10 +318,10 @@ impl Mesh {
         self.grid.has(node) && self.links.get(&node).is_none_or(|link| link.delay(now).is_some())
     }
 
-    /// The better first, and only those that are of use.
+    /// The two relays to a node, the better one first. A relay that is unusable is `None`.
     fn relays(&mut self, now: Moment, to: NodeId) -> [Option<NodeId>; 2] {
         let Some(relays) = self.grid.relays(self.me, to) else { return [None; 2] };
-        // One that is passed over is still checked, or it could never come back into favour.
+        // The first relay is checked even while it is avoided, or its recovery would never be noticed.
         self.check(now, relays[0]);
         let delays = relays.map(|relay| self.excess_delay(now, relay));
         let mut usable = [0, 1].map(|which| delays[which].map(|_| relays[which]));
@@ -323,14 +331,15 @@ impl Mesh {
         } else if self.grid.region(self.me) != self.grid.region(to)
             && self.link(relays[1]).round_trip().is_none()
         {
-            // Or the only relay of some region that has been timed would pass for usual, however slow.
+            // Otherwise a region with only one timed relay would take that relay as its norm, however
+            // slow.
             self.check(now, relays[1]);
         }
         usable
     }
 
-    /// Between regions one relay is near and the other far, and yet the whole way is as long by either.
-    /// So their round trips cannot be compared as they are.
+    /// How much slower the relay is than is usual for its region. Raw round trips cannot be compared:
+    /// between regions, one relay is near and the other is far, although both routes are equally long.
     fn excess_delay(&mut self, now: Moment, relay: NodeId) -> Option<Duration> {
         Some(self.link(relay).delay(now)?.saturating_sub(self.usual_round_trip(relay)))
     }

@@ -32,7 +32,8 @@ fn verdict() -> Item {
     Item::Place { term: 1, message }
 }
 
-/// Where n0's question for n4 goes. Every check is answered at once, but by the silent.
+/// Returns where n0 sends its question for n4. Every relay that is not in `silent` answers checks at
+/// once.
 fn ask(mesh: &mut Mesh, ms: u64, silent: &[NodeId]) -> NodeId {
     mesh.send(N4, QUESTION, 10);
     let mut way = None;
@@ -140,7 +141,7 @@ fn a_removed_node_is_not_heard_through_a_relay_and_nor_is_what_needs_an_envelope
     assert_eq!(mesh(N4, &[]).receive(at(0), N1, relayed(N0, N4, Item::Removed)), None);
 }
 
-/// It stands for an offer, which is treated alike.
+/// A probe stands in for an offer, because the mesh treats both alike.
 fn probe() -> Item {
     let body = Body::Probe { floor: Sequence(0), kind: CargoKind::Hop, cargo_bytes: 0, attempt: 1 };
     let message = Message { from: PlaceId(0), to: PlaceId(4), sequence: Sequence(1), body };

@@ -1,4 +1,5 @@
-//! What a node remembers in order to choose a way: of each relay, and of each node beyond them.
+//! What a node remembers in order to choose a route (a [`Way`]): the state of its link to each relay,
+//! and of each node that it reaches through relays.
 
 use std::time::Duration;
 
@@ -8,23 +9,24 @@ use crate::map::NodeId;
 
 /// A relay that is in use is checked no more often than this.
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// Nor before it has been considered this many times, or checks would be most of a quiet link's traffic.
+/// The fewest uses of a relay between checks. Otherwise checks would be most of a quiet link's traffic.
 const USES_PER_CHECK_MIN: u32 = 6;
-/// The second relay is taken when the first is twice as far behind the usual, and this much more.
+/// The second relay is chosen if the first one's excess delay is more than twice the second's plus
+/// this.
 const SLOWNESS_SLACK: Duration = Duration::from_millis(10);
 /// A check is overdue after twice the usual round trip, and this much more.
 const CHECK_SLACK: Duration = Duration::from_millis(20);
-/// A relay that takes this long is not used. It is long, for a cluster that is merely overloaded must
-/// not take to dialling everybody.
+/// A relay that takes this long is not used. The limit is generous, so that overload alone does not
+/// make every node connect to every other.
 const USELESS_DELAY: Duration = Duration::from_secs(2);
-/// A little less than a place waits, so that its first retry already goes another way.
+/// Slightly less than a place's retry timeout, so that the first retry already takes another route.
 const FIRST_TIMEOUT: Duration = Duration::from_millis(400);
 const LATER_TIMEOUT: Duration = Duration::from_millis(1500);
-/// Longer than the pause between any retries.
+/// How long a fallback route is kept. This is longer than the pause between any two retries.
 const FALLBACK_LASTS: Duration = Duration::from_secs(5);
-/// For so long, answers go back the way that the last question came.
+/// For how long answers return by the route that the last question took.
 const WAY_BACK_LASTS: Duration = Duration::from_secs(2);
-/// Longer than it usually takes to decide on an offer.
+/// For how long verdicts are sent without delay after an urgent offer. Most verdicts take less time.
 const EAGERNESS_LASTS: Duration = Duration::from_millis(100);
 const VOLUME_WINDOW: Duration = Duration::from_secs(1);
 
@@ -34,7 +36,7 @@ pub struct Link {
     round_trip: Option<Duration>,
     unanswered_since: Option<Moment>,
     checked_at: Moment,
-    /// It has received all that was sent to it before this.
+    /// The relay has received everything that was sent to it before this time.
     confirmed_until: Moment,
     next_check_at: Moment,
     uses_since_check: u32,
@@ -42,7 +44,7 @@ pub struct Link {
 }
 
 impl Link {
-    /// Says whether a check should be sent, and takes it that one is.
+    /// Returns whether a check is due. If so, the caller must send one.
     pub fn begin_check(&mut self, now: Moment) -> bool {
         self.uses_since_check = self.uses_since_check.saturating_add(1);
         let is_doubtful = self.is_broken || self.unanswered_since.is_some();
@@ -54,7 +56,8 @@ impl Link {
         is_due
     }
 
-    /// The same, when something that it was given at that time has had no answer.
+    /// Like `begin_check`, when an item sent at `sent_at` has had no answer and no check has followed
+    /// it.
     pub fn begin_check_behind(&mut self, now: Moment, sent_at: Moment) -> bool {
         let is_due = self.checked_at <= sent_at;
         if is_due {
@@ -90,7 +93,7 @@ impl Link {
         self.is_broken = true;
     }
 
-    /// `None` if it is of no use.
+    /// The relay's estimated round trip, or `None` if the relay is unusable.
     pub fn delay(&self, now: Moment) -> Option<Duration> {
         let waited = self.unanswered_since.map_or(Duration::ZERO, |since| now.since(since));
         let delay = self.round_trip.unwrap_or_default().max(waited);
@@ -98,7 +101,7 @@ impl Link {
     }
 }
 
-/// Each is given by how much longer it takes than is usual for its region, if it is of any use.
+/// Compares two relays by how much slower each is than is usual for its region. `None` means unusable.
 pub fn is_second_better([first, second]: [Option<Duration>; 2]) -> bool {
     second.is_some_and(|second| first.is_none_or(|first| first > 2 * second + SLOWNESS_SLACK))
 }
@@ -107,15 +110,16 @@ pub fn is_second_better([first, second]: [Option<Duration>; 2]) -> bool {
 pub enum Way {
     #[default]
     BetterRelay,
-    /// It names the node that was tried, for by now that may no longer count as the better.
+    /// Names the relay that was tried, because the ranking of the two may have changed since.
     RelayOtherThan(NodeId),
     Direct,
 }
 
-/// A node that this one has dealings with, mostly through others.
+/// A node with which this one exchanges items, mostly through relays.
 #[derive(Default)]
 pub struct Correspondent {
-    /// Since when it has owed an answer, and to which node the question was handed.
+    /// Since when an answer has been awaited from the node, and through which node the question was
+    /// sent.
     awaited: Option<(Moment, NodeId)>,
     fallback: Option<(Way, Moment)>,
     /// When its last question came, and from which node.
@@ -123,12 +127,13 @@ pub struct Correspondent {
     eager_until: Moment,
     window_ends_at: Moment,
     window_bytes: usize,
-    /// What was sent to it in the window before.
+    /// The bytes that were sent to the node in the previous window.
     earlier_bytes: usize,
 }
 
 impl Correspondent {
-    /// Each way is tried in turn while the silence lasts, and the one that ends it is kept a while.
+    /// The route to use now. While the node is silent, each route is tried in turn. The route that gets
+    /// an answer is kept for a while.
     pub fn way(&mut self, now: Moment) -> Way {
         self.fallback.take_if(|(_, until)| *until <= now);
         let way = self.fallback.map_or(Way::BetterRelay, |(way, _)| way);
@@ -172,12 +177,12 @@ impl Correspondent {
         self.asked.filter(|(at, _)| now.since(*at) < WAY_BACK_LASTS).map(|(_, by)| by)
     }
 
-    /// Whether something there may be waiting for a verdict.
+    /// Whether the node has recently sent an offer whose verdict should not be delayed.
     pub fn is_eager(&self, now: Moment) -> bool {
         now < self.eager_until
     }
 
-    /// Counts them, and gives about how many it is sent in a second.
+    /// Counts bytes sent to the node, and returns the approximate rate in bytes per second.
     pub fn count_bytes(&mut self, now: Moment, bytes: usize) -> usize {
         if self.window_ends_at <= now {
             let is_next = now.since(self.window_ends_at) < VOLUME_WINDOW;

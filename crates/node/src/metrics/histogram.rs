@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-/// Each is about a quarter more than the last, and the round numbers are among them.
+/// The bucket bounds within one power of ten. Each is about a quarter more than the previous one.
 const DECADE_MICROS: [u64; 10] = [100, 125, 160, 200, 250, 320, 400, 500, 630, 800];
 /// From 100 µs to 100 s. One more bucket takes all that is longer.
 const BOUNDS: usize = 61;
@@ -55,7 +55,8 @@ impl Histogram {
         Duration::from_micros(self.sum_micros)
     }
 
-    /// It is exact for a limit that is 1, 2.5 or 5 times a power of ten.
+    /// Counts the durations up to `limit`. The count is exact if the limit is 1, 2.5 or 5 times a power
+    /// of ten.
     pub fn count_within(&self, limit: Duration) -> u64 {
         let bounds = BOUNDS_MICROS.iter().map(|micros| Duration::from_micros(*micros));
         let buckets = bounds.chain([Duration::MAX]).zip(&self.counts);
@@ -63,7 +64,8 @@ impl Histogram {
         within.fold(0, |sum, (_, count)| sum.saturating_add(*count))
     }
 
-    /// Takes each bucket to be evenly filled. What is beyond the last bound counts as on it.
+    /// Estimates a quantile by linear interpolation within a bucket. Durations above the last bound
+    /// count as equal to it.
     pub fn quantile(&self, fraction: f64) -> Option<Duration> {
         let mut rank = fraction * self.count() as f64;
         let mut lower = 0.0;

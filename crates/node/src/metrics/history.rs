@@ -1,11 +1,12 @@
-//! What this node did in each step of the last hour. It is kept in memory only.
+//! The node's activity over the last hour, in intervals of five seconds called *steps* (unrelated to an
+//! agent's steps). The history is kept in memory only.
 //!
-//! A step is closed by the first round after its end, however late that comes, and one in which
-//! nothing happened is not stored. So an idle node neither wakes for its history nor keeps any.
+//! A step is closed by the first round after its end, however late that comes, and a step in which
+//! nothing happened is not stored. An idle node therefore needs no timer and no memory for its history.
 //!
-//! Steps are numbered from 1970 by the wall clock as it was when the node started, and from then on by
-//! the clock that never jumps. Nodes whose clocks agree thus have the same steps, and a page says what
-//! time its node thinks it is, so that a reader can line up those that do not.
+//! Steps are numbered from 1970, using the wall clock at the node's start plus the monotonic time
+//! since. Nodes whose clocks agree thus have the same steps. Each page includes its node's current
+//! time, so that a reader can align nodes whose clocks disagree.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -19,7 +20,7 @@ use crate::interface::Now;
 pub const STEP: Duration = Duration::from_secs(5);
 pub const STEPS_KEPT: u64 = 720;
 const STEP_MICROS: u64 = STEP.as_micros() as u64;
-/// So that a page is a few KiB, and can go wherever a status can.
+/// Keeps a page to a few KiB, so that it can take any route that a status can.
 const TALLIES_PER_PAGE_MAX: usize = 48;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,10 +34,10 @@ pub struct Tally {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HistoryPage {
-    /// It differs after a restart, when the numbers of steps may mean other times.
+    /// When the node started. After a restart, the same step numbers may stand for different times.
     pub started: Timestamp,
     pub now: Timestamp,
-    /// The page tells all of the steps from this one up to, but without, `until`.
+    /// The page covers the steps in `from..until`.
     pub from: u64,
     pub until: u64,
     /// By step. Nothing happened in those that are left out.
@@ -48,7 +49,7 @@ pub struct History {
     closed: VecDeque<(u64, Tally)>,
     step: u64,
     open: Tally,
-    /// Of all the steps before the open one.
+    /// The hop times of all the steps before the open one.
     hop_times: Histogram,
 }
 

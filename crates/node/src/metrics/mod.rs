@@ -1,7 +1,7 @@
-//! What a node tells those who watch it: how it is now, and what it has lately done.
+//! Metrics for monitoring: a node's current condition and its recent activity.
 //!
-//! A hop pays for this with one count in a histogram, and a record with one sum. All else is worked
-//! out when somebody asks, and nothing here has a timer or bears on any decision.
+//! Collecting them costs one histogram update for each hop, and a few additions for each record.
+//! Everything else is computed on request. Nothing here has a timer or affects any decision.
 
 mod histogram;
 mod history;
@@ -16,19 +16,20 @@ pub use self::rate::Rate;
 use crate::interface::Counters;
 use crate::map::NodeId;
 
-/// Unlike a [`Status`](crate::Status) it visits no launch, so it can be asked for often.
+/// A node's metrics. Unlike a [`Status`](crate::Status), they are gathered without visiting any launch,
+/// so they can be requested often.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NodeMetrics {
     pub replicas: u64,
     /// How many of them have yet to catch up and sync.
     pub recovering: u64,
-    /// The groups of those that know of no living leader.
+    /// The groups whose replicas on this node know of no serving leader.
     pub leaderless: Vec<PlaceId>,
-    /// The metadata group is not among them.
+    /// The places that the node leads, not including the metadata group.
     pub led: Vec<PlaceMetrics>,
     /// How many nodes share a group with it.
     pub neighbours: u64,
-    /// Those of them that it takes for dead.
+    /// The neighbours that the node considers dead.
     pub unreachable: Vec<Unreachable>,
     pub is_congested: bool,
     pub is_short_of_disk: bool,
@@ -36,7 +37,8 @@ pub struct NodeMetrics {
     pub is_disk_hung: bool,
     pub is_stopping: bool,
     pub counters: Counters,
-    /// Since it started, from each first offer of an agent until the verdict that accepted it.
+    /// The time from an agent's first offer to the verdict that accepted it, for all hops since the
+    /// start.
     pub hop_times: Histogram,
     pub history: HistoryPage,
 }
@@ -52,7 +54,7 @@ pub struct PlaceMetrics {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Unreachable {
     pub node: NodeId,
-    /// Its packets arrive, so it is the way there that is broken.
+    /// Whether the neighbour's packets still arrive, which means that only the route to it is broken.
     pub is_heard: bool,
 }
 

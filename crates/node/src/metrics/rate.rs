@@ -11,7 +11,7 @@ const WINDOW: Duration = Duration::from_secs(3);
 pub struct Rate {
     opened: Moment,
     count: u64,
-    /// There is none in the first window.
+    /// The count of the previous window, or `None` during the first window.
     count_before: Option<u64>,
 }
 
@@ -35,7 +35,7 @@ impl Rate {
     pub fn per_second(mut self, now: Moment) -> f32 {
         self.count(now, 0);
         let span = now.since(self.opened) + self.count_before.map_or(Duration::ZERO, |_| WINDOW);
-        // Or the first few would make a great rate.
+        // Divide by at least a second, or the first few events would give a huge rate.
         let seconds = span.as_secs_f32().max(1.0);
         (self.count + self.count_before.unwrap_or(0)) as f32 / seconds
     }
