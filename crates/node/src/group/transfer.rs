@@ -20,7 +20,8 @@ use crate::shared::Shared;
 /// measured, and is included in its node's load.
 const ROUNDS_LED_MIN: u32 = 4;
 /// A transferee with a slow disk never catches up in time, and each attempt pauses the place for the
-/// whole timeout. The pause between attempts therefore doubles, up to this many times.
+/// whole timeout. The pause between attempts therefore doubles, up to this many times or the limit of
+/// `backoff`.
 const PAUSE_DOUBLINGS_MAX: u32 = 4;
 
 #[derive(Default)]
