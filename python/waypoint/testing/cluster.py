@@ -1,8 +1,8 @@
 """A cluster of real processes, on free ports and in a temporary directory.
 
-In an ordinary cluster each node holds replicas of many places, and each place is the home of some
+In an ordinary cluster each node holds replicas of many places, and each place is the registrar of some
 launches, so no place can be taken away alone. This one is laid out for tests: each place is alone
-on a node, and the first is the home of every launch. To make a place unreachable is then to
+on a node, and the first is the registrar of every launch. To make a place unreachable is then to
 kill one process, and the runtime needs no switch for pretending.
 """
 

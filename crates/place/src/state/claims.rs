@@ -124,7 +124,10 @@ impl State {
     pub(super) fn claim(&mut self, registrar: PlaceId, launch: NewLaunch, events: &mut Vec<Event>) {
         let (key, home) = (&launch.terms.launch, launch.terms.home);
         let claims = &mut self.homes.entry(registrar).or_default().claims;
-        assert!(claims.get(key).is_none(), "an id is claimed twice");
+        // A leader never claims an id twice. If a false record does, the first claim still wins.
+        if claims.get(key).is_some() {
+            return;
+        }
         claims.set(
             key,
             Claim { home, is_confirmed: false, arguments: shown_part(&launch.arguments) },
