@@ -96,7 +96,7 @@ class AgentFailed(Exception):
 class Handle(_typing.Generic[_Result]):
     """An agent, wherever it is. It can be compared, used as a key and sent, within its launch.
 
-    Write `Handle[int]` only in annotations, which agents never evaluate.
+    Write `Handle[int]` only in the annotations of functions, which agents never evaluate.
     """
 
     def join(self) -> _Result:

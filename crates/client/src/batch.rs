@@ -56,6 +56,6 @@ impl Client {
     fn route_launch(&self, batch: &str, id: &str) -> Result<Route> {
         check_name("a batch's name", batch)?;
         check_name("a launch's id", id)?;
-        Ok(Route::anywhere())
+        Ok(Route::to(self.registrar_of(batch, id)))
     }
 }

@@ -149,6 +149,7 @@ impl Reader {
         let (news, mut inbox) = mpsc::channel(PAGES_WAITING_MAX);
         let mut page_requests = JoinSet::new();
         let (mut asked, mut unfinished) = (0, 0);
+        let mut era = self.client.directory().era();
         loop {
             // Any place can be a home, so before finishing, confirm that no place has been added.
             let is_over = asked > 0 && unfinished == 0;
@@ -157,6 +158,10 @@ impl Reader {
             } else {
                 self.client.directory()
             };
+            // A home that has been lost meanwhile may have been read from one of its old replicas.
+            if is_over && era != directory.era() {
+                (era, asked) = (directory.era(), 0);
+            }
             for home in directory.places().skip(asked) {
                 due_queue.add(home);
                 (asked, unfinished) = (asked + 1, unfinished + 1);

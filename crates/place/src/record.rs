@@ -100,6 +100,8 @@ pub enum Change {
     Forget(Name),
     /// Sends the current cancellations to these places.
     Announce(Vec<PlaceId>),
+    /// Sends the names of closed batches to these places, which have been added.
+    TellAddedPlaces(Vec<PlaceId>),
     StopSleeper {
         id: ResidentId,
         cancellation: Cancellation,

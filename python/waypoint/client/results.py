@@ -45,6 +45,7 @@ class Reader:
         self._lost_homes: set[str] = set()
         self._stand_ins: set[str] = set()
         self._is_known = False
+        self._ended_places = self._count_ended_places()
 
     def read(self) -> Iterator[Outcome]:
         with closing(self._watch) as watch:
@@ -92,10 +93,18 @@ class Reader:
         """Says whether any home is unfinished, counting the places that have been added."""
         if asked and not self._unfinished:
             refresh_map(self._route.nodes)
+            # A home that has been lost meanwhile may have been read from one of its old replicas.
+            if self._ended_places != (ended := self._count_ended_places()):
+                self._ended_places = ended
+                asked.clear()
         added = set(self._route.nodes.map_cache.homes) - asked
         asked |= added
         self._unfinished |= added
         return bool(self._unfinished)
+
+    def _count_ended_places(self) -> int:
+        map_cache = self._route.nodes.map_cache
+        return len(map_cache.homes) - len(map_cache.living_places)
 
     def _page_request(
         self, until: str, goes_on: Callable[[], bool]

@@ -100,9 +100,6 @@ impl Machine {
             ) if name == ABSTRACT_MARK => {
                 Ok(self.wrapped_attribute(object, name, false)?.unwrap_or(Found::Missing))
             }
-            View::Str(_) if name == "__hash__" => {
-                Err(unsupported("`text.__hash__`, in place of `hash(text)`,"))
-            }
             _ => match self.intrinsic_attribute(object, name)? {
                 Some(value) => Ok(Found::Value(value)),
                 None => self.builtin_attribute(object, name),

@@ -25,6 +25,7 @@ const HINT_INTERVAL: Duration = Duration::from_millis(100);
 const LETTERS_DELAY: Duration = Duration::from_secs(1);
 const HINT_LIFETIME: Duration = Duration::from_secs(5);
 const HINTS_MAX: usize = 4096;
+const TELLERS_MAX: usize = 3;
 
 /// These agents are to be stopped, wherever they are.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -75,6 +76,7 @@ impl Announcer {
         }
         if self.announced_places != context.directory.places().len() {
             (self.announced_places, self.announced_version) = (context.directory.places().len(), 0);
+            tell_added_places(draft, context);
         }
         // What a frozen place has not sent, its successor will.
         let is_frozen = draft.state().lifecycle.is_frozen();
@@ -104,6 +106,18 @@ impl Announcer {
         if !free.is_empty() {
             draft.change(Change::Announce(free));
         }
+    }
+}
+
+/// `place add` copies the names of closed batches to the new place, but it may be interrupted. So the
+/// oldest few places send them too, whenever they first hear of it.
+fn tell_added_places(draft: &mut Draft, context: Context<'_>) {
+    let (state, directory) = (draft.state(), context.directory);
+    let added = directory.places().skip(directory.registrars().len());
+    let untold: Vec<_> = added.filter(|place| *place >= state.places_told).collect();
+    let is_among_oldest = || directory.living().take(TELLERS_MAX).any(|place| place == state.id);
+    if !untold.is_empty() && !state.lifecycle.is_frozen() && is_among_oldest() {
+        draft.change(Change::TellAddedPlaces(untold));
     }
 }
 

@@ -11,7 +11,7 @@ use super::batch::Batch;
 use super::claims::{ClaimedLaunch, Claims, KnownLaunch};
 use super::launch::{Effects, Launch};
 use super::outcomes::outcome_bytes;
-use super::{Alarm, Event, Inbound, Lifecycle, State};
+use super::{Alarm, Event, Inbound, Item, Lifecycle, State};
 use crate::command::{NewLaunch, Outcome, Rejection, Reply, Report, Results};
 use crate::ids::{Era, LaunchKey, Name, PlaceId};
 use crate::inspect::{Tally, View};
@@ -420,6 +420,20 @@ impl State {
     /// How many of the batch's launches run at all the homes here.
     pub(crate) fn running_in(&self, batch: &Name) -> u64 {
         self.homes.values().map(|home| home.running_in(batch)).sum()
+    }
+
+    pub(super) fn tell_added_places(&mut self, places: &[PlaceId], events: &mut Vec<Event>) {
+        let closed = self.closed_batches();
+        for place in places {
+            self.places_told = PlaceId(place.0 + 1);
+            if !(closed.cancelled.is_empty() && closed.forgotten.is_empty()) {
+                self.outbox.push(
+                    *place,
+                    Item::letter(Letter::ClosedBatches(closed.clone())),
+                    events,
+                );
+            }
+        }
     }
 
     fn is_closed(&self, batch: &Name) -> bool {

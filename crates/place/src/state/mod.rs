@@ -80,6 +80,8 @@ pub struct State {
     /// The place has found that it lost committed data, and has stopped serving.
     pub(crate) is_halted: bool,
     pub(crate) forgotten: imbl::OrdSet<Name>,
+    /// The added places below this number have been sent the names of closed batches from here.
+    pub(crate) places_told: PlaceId,
     pub(crate) sessions: Sessions,
     pub(crate) leases: Leases,
     pub(crate) document: Document,
@@ -158,6 +160,7 @@ impl State {
             loss_recovery: LossRecovery::default(),
             is_halted: false,
             forgotten: imbl::OrdSet::new(),
+            places_told: PlaceId(0),
             sessions: Sessions::default(),
             leases: Leases::default(),
             document: Document::default(),
@@ -283,6 +286,7 @@ impl State {
                 self.leases.forget(&batch);
                 self.forget(batch, events)
             }
+            Change::TellAddedPlaces(places) => self.tell_added_places(&places, events),
             Change::Announce(places) => self.announce(&places, events),
             Change::StopSleeper { id, cancellation } => {
                 self.wake(id, Wakeup::Cancelled(cancellation), events)

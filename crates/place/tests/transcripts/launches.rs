@@ -287,3 +287,16 @@ fn cancelling_one_launch_commits_nothing_at_other_places_unless_the_hints_are_lo
         }
     }
 }
+
+#[test]
+fn a_place_learns_the_closed_names_though_the_command_that_added_it_was_interrupted() {
+    let mut world = World::new();
+    world.set_home_ignorant_of_b(true);
+    assert_eq!(world.ask(REGISTRAR, Command::Forget("batch".into())), Reply::Done);
+    world.set_home_ignorant_of_b(false);
+    world.work(REGISTRAR);
+    world.pass(1.0);
+    lose(&mut world, &[REGISTRAR]);
+    let reply = launch(&mut world, B, "a", COUNT_A_RUN);
+    assert_eq!(reply, Reply::Rejected(Rejection::Forgotten("batch".into())));
+}

@@ -80,7 +80,7 @@ fn outcome(world: &mut World) -> Option<Arc<Outcome>> {
 fn every_kind_of_failure_keeps_the_whole_state_until_the_batch_is_forgotten() {
     for (ending, kind) in [
         ("1 / 0", "ZeroDivisionError"),
-        ("'abc'.__hash__", "Unsupported"),
+        ("'abc'.__sizeof__", "Unsupported"),
         ("while True: pass", "BudgetExceeded"),
         ("'x' * 10**12", "BudgetExceeded"),
         ("receive()", "Cancelled"),

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures_util::future::{pending, select_ok};
 use tokio::time::{sleep, timeout};
-use waypoint_client::api::Problem;
+use waypoint_client::api::{Code, Problem};
 use waypoint_place::{Command, InspectQuery, LaunchKey, NewLaunch, PlaceId, Rejection, Reply};
 
 use super::gateway::{Call, rejected, unexpected};
@@ -48,13 +48,25 @@ impl Call {
 
     /// Finds a launch's home. This works as long as either the registrar or the home answers.
     pub async fn find_home(&self, launch: &LaunchKey) -> Result<PlaceId, Problem> {
-        let registrar = self.directory().registrar_of(launch);
         tokio::select! {
-            reply = self.ask(registrar, Command::Locate(launch.clone())) => match reply? {
-                Reply::Home(home) => Ok(home),
-                _ => Err(unexpected()),
-            },
+            home = self.ask_registrar(launch) => home,
             home = self.search_for_home(launch) => Ok(home),
+        }
+    }
+
+    /// The old replicas of a lost registrar know nothing of later launches, and a node with an old map
+    /// may still ask them. So "no such launch" counts only once the map is known to be current.
+    async fn ask_registrar(&self, launch: &LaunchKey) -> Result<PlaceId, Problem> {
+        loop {
+            let directory = self.directory();
+            match self.ask(directory.registrar_of(launch), Command::Locate(launch.clone())).await {
+                Ok(Reply::Home(home)) => return Ok(home),
+                Ok(_) => return Err(unexpected()),
+                Err(problem)
+                    if matches!(problem.code, Code::NoSuchLaunch | Code::PlaceLost)
+                        && self.current_directory().await?.era() != directory.era() => {}
+                Err(problem) => return Err(problem),
+            }
         }
     }
 

@@ -174,12 +174,17 @@ impl AllHomes {
     /// Streams the outcomes of every home. This is cancel-safe: the cursors advance only past what
     /// was sent.
     async fn read(&mut self, until: Until) -> Result<(), Problem> {
-        // The homes' replies may tell this node of places that have been added.
-        let mut asked = 0;
-        while let Some(homes) = self.call.homes_not_asked(&mut asked) {
-            self.read_homes(homes, until).await?;
+        // The homes' replies may tell this node of places that have been added, or lost. A lost one
+        // may have been read from one of its old replicas, so then all are read again.
+        loop {
+            let (era, mut asked) = (self.call.directory().era(), 0);
+            while let Some(homes) = self.call.homes_not_asked(&mut asked) {
+                self.read_homes(homes, until).await?;
+            }
+            if self.call.directory().era() == era {
+                return Ok(());
+            }
         }
-        Ok(())
     }
 
     async fn read_homes(

@@ -52,7 +52,9 @@ pub async fn add_node(sim: &Sim, client: &mut Client<'_>) -> Checked {
     let entry = draw_entry(&sim.map(), node, &mut client.random);
     let map = match client.edit_map(Edit::AddNode(entry)).await {
         // The edit was repeated after another operator had already removed the new node.
-        Err(_) if sim.map().removed().contains(&node) => return Ok(()),
+        Err(error) if error.contains("NodeTaken") && sim.map().removed().contains(&node) => {
+            return Ok(());
+        }
         edited => edited?,
     };
     sim.tell(format_args!("{node} is added"));
