@@ -58,7 +58,7 @@ impl<K: Copy + Ord + Into<PlaceId>> DueQueue<K> {
     /// the failure is permanent.
     pub fn add_again(&mut self, home: K, node: NodeId, retry_reason: RetryReason) -> Result<()> {
         let route = self.routes.entry(home).or_insert_with(|| Route::to(home.into()));
-        let pause = route.suffer(&self.client, node, retry_reason)?;
+        let pause = route.handle_failure(&self.client, node, retry_reason)?;
         self.due.insert((Instant::now() + pause, home));
         Ok(())
     }

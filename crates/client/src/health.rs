@@ -23,7 +23,7 @@ impl Client {
         let started = Instant::now();
         loop {
             let status = self.status().await?;
-            match ailment(&status).or(unfinished_change(&self.map().await)) {
+            match describe_problem(&status).or(unfinished_change(&self.map().await)) {
                 Some(_) if started.elapsed() < REPORT_AFTER => {}
                 Some(awaited) => self.report_waiting(&awaited),
                 None => return self.wait_for_service().await.map(|()| status),
@@ -34,7 +34,7 @@ impl Client {
 }
 
 /// Describes what the cluster is waiting for, if anything. Causes are checked before their effects.
-fn ailment(Status { nodes, places, .. }: &Status) -> Option<String> {
+fn describe_problem(Status { nodes, places, .. }: &Status) -> Option<String> {
     let of_nodes = |is_ill: fn(&NodeStatus) -> bool, cure| {
         awaited(nodes.iter().filter(|node| is_ill(node)).map(|node| &node.name), cure)
     };

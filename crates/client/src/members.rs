@@ -137,7 +137,7 @@ impl Client {
             ));
         } else if replicas == 0 && self.nodes.map_cache().map.loss_recovery.is_some() {
             self.report_waiting(&format!(
-                "the loss recovery of lost agents to end, so that {node} can report what it knows"
+                "the recovery from a lost place to end, so that {node} can report what it knows"
             ));
         }
     }

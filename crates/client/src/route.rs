@@ -95,7 +95,7 @@ impl Route {
 
     /// Records a failed attempt. Returns how long to pause before the next, or the error if it is
     /// permanent.
-    pub fn suffer(
+    pub fn handle_failure(
         &mut self,
         client: &Client,
         node: NodeId,
@@ -181,7 +181,7 @@ impl Client {
                 }
                 Err(retry_reason) => retry_reason,
             };
-            sleep(route.suffer(self, node, retry_reason)?).await;
+            sleep(route.handle_failure(self, node, retry_reason)?).await;
         }
     }
 

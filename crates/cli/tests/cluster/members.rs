@@ -304,7 +304,7 @@ fn adding_a_place_waits_for_the_loss_recovery_of_a_lost_one() {
     cluster.run(&["place", "declare-lost", "depot-1"], "").succeeds();
     let adding = Running::start(&mut cluster.command(&["place", "add", "extra"]));
     wait_until("it mentions the loss recovery", || {
-        adding.stderr().contains("a loss recovery of lost agents")
+        adding.stderr().contains("the recovery from a lost place")
     });
     cluster.start_nodes([2, 3]);
     adding.finish().succeeds();

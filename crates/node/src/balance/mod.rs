@@ -53,7 +53,7 @@ const ROUNDS_IMPAIRED: u32 = 12;
 /// A node takes its places back up to this share of the load at which it shed them.
 const WELCOME_PERCENT: u64 = 67;
 /// A place with less than this fraction of its node's load is not worth an election.
-const TRIFLE_DIVISOR: u64 = 500;
+const NEGLIGIBLE_DIVISOR: u64 = 500;
 
 /// What things cost, in microseconds. Only their proportions matter, and those only roughly.
 const RECORD_COST: u64 = 6;
@@ -271,7 +271,7 @@ impl Balancer {
     ) -> Option<NodeId> {
         let (own, relief) = (self.load(), self.weigh(lead.load));
         let must_stay = lead.is_tied || !self.pauses.is_over(lead.group);
-        if must_stay || relief <= own / TRIFLE_DIVISOR || own < mean + relief / 2 {
+        if must_stay || relief <= own / NEGLIGIBLE_DIVISOR || own < mean + relief / 2 {
             return None;
         }
         let transferees =

@@ -95,7 +95,7 @@ impl Group {
         } else if self.lazy_follower.roles.is_none() && self.have_all_been_sent_the_committed() {
             let (a, b) = (self.followers[0].node, self.followers[1].node);
             let (partner, lazy) = if shared.lags.is_slower(a, b) { (b, a) } else { (a, b) };
-            self.cast(Roles { partner, lazy });
+            self.assign_roles(Roles { partner, lazy });
         }
         let timeout_ends_at = self.tend_partner(shared);
         [timeout_ends_at, self.tend_ticks(shared)].into_iter().flatten().min()
@@ -122,7 +122,7 @@ impl Group {
 
     /// Assigns the roles. A limit of zero appends in flight stops Raft from sending to the lazy
     /// follower.
-    fn cast(&mut self, roles: Roles) {
+    fn assign_roles(&mut self, roles: Roles) {
         self.raw.raft.adjust_max_inflight_msgs(wire::raft_id(roles.lazy), 0);
         self.lazy_follower.roles = Some(roles);
     }
@@ -130,7 +130,7 @@ impl Group {
     fn change_roles(&mut self, shared: &mut Shared, roles: Roles) {
         shared.counters.partners_changed += 1;
         self.end_lazy_mode();
-        self.cast(roles);
+        self.assign_roles(roles);
     }
 
     pub(super) fn end_lazy_mode(&mut self) {

@@ -128,7 +128,7 @@ impl Group {
 
     /// Everything that this replica has stored. The checkpoint's data is left empty, and the state is
     /// returned in its place, not yet encoded.
-    pub fn belongings(&self) -> (StoredGroup, State) {
+    pub fn stored_contents(&self) -> (StoredGroup, State) {
         let (log, (term, vote)) = (self.raw.store(), self.written_vote);
         let (index, data) = (self.applied.index, Default::default());
         let stored = StoredGroup {

@@ -279,7 +279,7 @@ impl ClusterMap {
         slot: usize,
         loads: &[Load],
     ) -> Option<NodeId> {
-        candidates.filter(|node| self.may_sit(region, *node, others)).min_by_key(|node| {
+        candidates.filter(|node| self.may_hold_replica(region, *node, others)).min_by_key(|node| {
             let Load { slots, leads } = loads[node.0 as usize];
             let sharers =
                 (self.sharers_of_region(*node, others), self.sharers_of_host(*node, others));

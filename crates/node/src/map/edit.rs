@@ -80,7 +80,7 @@ pub enum EditError {
     NodeTaken,
     #[error("a place of that name has been retired or lost, and names are not used again")]
     NameUsed,
-    #[error("a loss recovery of lost agents is under way, and must end first")]
+    #[error("the recovery from a lost place is under way, and must end first")]
     LossRecoveryUnderWay,
     #[error("the cluster has lost as many places as it can count")]
     TooManyLost,

@@ -37,11 +37,16 @@ impl ClusterMap {
     pub fn may_succeed(&self, place: PlaceId, from: NodeId, node: NodeId) -> bool {
         let mut others = self.replicas(place).to_vec();
         others.retain(|other| *other != from);
-        node != from && self.may_sit(self.region_of_place(place), node, &others)
+        node != from && self.may_hold_replica(self.region_of_place(place), node, &others)
     }
 
     /// Whether the node may share a group of this region with the others.
-    pub(super) fn may_sit(&self, region: Option<&str>, node: NodeId, others: &[NodeId]) -> bool {
+    pub(super) fn may_hold_replica(
+        &self,
+        region: Option<&str>,
+        node: NodeId,
+        others: &[NodeId],
+    ) -> bool {
         let suits_region =
             || self.region_of_node(node) == region && self.sharers_of_host(node, others) == 0;
         !others.contains(&node) && (region.is_none() || suits_region())

@@ -135,7 +135,7 @@ impl Node {
 
     fn close_group(&mut self, id: GroupId) {
         let Some(group) = self.groups.remove(&id) else { return };
-        let (stored, state) = group.belongings();
+        let (stored, state) = group.stored_contents();
         if self.is_source(id) {
             self.leave(id, stored, state, group.programs().collect());
         } else {

@@ -56,7 +56,7 @@ impl PendingDump {
 
     /// Adds an agent to be dumped. The agent is left out if the limits are reached or its program is
     /// missing.
-    pub fn invite(
+    pub fn add_image(
         &mut self,
         index: usize,
         program: Option<&Arc<Program>>,

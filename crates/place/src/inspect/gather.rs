@@ -154,7 +154,7 @@ impl<'a> Inspector<'a> {
         let mut pending_dump = PendingDump::new(View::Agents { agents, program, next });
         for (index, resident) in residents.into_iter().enumerate() {
             if let Some((Resident { form: Form::Image(image), terms, .. }, depth)) = resident {
-                pending_dump.invite(index, self.programs.get(&terms.program), image, depth);
+                pending_dump.add_image(index, self.programs.get(&terms.program), image, depth);
             }
         }
         pending_dump
@@ -196,7 +196,7 @@ impl<'a> Inspector<'a> {
         });
         for (index, loan) in loans.into_iter().enumerate() {
             if let Some(loan) = loan {
-                pending_dump.invite(index, self.programs.get(&loan.program), &loan.image, 0);
+                pending_dump.add_image(index, self.programs.get(&loan.program), &loan.image, 0);
             }
         }
         Ok(pending_dump)

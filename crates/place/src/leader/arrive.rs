@@ -111,7 +111,7 @@ impl Leader {
                         let message = answer(&message, Body::Want { attempt });
                         self.outputs.push_back(Output::Send { message, is_retry: false });
                     }
-                    refusal => self.pronounce(&message, floor, kind, refusal),
+                    refusal => self.record_verdict(&message, floor, kind, refusal),
                 }
             }
             Body::Offer { ref cargo, .. } => {
@@ -152,7 +152,7 @@ impl Leader {
         }
     }
 
-    pub(super) fn pronounce(
+    pub(super) fn record_verdict(
         &mut self,
         offer: &Message,
         floor: Sequence,
@@ -187,7 +187,7 @@ impl Leader {
             Cargo::Agent(_) | Cargo::Letter(_) => None,
         };
         let verdict = self.judge(context, message.to, kind, launch);
-        self.pronounce(&message, floor, kind, verdict);
+        self.record_verdict(&message, floor, kind, verdict);
         match message.body {
             _ if verdict != Verdict::Accepted => {}
             Body::Offer { cargo: Cargo::Agent(traveller), .. } => {

@@ -32,12 +32,12 @@ pub struct Backpressure {
     parts: usize,
     /// The parts that do not count yet, by when they will.
     in_transit: BTreeMap<Moment, usize>,
-    excuses: BTreeMap<PlaceId, Excuse>,
+    exemptions: BTreeMap<PlaceId, Exemption>,
     slow_until: Moment,
 }
 
 #[derive(Clone, Copy)]
-enum Excuse {
+enum Exemption {
     Silent,
     Impaired { said_at: Moment },
 }
@@ -93,29 +93,29 @@ impl Backpressure {
 
     pub fn hear_nothing(&mut self, now: Moment, from: PlaceId, probes: u32) {
         let is_only_slow = now < self.slow_until
-            || matches!(self.excuses.get(&from),
-                Some(Excuse::Impaired { said_at }) if now.since(*said_at) < SLOWNESS_MEMORY);
+            || matches!(self.exemptions.get(&from),
+                Some(Exemption::Impaired { said_at }) if now.since(*said_at) < SLOWNESS_MEMORY);
         if probes >= PROBES_BEFORE_SILENCE && !is_only_slow {
-            self.excuses.insert(from, Excuse::Silent);
+            self.exemptions.insert(from, Exemption::Silent);
         }
     }
 
     pub fn hear_verdict(&mut self, now: Moment, from: PlaceId, probes: u32, is_impaired: bool) {
         if is_impaired {
-            self.excuses.insert(from, Excuse::Impaired { said_at: now });
+            self.exemptions.insert(from, Exemption::Impaired { said_at: now });
             return;
         }
-        self.excuses.remove(&from);
+        self.exemptions.remove(&from);
         if probes >= PROBES_BEFORE_SILENCE {
             self.slow_until = now + SLOWNESS_MEMORY;
         }
     }
 
     fn parts_of(&self, to: PlaceId, weight: u8) -> u16 {
-        match self.excuses.get(&to) {
+        match self.exemptions.get(&to) {
             None => u16::from(weight) * PARTS_PER_AGENT,
-            Some(Excuse::Impaired { .. }) => weight.into(),
-            Some(Excuse::Silent) => 0,
+            Some(Exemption::Impaired { .. }) => weight.into(),
+            Some(Exemption::Silent) => 0,
         }
     }
 }

@@ -31,10 +31,10 @@ pub struct Watcher {
     pub due: Moment,
 }
 
-pub(super) type Obeyed = Result<Reply, Rejection>;
+pub(super) type CommandResult = Result<Reply, Rejection>;
 
 impl Leader {
-    pub(super) fn obey(
+    pub(super) fn execute_command(
         &mut self,
         committed: &State,
         context: Context<'_>,
@@ -54,22 +54,22 @@ impl Leader {
             }
             return;
         }
-        let obeyed = match command {
+        let result = match command {
             Command::Table { name, operations, once: None }
                 if self.can_read(at, &name, &operations) =>
             {
-                let Some(obeyed) = self.read(ticket, name, operations) else { return };
-                obeyed
+                let Some(result) = self.read(ticket, name, operations) else { return };
+                result
             }
             Command::Launch(launch) if !self.draft.state().lifecycle.is_frozen() => {
-                let Some(obeyed) = self.claim(context, ticket, at, launch).transpose() else {
+                let Some(result) = self.claim(context, ticket, at, launch).transpose() else {
                     return;
                 };
-                obeyed
+                result
             }
             command => self.perform(context, at, command),
         };
-        match obeyed.unwrap_or_else(Reply::Rejected) {
+        match result.unwrap_or_else(Reply::Rejected) {
             // These rejections say nothing about the state, and a flood of them must not cost a record
             // each.
             reply @ Reply::Rejected(
@@ -94,7 +94,7 @@ impl Leader {
         });
     }
 
-    fn perform(&mut self, context: Context<'_>, at: PlaceId, command: Command) -> Obeyed {
+    fn perform(&mut self, context: Context<'_>, at: PlaceId, command: Command) -> CommandResult {
         let state = self.draft.state();
         let change = match command {
             Command::Freeze { attempt, successor, drops_tables } => {
@@ -104,7 +104,7 @@ impl Leader {
             // The client will retry, and the successor will answer once it has taken over.
             _ if state.lifecycle.is_frozen() => return Err(Rejection::Busy),
             Command::Ping => return Ok(Reply::Done),
-            Command::Inspect(_) => unreachable!("looks have a line of their own"),
+            Command::Inspect(_) => unreachable!("inspections have a queue of their own"),
             Command::GetOccupancy => {
                 return own(state, at).map(|()| Reply::Occupancy(self.occupancy()));
             }
@@ -179,7 +179,11 @@ impl Leader {
         Ok(Reply::Done)
     }
 
-    fn take_loss_recovery(&mut self, context: Context<'_>, order: LossRecoveryOrder) -> Obeyed {
+    fn take_loss_recovery(
+        &mut self,
+        context: Context<'_>,
+        order: LossRecoveryOrder,
+    ) -> CommandResult {
         let (loss_recovery, phase) = (&self.draft.state().loss_recovery, order.phase);
         // A later fence empties channels without verdicts. An earlier loss recovery must not mistake
         // that for the channels having been settled.
@@ -199,7 +203,7 @@ impl Leader {
         }
     }
 
-    fn set_capacity(&mut self, capacity: u64, session: SessionId) -> Obeyed {
+    fn set_capacity(&mut self, capacity: u64, session: SessionId) -> CommandResult {
         let state = self.draft.state();
         if session.0 == 0 || session > state.sessions.newest() {
             return Err(Rejection::Invalid("there is no such session".to_owned()));
@@ -215,7 +219,7 @@ impl Leader {
         name: Name,
         operations: &[TableOperation],
         once: Option<Once>,
-    ) -> Obeyed {
+    ) -> CommandResult {
         let state = self.draft.state();
         match once.map(|once| state.sessions.recall(once)) {
             None if operations.iter().any(is_write) => {
@@ -259,7 +263,7 @@ fn perform_once(
         .unwrap_or_else(|| vec![too_many_answers()])
 }
 
-pub(super) fn answered(answers: Vec<Answer>) -> Obeyed {
+pub(super) fn answered(answers: Vec<Answer>) -> CommandResult {
     match answers.first() {
         Some(Answer::Error(waypoint_machine::Problem::NoSuchResource, name)) => {
             Err(Rejection::NoSuchTable(name.as_str().into()))
@@ -274,7 +278,13 @@ fn own(state: &State, at: PlaceId) -> Result<(), Rejection> {
     (at == state.id).then_some(()).ok_or(Rejection::Retired)
 }
 
-fn progress(state: &State, at: PlaceId, launch: &LaunchKey, from: u64, notes_from: u64) -> Obeyed {
+fn progress(
+    state: &State,
+    at: PlaceId,
+    launch: &LaunchKey,
+    from: u64,
+    notes_from: u64,
+) -> CommandResult {
     let home = state.home_for(at, &launch.batch)?;
     home.progress(launch, from, notes_from).ok_or_else(|| home.no_such_launch(&launch.batch))
 }

@@ -18,7 +18,7 @@ use crate::place::Output;
 use crate::state::{Known, State};
 
 /// Whether the message depends on something that this place once committed and no longer has.
-pub(super) fn is_betrayed_by(state: &State, message: &Message) -> bool {
+pub(super) fn shows_data_loss(state: &State, message: &Message) -> bool {
     match message.body {
         Body::Offer { floor, .. } | Body::Probe { floor, .. } => {
             let lacks = |last| {

@@ -167,7 +167,7 @@ impl Leader {
         if self.is_halted() {
             return;
         }
-        if data_loss::is_betrayed_by(self.draft.state(), &message) {
+        if data_loss::shows_data_loss(self.draft.state(), &message) {
             return self.draft.change(Change::Halt);
         }
         let Message { from, sequence, .. } = message;
@@ -274,7 +274,7 @@ impl Leader {
         match input {
             Input::Offer(message) => self.decide(context, message),
             Input::Command { ticket, at, command } => {
-                self.obey(committed, context, ticket, at, command)
+                self.execute_command(committed, context, ticket, at, command)
             }
         }
         true

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::Leader;
-use super::command::Obeyed;
+use super::command::CommandResult;
 use crate::command::{Occupancy, Rejection, Reply};
 use crate::ids::PlaceId;
 use crate::record::Change;
@@ -40,7 +40,7 @@ impl Leader {
         attempt: u64,
         successor: PlaceId,
         drops_tables: bool,
-    ) -> Obeyed {
+    ) -> CommandResult {
         let state = self.draft.state();
         match state.lifecycle {
             // The command has reached the successor, so the retirement is complete.

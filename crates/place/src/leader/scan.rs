@@ -8,7 +8,7 @@
 use waypoint_machine::{Answer, TableOperation};
 
 use super::Leader;
-use super::command::{Obeyed, answered};
+use super::command::{CommandResult, answered};
 use super::draft::Held;
 use crate::command::{Rejection, Reply, Ticket};
 use crate::ids::{Name, PlaceId};
@@ -38,7 +38,7 @@ impl Leader {
         ticket: Ticket,
         name: Name,
         operations: Vec<TableOperation>,
-    ) -> Option<Obeyed> {
+    ) -> Option<CommandResult> {
         let tables = self.draft.tables();
         if let Some(answers) =
             Transaction::new(tables).perform_all(&name, &operations, QUICK_SCAN_BYTES_MAX)
@@ -88,7 +88,7 @@ impl Leader {
         if let Body::Offer { floor, .. } = offer.body
             && self.is_undecided(&offer)
         {
-            self.pronounce(&offer, floor, CargoKind::Letter, Verdict::Accepted);
+            self.record_verdict(&offer, floor, CargoKind::Letter, Verdict::Accepted);
             let letter =
                 Letter::Wakeup { resident: reply_to.resident, wakeup: Wakeup::Answer(answer) };
             self.draft.change(Change::Mail { to: reply_to.place, letter: Box::new(letter) });

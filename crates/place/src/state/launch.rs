@@ -163,7 +163,7 @@ impl Launch {
     /// is reported alive.
     pub fn rebuilt() -> Launch {
         let mut launch = Launch { is_rebuilt: true, ..Launch::blank() };
-        launch.list_the_living(false);
+        launch.list_living_agents(false);
         launch
     }
 

@@ -28,7 +28,7 @@ impl Launch {
         }
     }
 
-    pub fn list_the_living(&mut self, is_unstarted: bool) {
+    pub fn list_living_agents(&mut self, is_unstarted: bool) {
         self.meet_first_agent();
         let living =
             self.members.iter().filter(|(_, member)| member.has_mailbox() && !is_unstarted);

@@ -197,7 +197,7 @@ impl State {
         match order.phase {
             Phase::Fence => {}
             Phase::Watch => self.watch(&order),
-            Phase::List => self.list_the_living(),
+            Phase::List => self.list_living_agents(),
             Phase::Part => self.note_partings(),
             Phase::Report => self.report_live_agents(&order, events),
             Phase::Judge => self.judge(&order, events),
@@ -225,10 +225,10 @@ impl State {
         }
     }
 
-    fn list_the_living(&mut self) {
+    fn list_living_agents(&mut self) {
         let unstarted: BTreeSet<&LaunchKey> = self.queue.launches().collect();
         for home in self.homes.values_mut() {
-            home.for_each_running(|key, launch| launch.list_the_living(unstarted.contains(key)));
+            home.for_each_running(|key, launch| launch.list_living_agents(unstarted.contains(key)));
         }
     }
 

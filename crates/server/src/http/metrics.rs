@@ -85,7 +85,7 @@ impl Page {
             ("places_led", "Places led here.", sum(|_| 1)),
             (
                 "places_halted",
-                "Those that have forgotten their past.",
+                "Places that have halted because they have lost committed data.",
                 sum(|it| it.is_halted.into()),
             ),
             ("agents", "Agents at the places led here.", sum(|it| it.agents)),

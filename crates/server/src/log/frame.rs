@@ -175,9 +175,9 @@ pub fn find(bytes: &[u8], salt: u64) -> Found {
     let Some((header, _)) = bytes.as_chunks::<WORD_BYTES>().0.split_first_chunk::<5>() else {
         return Found::Nothing;
     };
-    let [sequence, oldest_needed, changes_bytes, checksum, add_end_marker] =
+    let [sequence, oldest_needed, changes_bytes, checksum, header_checksum] =
         header.map(u64::from_le_bytes);
-    if add_end_marker != XxHash3_64::oneshot_with_seed(salt, &bytes[..HEADER_BYTES - WORD_BYTES]) {
+    if header_checksum != XxHash3_64::oneshot_with_seed(salt, &bytes[..HEADER_BYTES - WORD_BYTES]) {
         return Found::Nothing;
     }
     let header = Header { sequence: Sequence(sequence), oldest_needed: Sequence(oldest_needed) };

@@ -47,7 +47,7 @@ pub fn tell(before: &Outlook, after: &Outlook, map: &ClusterMap) {
         (true, false) => info!(event = "recovered", "every replica here has caught up"),
         _ => {}
     }
-    tell_of_leads(before, after, map);
+    log_leadership_changes(before, after, map);
     tell_of_places(before, after, map);
 }
 
@@ -77,7 +77,7 @@ pub fn tell_of_reach(map: &ClusterMap, detoured: BTreeSet<NodeId>, silent: BTree
     }
 }
 
-fn tell_of_leads(before: &Outlook, after: &Outlook, map: &ClusterMap) {
+fn log_leadership_changes(before: &Outlook, after: &Outlook, map: &ClusterMap) {
     let list = |leads: BTreeSet<(PlaceId, u64)>| places(map, leads.into_iter().map(|lead| lead.0));
     let leads = after.led.len();
     if let Some((count, places)) = list(&before.led - &after.led) {
@@ -103,8 +103,7 @@ fn tell_of_places(before: &Outlook, after: &Outlook, map: &ClusterMap) {
         info!(event = "hops_moving", "no hop from here has long been in doubt any more");
     }
     if let Some((count, places)) = places(map, &after.halted - &before.halted) {
-        let message =
-            "places have forgotten their past, and wait for `waypoint place declare-lost`";
+        let message = "places have lost committed data, and wait for `waypoint place declare-lost`";
         error!(event = "places_halted", count, places, "{message}");
     }
 }

@@ -12,7 +12,7 @@ pub fn check_slots(map: &ClusterMap) -> Checked {
         let Some(region) = map.region_of_place(place) else { continue };
         let replicas = map.replicas(place);
         let is_at_home = replicas.iter().all(|node| map.region_of_node(*node) == Some(region));
-        require!(is_at_home, "place {} of {region} is seated at {replicas:?}", place.0);
+        require!(is_at_home, "place {} of {region} has its replicas at {replicas:?}", place.0);
         let hosts: BTreeSet<_> = replicas.iter().map(|it| &map.nodes[it.0 as usize].host).collect();
         require!(hosts.len() == 3, "place {} has replicas only on {hosts:?}", place.0);
     }
