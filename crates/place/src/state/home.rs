@@ -387,6 +387,7 @@ impl State {
         }
         self.cancellations.forget(&batch);
         self.loss_recovery.forget(&batch);
+        self.leases.forget(&batch);
         self.forgotten.insert(batch);
         if self.loss_recovery.has_losses() {
             self.wake_cancelled(events);

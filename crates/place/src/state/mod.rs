@@ -282,10 +282,7 @@ impl State {
             Change::Start => self.queue.remove_oldest(),
             Change::Cancel { home, launch } => self.cancel(home, &launch, events),
             Change::CancelBatch(batch) => self.cancel_batch(batch, events),
-            Change::Forget(batch) => {
-                self.leases.forget(&batch);
-                self.forget(batch, events)
-            }
+            Change::Forget(batch) => self.forget(batch, events),
             Change::TellAddedPlaces(places) => self.tell_added_places(&places, events),
             Change::Announce(places) => self.announce(&places, events),
             Change::StopSleeper { id, cancellation } => {
