@@ -51,7 +51,8 @@ it, and sends them to their registrars until they are confirmed. The same mechan
 
 A forgotten or cancelled batch's name is kept at every place, but a place that was added later did not have it. When that place took over from a retired
 or lost one, a repeated launch ran again. Now a retiring place hands the names over, the census sends them to an added stand-in, and `place add` copies them
-from the oldest place that answers. I first built only the first two, and an independent check broke that by losing every older place.
+from the oldest place that answers. I first built only the first two, and an independent check broke that by losing every older place. A second check
+interrupted `place add`, so the three oldest places now also send the names when they hear of a new one.
 
 ## The client
 
@@ -62,5 +63,22 @@ place has a queue for each role, and the verdict says which place holds a launch
 
 - I expected a rebuilt list of outcomes to be read like the old one. It is in another order, so a reader whose cursor was from before the loss saw some launches
   twice. The fault harness and a reviewer both found that. Cursors now carry the era of their home.
-- A test of broken links failed after the change, and I suspected the new offer. The test gave its last launches 4 s for up to five detours of 1.5 to 2 s each.
-  The code from before the change failed it on 2 of 12 seeds.
+- A test of broken links failed after the change, because a result now goes to the first place, and so one launch needed a third detour. The old code failed
+  that test on 2 of 12 other seeds, so I took the test for wrong and gave its last launches longer. Two reviewers judged that looser, and they were right.
+  The original deadline is back, and detours are found sooner: a node now tests a link at the first retry instead of the second, and waits 0.6 s for the
+  answer instead of 1 s. The longest launch on the test's seed fell from 6.0 s to 3.6 s. Starting at the first retry alone was not enough to pass.
+  The effect on a cluster that is starved of CPU has not been measured.
+
+## What it costs the night
+
+Each launch takes one more commit and one more offer, and its arguments are stored twice. The runs below also include every other fix that was made
+with this one. They had 16 nodes and 600 places on 32 cores, and were timed alternately, in two sets of three. The host was busier in the second set.
+
+| thousands of hops a second | before, first set | after | before, second set | after |
+|---|---|---|---|---|
+| 4 KiB | 115, 140, 141 | 135, 131, 130 | 112, 117, 135 | 119, 126, 125 |
+| mix | 90, 94, 91 | 90, 90, 87 | 86, 78, 93 | 88, 88, 92 |
+| 4 KiB, a message at each stop | 49, 50, 46 | 48, 47, 47 | 42, 43, 45 | 47, 47, 44 |
+
+On a quiet host a 4 KiB hop costs 150 to 156 µs of CPU where it cost 145, so the night is about 7% slower there. A profile showed no single cause. The
+night's launches start at depots chosen by Zipf's law, and having their mailboxes there made no difference that these runs can show.

@@ -23,3 +23,15 @@ costs a second. When the launch ends within that second, no letter is sent and n
 
 One trap: a hint must not simply wake a sleeper. If the leader changed before the sleeper's next step, the new leader would know no reason to stop it, and
 its sleep would have been cut short. So the record that wakes it also says why.
+
+## The result
+
+These are milliseconds of the nodes' CPU for each cancel of a sleeping agent, among 600 places on 16 nodes, with idle CPU subtracted.
+
+| | before | after |
+|---|---|---|
+| six quiet machines of two cores, one run on each | 87 to 113 | 14.5 to 20.8 |
+| a busy machine of 32 cores, by an independent check | 94 to 127 | 17 to 28 |
+
+So the goal is met on five of the six quiet machines, and missed on the busy one. I expected hints to nodes to gain much more than they did over hints to places.
+A profile of what is left shows threads waking, the four commits, and TLS handshakes between nodes that have not talked lately.

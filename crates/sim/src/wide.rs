@@ -239,9 +239,7 @@ impl Trial {
         self.make_trouble(sim);
         let all = try_join_all(couriers.iter().map(|it| self.send(sim, &code, it, timings)));
         let all = try_join(all, self.stop_victim(sim));
-        // Over broken links, the launch, each hop and the outcome may all have to find a detour.
-        let legs = if self.trouble.is_partial() { self.hops as u32 + 2 } else { 1 };
-        match select(pin!(all), pin!(sim.sleep(self.length + MARGIN * legs))).await {
+        match select(pin!(all), pin!(sim.sleep(self.length + MARGIN))).await {
             Either::Left((sent, _)) => sent.map(drop),
             Either::Right(_) => Ok(()),
         }

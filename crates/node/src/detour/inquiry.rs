@@ -22,7 +22,7 @@ use crate::map::NodeId;
 use crate::packet::{Item, Lane};
 use crate::shared::Shared;
 
-/// How long to wait for a path pong. This is generous, so that overload alone does not cause detours.
+/// How long to wait for a path pong by a new detour.
 const TIMEOUT: Duration = Duration::from_secs(1);
 /// The pause between the end of an inquiry and the next one about the same node.
 const PAUSE: Duration = Duration::from_secs(2);
@@ -83,7 +83,8 @@ impl Shared {
         let stage = Stage::TryingKnownWays;
         let inquiry = Inquiry { began_at: now, stage, silent_lanes, has_detour: false };
         self.peers.detours.inquiries.insert(node, inquiry);
-        self.peers.detours.inquiry_timers.set(node, now + TIMEOUT);
+        // The same silence would make the failure detector take a neighbour for dead.
+        self.peers.detours.inquiry_timers.set(node, now + self.settings.dead_after);
     }
 
     fn lanes_in_use(&self, node: NodeId) -> Vec<Lane> {

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use raft::eraftpb::{self, MessageType};
-use waypoint_place::{Body, Command, Message, Moment, Output, PlaceId, Stepped, Ticket};
+use waypoint_place::{Command, Message, Moment, Output, PlaceId, Stepped, Ticket};
 
 use super::{Group, wire};
 use crate::disk::Entry;
@@ -31,11 +31,6 @@ pub struct Tenure {
     /// The one entry whose commit is being timed, and when it was proposed.
     timed: Option<(u64, Moment)>,
     pub(super) hops: Rate,
-}
-
-/// Whether the message is at least a second retry. A first retry is common in a busy cluster.
-fn is_long_unanswered(message: &Message) -> bool {
-    matches!(message.body, Body::Probe { attempt: 2.., .. })
 }
 
 impl Group {
@@ -252,7 +247,7 @@ impl Group {
                 Output::Send { message, is_retry } => {
                     let place = shared.directory.resolve(message.to);
                     if let Some(to) = shared.router.route(shared.now.moment, place, is_retry) {
-                        if is_long_unanswered(&message) {
+                        if is_retry {
                             shared.peers.detours.suspect(to);
                         }
                         shared.peers.send(to, Item::Place { term: tenure.term, message });
