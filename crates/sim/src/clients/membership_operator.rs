@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use waypoint_machine::TableOperation;
-use waypoint_node::{ClusterMap, Edit, METADATA_GROUP, Membership, NodeEntry, NodeId, Request};
+use waypoint_node::{
+    ClusterMap, Edit, EditError, METADATA_GROUP, Membership, NodeEntry, NodeId, Request,
+};
 use waypoint_place::{Command, PlaceId, Reply};
 
 use super::{Client, operators};
@@ -50,12 +52,12 @@ async fn change_one_after_another(sim: &Sim, changes: u64) -> Checked {
 pub async fn add_node(sim: &Sim, client: &mut Client<'_>) -> Checked {
     let node = NodeId(sim.map().nodes.len() as u32);
     let entry = draw_entry(&sim.map(), node, &mut client.random);
-    let map = match client.edit_map(Edit::AddNode(entry)).await {
+    let map = match client.try_edit(&Edit::AddNode(entry)).await {
         // The edit was repeated after another operator had already removed the new node.
-        Err(error) if error.contains("NodeTaken") && sim.map().removed().contains(&node) => {
+        Err(EditError::NodeTaken) if sim.map().removed().contains(&node) => {
             return Ok(());
         }
-        edited => edited?,
+        edited => edited.map_err(|error| format!("adding {node} was refused: {error}"))?,
     };
     sim.tell(format_args!("{node} is added"));
     sim.reach("members: node added");
