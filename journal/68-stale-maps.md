@@ -68,3 +68,10 @@ two, then hung. Scripts call `places()` to choose where to launch, so that made 
 
 - The simulator's random seeds add places, but their agents do not go there. The checks above are scripted scenarios.
 - Nothing was measured at 600 nodes. There, a hop from a node that has a new map to one that does not waits until the map has spread.
+
+## A confirmation must be able to use relays
+
+The simulator's seeds with lasting cuts got stuck about once in 400 runs (21000808, for example). An agent waited for a
+confirmation on a node whose direct link to the metadata group's leader was cut. Commands for that group were never
+relayed, because their receiver checks the sender's map version. Path pings were relayed, so the route looked healthy and
+no detour was chosen. A ping changes nothing and needs no such check, so it is now relayed like any other command.

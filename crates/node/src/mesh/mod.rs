@@ -30,7 +30,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use waypoint_place::{Body, Cargo, Message, Moment, Verdict};
+use waypoint_place::{Body, Cargo, Command, Message, Moment, Verdict};
 
 pub use self::grid::Grid;
 use self::hedged_requests::{HedgedRequest, HedgedRequests};
@@ -94,7 +94,10 @@ pub fn role(item: &Item) -> Option<Role> {
             Body::Offer { .. } | Body::Probe { .. } => Role::Question,
             Body::Want { .. } | Body::Verdict { .. } => Role::Answer,
         }),
-        Item::Command { at, .. } => (*at != METADATA_GROUP).then_some(Role::Request),
+        // A ping changes nothing, so the metadata group need not check its sender's map version.
+        Item::Command { at, command, .. } => {
+            (*at != METADATA_GROUP || *command == Command::Ping).then_some(Role::Request)
+        }
         Item::WhoLeads(_) | Item::WantStatus(_) | Item::WantReport => Some(Role::Question),
         Item::WantManifest(_) | Item::WantModules(_) => Some(Role::Question),
         Item::PathPing { .. } => Some(Role::Question),
