@@ -112,6 +112,9 @@ impl Client {
                 }
                 Removal::WouldLose { lose, down } => {
                     let (message, remedy) = explain_loss(node, &lose, &down);
+                    if held_up_since.is_none() {
+                        self.allow_next_report();
+                    }
                     let since = *held_up_since.get_or_insert_with(Instant::now);
                     if was_down && since.elapsed() > LOSS_TIMEOUT && self.are_presumed_dead(&down) {
                         return Err(Problem { code: Code::Unavailable, message, remedy }.into());

@@ -164,6 +164,14 @@ impl Client {
         }
     }
 
+    /// Lets the next report pass the rate limit. Otherwise, regular reports of retries could take
+    /// every turn and hide one that the user must act on.
+    pub(crate) fn allow_next_report(&self) {
+        if let Some(reporter) = &self.reporter {
+            *reporter.reported_at.lock().unwrap_or_else(PoisonError::into_inner) = None;
+        }
+    }
+
     /// Retries until it has an answer, or an error that no retry would fix.
     pub(crate) async fn call<T: DeserializeOwned>(
         &self,
