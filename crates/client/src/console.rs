@@ -3,7 +3,7 @@
 use futures_util::stream::{self, StreamExt, TryStreamExt};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::de::IgnoredAny;
-use waypoint_node::NodeId;
+use waypoint_map::NodeId;
 
 use crate::{Client, Result};
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures_util::stream::{self, BoxStream, StreamExt};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
-use waypoint_node::NodeId;
+use waypoint_map::NodeId;
 use waypoint_place::PlaceId;
 
 use crate::request::RetryReason;

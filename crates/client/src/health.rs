@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use waypoint_node::{ClusterMap, Membership};
+use waypoint_map::{ClusterMap, Membership};
 
 use crate::api::{NodeStatus, Status, name_some};
 use crate::{Client, Result};

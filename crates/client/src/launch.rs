@@ -23,7 +23,7 @@ use futures_util::stream::{BoxStream, Stream, StreamExt};
 use hyper::Method;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
-use waypoint_node::NodeId;
+use waypoint_map::NodeId;
 use waypoint_place::{Name, PlaceId};
 
 use crate::api::{

@@ -1,4 +1,4 @@
-//! Holding a lease on a batch while launching, and reading the leases of others. `api/lease.rs` says
+//! Holding a lease on a batch while launching, and reading the leases of others. `api::Lease` says
 //! what leases are for.
 
 use std::sync::Arc;
@@ -11,7 +11,7 @@ use hyper::Method;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
-use waypoint_node::NodeId;
+use waypoint_map::NodeId;
 
 use crate::api::{Lease, LeaseState, LeaseStore, Leases};
 use crate::request::{Request, RetryReason};

@@ -1,4 +1,4 @@
-//! The types of Waypoint's HTTP API, and a client that retries through failures.
+//! A client of Waypoint's HTTP API that retries through failures. The API's types are in [`api`].
 //!
 //! Every request can safely be repeated at any node: a launch is identified by its id, a write by
 //! its session, and a read of results by its cursors. So the client handles every failure in the
@@ -12,7 +12,6 @@
 //!
 //! The other modules implement the calls themselves.
 
-pub mod api;
 mod batch;
 mod console;
 mod due_queue;
@@ -46,6 +45,7 @@ use nodes::Nodes;
 pub use program::Program;
 use route::Reporter;
 use table::Sessions;
+pub use waypoint_api as api;
 use waypoint_config::{Cluster, Token};
 use waypoint_place::{LaunchKey, PlaceId, Standing};
 

@@ -14,7 +14,7 @@ use futures_util::stream::FuturesUnordered;
 use hyper::Method;
 use tokio::time::{sleep, timeout};
 use waypoint_config::is_loopback;
-use waypoint_node::{ClusterMap, NodeEntry};
+use waypoint_map::{ClusterMap, NodeEntry};
 use waypoint_place::{Directory, PlaceId};
 
 use crate::api::{Code, Problem};

@@ -6,7 +6,7 @@ use std::time::Duration;
 use hyper::Method;
 use serde::de::IgnoredAny;
 use tokio::time::{Instant, sleep};
-use waypoint_node::{ClusterMap, Membership, NodeEntry, NodeId};
+use waypoint_map::{ClusterMap, Membership, NodeEntry, NodeId};
 
 use crate::api::{AtRisk, Code, Condition, NewPlace, Problem, Removal, Remove, check_name};
 use crate::request::{Request, RetryReason};

@@ -21,7 +21,7 @@ use hyper_util::client::legacy::{self, Client as Http};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
 use tokio::time::{Instant, sleep, timeout};
 use waypoint_config::{Cluster, Token};
-use waypoint_node::{ClusterMap, Membership, NodeId, PROTOCOL_VERSION};
+use waypoint_map::{ClusterMap, Membership, NodeId, PROTOCOL_VERSION};
 
 use crate::api::{
     CLUSTER_HEADER, Code, MAP_HEADER, PROTOCOL_HEADER, Problem, Refusal, TIMEOUT_HEADER,

@@ -10,7 +10,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use hyper::Method;
 use tokio::sync::Mutex;
 use waypoint_machine::Module;
-use waypoint_node::NodeId;
+use waypoint_map::NodeId;
 
 use crate::api::{Upload, Uploaded};
 use crate::request::{Request, RetryReason};

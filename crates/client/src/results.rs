@@ -13,7 +13,7 @@ use hyper::Method;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
-use waypoint_node::NodeId;
+use waypoint_map::NodeId;
 use waypoint_place::PlaceId;
 
 use crate::api::{

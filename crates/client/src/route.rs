@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
-use waypoint_node::NodeId;
+use waypoint_map::NodeId;
 use waypoint_place::PlaceId;
 
 use crate::api::Code;

@@ -7,7 +7,7 @@ use hyper::Method;
 use serde::de::{DeserializeOwned, IgnoredAny};
 use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
-use waypoint_node::NodeId;
+use waypoint_map::NodeId;
 
 use crate::api::{Capacity, Condition, NodeStatus, Session, Status, Usage};
 use crate::request::{Request, RetryReason};
@@ -34,7 +34,7 @@ impl Client {
         let nodes = self.nodes.shuffled().zip(1u32..);
         let mut tries: FuturesUnordered<_> =
             nodes.map(|(node, rank)| self.status_at(node, rank, &turn)).collect();
-        let mut best = Status::gather(&self.nodes.map_cache().map, &[]);
+        let mut best = Status::unreached(&self.nodes.map_cache().map);
         let mut refusal = None;
         let searching = async {
             while let Some(answer) = tries.next().await {

@@ -8,7 +8,7 @@ use std::path::Path;
 use std::{fmt, str};
 
 use serde::{Deserialize, Serialize};
-use waypoint_node::{ClusterMap, NodeEntry, NodeId};
+use waypoint_map::{ClusterMap, NodeEntry, NodeId};
 
 use crate::files::{self, Layout, PUBLIC, SECRET_DIRECTORY};
 use crate::{Error, InitOptions, Token, address, credentials};

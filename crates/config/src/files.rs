@@ -5,7 +5,7 @@ use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
-use waypoint_node::NodeId;
+use waypoint_map::NodeId;
 
 use crate::Error;
 

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use waypoint_node::{ClusterMap, Membership, NodeEntry, NodeId};
+use waypoint_map::{ClusterMap, Membership, NodeEntry, NodeId};
 
 use crate::{Cluster, Error, address, credentials};
 

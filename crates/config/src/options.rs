@@ -1,6 +1,6 @@
 //! The flags of `waypoint cluster init`, and the map that they describe.
 
-use waypoint_node::{ClusterMap, Membership, NodeEntry};
+use waypoint_map::{ClusterMap, Membership, NodeEntry};
 
 use crate::{Error, address};
 

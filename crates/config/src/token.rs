@@ -10,7 +10,7 @@ use std::fmt;
 use std::path::Path;
 
 use subtle::ConstantTimeEq;
-use waypoint_node::TokenHash;
+use waypoint_map::TokenHash;
 
 use crate::Error;
 use crate::credentials::random_bits;

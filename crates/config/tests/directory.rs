@@ -5,7 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 
 use tempfile::TempDir;
 use waypoint_config::{Cluster, Error, InitOptions};
-use waypoint_node::NodeId;
+use waypoint_map::NodeId;
 
 fn on_hosts(nodes: u32, hosts: &[&str]) -> InitOptions {
     let hosts = hosts.iter().map(|host| host.to_string()).collect();

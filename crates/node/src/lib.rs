@@ -27,7 +27,6 @@
 //! | `router` | which node leads each place |
 //! | `balance` | which leaderships a busy node transfers to other nodes |
 //! | `coordinator` | which commands carry out retirements and loss recovery |
-//! | `map` | which nodes hold each group's replicas, and which replica moves next |
 //! | `requests` | how clients' commands are retried across failovers |
 //! | `metrics` | nothing: it only collects figures for monitoring |
 //!
@@ -46,7 +45,6 @@ mod group;
 mod interface;
 mod job;
 mod lag;
-mod map;
 mod mesh;
 mod metrics;
 mod node;
@@ -81,3 +79,4 @@ pub use metrics::{
 pub use node::Node;
 pub use packet::{Incarnation, Lane, MalformedPacket, PROTOCOL_VERSION, Packet};
 pub use settings::Settings;
+use waypoint_map as map;

@@ -9,13 +9,11 @@ use crate::balance::LoadReport;
 use crate::detour::Detoured;
 use crate::disk::{Entry, GroupId, StoredGroup};
 use crate::interface::{RequestId, Status};
+pub use crate::map::{Incarnation, PROTOCOL_VERSION};
 use crate::map::{NodeId, Report};
 use crate::mesh::Relayed;
 use crate::metrics::NodeMetrics;
 use crate::recovery::{Answer, Position};
-
-/// The first byte of an encoded packet. It changes whenever packets, frames or the code in them do.
-pub const PROTOCOL_VERSION: u8 = 5;
 
 /// One of the three channels between two nodes. A lane delivers packets in order but may lose some, and
 /// there is no order between lanes.
@@ -32,11 +30,6 @@ pub enum Lane {
 impl Lane {
     pub const ALL: [Lane; 3] = [Lane::Control, Lane::Normal, Lane::Bulk];
 }
-
-/// Identifies one run of one node. It is random, so that it does not depend on a disk that may have
-/// lost data.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Incarnation(pub [u8; 8]);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Packet {

@@ -23,15 +23,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::map::NodeId;
-
-/// The end of a log. The derived order, term first, is Raft's "more up to date".
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
-pub struct Position {
-    pub term: u64,
-    pub index: u64,
-}
+pub use crate::map::Position;
 
 /// What a peer has on its disk. A peer answers even while it is itself recovering.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -7,7 +7,7 @@ use std::time::Duration;
 use waypoint_client::api::{Code, NodeStatus};
 use waypoint_config::{DEFAULT_BASE_PORT, DEFAULT_CAPACITY, InitOptions};
 use waypoint_local::Detached;
-use waypoint_node::{ClusterMap, Membership};
+use waypoint_map::{ClusterMap, Membership};
 
 use crate::connection;
 use crate::error::Error;

@@ -1,6 +1,6 @@
 //! `waypoint place`: an operator's changes to one place.
 
-use waypoint_node::ClusterMap;
+use waypoint_map::ClusterMap;
 
 use crate::connection::ClusterOption;
 use crate::error::Error;

@@ -3,7 +3,7 @@
 use std::net::TcpListener;
 
 use serde_json::{Value, json};
-use waypoint_node::NodeId;
+use waypoint_map::NodeId;
 
 use crate::harness::{Cluster, Running, launches, run, text, waypoint};
 

@@ -31,7 +31,7 @@ use std::time::{Duration, Instant};
 use std::{env, io, thread};
 
 use parking_lot::Mutex;
-use waypoint_client::api::owner_of_batch;
+use waypoint_api::owner_of_batch;
 use waypoint_node::{Job, JobDone};
 use waypoint_place::{Backstop, Fault, LaunchKey};
 

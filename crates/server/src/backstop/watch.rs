@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicBool, AtomicPtr, AtomicU32};
 use std::time::Duration;
 use std::{mem, ptr, thread};
 
-use waypoint_client::api::NAME_BYTES_MAX;
+use waypoint_api::NAME_BYTES_MAX;
 use waypoint_machine::fuel_spent_on_this_thread;
 use waypoint_place::{Fault, LaunchKey};
 

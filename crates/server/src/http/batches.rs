@@ -5,7 +5,7 @@
 //! batch exists.
 
 use axum::extract::Path;
-use waypoint_client::api::{Code, Problem};
+use waypoint_api::{Code, Problem};
 use waypoint_place::{Command, Name, Reply};
 
 use super::body::{Done, done};

@@ -15,7 +15,7 @@ use serde::de::DeserializeOwned;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 use utoipa::ToSchema;
-use waypoint_client::api::{BODY_BYTES_MAX, Code, ITEMS_MAX, Problem, parse_object};
+use waypoint_api::{BODY_BYTES_MAX, Code, ITEMS_MAX, Problem, parse_object};
 
 use super::gateway::Gateway;
 use super::guard::Refused;

@@ -1,6 +1,6 @@
 //! The budget of a launch, and the ceilings that the operator sets on an owner's.
 
-use waypoint_client::api::{self, Code, Problem};
+use waypoint_api::{self as api, Code, Problem};
 use waypoint_node::Owner;
 use waypoint_place::Limits;
 

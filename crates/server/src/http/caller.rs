@@ -13,7 +13,7 @@
 
 use std::sync::Arc;
 
-use waypoint_client::api::{Code, Problem, check_name, full_batch_name};
+use waypoint_api::{Code, Problem, check_name, full_batch_name};
 use waypoint_config::Token;
 use waypoint_node::{ClusterMap, Owner, TokenHash};
 use waypoint_place::{LaunchKey, Name, PlaceId, SessionId};

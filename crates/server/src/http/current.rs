@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use tokio::time::sleep;
-use waypoint_client::api::{Code, Problem};
+use waypoint_api::{Code, Problem};
 use waypoint_node::METADATA_GROUP;
 use waypoint_place::{Command, Directory, PlaceId, Reply};
 

@@ -13,7 +13,7 @@ use futures_util::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
-use waypoint_client::api::{Code, Problem, TIMEOUT_HEADER, name_some};
+use waypoint_api::{Code, Problem, TIMEOUT_HEADER, name_some};
 use waypoint_config::{ClusterId, Token};
 use waypoint_node::{ClusterMap, Edit, EditError, NodeId, Request, Response};
 use waypoint_place::{Command, Directory, PlaceId, Rejection, Reply};

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures_util::future::{pending, select_ok};
 use tokio::time::{sleep, timeout};
-use waypoint_client::api::{Code, Problem};
+use waypoint_api::{Code, Problem};
 use waypoint_place::{Command, InspectQuery, LaunchKey, NewLaunch, PlaceId, Rejection, Reply};
 
 use super::gateway::{Call, rejected, unexpected};

@@ -8,7 +8,7 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use serde::Deserialize;
 use utoipa::IntoParams;
-use waypoint_client::api::{Launches, Problem, Progress, Verdict};
+use waypoint_api::{Launches, Problem, Progress, Verdict};
 use waypoint_place::{Command, LaunchKey, Name, NewLaunch, Reply, Terms};
 
 use super::body::{Done, JSON_LINES, Payload, check_count, done, json, line, lines};

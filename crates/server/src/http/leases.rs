@@ -14,7 +14,7 @@ use axum::extract::Path;
 use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep};
-use waypoint_client::api::{self, Code, LeaseStore, Leases, Problem, check_name};
+use waypoint_api::{self as api, Code, LeaseStore, Leases, Problem, check_name};
 use waypoint_place::{Command, LaunchKey, Lease, LeaseState, Name, PlaceId, Reply};
 
 use super::body::{Done, Payload, done, json};

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use axum::extract::Path;
 use futures_util::future::join_all;
-use waypoint_client::api::Loss;
+use waypoint_api::Loss;
 use waypoint_node::Edit;
 use waypoint_place::Command;
 

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use axum::extract::Path;
 use tokio::time::timeout;
-use waypoint_client::api::{AtRisk, Code, NewPlace, Problem, Removal, Remove, check_name};
+use waypoint_api::{AtRisk, Code, NewPlace, Problem, Removal, Remove, check_name};
 use waypoint_node::{
     ClusterMap, Edit, EditError, METADATA_GROUP, Membership, NodeEntry, NodeId, Request, Response,
     Status,
@@ -73,7 +73,8 @@ pub async fn remove_node(call: Call, Path(name): Path<String>, mut body: Payload
     let map = call.gateway.node.map();
     let views = working_views(&call, &map).await;
     let is_up = views[node.0 as usize].is_some();
-    let at_risk = map.groups_at_risk(node, views.iter().flatten());
+    let at_risk =
+        map.groups_at_risk(node, views.iter().flatten().map(|it| (it.node, &it.emptied[..])));
     let named = name_groups(&map, at_risk.iter().copied());
     let is_accepted = lose.covers(&named);
     let would_lose = Removal::WouldLose { lose: named, down: others_down(&map, &views, node) };

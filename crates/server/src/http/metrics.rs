@@ -13,7 +13,7 @@ use prometheus::proto::{
     self, Bucket, Counter, Gauge, LabelPair, Metric, MetricFamily, MetricType,
 };
 use prometheus::{TEXT_FORMAT, TextEncoder};
-use waypoint_client::api::{Code, Problem};
+use waypoint_api::{Code, Problem};
 use waypoint_node::{Counters, Histogram, NodeMetrics};
 use waypoint_place::PlaceSummary;
 

@@ -1,6 +1,6 @@
 //! Converts an outcome from the form that its home stores to the form that the API shows.
 
-use waypoint_client::api::{self, Ending, Fault, Frame, Json, Problem, State};
+use waypoint_api::{self as api, Ending, Fault, Frame, Json, Problem, State};
 use waypoint_machine::{FrameReport, Holder, MemoryReport};
 use waypoint_place::{AgentId, Directory, Outcome, PlaceId, Report, Trail};
 

@@ -3,7 +3,7 @@
 use axum::body::Bytes;
 use axum::extract::Path;
 use base64::prelude::{BASE64_STANDARD, Engine};
-use waypoint_client::api::{Code, Problem, SourceFiles, Upload, Uploaded, check_name};
+use waypoint_api::{Code, Problem, SourceFiles, Upload, Uploaded, check_name};
 use waypoint_compiler::Sources;
 use waypoint_machine::{Budget, Manifest, Module, Program, ProgramHash};
 use waypoint_node::{Request, Response};

@@ -15,8 +15,8 @@ use futures_util::{Stream, StreamExt, stream};
 use serde::Deserialize;
 use tokio::sync::{Semaphore, mpsc};
 use utoipa::IntoParams;
-use waypoint_client::api::{
-    self, Cursor, Cursors, LeaseWatch, Losses, Page, Problem, Read, Refusal, Until,
+use waypoint_api::{
+    self as api, Cursor, Cursors, LeaseWatch, Losses, Page, Problem, Read, Refusal, Until,
 };
 use waypoint_place::{Command, Era, Name, PlaceId, Reply, Results, Standing};
 

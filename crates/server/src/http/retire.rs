@@ -4,7 +4,7 @@
 //! is safe to repeat at any node, and a client waits by repeating it.
 
 use axum::extract::Path;
-use waypoint_client::api::{Code, Problem, Retire, Retirement};
+use waypoint_api::{Code, Problem, Retire, Retirement};
 use waypoint_node::{ClusterMap, Edit};
 use waypoint_place::{Command, Occupancy, PlaceId, Reply, Standing};
 

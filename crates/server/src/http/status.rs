@@ -1,6 +1,6 @@
 //! The cluster as this node can see it, and the operator's settings.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use axum::extract::{Path, Query};
@@ -9,9 +9,11 @@ use futures_util::future::join_all;
 use serde::Deserialize;
 use tokio::time::timeout;
 use utoipa::IntoParams;
-use waypoint_client::api::{Capacity, Code, Condition, Problem, Status, Usage};
-use waypoint_node::{ClusterMap, NodeId, Request, Response};
-use waypoint_place::{Command, SessionId, Standing};
+use waypoint_api::{
+    Capacity, Code, Condition, NodeStatus, PlaceStatus, Problem, Status, Totals, Usage,
+};
+use waypoint_node::{ClusterMap, Counters, LedPlace, METADATA_GROUP, NodeId, Request, Response};
+use waypoint_place::{Command, PlaceId, SessionId, Standing};
 
 use super::body::{Done, Payload, done, json};
 use super::gateway::{Call, Gateway};
@@ -85,7 +87,7 @@ pub async fn status(Call { gateway, .. }: Call) -> Answered {
     if views.iter().all(Option::is_none) {
         return Err(Problem::new(Code::Unavailable, "no node gave its status in time").into());
     }
-    Ok(json(&Status::gather(&map, &views)))
+    Ok(json(&gather(&map, &views)))
 }
 
 /// Read what this node's process has used since it started.
@@ -139,5 +141,74 @@ async fn view_of(gateway: &Gateway, node: NodeId) -> Option<waypoint_node::Statu
     match timeout(PEER_TIMEOUT, gateway.node.request(request)).await {
         Ok(Response::Status(status)) => Some(*status),
         _ => None,
+    }
+}
+
+/// Combines the nodes' own views, which are indexed by node.
+fn gather(map: &ClusterMap, views: &[Option<waypoint_node::Status>]) -> Status {
+    let mut leaders: BTreeMap<PlaceId, (&str, &LedPlace)> = BTreeMap::new();
+    for (node, view) in map.nodes.iter().zip(views) {
+        for led in view.iter().flat_map(|view| &view.led) {
+            // A deposed leader may not know it yet.
+            if leaders.get(&led.place).is_none_or(|(_, other)| other.term < led.term) {
+                leaders.insert(led.place, (&node.name, led));
+            }
+        }
+    }
+    let of_node = |node: NodeId| Some(node_status(views.get(node.0 as usize)?.as_ref()?));
+    let of_place = |place| leaders.get(&place).map(|(leader, led)| place_status(leader, led));
+    Status {
+        map_leader: leaders.get(&METADATA_GROUP).map(|(name, _)| (*name).to_owned()),
+        totals: totals(views),
+        ..Status::list(
+            map,
+            |it| of_node(it).unwrap_or_default(),
+            |it| of_place(it).unwrap_or_default(),
+        )
+    }
+}
+
+fn node_status(view: &waypoint_node::Status) -> NodeStatus {
+    NodeStatus {
+        up: true,
+        recovering: Some(view.recovering),
+        disk_full: view.is_disk_full,
+        disk_hung: view.is_disk_hung,
+        stopping: view.is_stopping,
+        version: Some(view.release.clone()),
+        ..NodeStatus::default()
+    }
+}
+
+fn place_status(leader: &str, LedPlace { summary, .. }: &LedPlace) -> PlaceStatus {
+    PlaceStatus {
+        leader: Some(leader.to_owned()),
+        agents: Some(summary.agents),
+        in_doubt: Some(summary.in_doubt),
+        mailboxes: Some(summary.mailboxes),
+        servers: Some(summary.servers),
+        capacity: Some(summary.capacity),
+        launches_running: Some(summary.launches_running),
+        launches_waiting: Some(summary.launches_waiting),
+        rows: Some(summary.rows),
+        halted: summary.is_halted,
+        ..PlaceStatus::default()
+    }
+}
+
+fn totals(views: &[Option<waypoint_node::Status>]) -> Totals {
+    let sum = |pick: fn(&Counters) -> u64| {
+        views.iter().flatten().map(|view| pick(&view.counters)).reduce(u64::saturating_add)
+    };
+    Totals {
+        hops: sum(|counters| counters.hops),
+        refusals: sum(|counters| counters.refusals),
+        code_fetches: sum(|counters| counters.code_fetches),
+        code_bytes: sum(|counters| counters.code_bytes),
+        steps: sum(|counters| counters.steps),
+        letters: sum(|counters| counters.letters),
+        records: sum(|counters| counters.records),
+        elections: sum(|counters| counters.elections),
+        snapshots: sum(|counters| counters.snapshots_installed),
     }
 }

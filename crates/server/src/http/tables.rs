@@ -8,8 +8,8 @@
 use axum::extract::{Path, Query};
 use serde::Deserialize;
 use utoipa::IntoParams;
-use waypoint_client::api::{
-    self, Answers, Code, Json, Operation, Problem, Session, Transaction, check_name,
+use waypoint_api::{
+    self as api, Answers, Code, Json, Operation, Problem, Session, Transaction, check_name,
 };
 use waypoint_machine::{Answer, TableOperation};
 use waypoint_node::Edit;

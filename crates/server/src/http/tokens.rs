@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use axum::extract::Path;
 use tokio::time::{Instant, sleep};
-use waypoint_client::api::{Code, Grant, ListedToken, Problem, Spread, Tokens};
+use waypoint_api::{Code, Grant, ListedToken, Problem, Spread, Tokens};
 use waypoint_node::{AccessEdit, Edit, Owner, TokenHash};
 use waypoint_place::Name;
 

@@ -1,6 +1,6 @@
 //! Converts a trace from the form that its home stores to the form that the API shows.
 
-use waypoint_client::api;
+use waypoint_api as api;
 use waypoint_place::{AgentId, Directory, Entry, Happening, Trace, Tracing};
 
 use super::outcomes::memory;

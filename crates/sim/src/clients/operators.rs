@@ -153,7 +153,8 @@ async fn remove(sim: &Sim, node: NodeId) -> bool {
 async fn force_if_told_to(sim: &Sim, client: &mut Client<'_>, node: NodeId, statuses: &[Status]) {
     let is_dead = sim.world().host(node).is_written_off;
     let is_calm = sim.now() > sim.scenario.storm + 2 * sim.scenario.settings.presumed_dead_after;
-    let at_risk = sim.map().groups_at_risk(node, statuses);
+    let at_risk =
+        sim.map().groups_at_risk(node, statuses.iter().map(|it| (it.node, &it.emptied[..])));
     let looks_emptied = statuses.iter().flat_map(|it| &it.emptied).any(|it| at_risk.contains(it));
     if is_dead && is_calm && looks_emptied {
         sim.tell(format_args!("{node} is to be removed by force, for the sake of {at_risk:?}"));

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use axum::extract::{Path, Query};
 use serde::Deserialize;
 use utoipa::IntoParams;
-use waypoint_client::api::{Agent, Code, Ending, Inspection, LaunchStatus, Problem, SourceFile};
+use waypoint_api::{Agent, Code, Ending, Inspection, LaunchStatus, Problem, SourceFile};
 use waypoint_machine::ProgramHash;
 use waypoint_place::{AgentId, Cause, Directory, InspectQuery, LaunchKey, PlaceId, Seen, View};
 

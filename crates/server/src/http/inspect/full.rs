@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use waypoint_client::api::{Code, Problem, State, owner_of_batch};
+use waypoint_api::{Code, Problem, State, owner_of_batch};
 use waypoint_machine::{Module, Program, ProgramHash, SavedState};
 use waypoint_node::{Request, Response};
 use waypoint_place::{Command, InspectQuery, LaunchKey, PlaceId, Reply, View, unmetered_time};

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use tokio::time::Instant;
-use waypoint_client::api::{Code, FailedChild, Problem, full_batch_name};
+use waypoint_api::{Code, FailedChild, Problem, full_batch_name};
 use waypoint_place::{Bookmark, Command, Failed, InspectQuery, Name, PlaceId, Reply, View};
 
 use super::gateway::{Call, unexpected};

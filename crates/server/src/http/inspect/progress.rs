@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use axum::extract::{Path, Query};
 use serde::Deserialize;
 use utoipa::IntoParams;
-use waypoint_client::api::{BatchProgress, Batches, Code, FailedLaunch, Failures};
+use waypoint_api::{BatchProgress, Batches, Code, FailedLaunch, Failures};
 use waypoint_place::{InspectQuery, Name, Tally, Timestamp, View};
 
 use crate::clock::wall_clock;

@@ -11,7 +11,7 @@ use axum::extract::Query;
 use futures_util::future::join_all;
 use serde::Deserialize;
 use utoipa::IntoParams;
-use waypoint_client::api::{self, Code, Problem, Stuck, Waiting};
+use waypoint_api::{self as api, Code, Problem, Stuck, Waiting};
 use waypoint_place::{Cause, Example, InspectQuery, PlaceId, Undelivered, View, WaitGroup, Waited};
 
 use super::{Sweep, waits};

@@ -1,7 +1,7 @@
 //! Converts a wait to the form that the API shows. That includes a description in words, so that
 //! every client shows the same text.
 
-use waypoint_client::api::{self, describe_seconds};
+use waypoint_api::{self as api, describe_seconds};
 use waypoint_place::{Cause, Directory, Waited};
 
 use crate::clock::wall_clock;

@@ -2,7 +2,7 @@
 
 use serde_json::{Value, json};
 use utoipa::PartialSchema;
-use waypoint_client::api::{
+use waypoint_api::{
     CLUSTER_HEADER, Launch, MAP_HEADER, NAME_BYTES_MAX, PROTOCOL_HEADER, Problem, Refusal,
     TIMEOUT_HEADER,
 };

@@ -1,7 +1,7 @@
 //! The error codes, as a table for people and as data for programs.
 
 use serde_json::{Value, json};
-use waypoint_client::api::Code;
+use waypoint_api::Code;
 
 pub fn code_schema() -> Value {
     let facts = |code: &Code| {

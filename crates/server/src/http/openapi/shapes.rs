@@ -5,7 +5,7 @@
 
 use serde::Serialize;
 use utoipa::ToSchema;
-use waypoint_client::api::{Outcome, Refusal};
+use waypoint_api::{Outcome, Refusal};
 
 #[derive(Serialize, ToSchema)]
 #[serde(untagged)]

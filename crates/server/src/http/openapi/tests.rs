@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use waypoint_client::api::Code;
+use waypoint_api::Code;
 use waypoint_node::ClusterMap;
 
 use super::*;

@@ -22,9 +22,7 @@ use bytes::Bytes;
 use futures_util::future::join_all;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
-use waypoint_client::api::{
-    Code, NodeHealth, NodeOverview, Overview, PlaceHealth, PlaceOverview, Problem,
-};
+use waypoint_api::{Code, NodeHealth, NodeOverview, Overview, PlaceHealth, PlaceOverview, Problem};
 use waypoint_node::{
     ClusterMap, Membership, NodeEntry, NodeId, NodeMetrics, PlaceEntry, PlaceMetrics, STEP,
 };

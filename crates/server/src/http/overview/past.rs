@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use waypoint_client::api::Sample;
+use waypoint_api::Sample;
 use waypoint_node::{HistoryPage, NodeId, STEP, STEPS_KEPT, Tally};
 use waypoint_place::Timestamp;
 

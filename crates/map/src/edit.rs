@@ -8,7 +8,7 @@ use waypoint_place::{Era, Listing, Name, PlaceId, Standing};
 use super::{
     ClusterMap, Handover, Membership, NodeEntry, NodeId, PlaceEntry, SlotAssignment, Survey,
 };
-use crate::packet::Incarnation;
+use crate::Incarnation;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Edit {
@@ -156,7 +156,7 @@ impl ClusterMap {
         (remaining >= needed).then_some(()).ok_or(EditError::TooFewNodes { remaining, needed })
     }
 
-    pub(crate) fn check_forced_removal(
+    pub fn check_forced_removal(
         &self,
         node: NodeId,
         removed: &BTreeSet<NodeId>,

@@ -1,13 +1,16 @@
 //! The cluster map: which nodes there are, and which of them hold each place's replicas.
+//!
+//! Nodes, clients and the cluster's directory all hold copies of it. This crate has the map and the rules
+//! for editing it. It does no IO, and knows nothing of how nodes agree on a map or spread it.
 
 mod access;
 mod arrange;
 mod edit;
+mod ids;
 mod regions;
 mod slots;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fmt;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -16,7 +19,12 @@ use waypoint_place::{Directory, Era, Listing, Name, PlaceId, Standing};
 pub use access::{Access, AccessEdit, AccessError, Grant, Owner, TokenHash};
 pub use arrange::{LogEnds, Report, Survey};
 pub use edit::{Edit, EditError};
+pub use ids::{Incarnation, NodeId, Position};
 pub use slots::{Arrival, SlotAssignment};
+
+/// Two processes, whether nodes or clients, talk only if they have the same version. It changes whenever
+/// the map, packets, frames or the code in them do. It is the first byte of an encoded packet.
+pub const PROTOCOL_VERSION: u8 = 5;
 
 const REPLICAS_MAX: usize = 3;
 /// The offsets in the ring of nodes at which half of the places have their replicas. If replicas were
@@ -26,12 +34,6 @@ const FAR_STEPS: [usize; REPLICAS_MAX] = [0, 5, 7];
 
 /// The place that holds the map itself. No directory lists it, so no agent can go there.
 pub const METADATA_GROUP: PlaceId = PlaceId(u32::MAX);
-
-/// A position in [`ClusterMap::nodes`]. Never reused.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
-pub struct NodeId(pub u32);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterMap {
@@ -209,7 +211,7 @@ impl ClusterMap {
     }
 
     /// How many places each node is the first replica of.
-    pub(crate) fn first_slots(&self) -> BTreeMap<NodeId, usize> {
+    pub fn first_slots(&self) -> BTreeMap<NodeId, usize> {
         let mut counts = BTreeMap::new();
         for node in self.places.iter().filter_map(|place| place.replicas.first()) {
             *counts.entry(*node).or_default() += 1;
@@ -314,10 +316,4 @@ fn deal_metadata_replicas(nodes: &[NodeEntry]) -> Vec<NodeId> {
         chosen.extend(node);
     }
     chosen.into_iter().map(|node| NodeId(node as u32)).collect()
-}
-
-impl fmt::Display for NodeId {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "n{}", self.0)
-    }
 }

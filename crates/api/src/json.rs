@@ -54,7 +54,8 @@ impl Json {
         serde_json::from_str(self.text())
     }
 
-    pub(crate) fn unchecked(raw: Box<RawValue>) -> Json {
+    /// For JSON that a node has already checked.
+    pub fn unchecked(raw: Box<RawValue>) -> Json {
         Json(raw)
     }
 

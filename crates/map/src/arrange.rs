@@ -23,7 +23,7 @@ use waypoint_place::PlaceId;
 use super::{
     Arrival, ClusterMap, METADATA_GROUP, Membership, NodeId, REPLICAS_MAX, SlotAssignment,
 };
-use crate::recovery::Position;
+use crate::Position;
 
 /// The most slots that move at once, not counting moves that wait for a node that is down.
 const ARRIVALS_MAX: usize = 32;
@@ -110,7 +110,7 @@ impl ClusterMap {
 
     /// Returns a map with a new metadata group, which has one slot and then grows. `self` must be the
     /// newest map that any node has.
-    pub(crate) fn with_metadata_group_refounded(
+    pub fn with_metadata_group_refounded(
         &self,
         at: NodeId,
         removed: &BTreeSet<NodeId>,
@@ -319,7 +319,7 @@ impl ClusterMap {
     }
 
     /// Whether the node is leaving and has no replicas left. Such a node is never given a slot again.
-    pub(crate) fn is_drained(&self, node: NodeId) -> bool {
+    pub fn is_drained(&self, node: NodeId) -> bool {
         self.membership(node).is_leaving()
             && self.is_still(node)
             && self.groups_at(node).next().is_none()
@@ -355,7 +355,7 @@ impl ClusterMap {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::map::{Edit, NodeEntry};
+    use crate::{Edit, NodeEntry};
 
     #[test]
     fn a_node_that_answers_is_removed_only_once_it_has_reported_the_launches_of_lost_places() {

@@ -24,8 +24,7 @@ use serde::{Deserialize, Serialize};
 use waypoint_place::PlaceId;
 
 use super::{ClusterMap, METADATA_GROUP, NodeId, REPLICAS_MAX};
-use crate::interface::Status;
-use crate::packet::Incarnation;
+use crate::Incarnation;
 
 /// How a group's slots have changed since the cluster was created.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -108,20 +107,21 @@ impl ClusterMap {
         }
     }
 
-    /// The groups that may be lost if the node's disk is given up now. `statuses` are those of the nodes
-    /// that are up. The disks of all others count as gone too, and so do replicas that were emptied.
+    /// The groups that may be lost if the node's disk is given up now. `up` has the nodes that are up,
+    /// each with the groups whose replicas it started empty. Those replicas count as gone too, and so do
+    /// the disks of all other nodes.
     pub fn groups_at_risk<'a>(
         &self,
         node: NodeId,
-        statuses: impl IntoIterator<Item = &'a Status>,
+        up: impl IntoIterator<Item = (NodeId, &'a [PlaceId])>,
     ) -> BTreeSet<PlaceId> {
-        let up: BTreeMap<NodeId, &Status> = statuses.into_iter().map(|it| (it.node, it)).collect();
+        let up: BTreeMap<NodeId, &[PlaceId]> = up.into_iter().collect();
         let removed = self.removed();
         let is_at_risk = |place: &PlaceId| {
             let is_gone = |it: &NodeId| {
                 *it == node
                     || removed.contains(it)
-                    || up.get(it).is_none_or(|status| status.emptied.contains(place))
+                    || up.get(it).is_none_or(|emptied| emptied.contains(place))
             };
             let source = self.slot_assignment(*place).arrival.and_then(|arrival| arrival.from);
             let gone =

@@ -92,7 +92,7 @@ impl Row {
     }
 
     /// At most, as JSON: a byte of the key can take six when it is escaped.
-    pub(crate) fn size_bytes(&self) -> usize {
+    pub fn size_bytes(&self) -> usize {
         6 * self.key.len() + self.value.text().len()
     }
 }
