@@ -35,6 +35,8 @@ pub struct Settings {
     /// How long a node that the operator is removing as dead must stay silent before a restarted
     /// replica recovers without its answer.
     pub presumed_dead_after: Duration,
+    /// How long a node may be down before its replicas are rebuilt on other nodes.
+    pub replace_after: Duration,
     /// How often a silent neighbour is sent the cluster map.
     pub introduction_interval: Duration,
     /// A place's replicas are asked who leads it no more often than this.
@@ -130,6 +132,7 @@ impl Default for Settings {
             busy_agents: 100,
             ask_again_after: Duration::from_millis(300),
             presumed_dead_after: Duration::from_secs(10),
+            replace_after: Duration::from_secs(600),
             introduction_interval: Duration::from_secs(3),
             search_interval: Duration::from_millis(100),
             request_retry: Duration::from_millis(1200),
