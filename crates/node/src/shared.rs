@@ -76,10 +76,6 @@ pub struct Shared {
     pub transfer_slots: Permits,
 }
 
-/// A node is *saturated* when it reaches its limits for congestion divided by this number. The gap
-/// absorbs bursts, so that launches are seldom refused.
-const SATURATED_DIVISOR: usize = 2;
-
 /// Sums over all groups. Each group keeps its own share of them up to date.
 #[derive(Clone, Copy, Default)]
 pub struct Totals {
@@ -129,8 +125,7 @@ impl Shared {
             programs: self.code.programs(),
             backstop: self.backstop,
             hints: &self.hints,
-            is_saturated: self.is_saturated(),
-            is_congested: self.is_congested(),
+            load_percent: self.load_percent(),
             is_short_of_room: self.is_short_of_room(),
             is_short_of_disk: self.room != Room::Plenty,
             is_impaired: self.balancer.is_impaired(),
@@ -141,17 +136,15 @@ impl Shared {
         }
     }
 
-    /// A lack of disk space does not count as saturation, because launches that wait here can start
+    /// A lack of disk space does not count as load, because launches that wait here can start
     /// elsewhere.
-    fn is_saturated(&self) -> bool {
-        self.totals.agents_under_way > self.settings.agents_under_way_max / SATURATED_DIVISOR
-            || self.writer.unsynced_bytes() > self.settings.unsynced_bytes_max / SATURATED_DIVISOR
+    fn load_percent(&self) -> usize {
+        let of_agents = 100 * self.totals.agents_under_way / self.settings.agents_under_way_max;
+        of_agents.max(100 * self.writer.unsynced_bytes() / self.settings.unsynced_bytes_max)
     }
 
     pub fn is_congested(&self) -> bool {
-        self.totals.agents_under_way > self.settings.agents_under_way_max
-            || self.writer.unsynced_bytes() > self.settings.unsynced_bytes_max
-            || self.is_short_of_room()
+        self.load_percent() >= 100 || self.is_short_of_room()
     }
 
     fn is_short_of_room(&self) -> bool {

@@ -30,11 +30,9 @@ pub struct Context<'a> {
     /// and command that is passed in.
     pub programs: &'a HashMap<ProgramHash, Arc<Program>>,
     pub hints: &'a Hints,
-    /// Whether the node has enough agents under way to keep it busy. Its homes then delay the start of
-    /// launches, and accept few new ones.
-    pub is_saturated: bool,
-    /// Whether the node has far more agents under way than that. Very few launches start here then.
-    pub is_congested: bool,
+    /// The sum of [`Place::agents_under_way`] over the places that share this one's thread, as a
+    /// percentage of its limit. Homes start launches more slowly from 50, and at a trickle from 100.
+    pub load_percent: usize,
     /// Whether the node is short of memory or disk. If so, the place accepts no new launches.
     pub is_short_of_room: bool,
     /// Whether the node is short of disk in particular. If so, arrivals are also refused as full.

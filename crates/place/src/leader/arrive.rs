@@ -1,74 +1,16 @@
 //! The destination's end of a handoff: deciding one verdict for each offer, and committing the verdict
 //! before sending it.
 
-use std::time::Duration;
-
 use waypoint_machine::RefusalReason;
 
-use super::admission_control::trickle_gap;
+use super::admission::is_crowded;
 use super::draft::Held;
 use super::{Input, Leader};
-use crate::ids::{Era, LaunchKey, Moment, PlaceId, Sequence};
+use crate::ids::{Era, LaunchKey, PlaceId, Sequence};
 use crate::message::{Advice, Body, Cargo, CargoKind, Message, Verdict};
 use crate::place::{Context, Output};
 use crate::record::Change;
 use crate::state::{Inbound, Known, Lifecycle, State};
-
-/// Launches may fill the upper half of a place no faster than this.
-const UPPER_HALF_FILL_TIME: Duration = Duration::from_secs(2);
-/// How long a refusal is remembered. This is longer than the longest backoff of `travel`.
-const REFUSAL_MEMORY: Duration = Duration::from_secs(3);
-const CROWDING_MEMORY: Duration = Duration::from_millis(200);
-
-/// Decides whether this place has room to start a launch. Two full places can refuse each other's
-/// agents for ever, so launches are delayed long before the place is full enough to refuse hops.
-#[derive(Clone, Default)]
-pub struct Admission {
-    /// Until then, some agent here is taken to be waiting for room elsewhere.
-    blocked_until: Moment,
-    /// Until then, some place that agents go to from here is taken to be over half full.
-    crowded_until: Moment,
-    next_paced_launch: Moment,
-    /// A congested node still starts a launch now and then. Otherwise a few large agents that never end
-    /// would keep all others out for ever.
-    next_trickle: Moment,
-}
-
-impl Admission {
-    pub fn hear_of_neighbour(&mut self, now: Moment, was_full: bool, is_crowded: bool) {
-        if was_full {
-            self.blocked_until = now + REFUSAL_MEMORY;
-        }
-        if is_crowded {
-            self.crowded_until = now + CROWDING_MEMORY;
-        }
-    }
-
-    pub fn admits_launch(&self, state: &State, context: Context<'_>) -> bool {
-        let half = state.capacity.div_ceil(2);
-        let is_jammed = is_crowded(state) && context.now < self.blocked_until;
-        let is_paced = is_crowded(state) || context.now < self.crowded_until;
-        let is_too_soon = is_paced && context.now < self.next_paced_launch;
-        let is_shut =
-            context.is_short_of_room || (context.is_congested && context.now < self.next_trickle);
-        let is_full = state.residents.agents() >= state.capacity;
-        !(is_full || is_shut || is_jammed || is_too_soon || state.residents.in_doubt() >= half)
-    }
-
-    /// Notes that a launch has started. A little unused allowance carries over, because launches come
-    /// in bursts.
-    pub fn count_launch(&mut self, state: &State, context: Context<'_>) {
-        let now = context.now;
-        self.next_trickle = now + trickle_gap(context);
-        let gap = UPPER_HALF_FILL_TIME.div_f64(state.capacity.div_ceil(2).max(1) as f64);
-        let earliest = Moment(now.0.saturating_sub(CROWDING_MEMORY.as_micros() as u64));
-        self.next_paced_launch = self.next_paced_launch.clamp(earliest, now) + gap;
-    }
-}
-
-fn is_crowded(state: &State) -> bool {
-    state.residents.agents() >= state.capacity.div_ceil(2)
-}
 
 fn known(state: &State, message: &Message) -> Option<Known> {
     Some(inbound(state, message)?.known(message.from, message.sequence))

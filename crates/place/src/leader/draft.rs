@@ -54,6 +54,8 @@ struct Record {
     programs: BTreeSet<ProgramHash>,
     held: Vec<Held>,
     counters: Counters,
+    /// The weight of the launches that start in this record.
+    starting_agents: usize,
 }
 
 impl Record {
@@ -74,6 +76,8 @@ pub struct Draft {
     proposed: VecDeque<(Record, usize)>,
     proposed_at: Moment,
     record_gap: Duration,
+    /// The sum over all uncommitted records.
+    starting_agents: usize,
 }
 
 impl Draft {
@@ -87,6 +91,7 @@ impl Draft {
             proposed: VecDeque::new(),
             proposed_at: Moment(0),
             record_gap: if is_wide_area { WIDE_AREA_RECORD_GAP } else { RECORD_GAP },
+            starting_agents: 0,
         }
     }
 
@@ -113,6 +118,20 @@ impl Draft {
 
     pub fn open_programs(&self) -> impl Iterator<Item = ProgramHash> + '_ {
         self.open.programs.iter().copied()
+    }
+
+    pub fn open_bytes(&self) -> usize {
+        self.open.bytes
+    }
+
+    /// Counts a launch as under way until the open record is committed.
+    pub fn count_start(&mut self, weight: u16) {
+        self.open.starting_agents += usize::from(weight);
+        self.starting_agents += usize::from(weight);
+    }
+
+    pub fn starting_agents(&self) -> usize {
+        self.starting_agents
     }
 
     pub fn has_room(&self) -> bool {
@@ -193,6 +212,7 @@ impl Draft {
     ) -> (Vec<Held>, Counters) {
         let oldest = self.proposed.pop_front().filter(|(_, length)| *length == record.len());
         let (oldest, _) = oldest.expect("a leader commits only its own records, in order");
+        self.starting_agents -= oldest.starting_agents;
         oldest.changes.into_iter().for_each(|change| committed.apply(change, events));
         for event in events {
             if let Event::BlockFull { home, batch } = event {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use waypoint_machine::RefusalReason;
 
 use super::Leader;
+use super::admission::{SATURATED_PERCENT, weight};
 use crate::command::{NewLaunch, Rejection, Reply, Ticket};
 use crate::ids::{LaunchKey, Moment, PlaceId};
 use crate::message::Verdict;
@@ -18,7 +19,7 @@ use crate::state::{Lifecycle, State};
 /// A home with more launches than this waiting to start takes no more.
 const WAITING_LAUNCHES_MAX: usize = 16_384;
 const WAITING_BYTES_MAX: usize = 32 << 20;
-/// While their nodes are saturated, all homes together keep about this many waiting. Clients keep
+/// While their threads are saturated, all homes together keep about this many waiting. Clients keep
 /// the rest, where they cost the cluster nothing.
 const BACKLOG_LAUNCHES_MAX: usize = 65_536;
 /// After this long without a verdict, the client is told which place its launch is waiting for.
@@ -110,7 +111,7 @@ impl Leader {
         key: Option<&LaunchKey>,
     ) -> Verdict {
         let state = self.draft.state();
-        let has_its_share = context.is_saturated
+        let has_its_share = context.load_percent >= SATURATED_PERCENT
             && state.queue.len() * context.directory.places().len() >= BACKLOG_LAUNCHES_MAX;
         let is_queue_full = has_its_share
             || state.queue.len() >= WAITING_LAUNCHES_MAX
@@ -129,14 +130,14 @@ impl Leader {
         let state = self.draft.state();
         let Some(launch) = state.queue.oldest() else { return false };
         debug_assert_eq!(state.lifecycle, Lifecycle::Open, "closing a place empties its queue");
-        if !(self.admission.admits_launch(state, context) && self.admission_control.take(context)) {
-            self.admission_control.pause(context.now);
+        if !self.admission.admit(state, context) {
             return false;
         }
         let resident = Resident::first_of(launch.clone());
-        self.admission.count_launch(state, context);
+        let earlier_bytes = self.draft.open_bytes();
         self.draft.change(Change::Start);
         self.receive_agent(context, resident);
+        self.draft.count_start(weight(self.draft.open_bytes() - earlier_bytes));
         true
     }
 }

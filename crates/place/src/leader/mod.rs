@@ -4,10 +4,9 @@
 //! what it needs from the committed state. Every decision goes through [`Draft::change`], so that the
 //! speculative state is always exactly what the committed state will become.
 
-mod admission_control;
+mod admission;
 mod announce;
 mod arrive;
-mod backpressure;
 mod borrow;
 mod clock;
 mod command;
@@ -26,10 +25,9 @@ use std::collections::{BTreeSet, VecDeque};
 use bytes::Bytes;
 use waypoint_machine::ProgramHash;
 
-use self::admission_control::AdmissionControl;
+use self::admission::Admission;
 use self::announce::Announcer;
 pub use self::announce::{Hint, Hints};
-use self::arrive::Admission;
 use self::clock::Clock;
 pub use self::clock::SteadyClock;
 use self::command::Watcher;
@@ -69,7 +67,6 @@ pub struct Leader {
     scheduler: Scheduler,
     unconfirmed: Unconfirmed,
     waiting_clients: WaitingClients,
-    admission_control: AdmissionControl,
     announcer: Announcer,
     transmitter: Transmitter,
     watchers: Vec<Watcher>,
@@ -117,7 +114,6 @@ impl Leader {
             scheduler: Scheduler::new(committed, seed),
             unconfirmed: Unconfirmed::default(),
             waiting_clients: WaitingClients::default(),
-            admission_control: AdmissionControl::new(),
             announcer: Announcer::default(),
             transmitter: Transmitter::new(committed, context.now),
             watchers: Vec::new(),
@@ -139,7 +135,6 @@ impl Leader {
     pub fn repack(&mut self, committed: &State) {
         self.draft.repack(committed);
         self.queued_offers = self.queued_offers.clone();
-        self.admission = self.admission.clone();
         self.scheduler = self.scheduler.clone();
         self.waiting_clients = self.waiting_clients.clone();
         self.transmitter = self.transmitter.clone();
@@ -148,11 +143,12 @@ impl Leader {
         self.outputs.shrink_to_fit();
     }
 
-    /// Offered launches are not counted. Otherwise enough of them would saturate the node and cause
-    /// each other to be refused for ever.
+    /// See `admission.rs`. Offered launches are not counted. Otherwise enough of them would saturate
+    /// the thread and cause each other to be refused for ever.
     pub fn agents_under_way(&self) -> usize {
         let arrivals = self.queued_offers.len() - self.queued_launches;
-        self.transmitter.queueing_agents() + self.scheduler.len() + arrivals
+        let to_run = self.scheduler.len() + arrivals;
+        to_run + self.draft.starting_agents() + self.transmitter.queueing_agents()
     }
 
     pub fn programs_not_proposed(&self) -> impl Iterator<Item = ProgramHash> + '_ {
@@ -343,7 +339,7 @@ impl Leader {
         let work = if has_work { Some(now) } else { alarm };
         let watchers = self.watchers.iter().map(|watcher| watcher.due);
         let watcher = watchers.chain(self.waiting_clients.next_deadline()).min();
-        let start = self.draft.state().queue.oldest().map(|_| self.admission_control.next_try(now));
+        let start = self.draft.state().queue.oldest().map(|_| self.admission.next_try(now));
         if self.is_halted() {
             return self.draft.next_deadline(now).into_iter().chain(watcher).min();
         }

@@ -13,7 +13,7 @@ use std::time::Duration;
 use waypoint_machine::RefusalReason;
 
 use super::Leader;
-use super::backpressure::{Backpressure, Share};
+use super::admission::{Destinations, PARTS_PER_AGENT, weight};
 use crate::ids::{Moment, PlaceId, Sequence};
 use crate::message::{Advice, Body, Cargo, CargoKind, Message, Verdict};
 use crate::place::{Context, Output};
@@ -28,12 +28,6 @@ const UNANNOUNCED_BYTES_MAX: usize = 256 << 10;
 const UNANNOUNCED_TO_FULL_BYTES_MAX: usize = 1 << 10;
 const FIRST_RETRY_AFTER: Duration = Duration::from_millis(500);
 const RETRY_AFTER_MAX: Duration = Duration::from_secs(2);
-/// For backpressure, an agent counts as one more agent for each this many bytes. It takes fewer large
-/// agents to keep a node busy, and the images of those that wait end up in checkpoints and at the lazy
-/// follower.
-const WEIGHT_STEP_BYTES: usize = 4 << 10;
-/// The weight is capped, so that a few very large agents do not saturate the node.
-const WEIGHT_MAX: usize = 16;
 const RETRIES_PER_TURN_MAX: usize = 256;
 
 type Key = (PlaceId, Sequence);
@@ -44,7 +38,9 @@ pub struct Transmitter {
     timers: BTreeSet<(Moment, Key)>,
     /// The shared timer: no offer that lacks a timer of its own is due before this moment.
     untimed_due: Option<Moment>,
-    backpressure: Backpressure,
+    /// The agents that wait for a verdict, as admission control counts them.
+    parts: usize,
+    destinations: Destinations,
     /// The places whose last verdict on an agent was that they are full.
     full: BTreeSet<PlaceId>,
 }
@@ -57,15 +53,19 @@ struct Attempts {
     probes: u32,
     /// How many probes had been sent when the cargo was last sent.
     probes_before_cargo: u32,
-    /// How many agents the offer counts as for backpressure.
-    weight: u8,
-    share: Share,
+    /// How many agents the offer stands for, which is none unless it is a hop.
+    weight: u16,
+    /// What it adds to the transmitter's count at present.
+    parts: u16,
+    /// The offer is only crossing a wide area so far. When it is due, it begins to count, and is not
+    /// retried yet.
+    is_in_transit: bool,
 }
 
-fn weight(cargo: &Cargo) -> u8 {
-    match cargo.kind() {
-        CargoKind::Hop => (1 + cargo.size_bytes() / WEIGHT_STEP_BYTES).min(WEIGHT_MAX) as u8,
-        CargoKind::Launch | CargoKind::Letter => 0,
+impl Attempts {
+    fn new(now: Moment, weight: u16) -> Attempts {
+        let (probes, probes_before_cargo, parts, is_in_transit) = (0, 0, 0, false);
+        Attempts { since: now, due: now, probes, probes_before_cargo, weight, parts, is_in_transit }
     }
 }
 
@@ -75,18 +75,14 @@ impl Transmitter {
     pub fn new(committed: &State, now: Moment) -> Transmitter {
         let mut transmitter = Transmitter::default();
         for (to, sequence, item) in committed.outbox.iter() {
-            let weight = u8::from(matches!(item, Item::Hop(_)));
-            let share = transmitter.backpressure.add_overdue(to, weight);
-            transmitter.track(
-                (to, sequence),
-                Attempts { since: now, due: now, probes: 0, probes_before_cargo: 0, weight, share },
-            );
+            let weight = u16::from(matches!(item, Item::Hop(_)));
+            transmitter.track((to, sequence), Attempts::new(now, weight));
         }
         transmitter
     }
 
     pub fn queueing_agents(&self) -> usize {
-        self.backpressure.agents()
+        self.parts.div_ceil(PARTS_PER_AGENT.into())
     }
 
     pub fn offered_for(&self, now: Moment, to: PlaceId, sequence: Sequence) -> Option<Duration> {
@@ -95,17 +91,28 @@ impl Transmitter {
 
     pub fn next_deadline(&self) -> Option<Moment> {
         let timer = self.timers.first().map(|(due, _)| *due);
-        [timer, self.untimed_due, self.backpressure.next_deadline()].into_iter().flatten().min()
+        timer.into_iter().chain(self.untimed_due).min()
     }
 
+    /// Tracks an offer with a timer of its own.
     fn track(&mut self, key: Key, attempts: Attempts) {
         self.timers.insert((attempts.due, key));
-        self.unsettled.insert(key, attempts);
+        self.insert(key, Attempts { is_in_transit: false, ..attempts });
+    }
+
+    fn insert(&mut self, key: Key, attempts: Attempts) {
+        let weight = if attempts.is_in_transit { 0 } else { attempts.weight };
+        let parts = self.destinations.parts(key.0, weight);
+        self.parts += usize::from(parts);
+        let earlier = self.unsettled.insert(key, Attempts { parts, ..attempts });
+        assert!(earlier.is_none(), "an offer is tracked twice");
     }
 
     fn untrack(&mut self, key: Key) -> Option<Attempts> {
         let attempts = self.unsettled.remove(&key)?;
+        self.parts -= usize::from(attempts.parts);
         if self.unsettled.is_empty() {
+            assert_eq!(self.parts, 0, "agents are counted that have no offer");
             (self.timers, self.untimed_due) = (BTreeSet::new(), None);
         }
         self.timers.remove(&(attempts.due, key));
@@ -126,20 +133,14 @@ impl Transmitter {
         let unannounced_max =
             if is_unwelcome { UNANNOUNCED_TO_FULL_BYTES_MAX } else { UNANNOUNCED_BYTES_MAX };
         let is_large = cargo.size_bytes() > unannounced_max;
-        let (due, weight) = (context.now + FIRST_RETRY_AFTER, weight(&cargo));
-        let share = self.backpressure.add(context, to, weight);
-        self.untimed_due.get_or_insert(due);
-        self.unsettled.insert(
-            key,
-            Attempts {
-                since: context.now,
-                due,
-                probes: u32::from(is_large),
-                probes_before_cargo: 0,
-                weight,
-                share,
-            },
-        );
+        let weight = if cargo.kind() == CargoKind::Hop { weight(cargo.size_bytes()) } else { 0 };
+        // A first hop counts at once, or a home could start any number of launches in the transit time.
+        let is_in_transit = !context.transit.is_zero()
+            && matches!(&cargo, Cargo::Agent(traveller) if traveller.boundary.hops > 0);
+        let due = context.now + if is_in_transit { context.transit } else { FIRST_RETRY_AFTER };
+        self.untimed_due = Some(self.untimed_due.map_or(due, |earliest| earliest.min(due)));
+        let (first, probes) = (Attempts::new(context.now, weight), u32::from(is_large));
+        self.insert(key, Attempts { due, probes, is_in_transit, ..first });
         let message =
             if is_large { probe(committed, key, &cargo, 1) } else { offer(committed, key, cargo) };
         Some(Output::Send { message, is_retry: false })
@@ -171,7 +172,6 @@ impl Transmitter {
     }
 
     pub fn retry(&mut self, committed: &State, now: Moment, outputs: &mut VecDeque<Output>) {
-        self.backpressure.advance(now);
         if self.untimed_due.take_if(|due| *due <= now).is_some() {
             self.timers.extend(self.unsettled.iter().map(|(key, attempts)| (attempts.due, *key)));
         }
@@ -180,14 +180,16 @@ impl Transmitter {
                 return;
             };
             let attempts = self.untrack(key).expect("each timer has its attempts");
-            self.backpressure.remove(attempts.share);
+            if attempts.is_in_transit {
+                self.track(key, Attempts { due: attempts.since + FIRST_RETRY_AFTER, ..attempts });
+                continue;
+            }
             // A fence empties a channel without any verdicts.
             let Some(cargo) = cargo(committed, key) else { continue };
             let probes = attempts.probes.saturating_add(1);
             let pause = FIRST_RETRY_AFTER.saturating_mul(probes).min(RETRY_AFTER_MAX);
-            self.backpressure.hear_nothing(now, key.0, probes);
-            let share = self.backpressure.add_overdue(key.0, attempts.weight);
-            self.track(key, Attempts { due: now + pause, probes, share, ..attempts });
+            self.destinations.hear_nothing(now, key.0, probes);
+            self.track(key, Attempts { due: now + pause, probes, ..attempts });
             outputs.push_back(Output::Send {
                 message: probe(committed, key, &cargo, probes),
                 is_retry: true,
@@ -253,8 +255,7 @@ impl Leader {
         advice: Advice,
     ) {
         let Some(attempts) = self.transmitter.untrack((to, sequence)) else { return };
-        self.transmitter.backpressure.remove(attempts.share);
-        self.transmitter.backpressure.hear_verdict(now, to, attempts.probes, advice.is_impaired);
+        self.transmitter.destinations.hear_verdict(now, to, attempts.probes, advice.is_impaired);
         match self.draft.state().outbox.get(to, sequence) {
             Some(Item::Hop(_)) => {
                 let was_full = verdict == Verdict::Refused(RefusalReason::Full);
@@ -266,7 +267,7 @@ impl Leader {
                     let held = Duration::from_micros(advice.held_micros.into());
                     self.outputs.push_back(Output::Hopped(now.since(attempts.since + held)));
                 }
-                self.admission.hear_of_neighbour(now, was_full, advice.is_crowded)
+                self.admission.hear_verdict(now, was_full, advice)
             }
             Some(Item::Launch(claimed)) => {
                 let key = &claimed.launch.terms.launch;

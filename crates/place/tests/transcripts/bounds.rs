@@ -114,12 +114,12 @@ fn launch_500_sleepers(world: &mut World) {
 #[test]
 fn a_saturated_home_records_launches_but_lets_them_go_only_at_a_trickle() {
     let mut world = World::new();
-    world.set_saturated(true);
+    world.set_load_percent(100);
     launch_500_sleepers(&mut world);
     world.pass(1.0);
     // The three places share a trickle of 50 a second.
     assert!((15..=18).contains(&world.summary(A).agents), "{:?}", world.summary(A));
-    world.set_saturated(false);
+    world.set_load_percent(0);
     world.pass(0.3);
     assert_eq!(world.summary(A).agents, 500);
 }
@@ -127,10 +127,23 @@ fn a_saturated_home_records_launches_but_lets_them_go_only_at_a_trickle() {
 #[test]
 fn a_place_that_is_congested_for_good_still_lets_a_trickle_of_launches_start() {
     let mut world = World::new();
-    world.set_congested(true);
+    world.set_load_percent(1000);
     launch_500_sleepers(&mut world);
     world.pass(2.0);
     assert!((10..=101).contains(&world.summary(A).agents), "{:?}", world.summary(A));
+}
+
+#[test]
+fn a_home_starts_launches_more_slowly_as_the_load_grows() {
+    let started = [49, 85, 91, 97].map(|load_percent| {
+        let mut world = World::new();
+        world.set_load_percent(load_percent);
+        launch_500_sleepers(&mut world);
+        world.pass(1.0);
+        world.summary(A).agents
+    });
+    assert_eq!(started[0], 500);
+    assert!(started.windows(2).all(|pair| pair[0] > pair[1] * 3 / 2), "{started:?}");
 }
 
 /// If the long run drew afresh, only a quarter of the steps would be long.

@@ -88,7 +88,7 @@ fn a_launch_is_acknowledged_only_once_its_first_place_has_it() {
 #[test]
 fn a_launch_that_a_full_home_refuses_leaves_its_id_free() {
     let mut world = World::new();
-    world.set_saturated(true);
+    world.set_load_percent(100);
     world.set_capacity(A, 0);
     let large = NewLaunch {
         arguments: format!("[\"{}\"]", "x".repeat(32 << 20)).into(),

@@ -52,8 +52,7 @@ struct Surroundings {
     backstop: &'static dyn Backstop,
     now: Moment,
     hints: Hints,
-    is_saturated: bool,
-    is_congested: bool,
+    load_percent: usize,
     short_of_room: Option<PlaceId>,
     /// How far ahead the wall clock of each place is.
     skews: [Duration; 3],
@@ -81,8 +80,7 @@ impl Surroundings {
             }),
             programs: &self.programs,
             hints: &self.hints,
-            is_saturated: self.is_saturated,
-            is_congested: self.is_congested,
+            load_percent: self.load_percent,
             is_impaired: false,
             transit: Duration::ZERO,
             backstop: self.backstop,
@@ -114,8 +112,7 @@ impl World {
                 backstop: &(),
                 now: Moment(0),
                 hints: Hints::default(),
-                is_saturated: false,
-                is_congested: false,
+                load_percent: 0,
                 short_of_room: None,
                 skews: Default::default(),
                 directory,
@@ -314,16 +311,12 @@ impl World {
         self.around.backstop = backstop;
     }
 
-    pub fn set_congested(&mut self, is_congested: bool) {
-        self.around.is_congested = is_congested;
-    }
-
     pub fn set_short_of_room(&mut self, at: Option<PlaceId>) {
         self.around.short_of_room = at;
     }
 
-    pub fn set_saturated(&mut self, is_saturated: bool) {
-        self.around.is_saturated = is_saturated;
+    pub fn set_load_percent(&mut self, load_percent: usize) {
+        self.around.load_percent = load_percent;
     }
 
     pub fn set_clock_ahead(&mut self, at: PlaceId, seconds: u64) {

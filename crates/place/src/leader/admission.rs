@@ -1,0 +1,186 @@
+//! Admission control: when a home starts the launches that wait in its queue.
+//!
+//! A launch that has not started costs almost nothing, so overload is handled here, and running agents
+//! are never slowed. There is one rule: **a home leaves a gap between two starts, and the gap grows with
+//! the load.** The load is the number of agents that are *under way* at the places that share the home's
+//! thread. Each place counts its own, and the host adds them up ([`Context::load_percent`]).
+//!
+//! An agent is under way while it waits to run, while the record that starts it is uncommitted, and while
+//! it waits for a verdict. A start therefore shows in the load at once, and a bottleneck anywhere soon
+//! slows every home. But a wait for a verdict is a sign of overload only if fewer launches would shorten
+//! it, so [`Destinations`] discounts the agents that are bound for a broken place.
+//!
+//! The same gap keeps launches from filling places. Two full places can refuse each other's agents for
+//! ever, so launches give way long before a place is full enough to refuse hops.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crate::ids::{Moment, PlaceId};
+use crate::message::Advice;
+use crate::place::Context;
+use crate::state::State;
+
+/// Below this load there is no gap. A thread with more is *saturated*: it has enough to keep it busy.
+pub const SATURATED_PERCENT: usize = 50;
+/// How many times the gap doubles between saturation and full load.
+const DOUBLINGS: usize = 16;
+/// At full load, all homes together still start one launch in this time. Otherwise a few large agents
+/// that never end would keep all others out for ever.
+const TRICKLE_GAP: Duration = Duration::from_millis(20);
+/// How often a home with waiting launches looks at the load again. Unused time carries over for as long.
+const RECHECK_INTERVAL: Duration = Duration::from_millis(20);
+/// Launches may fill the upper half of a place no faster than this.
+const UPPER_HALF_FILL_TIME: Duration = Duration::from_secs(2);
+/// How long a refusal is remembered. This is longer than the longest backoff of `travel`.
+const REFUSAL_MEMORY: Duration = Duration::from_secs(3);
+const CROWDING_MEMORY: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Default)]
+pub struct Admission {
+    /// The moment from which the next gap is measured.
+    last_start: Option<Moment>,
+    next_try: Moment,
+    /// Until then, some agent here is taken to be waiting for room elsewhere.
+    refused_until: Moment,
+    /// Until then, some place that agents go to from here is taken to be over half full.
+    crowded_until: Moment,
+}
+
+impl Admission {
+    /// Notes the verdict on a hop from this place.
+    pub fn hear_verdict(&mut self, now: Moment, was_full: bool, advice: Advice) {
+        if was_full {
+            self.refused_until = now + REFUSAL_MEMORY;
+        }
+        if advice.is_crowded {
+            self.crowded_until = now + CROWDING_MEMORY;
+        }
+    }
+
+    /// Returns whether a launch may start now, and if so counts it as started.
+    pub fn admit(&mut self, state: &State, context: Context<'_>) -> bool {
+        let now = context.now;
+        self.next_try = now + RECHECK_INTERVAL;
+        let Some(gap) = self.gap(state, context) else { return false };
+        let due = self.last_start.filter(|_| !gap.is_zero()).map_or(now, |last| last + gap);
+        let is_due = due <= now;
+        if is_due {
+            self.last_start = Some(if now.since(due) <= RECHECK_INTERVAL { due } else { now });
+            self.next_try = now;
+        }
+        is_due
+    }
+
+    /// When a waiting launch should next ask to be admitted.
+    pub fn next_try(&self, now: Moment) -> Moment {
+        self.next_try.max(now)
+    }
+
+    /// The least time between two starts, or `None` if there is no room for any.
+    fn gap(&self, state: &State, context: Context<'_>) -> Option<Duration> {
+        let half = state.capacity.div_ceil(2);
+        let has_no_room = context.is_short_of_room
+            || state.residents.agents() >= state.capacity
+            || state.residents.in_doubt() >= half
+            || (is_crowded(state) && context.now < self.refused_until);
+        if has_no_room {
+            return None;
+        }
+        let for_room = match is_crowded(state) || context.now < self.crowded_until {
+            true => UPPER_HALF_FILL_TIME.div_f64(half as f64),
+            false => Duration::ZERO,
+        };
+        let trickle = TRICKLE_GAP * context.directory.places().len() as u32;
+        let for_load = match context.load_percent.min(100) {
+            ..SATURATED_PERCENT => Duration::ZERO,
+            load => trickle / (1 << (DOUBLINGS * (100 - load) / (100 - SATURATED_PERCENT))),
+        };
+        Some(for_room.max(for_load))
+    }
+}
+
+pub fn is_crowded(state: &State) -> bool {
+    state.residents.agents() >= state.capacity.div_ceil(2)
+}
+
+/// An agent counts as one more agent for each this many bytes. It takes fewer large agents to keep a
+/// thread busy, and the images of those that wait end up in checkpoints and at the lazy follower.
+const WEIGHT_STEP_BYTES: usize = 4 << 10;
+/// The weight is capped, so that a few very large agents do not saturate the thread.
+const WEIGHT_MAX: usize = 16;
+
+/// How many agents one of this size counts as.
+pub fn weight(size_bytes: usize) -> u16 {
+    (1 + size_bytes / WEIGHT_STEP_BYTES).min(WEIGHT_MAX) as u16
+}
+
+/// Offers are counted in parts of an agent. An agent bound for an impaired place counts as one part.
+pub const PARTS_PER_AGENT: u16 = 32;
+/// A place is silent once an offer to it has been retried this often.
+const PROBES_BEFORE_SILENCE: u32 = 3;
+/// For this long after a verdict on such an offer, silence is treated as a long queue and not as a
+/// failure. Otherwise launches would keep adding to the queue.
+const SLOWNESS_MEMORY: Duration = Duration::from_secs(10);
+
+/// The destinations that are slow for a reason other than load.
+#[derive(Clone, Default)]
+pub struct Destinations {
+    broken: BTreeMap<PlaceId, Broken>,
+    slow_until: Moment,
+}
+
+#[derive(Clone, Copy)]
+enum Broken {
+    /// It has stopped answering. Its agents do not count until it next gives a verdict.
+    Silent,
+    /// It reports a slow disk or link. Its agents still count a little, so that an ever-growing queue
+    /// eventually stops launches.
+    Impaired { said_at: Moment },
+}
+
+impl Destinations {
+    /// How many parts an offer of this weight counts as.
+    pub fn parts(&self, to: PlaceId, weight: u16) -> u16 {
+        match self.broken.get(&to) {
+            None => weight * PARTS_PER_AGENT,
+            Some(Broken::Impaired { .. }) => weight,
+            Some(Broken::Silent) => 0,
+        }
+    }
+
+    pub fn hear_nothing(&mut self, now: Moment, from: PlaceId, probes: u32) {
+        let is_only_slow = now < self.slow_until
+            || matches!(self.broken.get(&from),
+                Some(Broken::Impaired { said_at }) if now.since(*said_at) < SLOWNESS_MEMORY);
+        if probes >= PROBES_BEFORE_SILENCE && !is_only_slow {
+            self.broken.insert(from, Broken::Silent);
+        }
+    }
+
+    pub fn hear_verdict(&mut self, now: Moment, from: PlaceId, probes: u32, is_impaired: bool) {
+        if is_impaired {
+            self.broken.insert(from, Broken::Impaired { said_at: now });
+            return;
+        }
+        self.broken.remove(&from);
+        if probes >= PROBES_BEFORE_SILENCE {
+            self.slow_until = now + SLOWNESS_MEMORY;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_long_queue_at_an_impaired_place_counts_for_as_long_as_it_gives_verdicts() {
+        let (slow, mut destinations) = (PlaceId(1), Destinations::default());
+        destinations.hear_verdict(Moment(0), slow, PROBES_BEFORE_SILENCE, true);
+        for (silence, parts) in [(Duration::from_secs(1), 1), (SLOWNESS_MEMORY, 0)] {
+            destinations.hear_nothing(Moment(0) + silence, slow, PROBES_BEFORE_SILENCE);
+            assert_eq!(destinations.parts(slow, 1), parts);
+        }
+    }
+}
