@@ -26,7 +26,6 @@ const CPYTHON: &str = "\
 /// If CPython has this builtin, what to do without it.
 pub fn remedy_for_missing(name: &str) -> Option<&'static str> {
     CPYTHON.split(' ').any(|builtin| builtin == name).then_some(match name {
-        "id" => "objects have no address, because they move: compare them with `is`",
         "eval" | "exec" | "compile" | "__import__" => {
             "all of a program's code is fixed when it is built: write a function, or use `json.loads`"
         }
@@ -34,8 +33,6 @@ pub fn remedy_for_missing(name: &str) -> Option<&'static str> {
             "an agent cannot reach its host: pass data as arguments, or keep it in a table"
         }
         "globals" | "locals" => "keep the values in a dict of your own",
-        "complex" => "use a pair of floats",
-        "bytearray" | "memoryview" => "use `bytes`, or a list of integers",
         "exit" | "quit" => "return from `main`",
         _ => "the language reference lists the builtins that there are",
     })

@@ -1,7 +1,7 @@
 //! Rejects the constructs that are Python but not the agent language, where syntax alone shows it.
 
 use ruff_python_ast::visitor::{self, Visitor};
-use ruff_python_ast::{self as ast, Expr, Number, Stmt};
+use ruff_python_ast::{self as ast, Expr, Stmt};
 use ruff_text_size::{Ranged, TextRange};
 
 use crate::diagnostic::Reporter;
@@ -73,12 +73,8 @@ impl<'t> Visitor<'t> for Subset<'_, '_> {
     }
 
     fn visit_expr(&mut self, expression: &'t Expr) {
-        match expression {
-            Expr::Await(_) => self.reporter.unsupported(expression, "`await`", INSTEAD_OF_ASYNC),
-            Expr::NumberLiteral(literal) if matches!(literal.value, Number::Complex { .. }) => {
-                self.reporter.unsupported(expression, "a complex number", "use a pair of floats");
-            }
-            _ => {}
+        if let Expr::Await(_) = expression {
+            self.reporter.unsupported(expression, "`await`", INSTEAD_OF_ASYNC);
         }
         visitor::walk_expr(self, expression);
     }

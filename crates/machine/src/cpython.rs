@@ -45,19 +45,25 @@ pub fn defines(class: Type, name: &str) -> bool {
         class != Object && class != Type && !class.is_exception() && !class.is_descriptor();
     let overrides = match name {
         "__doc__" | "__new__" => true,
-        "__reduce__" => matches!(class, Set | FrozenSet | BaseException | ImportError | OsError),
-        "__sizeof__" => matches!(class, Dict | FrozenSet | Int | List | Set | Str | Type),
-        "__init__" => !is_data || matches!(class, List | Dict | Set),
+        "__reduce_ex__" => class == ByteArray,
+        "__reduce__" => {
+            matches!(class, ByteArray | Set | FrozenSet | BaseException | ImportError | OsError)
+        }
+        "__sizeof__" => {
+            matches!(class, ByteArray | Dict | FrozenSet | Int | List | Set | Str | Type)
+        }
+        "__init__" => !is_data || matches!(class, ByteArray | List | Dict | Set),
         "__eq__" | "__ne__" | "__lt__" | "__le__" | "__gt__" | "__ge__" | "__hash__" => is_data,
         "__repr__" | "__getattribute__" => {
             is_data || matches!(class, Type | BaseException | StaticMethod | ClassMethod)
         }
         "__setattr__" | "__delattr__" => matches!(class, Type | BaseException),
-        "__format__" => matches!(class, Int | Float | Str),
+        "__format__" => matches!(class, Int | Float | Complex | Str),
         "__dir__" => class == Type,
         "__str__" => matches!(
             class,
             Str | Bytes
+                | ByteArray
                 | BaseException
                 | AttributeError
                 | ImportError

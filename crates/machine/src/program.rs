@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use foldhash::HashMap;
 
 use crate::bytecode::{Code, Constant, Op, Unit, verify};
-use crate::heap::{Id, Object, Region};
+use crate::heap::{Complex, Id, Object, Region};
 use crate::interpreter::{Fused, fuse, plain_arity};
 use crate::library;
 use crate::module::Provenance;
@@ -30,6 +30,8 @@ pub struct Program {
     pub(crate) globals: Vec<Value>,
     pub(crate) global_names: Vec<String>,
     pub(crate) objects: Vec<Object>,
+    /// The ids that frozen objects were given while their top levels ran.
+    pub(crate) ids: HashMap<Id, u64>,
     /// Long string constants are shared, so that equal names usually have equal bits.
     interned: HashMap<String, Value>,
     pub(crate) provenance: Provenance,
@@ -201,6 +203,10 @@ impl Program {
                     Err(_) => self.add_object(Object::BigInt(number.clone())),
                 },
                 Constant::Float(bits) => Value::float(f64::from_bits(*bits)),
+                Constant::Complex(parts) => {
+                    let [real, imag] = parts.map(f64::from_bits);
+                    self.add_object(Object::Complex(Complex { real, imag }))
+                }
                 Constant::Str(text) => self.intern(text),
                 Constant::Bytes(bytes) => self.add_object(Object::Bytes(bytes.clone().into())),
                 Constant::Tuple(items) => {

@@ -161,6 +161,11 @@ builtin_types! {
     NoSuchResource "NoSuchResource" < Exception,
     Traceback "traceback" < Object,
     StopAsyncIteration "StopAsyncIteration" < Exception,
+    ByteArray "bytearray" < Object,
+    ByteArrayIterator "bytearray_iterator" < Object,
+    MemoryView "memoryview" < Object,
+    MemoryIterator "memory_iterator" < Object,
+    Complex "complex" < Object,
 }
 
 impl Type {
@@ -191,7 +196,10 @@ impl Type {
             Int | Bool
                 | Float
                 | Str
+                | Complex
                 | Bytes
+                | ByteArray
+                | MemoryView
                 | List
                 | Tuple
                 | Dict

@@ -39,11 +39,14 @@ impl<'a> Generator<'a, '_> {
             Expr::NumberLiteral(number) => match number.value {
                 Number::Float(value) => Constant::Float(value.to_bits()),
                 Number::Int(_) => Constant::Int(self.integer(number)),
-                Number::Complex { .. } => Constant::None,
+                Number::Complex { real, imag } => Constant::Complex([real, imag].map(f64::to_bits)),
             },
             Expr::UnaryOp(negative) => match self.constant(&negative.operand) {
                 Constant::Int(value) => Constant::Int(-value),
                 Constant::Float(bits) => Constant::Float((-f64::from_bits(bits)).to_bits()),
+                Constant::Complex(parts) => {
+                    Constant::Complex(parts.map(|bits| (-f64::from_bits(bits)).to_bits()))
+                }
                 other => other,
             },
             Expr::Tuple(tuple) => {

@@ -3,7 +3,7 @@ count = 0
 
 def bump():
     count = 0
-    return id(count) + 2j, "\ud800"
+    return open(count), "\ud800"
 
 
 async def fetch():

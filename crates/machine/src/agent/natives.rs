@@ -99,11 +99,12 @@ impl Machine {
     fn movable(&self, value: Value) -> Result<Id> {
         let is_mutable = match self.heap.view(&value)? {
             View::List(_) | View::Dict(_) | View::Set(_) => true,
+            View::Bytes(_) => self.heap.is_byte_array(value),
             View::Instance(instance) => {
-                use Type::{Dict, List, Set};
+                use Type::{ByteArray, Dict, List, Set};
                 let is_plain = self.heap.plain(value)? == value;
                 let has_mutable_payload =
-                    matches!(self.heap.builtin_type_of(value)?, List | Dict | Set);
+                    matches!(self.heap.builtin_type_of(value)?, List | Dict | Set | ByteArray);
                 let is_by_value =
                     self.heap.class_attribute(instance.class, "__hash_fields__")?.is_some();
                 (is_plain || has_mutable_payload) && !is_by_value

@@ -98,4 +98,6 @@ pub enum Constant {
     /// A global of the prelude, a built-in class or a native function: `len`, `int`, `_extend`,
     /// `math.sqrt`.
     Builtin(String),
+    /// The bits of the real part and of the imaginary part.
+    Complex([u64; 2]),
 }

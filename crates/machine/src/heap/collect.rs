@@ -165,10 +165,12 @@ impl Heap {
                 *chars = used_chars;
             }
         }
-        self.marked_to_move.retain(|id| match id.region() {
+        let is_live = |id: &Id| match id.region() {
             Region::Young => marks.young.get(id.index()) == Some(&true),
             _ => marks.restored.get(id.index()) != Some(&false),
-        });
+        };
+        self.marked_to_move.retain(is_live);
+        self.identities.get_mut().of_objects.retain(|id, _| is_live(id));
         let count = marks.young.iter().rposition(|is_live| *is_live).map_or(0, |last| last + 1);
         self.young.truncate(count);
         // Only after a spike: a small heap would fill the room again at once.
@@ -192,6 +194,8 @@ impl Object {
         match self {
             Object::List(items) => _ = release_spare_room(items),
             Object::Dict(dict) | Object::Set(dict) => dict.release_spare_room(),
+            // What was dropped from the front is not known, so only a copy is sure to release it.
+            Object::ByteArray(array) if array.version != 0 => array.bytes = array.bytes[..].into(),
             _ => {}
         }
     }

@@ -16,7 +16,7 @@ use std::sync::OnceLock;
 use hashbrown::HashTable;
 
 use super::key::{hash_str, is_simple};
-use super::{ENTRY_BYTES, Heap, OBJECT_BYTES, Object, VALUE_BYTES, View};
+use super::{Demand, ENTRY_BYTES, Heap, OBJECT_BYTES, Object, VALUE_BYTES, View};
 use crate::error::{Cause, Result, unsupported};
 use crate::value::Value;
 
@@ -279,7 +279,7 @@ impl Heap {
     /// A custom key may claim to equal a built-in one with the same hash, as `Fraction(1) == 1`.
     #[cold]
     fn check_no_custom_key_matches(&self, dict: &Dict, key: Value) -> Result<()> {
-        match self.python_hash(key)? {
+        match self.python_hash(key, Demand::Existing)? {
             Some(hash) if !self.custom_positions(dict, hash)?.is_empty() => {
                 Err(Cause::CustomKey.into())
             }
@@ -307,7 +307,7 @@ impl Heap {
         if dict.custom_keys() < dict.len() {
             self.charge(dict.entries.len())?;
             for position in dict.positions().filter(|at| dict.custom_hash_at(*at).is_none()) {
-                match self.python_hash(dict.entries[position].0) {
+                match self.python_hash(dict.entries[position].0, Demand::Existing) {
                     Ok(own) if own == Some(hash) => positions.push(position),
                     // A key may have changed into something that cannot be hashed.
                     Err(error) if error.is_fatal() => return Err(error),

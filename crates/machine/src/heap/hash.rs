@@ -19,17 +19,28 @@ use crate::value::Value;
 /// Numbers are hashed modulo this prime.
 const MODULUS: u64 = (1 << 61) - 1;
 const INFINITY_HASH: i64 = 314_159;
+const IMAGINARY_FACTOR: i64 = 1_000_003;
 /// This bounds the recursion.
 const NESTING_MAX: usize = 100;
 
+/// Which values a caller wants the hash of. Any other gives `None`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Demand {
+    /// Every value. An object that is hashed by its identity is given an id.
+    Any,
+    /// Those whose hash the program can have seen already.
+    Existing,
+    /// Those whose hash is CPython's.
+    Numeric,
+}
+
 impl Heap {
-    /// `hash(value)`, or `None` if that would depend on an object's identity. It fails with
-    /// [`crate::error::Cause::CustomKey`] if only the program can tell.
-    pub fn python_hash(&self, value: Value) -> Result<Option<i64>> {
-        self.nested_hash(value, 0)
+    /// `hash(value)`. It fails with [`crate::error::Cause::CustomKey`] if only the program can tell.
+    pub fn python_hash(&self, value: Value, demand: Demand) -> Result<Option<i64>> {
+        self.nested_hash(value, demand, 0)
     }
 
-    fn nested_hash(&self, value: Value, depth: usize) -> Result<Option<i64>> {
+    fn nested_hash(&self, value: Value, demand: Demand, depth: usize) -> Result<Option<i64>> {
         if depth > NESTING_MAX {
             return Err(unsupported(format!("the hash of a value nested over {NESTING_MAX} deep")));
         }
@@ -38,20 +49,27 @@ impl Heap {
             self.charge_bytes(key.bytes())?;
         }
         Ok(match key {
-            Key::Bits(bits) => self.hash_of_bits(bits)?,
+            Key::Bits(bits) => self.hash_of_bits(bits, demand)?,
             Key::BigInt(number) => Some(hash_of_big_int(&number)),
+            Key::Str(_) | Key::Bytes(_) if demand == Demand::Numeric => None,
             Key::Str(text) => Some(hash_of_bytes(text.as_bytes())),
             Key::Bytes(bytes) => Some(hash_of_bytes(bytes)),
-            Key::Set(members) => self.hash_of_members(members, depth)?,
+            Key::Set(members) => self.hash_of_members(members, demand, depth)?,
             // Its receiver counts by identity, so only its function is hashed.
             Key::Compound(class, parts) if class.as_type() == Some(Type::Method) => {
-                self.hash_of_bits(parts[0])?
+                self.hash_of_bits(parts[0], demand)?
+            }
+            Key::Compound(class, parts) if class.as_type() == Some(Type::Complex) => {
+                let part = |at: usize| parts[at].as_float().and_then(hash_of_float).unwrap_or(0);
+                Some(valid_hash(part(1).wrapping_mul(IMAGINARY_FACTOR).wrapping_add(part(0))))
             }
             Key::Compound(_, parts) => {
                 self.charge_for_parts(value, parts.len())?;
                 let mut hashes = Vec::with_capacity(parts.len());
                 for part in parts {
-                    let Some(hash) = self.nested_hash(part, depth + 1)? else { return Ok(None) };
+                    let Some(hash) = self.nested_hash(part, demand, depth + 1)? else {
+                        return Ok(None);
+                    };
                     hashes.push(hash);
                 }
                 Some(hash_of_tuple(&hashes))
@@ -60,18 +78,24 @@ impl Heap {
     }
 
     /// The hash of a small value, or of an object that equals only itself. A class or a function has a name to go by.
-    pub fn hash_of_bits(&self, value: Value) -> Result<Option<i64>> {
-        if value
-            .as_object()
-            .is_some_and(|id| matches!(self.get_or_tombstone(id), Ok(Object::Moved)))
-        {
-            return Ok(None);
+    pub fn hash_of_bits(&self, value: Value, demand: Demand) -> Result<Option<i64>> {
+        let by_identity = || {
+            let identity = match demand {
+                Demand::Any => Some(self.identity(value.as_object()?)),
+                Demand::Existing => self.known_identity(value.as_object()?),
+                Demand::Numeric => None,
+            };
+            identity.map(|identity| valid_hash(identity.hash as i64))
+        };
+        if matches!(self.peek(value), Some(Object::Moved)) {
+            return Ok(by_identity());
         }
         let name = match self.view(&value)? {
             View::Int(number) => {
                 return Ok(Some(signed(number < 0, number.unsigned_abs() % MODULUS)));
             }
-            View::Float(number) => return Ok(hash_of_float(number)),
+            View::Float(number) => return Ok(hash_of_float(number).or_else(by_identity)),
+            _ if demand == Demand::Numeric => return Ok(None),
             View::Str(text) => text,
             View::None | View::NotImplemented | View::Ellipsis => self.type_name(value),
             View::Type(class) => class.name(),
@@ -81,7 +105,7 @@ impl Heap {
             View::Other(Object::Function(it)) => {
                 &self.program.routine(it.routine).code.qualified_name
             }
-            _ => return Ok(None),
+            _ => return Ok(by_identity()),
         };
         if !is_simple(value) {
             self.charge_bytes(name.len())?;
@@ -90,13 +114,18 @@ impl Heap {
     }
 
     /// The hash of a frozenset, which never calls the program: a custom member's hash is stored with it.
-    pub fn hash_of_members(&self, members: &Dict, depth: usize) -> Result<Option<i64>> {
+    pub fn hash_of_members(
+        &self,
+        members: &Dict,
+        demand: Demand,
+        depth: usize,
+    ) -> Result<Option<i64>> {
         self.charge(1 + members.entries().len())?;
         self.check_keys_unchanged(members)?;
         let mut combined = 0u64;
         for position in members.positions() {
             let hash = match members.custom_hash_at(position) {
-                None => self.nested_hash(members.entries()[position].0, depth + 1)?,
+                None => self.nested_hash(members.entries()[position].0, demand, depth + 1)?,
                 stored => stored,
             };
             let Some(hash) = hash.map(|hash| hash as u64) else { return Ok(None) };

@@ -410,7 +410,14 @@ impl Heap {
             }
             View::BigInt(number) => Key::BigInt(std::borrow::Cow::Borrowed(number)),
             View::Str(text) if !value.is_short_str() => Key::Str(text),
+            View::Bytes(_) if self.is_byte_array(value) => return Err(self.unhashable(value)),
             View::Bytes(bytes) => Key::Bytes(bytes),
+            View::Other(Object::MemoryView(_)) => return Err(Cause::CustomKey.into()),
+            View::Other(Object::Complex(number)) => match [number.real, number.imag] {
+                parts if parts.iter().any(|part| part.is_nan()) => Key::Bits(value),
+                [real, 0.0] => float_as_key(real),
+                parts => compound(Type::Complex, parts.into_iter().map(Value::float).collect()),
+            },
             View::Tuple(items) => compound(Type::Tuple, items.into()),
             View::FrozenSet(members) => Key::Set(members),
             View::Range(range) => compound(Type::Range, range_parts(range)),

@@ -9,10 +9,12 @@
 
 mod ancestry;
 mod attributes;
+mod buffer;
 mod collect;
 mod dict;
 mod fuel;
 mod hash;
+mod identity;
 mod key;
 mod make;
 mod module_state;
@@ -26,7 +28,8 @@ pub use ancestry::ANCESTORS_MAX;
 pub use attributes::Access;
 pub use dict::Dict;
 pub use fuel::{Fuel, count_as_spent, fuel_spent_on_this_thread};
-pub use hash::{hash_of_tuple, valid_hash};
+pub use hash::{Demand, hash_of_tuple, valid_hash};
+pub use identity::{Identities, Identity};
 pub use key::{check_identity, is_simple};
 pub use module_state::Changed;
 pub use object::*;
@@ -112,6 +115,8 @@ pub struct Heap {
     class_cache: attributes::ClassCache,
     /// The objects that `move` has marked.
     pub marked_to_move: foldhash::HashSet<Id>,
+    /// It is a cell because hashing, which only reads the heap, can give an object its id.
+    pub identities: std::cell::RefCell<Identities>,
     /// Live bytes at the last collection, plus all that was allocated since.
     used_bytes: usize,
     /// How much may be in use before the next collection.
@@ -136,6 +141,7 @@ impl Heap {
             module_state: Default::default(),
             class_cache,
             marked_to_move: Default::default(),
+            identities: Default::default(),
             used_bytes: 0,
             threshold_bytes,
             limit_bytes,
@@ -280,8 +286,12 @@ impl Heap {
             let Ok(object) = self.get_mut(*id) else { continue };
             // Iterators and views point straight at the list or table inside an instance.
             if let Object::Instance(instance) = std::mem::replace(object, Object::Moved)
-                && let Ok(Some(payload @ (Object::List(_) | Object::Dict(_) | Object::Set(_)))) =
-                    self.object_mut(instance.payload)
+                && let Ok(Some(
+                    payload @ (Object::List(_)
+                    | Object::Dict(_)
+                    | Object::Set(_)
+                    | Object::ByteArray(_)),
+                )) = self.object_mut(instance.payload)
             {
                 *payload = Object::Moved;
             }

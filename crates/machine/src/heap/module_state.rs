@@ -64,6 +64,7 @@ impl Program {
             && self.objects.get(id.index()).is_some_and(|object| {
                 matches!(object, List(_) | Dict(_) | Set(_) | Iterator(_) | Cell(_) | Generator(_))
                     || matches!(object, Function(_) | Class(_) | Instance(_) | Exception(_))
+                    || matches!(object, ByteArray(_) | MemoryView(_))
             })
     }
 }
@@ -175,6 +176,7 @@ impl Heap {
     pub fn is_sent_by_value(&self, frozen: Id) -> bool {
         use Object::*;
         match self.get_or_tombstone(frozen) {
+            Ok(Complex(_)) => false,
             Ok(Str { .. } | Bytes(_) | BigInt(_) | Range(_) | WideRange(_) | Nan { .. }) => false,
             Ok(Function(_) | Class(_) | Property { .. } | StaticMethod(_) | ClassMethod(_)) => {
                 false

@@ -1,6 +1,6 @@
 //! Everything that lives on the heap.
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use num_bigint::BigInt;
 
 use super::{Dict, Id};
@@ -34,6 +34,9 @@ pub enum Object {
         chars: usize,
     },
     Bytes(Bytes),
+    ByteArray(ByteArray),
+    MemoryView(MemoryView),
+    Complex(Complex),
     List(Vec<Value>),
     Tuple(Box<[Value]>),
     Dict(Dict),
@@ -81,6 +84,36 @@ pub enum Object {
         class: Value,
         receiver: Value,
     },
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct ByteArray {
+    /// This type can drop bytes from its front in constant time, as CPython's can.
+    pub bytes: BytesMut,
+    /// It changes with the length, so that a view can tell that it is out of date.
+    pub version: u32,
+}
+
+/// Items at equal distances in some bytes. Its fields are checked against them at each use.
+#[derive(Clone, Copy, Debug)]
+pub struct MemoryView {
+    /// What the program made the view of, or `None` once the view is released.
+    pub owner: Value,
+    /// The offset of the first item, and the distance from each item to the next, in bytes.
+    pub start: i64,
+    pub stride: i64,
+    pub count: u32,
+    /// The [`ByteArray::version`] of the owner when the view was made.
+    pub version: u32,
+    /// The items' code in the module `struct`.
+    pub format: u8,
+    pub is_readonly: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Complex {
+    pub real: f64,
+    pub imag: f64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -205,6 +238,7 @@ impl Object {
             Object::Str { text, .. } => text.len(),
             Object::StrPrefix { bytes, .. } => *bytes,
             Object::Bytes(bytes) => bytes.len(),
+            Object::ByteArray(array) => array.bytes.len(),
             Object::List(items) => items.len() * VALUE_BYTES,
             Object::Tuple(items) => items.len() * VALUE_BYTES,
             Object::Dict(dict) | Object::Set(dict) | Object::FrozenSet(dict) => dict.size_bytes(),
@@ -226,7 +260,8 @@ impl Object {
         let mut all = |values: &[Value]| values.iter().copied().for_each(&mut visit);
         match self {
             Object::Free | Object::Moved | Object::BigInt(_) | Object::Range(_) => {}
-            Object::Nan { .. } => {}
+            Object::Nan { .. } | Object::Complex(_) | Object::ByteArray(_) => {}
+            Object::MemoryView(view) => all(&[view.owner]),
             Object::WideRange(bounds) => all(bounds),
             Object::Str { .. } | Object::Bytes(_) => {}
             Object::StrPrefix { buffer, .. } => all(&[Value::object(*buffer)]),

@@ -20,6 +20,7 @@ pub enum View<'a> {
     BigInt(&'a BigInt),
     Float(f64),
     Str(&'a str),
+    /// A `bytes` or a `bytearray`.
     Bytes(&'a [u8]),
     List(&'a [Value]),
     Tuple(&'a [Value]),
@@ -66,6 +67,7 @@ impl Heap {
                 _ => return Err(fault("a string has lost its buffer")),
             },
             Object::Bytes(bytes) => View::Bytes(bytes),
+            Object::ByteArray(array) => View::Bytes(&array.bytes),
             Object::List(items) => View::List(items),
             Object::Tuple(items) => View::Tuple(items),
             Object::Dict(dict) => View::Dict(dict),
@@ -231,6 +233,7 @@ impl Heap {
             View::Int(_) | View::BigInt(_) => Type::Int,
             View::Float(_) => Type::Float,
             View::Str(_) => Type::Str,
+            View::Bytes(_) if self.is_byte_array(value) => Type::ByteArray,
             View::Bytes(_) => Type::Bytes,
             View::List(_) => Type::List,
             View::Tuple(_) => Type::Tuple,
@@ -287,6 +290,8 @@ impl Heap {
 fn type_of_other(object: &Object) -> Result<Type> {
     use super::DictPart;
     Ok(match object {
+        Object::Complex(_) => Type::Complex,
+        Object::MemoryView(_) => Type::MemoryView,
         Object::Slice { .. } => Type::Slice,
         Object::WideRange(_) => Type::Range,
         Object::DictView { part: DictPart::Keys, .. } => Type::DictKeys,

@@ -12,7 +12,7 @@ use foldhash::HashSet;
 
 use super::codec::Decoder;
 use super::header::{self, Magic};
-use super::restore::read_marks;
+use super::restore::{read_identities, read_marks};
 use super::save::Continuation;
 use super::{Context, Encoder, Locals};
 use crate::error::{Result, fault, type_error};
@@ -51,9 +51,7 @@ impl Machine {
         let mut encoder = self.encoder(Magic::Parcel);
         encoder.copies_frozen_data = true;
         encoder.value(value);
-        encoder.trace()?;
-        self.write_marks(&mut encoder);
-        let reached = encoder.numbering.count();
+        let reached = self.finish_parcel(&mut encoder, &[])?;
         self.finish_capture(encoder, reached, &HashSet::default())
     }
 
@@ -61,20 +59,23 @@ impl Machine {
     pub(crate) fn capture_task(&self, task: Value) -> Result<Captured> {
         let mut encoder = self.encoder(Magic::Parcel);
         encoder.value(task);
-        let reached = self.trace_with_module_state(&mut encoder)?;
+        let reached = self.finish_parcel(&mut encoder, &self.heap.changes_as_values())?;
         self.finish_capture(encoder, reached, &HashSet::default())
     }
 
     /// Completes a parcel whose roots have been written. Returns how many objects they reach without
     /// going through the module state.
-    fn trace_with_module_state(&self, encoder: &mut Encoder) -> Result<u32> {
+    fn finish_parcel(&self, encoder: &mut Encoder, changes: &[Value]) -> Result<u32> {
         encoder.trace()?;
         self.write_marks(encoder);
-        let (reached, changes) = (encoder.numbering.count(), self.heap.changes_as_values());
-        if !changes.is_empty() {
-            encoder.sequence(&changes);
-            encoder.trace()?;
-            self.write_marks(encoder);
+        let (reached, end) = (encoder.numbering.count(), encoder.output.bytes.len());
+        encoder.sequence(changes);
+        encoder.trace()?;
+        self.write_marks(encoder);
+        let identities_start = encoder.output.bytes.len();
+        self.write_identities(encoder);
+        if changes.is_empty() && encoder.output.bytes.len() == identities_start {
+            encoder.output.bytes.truncate(end);
         }
         Ok(reached)
     }
@@ -85,8 +86,9 @@ impl Machine {
         let limit_bytes = std::mem::replace(&mut self.heap.limit_bytes, usize::MAX);
         let mut encoder = self.encoder(Magic::Parcel);
         encoder.sequence(values);
-        let parcel =
-            self.trace_with_module_state(&mut encoder).map(|_| header::seal(encoder.finish().0));
+        let parcel = self
+            .finish_parcel(&mut encoder, &self.heap.changes_as_values())
+            .map(|_| header::seal(encoder.finish().0));
         self.heap.limit_bytes = limit_bytes;
         parcel
     }
@@ -128,7 +130,11 @@ impl Machine {
         if !roots.input.rest.is_empty() {
             (changes, marks) = (roots.sequence()?, read_marks(&mut roots)?);
         }
+        let identities = read_identities(&mut roots)?;
         roots.input.finish()?;
+        let own = self.heap.identities.get_mut();
+        own.of_objects.extend(identities.of_objects);
+        own.last_id = own.last_id.max(identities.last_id);
         self.heap.marked_to_move.extend(marks);
         Ok((value, changes))
     }

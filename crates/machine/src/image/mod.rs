@@ -20,6 +20,7 @@ mod save;
 mod tests;
 
 pub use codec::{Arena, Context, Encoder, Externals, Leaf, Locals, Names};
+pub(crate) use restore::read_identities;
 pub use save::History;
 
 use crate::error::{Cause, Interrupt};

@@ -9,7 +9,7 @@ use super::codec::Decoder;
 use super::header::{self, Magic};
 use super::{History, ImageError, frames};
 use crate::error;
-use crate::heap::Id;
+use crate::heap::{Id, Identities, Identity};
 use crate::machine::{Budget, Machine};
 
 use crate::program::Program;
@@ -37,7 +37,9 @@ impl Machine {
         let changes = roots.sequence()?;
         let marks = read_marks(&mut roots)?;
         let history = History { traced_bytes: roots.input.size()?, credit: roots.input.size()? };
+        let identities = read_identities(&mut roots)?;
         roots.input.finish()?;
+        *machine.heap.identities.get_mut() = identities;
         machine.heap.marked_to_move.extend(marks);
         machine.heap.restore(arena, history);
         if !changes.is_empty() {
@@ -60,4 +62,20 @@ impl Machine {
 
 pub(super) fn read_marks(roots: &mut Decoder) -> error::Result<Vec<Id>> {
     (0..roots.input.count()?).map(|_| roots.local()).collect()
+}
+
+/// Reads what [`Machine::write_identities`] wrote, which is the last of the roots.
+pub(crate) fn read_identities(roots: &mut Decoder) -> error::Result<Identities> {
+    let mut identities = Identities::default();
+    if roots.input.rest.is_empty() {
+        return Ok(identities);
+    }
+    identities.last_id = roots.input.unsigned()?;
+    for _ in 0..roots.input.count()? {
+        let object = roots.local()?;
+        let id = identities.last_id.wrapping_sub(roots.input.unsigned()?);
+        let hash = roots.input.unsigned()? ^ Identity::with_id(id).hash;
+        identities.of_objects.insert(object, Identity { id, hash });
+    }
+    Ok(identities)
 }

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use super::header::{self, Magic};
 use super::{Encoder, ImageError, frames};
 use crate::error::{Cause, Result};
-use crate::heap::{Heap, VALUE_BYTES};
+use crate::heap::{Heap, Id, Identity, Region, VALUE_BYTES};
 use crate::machine::Machine;
 use crate::stack::Frame;
 use crate::value::Value;
@@ -115,7 +115,37 @@ impl Machine {
         let history = history.unwrap_or(History { traced_bytes: encoder.size_bytes(), credit: 0 });
         encoder.output.count(history.traced_bytes);
         encoder.output.count(history.credit);
+        self.write_identities(encoder);
         Ok(reached)
+    }
+
+    /// The ids and hashes of the objects that were written, unless nothing ever had one. A message has
+    /// only their hashes, because its receiver gives them new ids.
+    pub(crate) fn write_identities(&self, encoder: &mut Encoder) {
+        let (identities, is_message) = (self.heap.identities.borrow(), encoder.copies_frozen_data);
+        let numbered =
+            |(id, identity): (&Id, &Identity)| Some((encoder.numbering.get(*id)?, *identity));
+        let mut written: Vec<_> = identities.of_objects.iter().filter_map(numbered).collect();
+        if is_message {
+            let copied = encoder.numbering.queue().iter().filter(|id| {
+                id.region() == Region::Frozen && self.heap.may_be_hashed_by_identity(**id)
+            });
+            written.extend(copied.filter_map(|id| numbered((id, &self.heap.known_identity(*id)?))));
+        }
+        let last_id = if is_message { 0 } else { identities.last_id };
+        if written.is_empty() && last_id == 0 {
+            return;
+        }
+        written.sort_unstable_by_key(|(number, _)| *number);
+        encoder.output.unsigned(last_id);
+        encoder.output.count(written.len());
+        for (number, Identity { id, hash }) in written {
+            let id = if is_message { 0 } else { id };
+            encoder.output.unsigned(number.into());
+            // As differences, both are usually short.
+            encoder.output.unsigned(last_id.wrapping_sub(id));
+            encoder.output.unsigned(hash ^ Identity::with_id(id).hash);
+        }
     }
 
     /// The objects that `move` has marked, of those that were written.

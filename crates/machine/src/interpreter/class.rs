@@ -37,6 +37,9 @@ pub const NATIVES: &[Native] = &[
     Native::static_method("float.__new__", object_new),
     Native::static_method("str.__new__", object_new),
     Native::static_method("bytes.__new__", object_new),
+    Native::static_method("bytearray.__new__", object_new),
+    Native::static_method("memoryview.__new__", object_new),
+    Native::static_method("complex.__new__", object_new),
     Native::static_method("list.__new__", object_new),
     Native::static_method("tuple.__new__", object_new),
     Native::static_method("dict.__new__", object_new),
@@ -247,7 +250,7 @@ fn object_new(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let has_own = is_data(builtin)
         || builtin.is_exception()
         || builtin.is_descriptor()
-        || matches!(builtin, Type::Bool | Type::Type);
+        || matches!(builtin, Type::Bool | Type::Type | Type::MemoryView);
     if !is_own && (has_own || args.name != "object.__new__") {
         return Err(args.error(&format!("cannot make a '{}'", machine.heap.class_name(class)?)));
     }
@@ -286,7 +289,7 @@ fn new_payload(
     let builtin = machine.heap.builtin_ancestor(class)?;
     let mut arguments = vec![Value::builtin_type(builtin)];
     let mut keywords = &[][..];
-    if !matches!(builtin, Type::List | Type::Dict | Type::Set) {
+    if !matches!(builtin, Type::List | Type::Dict | Type::Set | Type::ByteArray) {
         arguments.extend(args.positional);
         // These three take no keywords, and leave them to a subclass's own `__init__`.
         let leaves_keywords = matches!(builtin, Type::Float | Type::Tuple | Type::FrozenSet)

@@ -195,7 +195,7 @@ def _subclass_fromkeys(cls, keys, value=None, /):
 
 
 def _subclass_fromhex(cls, text, /):
-    return cls(bytes.fromhex(text))
+    return cls((bytes if issubclass(cls, bytes) else bytearray).fromhex(text))
 
 
 def _subscript_class(cls, key):

@@ -51,7 +51,10 @@ fn new_class(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 /// The built-in classes whose instances can be the payload of a subclass's.
 pub(super) fn is_data(class: Type) -> bool {
     use crate::types::Type::*;
-    matches!(class, Int | Float | Str | Bytes | List | Tuple | Dict | Set | FrozenSet)
+    matches!(
+        class,
+        Int | Float | Complex | Str | Bytes | ByteArray | List | Tuple | Dict | Set | FrozenSet
+    )
 }
 
 fn too_many_ancestors() -> crate::error::Interrupt {

@@ -33,8 +33,9 @@ pub(super) fn native_member(class: Type, name: &str) -> Result<Option<NativeId>>
 
 /// Whether this is the `__hash__` of a built-in class that sets it to `None`.
 pub(super) fn lacks_hash(class: Type, name: &str) -> bool {
-    use Type::{Dict, DictItems, DictKeys, List, Set, Slice};
-    name == "__hash__" && matches!(class, List | Dict | Set | Slice | DictKeys | DictItems)
+    use Type::{ByteArray, Dict, DictItems, DictKeys, List, Set, Slice};
+    name == "__hash__"
+        && matches!(class, ByteArray | List | Dict | Set | Slice | DictKeys | DictItems)
 }
 
 impl Machine {
@@ -83,7 +84,7 @@ impl Machine {
             _ if class.as_type() == native.owner() => None,
             "int.from_bytes" => Some("_number_from_bytes"),
             "float.fromhex" => Some("_number_fromhex"),
-            "bytes.fromhex" => Some("_subclass_fromhex"),
+            "bytes.fromhex" | "bytearray.fromhex" => Some("_subclass_fromhex"),
             "dict.fromkeys" => Some("_subclass_fromkeys"),
             _ => None,
         };

@@ -3,7 +3,7 @@
 use super::stand_in::is_same_object;
 use crate::bytecode::{BinaryOp, Comparison, UnaryOp};
 use crate::error::{Result, key_error, type_error};
-use crate::heap::View;
+use crate::heap::{Object, View};
 use crate::library::{container, number, text};
 use crate::machine::Machine;
 use crate::types::Type;
@@ -73,6 +73,7 @@ impl Machine {
             View::Bool(truth) => truth,
             View::Int(number) => number != 0,
             View::Float(number) => number != 0.0,
+            View::Other(Object::Complex(number)) => number.real != 0.0 || number.imag != 0.0,
             _ if self.heap.special(value, "__len__")?.is_some() => self.length(value)? != 0,
             View::Range(range) => range.len() != 0,
             _ => container::length(self, plain)? != Some(0),
@@ -128,7 +129,7 @@ impl Machine {
         // Concatenation and repetition are what CPython tries last.
         let is_sequence = matches!(
             self.heap.builtin_type_of(left)?,
-            Type::List | Type::Tuple | Type::Str | Type::Bytes
+            Type::List | Type::Tuple | Type::Str | Type::Bytes | Type::ByteArray
         );
         let is_sequence_op = is_sequence && matches!(op, BinaryOp::Add | BinaryOp::Multiply);
         let reflects_first =
@@ -201,7 +202,7 @@ impl Machine {
     fn adds_itself_to_list(&self, op: BinaryOp, left: Value, right: Value) -> Result<bool> {
         Ok(op == BinaryOp::Add
             && self.heap.special(right, "__radd__")?.is_some()
-            && self.heap.builtin_type_of(left)? == Type::List)
+            && matches!(self.heap.builtin_type_of(left)?, Type::List | Type::ByteArray))
     }
 
     pub(super) fn builtin_in_place(

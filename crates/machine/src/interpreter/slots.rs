@@ -20,6 +20,9 @@ macro_rules! slots {
         pub const FLOAT: &[Native] = natives!(slot "float.slot" $($table)*);
         pub const STR: &[Native] = natives!(slot "str.slot" $($table)*);
         pub const BYTES: &[Native] = natives!(slot "bytes.slot" $($table)*);
+        pub const BYTE_ARRAY: &[Native] = natives!(slot "bytearray.slot" $($table)*);
+        pub const MEMORY_VIEW: &[Native] = natives!(slot "memoryview.slot" $($table)*);
+        pub const COMPLEX: &[Native] = natives!(slot "complex.slot" $($table)*);
         pub const LIST: &[Native] = natives!(slot "list.slot" $($table)*);
         pub const TUPLE: &[Native] = natives!(slot "tuple.slot" $($table)*);
         pub const DICT: &[Native] = natives!(slot "dict.slot" $($table)*);
@@ -82,6 +85,8 @@ pub(super) fn accepts(heap: &Heap, receiver: Value, other: Value) -> Result<bool
     use crate::types::Type::*;
     Ok(match (heap.builtin_type_of(receiver)?, heap.builtin_type_of(other)?) {
         (Int | Bool | Float, Int | Bool) | (Set | FrozenSet, Set | FrozenSet) => true,
+        (Complex, Int | Bool | Float) | (ByteArray, Bytes) => true,
+        (ByteArray, MemoryView) | (MemoryView, Bytes | ByteArray) => true,
         (DictKeys | DictItems, Set | FrozenSet | DictKeys | DictItems) => true,
         (receiver, other) => receiver == other,
     })
@@ -110,12 +115,17 @@ fn operate(machine: &mut Machine, args: Args<'_>, is_reflected: bool) -> Result<
     }
     let [receiver, other] = args.exactly()?;
     let receiver = machine.heap.plain(receiver)?;
-    let is_text = matches!(machine.heap.builtin_type_of(receiver)?, Type::Str | Type::Bytes);
+    let is_text = matches!(
+        machine.heap.builtin_type_of(receiver)?,
+        Type::Str | Type::Bytes | Type::ByteArray
+    );
     // `%` formats its right side as it is, by its own `__str__`.
     let is_formatting = op == BinaryOp::Modulo && is_text && !is_reflected;
     let other = if is_formatting { other } else { machine.heap.plain(other)? };
-    let is_number =
-        matches!(machine.heap.builtin_type_of(receiver)?, Type::Int | Type::Bool | Type::Float);
+    let is_number = matches!(
+        machine.heap.builtin_type_of(receiver)?,
+        Type::Int | Type::Bool | Type::Float | Type::Complex
+    );
     let needs_own_kind = is_number || (op == BinaryOp::Modulo && is_reflected);
     if needs_own_kind && !accepts(&machine.heap, receiver, other)? {
         return Ok(Value::NOT_IMPLEMENTED);

@@ -2,7 +2,7 @@
 # apart returns a list of the parts, or None if the subject does not match.
 
 # In `case int(x)`, the one positional pattern stands for the whole subject.
-_MATCH_WHOLE = (bool, bytes, dict, float, frozenset, int, list, set, str, tuple)
+_MATCH_WHOLE = (bool, bytearray, bytes, dict, float, frozenset, int, list, set, str, tuple)
 
 
 def _match_sequence(subject, count, has_star):

@@ -55,6 +55,7 @@ impl Machine {
         encoder.sequence(&Vec::from_iter(slots.map(|slot| self.heap.global(slot as u32))));
         encoder.sequence(changes);
         encoder.trace()?;
+        self.write_identities(&mut encoder);
         let (arena, externals) = encoder.finish();
         Ok((arena, externals.unwrap_or_default()))
     }
@@ -114,9 +115,7 @@ impl<'a> Owners<'a> {
 
     /// The module that owns a frozen object, and the object's position in it.
     fn member(&self, index: u32) -> Result<(u32, u32), ModuleError> {
-        let mut owned = (0..).zip(&self.program.provenance.owned_objects);
-        let found = owned
-            .find_map(|(module, owned)| Some((module, owned.binary_search(&index).ok()? as u32)));
+        let found = self.program.owner_of_object(index);
         found.ok_or_else(|| malformed("a frozen object belongs to no module"))
     }
 

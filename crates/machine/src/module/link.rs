@@ -8,9 +8,9 @@ use super::{
 };
 use crate::bytecode::Unit;
 use crate::heap::{Id, Object, Region};
-use crate::image::{Arena, Context, Externals, Locals, Names};
+use crate::image::{Arena, Context, Externals, Locals, Names, read_identities};
 use crate::machine::{Budget, Machine};
-use crate::program::{ModuleId, Program};
+use crate::program::{LinkedModule, ModuleId, Program};
 use crate::value::Value;
 
 /// A bound on the time that is spent finding modules by name.
@@ -58,10 +58,19 @@ impl Program {
         let Some(id) = value.as_object().filter(|id| id.region() == Region::Frozen) else {
             return false;
         };
-        let mut owned = self.modules.iter().zip(&self.provenance.owned_objects);
-        owned.any(|(module, owned)| {
-            module.is_library && owned.binary_search(&(id.index() as u32)).is_ok()
-        })
+        let owner = self.owner_of_object(id.index() as u32);
+        owner.is_some_and(|(module, _)| self.modules[module as usize].is_library)
+    }
+
+    /// The module that owns a frozen object, and the object's position in it.
+    pub(crate) fn owner_of_object(&self, index: u32) -> Option<(u32, u32)> {
+        let mut owned = (0..).zip(&self.provenance.owned_objects);
+        owned.find_map(|(module, owned)| Some((module, owned.binary_search(&index).ok()? as u32)))
+    }
+
+    /// The module whose top level has yet to run.
+    pub(crate) fn unbuilt_module(&self) -> Option<&LinkedModule> {
+        self.modules.last().filter(|_| self.provenance.unbuilt.is_some())
     }
 
     fn link_any(modules: &[Module]) -> Result<Program, ModuleError> {
@@ -200,7 +209,9 @@ impl Program {
         arena.decode_all(context, |object| objects.push(object))?;
         let mut roots = arena.roots(context, room_bytes);
         let (globals, changes) = (roots.sequence()?, roots.sequence()?);
+        let identities = read_identities(&mut roots)?.of_objects;
         roots.input.finish()?;
+        self.ids.extend(identities.into_iter().map(|(object, identity)| (object, identity.id)));
         if self.globals.len() + globals.len() != self.global_names.len() {
             return Err(malformed("it does not have a value for each global"));
         }

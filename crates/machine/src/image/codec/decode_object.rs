@@ -8,8 +8,8 @@ use super::{Decoder, kind};
 use crate::bytecode::Op;
 use crate::error::{Result, fault};
 use crate::heap::{
-    ANCESTORS_MAX, Class, Dict, DictPart, Exception, Function, Generator, GeneratorState, Instance,
-    Iter, Lineage, Object, Position, Range,
+    ANCESTORS_MAX, ByteArray, Class, Complex, Dict, DictPart, Exception, Function, Generator,
+    GeneratorState, Instance, Iter, Lineage, MemoryView, Object, Position, Range,
 };
 use crate::types::Type;
 use crate::value::{SHORT_STR_BYTES_MAX, Value};
@@ -32,6 +32,16 @@ impl<'a> Decoder<'a> {
         Ok(match self.input.byte()? {
             kind::STR => self.long_str()?,
             kind::BYTES => Object::Bytes(self.bytes()),
+            kind::BYTE_ARRAY => {
+                let version = self.input.index()?;
+                Object::ByteArray(ByteArray { version, bytes: self.contents().into() })
+            }
+            kind::MEMORY_VIEW => Object::MemoryView(self.memory_view()?),
+            kind::COMPLEX => {
+                let [real, imag] =
+                    [self.input.array()?, self.input.array()?].map(f64::from_le_bytes);
+                Object::Complex(Complex { real, imag })
+            }
             kind::POSITIVE_INT => self.big_int(Sign::Plus)?,
             kind::NEGATIVE_INT => self.big_int(Sign::Minus)?,
             kind::MOVED => Object::Moved,
@@ -154,6 +164,18 @@ impl<'a> Decoder<'a> {
             entries.push((key, if key.is_unbound() { Value::NONE } else { value(self)? }));
         }
         Ok(Dict::from_entries(entries))
+    }
+
+    fn memory_view(&mut self) -> Result<MemoryView> {
+        Ok(MemoryView {
+            owner: self.value()?,
+            start: self.input.signed()?,
+            stride: self.input.signed()?,
+            count: self.input.index()?,
+            version: self.input.index()?,
+            format: self.input.byte()?,
+            is_readonly: self.input.flag()?,
+        })
     }
 
     fn range(&mut self) -> Result<Range> {

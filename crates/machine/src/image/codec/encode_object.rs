@@ -6,7 +6,9 @@ use smallvec::SmallVec;
 use super::decode_object::{DICT_PARTS, GENERATOR_STATES};
 use super::{Encoder, kind};
 use crate::error::{Result, fault};
-use crate::heap::{Class, Dict, Exception, Function, Generator, Id, Iter, Object, Range};
+use crate::heap::{
+    Class, Dict, Exception, Function, Generator, Id, Iter, MemoryView, Object, Range,
+};
 use crate::value::Value;
 
 impl Encoder<'_> {
@@ -31,6 +33,15 @@ impl Encoder<'_> {
                 self.leaf(kind::STR, heap.str(&string)?.as_bytes());
             }
             Object::Bytes(bytes) => self.leaf(kind::BYTES, bytes),
+            Object::ByteArray(array) => {
+                self.kind(kind::BYTE_ARRAY).output.unsigned(array.version.into());
+                self.output.slice(&array.bytes);
+            }
+            Object::MemoryView(view) => self.kind(kind::MEMORY_VIEW).memory_view(view),
+            Object::Complex(number) => {
+                let parts = [number.real, number.imag].map(f64::to_le_bytes);
+                self.leaf(kind::COMPLEX, parts.as_flattened());
+            }
             Object::List(items) => self.items(kind::LIST, kind::FLAT_LIST, items),
             Object::Tuple(items) => self.items(kind::TUPLE, kind::FLAT_TUPLE, items),
             Object::Dict(dict) => self.kind(kind::DICT).dict(dict),
@@ -128,6 +139,13 @@ impl Encoder<'_> {
     fn set(&mut self, members: &Dict) {
         self.output.count(members.entries().len());
         members.entries().iter().for_each(|(member, _)| self.value(*member));
+    }
+
+    fn memory_view(&mut self, view: &MemoryView) {
+        self.value(view.owner);
+        [view.start, view.stride].into_iter().for_each(|it| self.output.signed(it));
+        [view.count, view.version].into_iter().for_each(|it| self.output.unsigned(it.into()));
+        self.output.slice(&[view.format, view.is_readonly.into()]);
     }
 
     fn range(&mut self, range: Range) {

@@ -82,6 +82,9 @@ mod kind {
     pub const WITH_SNAPSHOTS: u8 = 27;
     /// A class, and then its metaclass, its bases and its method resolution order.
     pub const CLASS_WITH_LINEAGE: u8 = 28;
+    pub const BYTE_ARRAY: u8 = 29;
+    pub const MEMORY_VIEW: u8 = 30;
+    pub const COMPLEX: u8 = 31;
 
     // A *flat* list or tuple is short, and holds only immediate data, so it is a leaf too. Its
     // count is added to its kind.

@@ -127,6 +127,11 @@ pub(super) fn item(heap: &Heap, container: Value, key: Value) -> Option<Value> {
         Object::Bytes(bytes) => {
             return Some(Value::int(bytes[position(key.as_int()?, bytes.len())?].into()));
         }
+        Object::ByteArray(array) => {
+            return Some(Value::int(
+                array.bytes[position(key.as_int()?, array.bytes.len())?].into(),
+            ));
+        }
         Object::Dict(dict) if heap.is_free_key(key) => return heap.lookup_bits(dict, key),
         _ => return None,
     };

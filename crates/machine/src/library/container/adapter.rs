@@ -186,6 +186,9 @@ fn reversed_plain(heap: &mut Heap, sequence: Value) -> Result<Value> {
         View::Tuple(items) => (Type::Reversed, items.len()),
         View::Str(text) => (Type::Reversed, text.len()),
         View::Bytes(bytes) => (Type::Reversed, bytes.len()),
+        View::Other(Object::MemoryView(view)) => {
+            (Type::Reversed, heap.viewed_bytes(view).map(|_| view.count as usize)?)
+        }
         View::Range(_) | View::Other(Object::WideRange(_)) => {
             if let View::Range(range) = heap.view(&sequence)?
                 && let Some(range) = super::range::reversed(range)

@@ -6,6 +6,7 @@ use num_bigint::BigInt;
 
 use crate::error::{Interrupt, Result, fault, raise, type_error, value_error};
 use crate::heap::{Heap, Iter, Object, View};
+use crate::library::text::memory_view;
 use crate::types::Type;
 use crate::value::Value;
 
@@ -82,8 +83,17 @@ pub fn next_native(heap: &mut Heap, iterator: Value) -> Result<Option<Value>> {
         Type::ListIterator
         | Type::TupleIterator
         | Type::BytesIterator
+        | Type::ByteArrayIterator
         | Type::StrIterator
         | Type::StrAsciiIterator => item_after(heap, &state)?,
+        Type::MemoryIterator => {
+            let item = memory_view::item_at(heap, state.source, state.position)?;
+            item.map(|item| (item, state.position + 1))
+        }
+        Type::Reversed if matches!(heap.peek(state.source), Some(Object::MemoryView(_))) => {
+            let position = state.position.saturating_sub(1);
+            memory_view::item_at(heap, state.source, position)?.map(|item| (item, position))
+        }
         Type::ListReverseIterator | Type::Reversed => item_before(heap, &state)?,
         _ => next_of_table(heap, &state)?,
     };

@@ -72,6 +72,9 @@ fn compare_by_twin(
         return Ok(None);
     }
     let twin = match (machine.heap.view(&left)?, machine.heap.view(&right)?) {
+        (View::Other(Object::MemoryView(_)), _) | (_, View::Other(Object::MemoryView(_))) => {
+            "_compare_buffers"
+        }
         (View::List(_) | View::Tuple(_), _) => "_compare_sequences",
         (View::Dict(_), _) => "_compare_dicts",
         (View::Other(Object::Slice { .. }), _) => "_compare_slices",
@@ -183,6 +186,14 @@ fn likeness<'a>(heap: &'a Heap, left: View<'a>, right: View<'a>) -> Result<Liken
         (View::Dict(left), View::Dict(right)) => {
             heap.check_keys_unchanged(left)?;
             return Ok(Likeness::Depends(Parts::Entries(left.entries(), right)));
+        }
+        (View::Other(Object::Complex(number)), other)
+        | (other, View::Other(Object::Complex(number))) => {
+            let equal = number::complex::equals(*number, other);
+            return Ok(equal.map_or(Likeness::Unrelated, Likeness::Known));
+        }
+        (View::Other(Object::MemoryView(_)), View::Other(Object::MemoryView(_))) => {
+            return Ok(Likeness::NeedsProgram);
         }
         (View::Range(left), View::Range(right)) => ranges_equal(left, right),
         (View::Other(Object::WideRange(_)), _) | (_, View::Other(Object::WideRange(_))) => {
@@ -310,7 +321,9 @@ fn order_of_leaves(heap: &Heap, left: View<'_>, right: View<'_>) -> Result<Optio
     let order = match (left, right) {
         (View::Str(left), View::Str(right)) => bytes(heap, left.as_bytes(), right.as_bytes())?,
         (View::Bytes(left), View::Bytes(right)) => bytes(heap, left, right)?,
-        (View::Other(Object::Slice { .. }), View::Other(Object::Slice { .. })) => {
+        (View::Bytes(_), View::Other(Object::MemoryView(_)))
+        | (View::Other(Object::MemoryView(_)), View::Bytes(_))
+        | (View::Other(Object::Slice { .. }), View::Other(Object::Slice { .. })) => {
             return Ok(Some(Order::NeedsProgram));
         }
         _ if is_set(left) && is_set(right) => match (members(heap, left)?, members(heap, right)?) {

@@ -1,4 +1,4 @@
-//! `hash`, and looking up keys whose class defines `__hash__`.
+//! `hash`, `id`, and looking up keys whose class defines `__hash__`.
 //!
 //! The heap never calls the program. When it meets a custom key, it fails with [`Cause::CustomKey`] before it
 //! changes anything. The methods here then ask the prelude's `_locate`, which calls `__hash__` and `__eq__` in
@@ -6,14 +6,20 @@
 //!
 //! [`Cause::CustomKey`]: crate::error::Cause::CustomKey
 
-use crate::error::{Interrupt, Result, fault, unsupported};
-use crate::heap::{View, hash_of_tuple, valid_hash};
+use crate::error::{Interrupt, Result, fault};
+use crate::heap::{Demand, View, hash_of_tuple, valid_hash};
 use crate::library::{Args, Native};
 use crate::machine::Machine;
 use crate::value::Value;
 
+const ID_FUEL: usize = 8;
+
 pub const NATIVES: &[Native] = &[
     Native::function("hash", hash),
+    Native::function("id", |machine, args| {
+        machine.heap.charge(ID_FUEL)?;
+        machine.heap.id_of(args.exactly::<1>()?[0]).map(Value::int)
+    }),
     // The last native of a name is the one that a lookup finds, so this one is reached only by its full name.
     Native::method("object.by_fields.__hash__", |machine, args| {
         machine.delegate("_hash_of_fields", &args.exactly::<1>()?)
@@ -23,10 +29,16 @@ pub const NATIVES: &[Native] = &[
     Native::method("float.__hash__", hash),
     Native::method("str.__hash__", hash),
     Native::method("bytes.__hash__", hash),
-    Native::method("tuple.__hash__", tuple_hash),
+    Native::method("tuple.__hash__", |machine, args| {
+        hash_or_delegate(machine, args, "_hash_of_items")
+    }),
+    Native::method("complex.__hash__", hash),
+    Native::method("memoryview.__hash__", |machine, args| {
+        hash_or_delegate(machine, args, "_hash_of_view")
+    }),
     Native::method("frozenset.__hash__", |machine, args| {
         let [members] = args.exactly()?;
-        known(machine.heap.hash_of_members(machine.heap.dict(members)?, 0)?)
+        known(machine.heap.hash_of_members(machine.heap.dict(members)?, Demand::Any, 0)?)
     }),
     Native::function("_combine_hashes", combine_hashes),
     Native::function("_entries", entries),
@@ -153,15 +165,20 @@ impl Machine {
     }
 }
 
+/// Every value has a hash when [`Demand::Any`] is asked for.
 fn known(hash: Option<i64>) -> Result<Value> {
-    hash.map(Value::int)
-        .ok_or_else(|| unsupported("`hash` of an object that is hashed by its identity"))
+    hash.map(Value::int).ok_or_else(|| fault("a value has no hash"))
 }
 
 fn hash(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    hash_or_delegate(machine, args, "_hash")
+}
+
+/// `twin` is the function of the prelude that takes over if the program has to be called.
+fn hash_or_delegate(machine: &mut Machine, args: Args<'_>, twin: &str) -> Result<Value> {
     let [value] = args.exactly()?;
-    match machine.heap.python_hash(value) {
-        Err(error) if error.is_custom_key() => machine.delegate("_hash", &[value]),
+    match machine.heap.python_hash(value, Demand::Any) {
+        Err(error) if error.is_custom_key() => machine.delegate(twin, &[value]),
         hash => known(hash?),
     }
 }
@@ -169,16 +186,8 @@ fn hash(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 fn object_hash(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [value] = args.exactly()?;
     match machine.heap.may_override(value)? {
-        true => known(machine.heap.hash_of_bits(value)?),
-        false => known(machine.heap.python_hash(value)?),
-    }
-}
-
-fn tuple_hash(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
-    let [items] = args.exactly()?;
-    match machine.heap.python_hash(items) {
-        Err(error) if error.is_custom_key() => machine.delegate("_hash_of_items", &[items]),
-        hash => known(hash?),
+        true => known(machine.heap.hash_of_bits(value, Demand::Any)?),
+        false => known(machine.heap.python_hash(value, Demand::Any)?),
     }
 }
 

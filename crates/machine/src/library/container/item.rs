@@ -8,7 +8,7 @@ use super::slice::{Selection, Span};
 use super::{range, set};
 use crate::error::{Interrupt, Result, key_error, raise, type_error, value_error};
 use crate::heap::{DictPart, Heap, Object, VALUE_BYTES, View};
-use crate::library::text;
+use crate::library::text::{self, byte_array, memory_view};
 use crate::machine::Machine;
 use crate::types::Type;
 use crate::value::Value;
@@ -22,6 +22,7 @@ pub fn get_item(machine: &mut Machine, container: Value, key: Value) -> Result<V
             Selection::Slice(span) => get_slice(&mut machine.heap, container, span),
         },
         View::Str(_) | View::Bytes(_) => text::get_item(machine, container, key),
+        View::Other(Object::MemoryView(_)) => memory_view::get_item(machine, container, key),
         View::Range(range) => range::get_item(machine, container, range, key),
         View::Other(Object::WideRange(_)) => machine.ask("_range_item", &[container, key]),
         _ => Err(refusal(&machine.heap, container, "is not subscriptable")),
@@ -43,6 +44,10 @@ pub fn set_item(machine: &mut Machine, container: Value, key: Value, value: Valu
                 set_slice(&mut machine.heap, container, span, items)
             }
         },
+        View::Bytes(_) if machine.heap.is_byte_array(container) => {
+            byte_array::set_item(machine, container, key, Some(value))
+        }
+        View::Other(Object::MemoryView(_)) => memory_view::set_item(machine, container, key, value),
         _ => refuse_change(machine, container, key, "does not support item assignment"),
     }
 }
@@ -59,6 +64,12 @@ pub fn delete_item(machine: &mut Machine, container: Value, key: Value) -> Resul
             }
             Selection::Slice(span) => delete_slice(&mut machine.heap, container, span),
         },
+        View::Bytes(_) if machine.heap.is_byte_array(container) => {
+            byte_array::set_item(machine, container, key, None)
+        }
+        View::Other(Object::MemoryView(view)) => {
+            machine.heap.viewed_bytes(view).and(Err(type_error("cannot delete memory")))
+        }
         _ => refuse_change(machine, container, key, "doesn't support item deletion"),
     }
 }
@@ -172,7 +183,9 @@ pub fn contains(machine: &mut Machine, container: Value, item: Value) -> Result<
             return view_contains(machine, container, dict, part, item);
         }
         View::Instance(_)
-        | View::Other(Object::Class(_) | Object::Iterator(_) | Object::Generator(_)) => None,
+        | View::Other(
+            Object::Class(_) | Object::Iterator(_) | Object::Generator(_) | Object::MemoryView(_),
+        ) => None,
         _ => {
             let class = heap.type_name(container);
             return Err(type_error(format!("argument of type '{class}' is not iterable")));
@@ -227,6 +240,9 @@ pub fn length(machine: &Machine, value: Value) -> Result<Option<u64>> {
         View::Dict(table) | View::Set(table) | View::FrozenSet(table) => table.len(),
         View::Str(_) => heap.char_count(value)?,
         View::Bytes(bytes) => bytes.len(),
+        View::Other(Object::MemoryView(view)) => {
+            heap.viewed_bytes(view).map(|_| view.count as usize)?
+        }
         View::Range(range) => return Ok(Some(range.len())),
         View::Other(Object::WideRange(_)) => {
             return Ok(Some(super::wide_range::Wide::read(heap, value)?.saturated_length()));

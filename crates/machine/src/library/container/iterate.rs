@@ -5,7 +5,7 @@
 //!
 //! | class | `source` | `extra` | `position` |
 //! |---|---|---|---|
-//! | list, tuple, bytes | the sequence | | the next index |
+//! | list, tuple, bytes, bytearray, memoryview | the sequence | | the next index |
 //! | str | the string | | the next offset in bytes |
 //! | reversed, of a list too | the sequence | | the index or offset just past the next item |
 //! | range | the stop | the step | the next value |
@@ -59,7 +59,11 @@ pub fn builtin_iter(machine: &mut Machine, value: Value) -> Result<Option<Value>
         View::Tuple(_) => Type::TupleIterator,
         View::Str(text) if heap.char_count(value)? == text.len() => Type::StrAsciiIterator,
         View::Str(_) => Type::StrIterator,
+        View::Bytes(_) if heap.is_byte_array(value) => Type::ByteArrayIterator,
         View::Bytes(_) => Type::BytesIterator,
+        View::Other(Object::MemoryView(view)) => {
+            heap.viewed_bytes(view).map(|_| Type::MemoryIterator)?
+        }
         View::Range(range) => return range_iterator(heap, range).map(Some),
         View::Other(Object::WideRange(_)) => {
             return super::wide_range::iterator(heap, value).map(Some);

@@ -79,6 +79,9 @@ pub fn in_place(
         (BinaryOp::Add, View::List(_)) => list::extend(machine, left, right, left).map(Some),
         (BinaryOp::Multiply, View::List(_)) => list::repeat_in_place(machine, left, right),
         (BinaryOp::Or, View::Dict(_)) => dict::update(machine, left, right, &[], left).map(Some),
+        (_, View::Bytes(_)) if machine.heap.is_byte_array(left) => {
+            super::text::byte_array::in_place(machine, op, left, right)
+        }
         (_, View::Set(_)) => set::in_place(machine, op, left, right),
         _ => Ok(None),
     }

@@ -3,7 +3,7 @@
 _identity = _native("records.identity")
 _namespace = _native("records.namespace")
 
-_IMMUTABLE = (type(None), bool, int, float, str, bytes, range, type, property, type(...),
+_IMMUTABLE = (type(None), bool, int, float, complex, str, bytes, range, type, property, type(...),
               type(NotImplemented), type(len), type(lambda: None))
 _PICKLING = ("__reduce_ex__", "__reduce__", "__getstate__", "__setstate__", "__getnewargs__", "__getnewargs_ex__")
 _defines = _native("records.defines")
@@ -17,7 +17,7 @@ def copy(x):
     cls = type(x)
     if cls in _IMMUTABLE or issubclass(cls, type) or cls in (tuple, frozenset, slice):
         return x
-    if cls in (list, dict, set):
+    if cls in (list, dict, set, bytearray):
         return x.copy()
     if _defines(x, "__copy__"):
         return x.__copy__()
@@ -41,6 +41,8 @@ def deepcopy(x, memo=None):
         duplicate = memo[key] = {}
         for name, value in x.items():
             duplicate[deepcopy(name, memo)] = deepcopy(value, memo)
+    elif cls is bytearray:
+        duplicate = x.copy()
     elif cls in (tuple, set, frozenset):
         duplicate = cls([deepcopy(item, memo) for item in x])
     elif _defines(x, "__deepcopy__"):
@@ -63,8 +65,10 @@ def _rebuild(x, copy_part, memo):
         duplicate = cls.__new__(cls, *copy_part(contents))
     elif isinstance(x, (set, frozenset)):
         duplicate = cls(copy_part(list(x)))
-    elif isinstance(x, (int, float, str, bytes, tuple)):
+    elif isinstance(x, (int, float, complex, str, bytes, tuple)):
         duplicate = cls.__new__(cls, copy_part(contents))
+    elif isinstance(x, bytearray):
+        duplicate = cls(contents)
     else:
         duplicate = cls.__new__(cls)
     memo[_identity(x)] = duplicate

@@ -31,9 +31,8 @@ fn absorb(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let heap = &mut machine.heap;
     let mut state = State::of(heap, state)?;
     let data = match heap.plain_view(&data)? {
-        View::Bytes(data) => data,
         View::Str(_) => return Err(type_error("Strings must be encoded before hashing")),
-        _ => return Err(type_error("object supporting the buffer API required")),
+        _ => heap.buffer(data)?,
     };
     heap.charge(data.len().div_ceil(BLOCK_BYTES) * FUEL_PER_BLOCK)?;
     state.absorb(data);

@@ -24,7 +24,7 @@ def _delete_item(container, key):
 
 
 def _concatenate(left, right):
-    if not isinstance(left, (str, bytes, list, tuple)):
+    if not isinstance(left, (str, bytes, bytearray, list, tuple)):
         _unsupported(f"operator.concat of a {type(left).__name__!r}")
     return left + right
 

@@ -6,7 +6,7 @@ use super::spec::Spec;
 use super::{Int, Number, convert, exact_int, float_methods, format_with, int, int_methods, parse};
 use crate::bytecode::BinaryOp;
 use crate::error::{Result, type_error, value_error};
-use crate::heap::{Heap, View};
+use crate::heap::{Heap, Object, View};
 use crate::library::{Args, Native, text};
 use crate::machine::Machine;
 use crate::value::Value;
@@ -109,8 +109,10 @@ fn text_to_parse<'a>(heap: &'a Heap, value: &'a Value) -> Result<Option<Cow<'a, 
     let pay = |bytes: usize| heap.charge(bytes / PARSED_BYTES_PER_FUEL);
     match heap.plain_view(value)? {
         View::Str(text) => pay(text.len()).map(|()| Some(parse::to_ascii(text))),
-        View::Bytes(bytes) => pay(bytes.len()).map(|()| Some(bytes.into())),
-        _ => Ok(None),
+        _ => heap
+            .bytes_like(*value)?
+            .map(|bytes| pay(bytes.len()).map(|()| bytes.into()))
+            .transpose(),
     }
 }
 
@@ -123,7 +125,11 @@ fn abs(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     if let Some(method) = machine.heap.special(value, "__abs__")? {
         return machine.delegate_method(method, value, &[]);
     }
-    match Number::of(machine.heap.plain_view(&value)?) {
+    let view = machine.heap.plain_view(&value)?;
+    if let View::Other(&Object::Complex(number)) = view {
+        return super::complex::absolute(number, &mut machine.heap);
+    }
+    match Number::of(view) {
         Some(Number::Int(_)) => int::absolute(&mut machine.heap, value),
         Some(Number::Float(float)) => machine.heap.new_float(float.abs()),
         None => {
@@ -165,6 +171,9 @@ fn pow(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
         return Ok(answer);
     }
     for operand in [base, exponent, modulus] {
+        if let View::Other(Object::Complex(_)) = machine.heap.plain_view(&operand)? {
+            return Err(value_error("complex modulo"));
+        }
         if Int::of(machine.heap.plain_view(&operand)?).is_none() {
             return Err(args.error("3rd argument not allowed unless all arguments are integers"));
         }

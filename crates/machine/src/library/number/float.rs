@@ -6,8 +6,8 @@ use num_traits::FromPrimitive;
 use super::convert::scaled_to_float;
 use super::{big, overflow, zero_division};
 use crate::bytecode::BinaryOp;
-use crate::error::{Result, fault, unsupported};
-use crate::heap::Heap;
+use crate::error::{Result, fault};
+use crate::heap::{Complex, Heap};
 use crate::value::Value;
 
 /// Rounding to more decimal places than this changes no float.
@@ -32,6 +32,10 @@ pub fn binary(heap: &mut Heap, op: BinaryOp, left: f64, right: f64) -> Result<Va
         BinaryOp::Divide => left / divisor("float division by zero")?,
         BinaryOp::FloorDivide => divide(left, divisor("float floor division by zero")?).0,
         BinaryOp::Modulo => divide(left, divisor("float modulo")?).1,
+        BinaryOp::Power if left < 0.0 && left.is_finite() && right.fract().abs() > 0.0 => {
+            let [base, exponent] = [left, right].map(|real| Complex { real, imag: 0.0 });
+            return super::complex::power(heap, base, exponent);
+        }
         BinaryOp::Power => power(left, right)?,
         BinaryOp::DivMod => {
             let (quotient, remainder) = divide(left, divisor("float divmod()")?);
@@ -61,15 +65,13 @@ fn divide(dividend: f64, divisor: f64) -> (f64, f64) {
     (if quotient - floor > 0.5 { floor + 1.0 } else { floor }, remainder)
 }
 
-/// `base ** exponent`.
+/// `base ** exponent`, where that is real.
 pub fn power(base: f64, exponent: f64) -> Result<f64> {
     let result = pxfm::f_pow(base, exponent);
     if result.is_finite() || !base.is_finite() || !exponent.is_finite() {
         Ok(result)
     } else if base == 0.0 {
         Err(zero_division("0.0 cannot be raised to a negative power"))
-    } else if result.is_nan() {
-        Err(unsupported("a complex number (a negative number to a fractional power)"))
     } else {
         Err(overflow("(34, 'Numerical result out of range')"))
     }

@@ -109,7 +109,7 @@ fn format_char(heap: &Heap, int: Int<'_>, spec: &Spec) -> Result<String> {
     spec.pad(heap, Align::Right, "", character.encode_utf8(&mut [0; 4]))
 }
 
-fn format_float(heap: &Heap, number: f64, spec: &Spec) -> Result<String> {
+pub(super) fn format_float(heap: &Heap, number: f64, spec: &Spec) -> Result<String> {
     if spec.precision > Some(i32::MAX as usize) {
         return Err(value_error("precision too big"));
     }

@@ -1,11 +1,12 @@
-//! Integers and floats.
+//! Integers, floats and complex numbers.
 //!
 //! Every result is CPython's, bit for bit, but for the last digit of a transcendental function (see
 //! [`math`]). An integer that fits 64 bits never touches a `BigInt`. Work on those that do not is
-//! paid for beforehand, at the prices in [`big`]. There are no complex numbers.
+//! paid for beforehand, at the prices in [`big`].
 
 mod big;
 mod builtins;
+pub mod complex;
 mod convert;
 mod float;
 mod float_methods;
@@ -14,6 +15,7 @@ mod format;
 mod int;
 mod int_methods;
 pub mod math;
+pub mod packed;
 mod parse;
 pub mod spec;
 
@@ -29,13 +31,14 @@ pub use parse::{DECIMAL_DIGITS_MAX, too_many_digits};
 use super::Native;
 use crate::bytecode::{BinaryOp, UnaryOp};
 use crate::error::{Interrupt, Result, raise, type_error};
-use crate::heap::{Heap, View};
+use crate::heap::{Complex, Heap, Object, View};
 use crate::machine::Machine;
 use crate::types::Type;
 use crate::value::Value;
 
 pub const NATIVES: &[&[Native]] = &[
     builtins::NATIVES,
+    complex::NATIVES,
     int_methods::NATIVES,
     float_methods::NATIVES,
     math::NATIVES,
@@ -126,7 +129,9 @@ pub fn binary(
     let (left_view, right_view) = (heap.view(&left)?, heap.view(&right)?);
     let (Some(left_number), Some(right_number)) = (Number::of(left_view), Number::of(right_view))
     else {
-        return Ok(None);
+        let is_complex = |view| matches!(view, View::Other(Object::Complex(_)));
+        let has_complex = is_complex(left_view) || is_complex(right_view);
+        return if has_complex { complex::binary(heap, op, left, right) } else { Ok(None) };
     };
     match (op, left_view, right_view) {
         (BinaryOp::MatrixMultiply, ..) => return Ok(None),
@@ -151,7 +156,14 @@ pub fn unary(machine: &mut Machine, op: UnaryOp, operand: Value) -> Result<Optio
         (_, Some(Number::Int(_))) => int::unary(&mut machine.heap, op, operand).map(Some),
         (UnaryOp::Negative, Some(Number::Float(float))) => machine.heap.new_float(-float).map(Some),
         (UnaryOp::Positive, Some(Number::Float(_))) => Ok(Some(operand)),
-        _ => Ok(None),
+        _ => match (op, machine.heap.object(operand)?) {
+            (UnaryOp::Positive, Some(Object::Complex(_))) => Ok(Some(operand)),
+            (UnaryOp::Negative, Some(&Object::Complex(Complex { real, imag }))) => machine
+                .heap
+                .allocate(Object::Complex(Complex { real: -real, imag: -imag }))
+                .map(Some),
+            _ => Ok(None),
+        },
     }
 }
 

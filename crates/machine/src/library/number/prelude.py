@@ -3,7 +3,7 @@
 
 def _number_bytes(source):
     # Unlike bytes(), int.from_bytes() does not take an index to be a length.
-    if _special(source, "__bytes__") is not None:
+    if _special(source, "__bytes__") is not None or _is_buffer(source):
         return bytes(source)
     return bytes(iter(source))
 

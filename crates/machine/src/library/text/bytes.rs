@@ -1,4 +1,4 @@
-//! What only `bytes` has: its constructor, and hexadecimal.
+//! What `bytes` has and `str` has not: its constructor, and hexadecimal. `bytearray` shares them.
 
 use super::codec::encode;
 use super::kind::{Text, buffer, charge_units};
@@ -13,6 +13,17 @@ pub const NATIVES: &[Native] = &[
     Native::constructor("bytes()", construct),
     Native::method("bytes.hex", hex),
     Native::static_method("bytes.fromhex", from_hex),
+    Native::method("bytes.__bytes__", |_, args| Ok(args.exactly::<1>()?[0])),
+    Native::method("bytearray.hex", hex),
+    Native::method("memoryview.hex", hex),
+    Native::static_method("bytearray.fromhex", |machine, args| {
+        super::byte_array::like_bytes(machine, args, from_hex)
+    }),
+    Native::function("_is_buffer", |machine, args| {
+        let [value] = args.exactly()?;
+        let is_view = matches!(machine.heap.object(value)?, Some(Object::MemoryView(_)));
+        Ok(Value::bool(is_view || machine.heap.storage_of(value)?.is_some()))
+    }),
     Native::function("_byte", |machine, args| {
         Ok(Value::int(byte(machine, args.exactly::<1>()?[0])?.into()))
     }),
@@ -28,25 +39,42 @@ pub fn byte(machine: &mut Machine, value: Value) -> Result<u8> {
 pub fn as_bytes(machine: &mut Machine, value: Value) -> Result<Option<Value>> {
     let own = machine.ask_special(value, "__bytes__", &[])?;
     let bytes = machine.heap.plain(own.unwrap_or(value))?;
-    match machine.heap.view(&bytes)? {
-        View::Bytes(_) => Ok(Some(bytes)),
+    match machine.heap.object(bytes)? {
+        Some(Object::Bytes(_)) => Ok(Some(bytes)),
         _ if own.is_some() => Err(type_error("__bytes__ returned non-bytes")),
         _ => Ok(None),
     }
 }
 
 fn construct(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
-    let source = match args.bind([], ["source", "encoding", "errors"])?.1 {
-        [None, None, None] => return machine.heap.new_bytes(Vec::new()),
+    let arguments = args.bind([], ["source", "encoding", "errors"])?.1;
+    if let [Some(source), None, None] = arguments
+        && let Some(bytes) = as_bytes(machine, source)?
+    {
+        return Ok(bytes);
+    }
+    match contents_for(machine, args, arguments)? {
+        Ok(bytes) => machine.heap.new_bytes(bytes),
+        // Not asked for: the items may change the list, and a second try would then see another.
+        Err(items) => machine.delegate("_bytes_from_items", &[items]),
+    }
+}
+
+/// What the arguments of `bytes` or `bytearray` stand for, or else an iterable that only the prelude can
+/// read. May ask.
+pub fn contents_for(
+    machine: &mut Machine,
+    args: Args<'_>,
+    arguments: [Option<Value>; 3],
+) -> Result<std::result::Result<Vec<u8>, Value>> {
+    let source = match arguments {
+        [None, None, None] => return Ok(Ok(Vec::new())),
         [Some(source), None, None] => source,
         [Some(text), encoding @ Some(_), errors] => {
-            return encode(&mut machine.heap, text, [encoding, errors]);
+            encode(&mut machine.heap, text, [encoding, errors])?
         }
         _ => return Err(args.error("needs both a string and its encoding")),
     };
-    if let Some(bytes) = as_bytes(machine, source)? {
-        return Ok(bytes);
-    }
     if let View::Str(_) = machine.heap.plain_view(&source)? {
         return Err(type_error("string argument without an encoding"));
     }
@@ -54,20 +82,16 @@ fn construct(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
         let count = usize::try_from(machine.index_i64(source)?);
         let count = count.map_err(|_| value_error("negative count"))?;
         machine.heap.reserve(count)?;
-        return machine.heap.new_bytes(vec![0; count]);
+        return Ok(Ok(vec![0; count]));
     }
-    match from_plain_items(machine, source)? {
-        Some(bytes) => machine.heap.new_bytes(bytes),
-        // Not asked for: the items may change the list, and a second try would then see another.
-        None => machine.delegate("_bytes_from_items", &[source]),
-    }
+    Ok(plain_contents(machine, source)?.ok_or(source))
 }
 
-/// `None` unless the source is a list or a tuple of integers that all fit.
-fn from_plain_items(machine: &Machine, source: Value) -> Result<Option<Vec<u8>>> {
+/// `None` unless the source is a buffer, or a list or a tuple of integers that all fit.
+pub fn plain_contents(machine: &Machine, source: Value) -> Result<Option<Vec<u8>>> {
     let heap = &machine.heap;
     if !matches!(heap.object(source)?, Some(Object::List(_) | Object::Tuple(_))) {
-        return Ok(None);
+        return heap.copy_of_bytes(source);
     }
     let items = heap.items(source)?;
     heap.charge(items.len())?;
@@ -80,7 +104,7 @@ fn hex(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let group = group.map_or(Ok(1), |group| machine.index_i64(group))?;
     let heap = &mut machine.heap;
     let separator = separator.map(|separator| hex_separator(heap, separator)).transpose()?;
-    let bytes = <[u8]>::of(heap, &bytes)?;
+    let bytes = heap.gathered_bytes(bytes)?.unwrap_or_default();
     charge_units(heap, bytes.len())?;
     let mut out = buffer(heap, bytes.len().saturating_mul(2 + usize::from(separator.is_some())))?;
     let digits = |byte: &u8| [DIGITS[usize::from(byte >> 4)], DIGITS[usize::from(byte & 15)]];

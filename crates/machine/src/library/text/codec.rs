@@ -20,11 +20,14 @@ pub const NATIVES: &[Native] = &[
         let ([text], options) = args.bind([""], ["encoding", "errors"])?;
         encode(&mut machine.heap, text, options)
     }),
-    Native::method("bytes.decode", |machine, args| {
-        let ([bytes], options) = args.bind([""], ["encoding", "errors"])?;
-        decode(&mut machine.heap, bytes, options)
-    }),
+    Native::method("bytes.decode", decode_method),
+    Native::method("bytearray.decode", decode_method),
 ];
+
+fn decode_method(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let ([bytes], options) = args.bind([""], ["encoding", "errors"])?;
+    decode(&mut machine.heap, bytes, options)
+}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Encoding {
@@ -139,7 +142,10 @@ fn decode(heap: &mut Heap, source: Value, choices: [Option<Value>; 2]) -> Result
                     quote::escape(&mut out, byte.into());
                 }
             }
-            "strict" => return Err(problem.raise(heap, Type::UnicodeDecodeError, source)?),
+            "strict" => {
+                let copy = bytes.piece().store(heap)?;
+                return Err(problem.raise(heap, Type::UnicodeDecodeError, copy)?);
+            }
             _ => return Err(other_handler(handler)),
         }
     }

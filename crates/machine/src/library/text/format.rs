@@ -2,7 +2,7 @@
 
 use crate::bytecode::Conversion;
 use crate::error::{Result, type_error, value_error};
-use crate::heap::{Heap, View};
+use crate::heap::{Heap, Object, View};
 use crate::library::number::spec::{Align, Spec};
 use crate::library::{Native, number};
 use crate::machine::Machine;
@@ -41,7 +41,7 @@ impl Machine {
     pub(super) fn has_changing_text(&self, value: Value) -> Result<bool> {
         let is_flat =
             matches!(self.heap.view(&value)?, View::Str(_) | View::Bytes(_) | View::BigInt(_));
-        Ok(value.as_object().is_some() && !is_flat)
+        Ok(value.as_object().is_some() && (!is_flat || self.heap.is_byte_array(value)))
     }
 
     /// A conversion, by asking if `asks` and the text can change. See `with_stable_reads`.
@@ -84,6 +84,9 @@ pub fn builtin_format(machine: &mut Machine, value: Value, spec: Value) -> Resul
         View::Str(text) => format_str(heap, text, Spec::parse(spec)?)?,
         View::Bool(_) | View::Int(_) | View::BigInt(_) | View::Float(_) => {
             number::format(machine, heap.plain(value)?, spec)?
+        }
+        View::Other(Object::Complex(number)) => {
+            number::complex::format(heap, *number, &Spec::parse(spec)?)?
         }
         _ => {
             let class = heap.type_name(value);

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use super::unicode;
 use crate::error::{Result, fault};
-use crate::heap::{Heap, Object, View};
+use crate::heap::{Heap, Object};
 use crate::value::Value;
 
 const SCANNED_BYTES_PER_FUEL: usize = 4;
@@ -106,10 +106,7 @@ impl Text for [u8] {
 
     #[inline]
     fn of<'a>(heap: &'a Heap, value: &'a Value) -> Result<&'a [u8]> {
-        match heap.plain_view(value)? {
-            View::Bytes(bytes) => Ok(bytes),
-            _ => Err(heap.expected("a bytes-like object", *value)),
-        }
+        heap.buffer(*value)
     }
 
     fn build(heap: &mut Heap, bytes: Vec<u8>) -> Result<Value> {
@@ -185,12 +182,15 @@ pub fn charge_units(heap: &Heap, bytes: usize) -> Result<()> {
     heap.charge(bytes / SCANNED_BYTES_PER_FUEL)
 }
 
-/// Lists a method that both classes have.
+/// Lists a method that both classes have, and `bytearray` too.
 macro_rules! shared_methods {
     ($($name:literal => $body:ident $(::<$parameter:tt>)?,)*) => {
         &[$(
             Native::method(concat!("str.", $name), $body::<str $(, $parameter)?>),
             Native::method(concat!("bytes.", $name), $body::<[u8] $(, $parameter)?>),
+            Native::method(concat!("bytearray.", $name), |machine, args| {
+                super::byte_array::like_bytes(machine, args, $body::<[u8] $(, $parameter)?>)
+            }),
         )*]
     };
 }

@@ -100,6 +100,10 @@ pub fn label(heap: &Heap, value: Value) -> Result<String> {
         View::Type(_) | View::Other(Object::Class(_)) => {
             format!("<class '{}'>", class_path(heap, value)?)
         }
+        View::Other(Object::MemoryView(view)) if view.owner.is_none() => {
+            "<released memory>".to_owned()
+        }
+        View::Other(Object::MemoryView(_)) => "<memory>".to_owned(),
         View::Native(id) => native_label(id),
         View::Module(id) => format!("<module '{}'>", heap.program().module(id).name),
         View::Other(Object::Function(function)) => {

@@ -5,6 +5,7 @@
 //! From a value to its text there are three ways, each built on the one before: [`repr`], then `str`
 //! in [`convert`], then [`format`](mod@format), which [`template`] and [`percent`] use for their fields.
 
+pub mod byte_array;
 mod bytes;
 mod case;
 mod codec;
@@ -13,6 +14,7 @@ mod exception;
 mod format;
 mod kind;
 mod layout;
+pub mod memory_view;
 mod offset;
 mod pad;
 mod percent;
@@ -34,7 +36,9 @@ pub use sequence::{binary, contains, get_item};
 use super::Native;
 
 pub const NATIVES: &[&[Native]] = &[
+    byte_array::NATIVES,
     bytes::NATIVES,
+    memory_view::NATIVES,
     case::NATIVES,
     case::STR_NATIVES,
     codec::NATIVES,

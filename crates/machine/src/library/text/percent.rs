@@ -77,8 +77,8 @@ fn fill_once<T: Text + ?Sized>(
 fn is_mapping<T: Text + ?Sized>(heap: &Heap, operand: Value) -> Result<bool> {
     Ok(match heap.builtin_type_of(operand)? {
         Type::Tuple | Type::Str => false,
-        Type::Bytes => T::IS_STR,
-        Type::Dict | Type::List | Type::Range => true,
+        Type::Bytes | Type::ByteArray => T::IS_STR,
+        Type::MemoryView | Type::Dict | Type::List | Type::Range => true,
         _ => heap.special(operand, "__getitem__")?.is_some(),
     })
 }

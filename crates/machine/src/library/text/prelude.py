@@ -84,3 +84,41 @@ def _bytes_from_items(items):
     return bytes(made)
 
 
+
+def _extend_bytes(array, items, result):
+    bytearray.extend(array, _bytes_from_items(items))
+    return result
+
+
+def _initialize_bytes(array, items, result):
+    for item in items:
+        bytearray.append(array, item)
+    return result
+
+
+def _compare_buffers(symbol, left, right):
+    if symbol != "==" and symbol != "!=":
+        if type(left) is not bytearray and type(right) is not bytearray:
+            names = f"'{type(left).__name__}' and '{type(right).__name__}'"
+            raise TypeError(f"'{symbol}' not supported between instances of {names}")
+        return _comparison_holds(symbol, bytes(left), bytes(right))
+    try:
+        one, other = memoryview(left), memoryview(right)
+    except ValueError:
+        # A released view equals only itself.
+        return (left is right) == (symbol == "==")
+    if one.format == other.format == "B" or type(left) is bytearray:
+        return _comparison_holds(symbol, one.tobytes(), other.tobytes())
+    return _comparison_holds(symbol, one.tolist(), other.tolist())
+
+
+def _hash_of_view(view):
+    if repr(view) == "<released memory>":
+        _unsupported("the hash of a released `memoryview`")
+    if not view.readonly:
+        raise ValueError("cannot hash writable memoryview object")
+    if view.format not in ("B", "b", "c"):
+        raise ValueError("memoryview: hashing is restricted to formats 'B', 'b' or 'c'")
+    hash(view.obj)
+    return hash(view.tobytes())
+

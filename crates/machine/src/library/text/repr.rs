@@ -11,7 +11,7 @@ use foldhash::{HashMap, HashSet};
 use super::layout::{Contents, Layout, class_path, label, layout};
 use super::quote;
 use crate::error::{Cause, Interrupt, Resource, Result, raise};
-use crate::heap::{DictPart, Fuel, Id, View};
+use crate::heap::{DictPart, Fuel, Id, Object, View};
 use crate::library::number;
 use crate::machine::Machine;
 use crate::types::Type;
@@ -219,7 +219,10 @@ impl Writer<'_> {
             }
             View::Bytes(bytes) => {
                 self.pay_for_quoting(bytes)?;
-                quote::quote_bytes(self.out, bytes);
+                self.write_bytes(value, bytes);
+            }
+            View::Other(Object::Complex(number)) => {
+                self.out.push_str(&number::complex::format(heap, *number, &Default::default())?);
             }
             _ => match layout(heap, value)? {
                 Some(layout) => self.enter(layout)?,
@@ -227,6 +230,20 @@ impl Writer<'_> {
             },
         }
         Ok(())
+    }
+
+    fn write_bytes(&mut self, value: Value, bytes: &[u8]) {
+        let heap = &self.machine.heap;
+        if heap.builtin_type_of(value).ok() != Some(Type::ByteArray) {
+            return quote::quote_bytes(self.out, bytes);
+        }
+        let mut quoted = String::new();
+        quote::quote_bytes(&mut quoted, bytes);
+        // CPython escapes a single quote here even between double quotes.
+        if quoted.ends_with('"') {
+            quoted = quoted.replace('\'', "\\'");
+        }
+        self.out.extend([heap.type_name(value), "(", &quoted, ")"]);
     }
 
     fn pay_for_quoting(&self, text: &[u8]) -> Result<()> {
@@ -249,7 +266,7 @@ impl Writer<'_> {
                 return quote::quote_str(self.out, &text[..text.floor_char_boundary(bytes_max)]);
             }
             Ok(View::Bytes(bytes)) => {
-                return quote::quote_bytes(self.out, &bytes[..bytes.len().min(bytes_max)]);
+                return self.write_bytes(value, &bytes[..bytes.len().min(bytes_max)]);
             }
             // A program's own `repr` refuses an integer of over 4,300 digits.
             Ok(View::BigInt(number)) if self.whole.is_some() => {

@@ -27,11 +27,20 @@ pub fn binary(
     let classes = (machine.heap.builtin_type_of(left)?, machine.heap.builtin_type_of(right)?);
     match (op, classes) {
         (BinaryOp::Add, (Type::Str, Type::Str)) => machine.heap.concatenate(left, right).map(Some),
-        (BinaryOp::Add, (Type::Bytes, Type::Bytes)) => {
-            let heap = &mut machine.heap;
-            let (head, tail) = (<[u8]>::of(heap, &left)?, <[u8]>::of(heap, &right)?);
-            heap.reserve(head.len() + tail.len())?;
-            heap.new_bytes([head, tail].concat()).map(Some)
+        (BinaryOp::Add, (Type::Bytes, _)) => concatenate_bytes(&mut machine.heap, left, right),
+        (BinaryOp::Add, (Type::ByteArray, _)) => {
+            let joined = concatenate_bytes(&mut machine.heap, left, right)?;
+            as_byte_array(&mut machine.heap, joined)
+        }
+        (BinaryOp::Multiply, (Type::ByteArray, _) | (_, Type::ByteArray)) => {
+            let (array, count) =
+                if classes.0 == Type::ByteArray { (left, right) } else { (right, left) };
+            let repeated = repeat::<[u8]>(machine, array, count)?;
+            as_byte_array(&mut machine.heap, repeated)
+        }
+        (BinaryOp::Modulo, (Type::ByteArray, _)) => {
+            let filled = percent::fill::<[u8]>(machine, left, right)?;
+            as_byte_array(&mut machine.heap, Some(filled))
         }
         (BinaryOp::Multiply, (Type::Str, _)) => repeat::<str>(machine, left, right),
         (BinaryOp::Multiply, (Type::Bytes, _)) => repeat::<[u8]>(machine, left, right),
@@ -45,7 +54,17 @@ pub fn binary(
     }
 }
 
-fn repeat<T: Text + ?Sized>(
+fn concatenate_bytes(heap: &mut Heap, left: Value, right: Value) -> Result<Option<Value>> {
+    let (head, Some(tail)) = (heap.buffer(left)?, heap.bytes_like(right)?) else { return Ok(None) };
+    heap.reserve(head.len() + tail.len())?;
+    heap.new_bytes([head, tail].concat()).map(Some)
+}
+
+fn as_byte_array(heap: &mut Heap, bytes: Option<Value>) -> Result<Option<Value>> {
+    bytes.map(|bytes| super::byte_array::copy_of(heap, bytes)).transpose()
+}
+
+pub(super) fn repeat<T: Text + ?Sized>(
     machine: &mut Machine,
     text: Value,
     count: Value,
@@ -73,7 +92,11 @@ pub fn get_item(machine: &mut Machine, text: Value, key: Value) -> Result<Value>
         return Ok(character);
     }
     if is_bytes(&machine.heap, text)? {
-        select::<[u8]>(machine, text, key)
+        let selected = select::<[u8]>(machine, text, key)?;
+        match selected.as_object().is_some() && machine.heap.is_byte_array(text) {
+            true => super::byte_array::copy_of(&mut machine.heap, selected),
+            false => Ok(selected),
+        }
     } else {
         select::<str>(machine, text, key)
     }
@@ -93,7 +116,7 @@ fn ascii_item(heap: &Heap, text: Value, key: Value) -> Option<Value> {
 
 #[inline]
 fn is_bytes(heap: &Heap, text: Value) -> Result<bool> {
-    Ok(matches!(heap.object(text)?, Some(Object::Bytes(_))))
+    Ok(matches!(heap.object(text)?, Some(Object::Bytes(_) | Object::ByteArray(_))))
 }
 
 fn select<T: Text + ?Sized>(machine: &mut Machine, text: Value, key: Value) -> Result<Value> {

@@ -13,6 +13,10 @@ pub const NATIVES: &[Native] = &[
     Native::static_method("str.maketrans", str_table),
     Native::method("bytes.translate", translate_bytes),
     Native::static_method("bytes.maketrans", bytes_table),
+    Native::method("bytearray.translate", |machine, args| {
+        super::byte_array::like_bytes(machine, args, translate_bytes)
+    }),
+    Native::static_method("bytearray.maketrans", bytes_table),
     Native::function("_translated", |machine, args| {
         let mut out = String::new();
         append_replacement(machine, &mut out, args.exactly::<1>()?[0])?;

@@ -209,7 +209,7 @@ def _take_steps(steps, object_hook, pairs_hook, parsers):
 
 
 def _text_of(document):
-    if not isinstance(document, bytes):
+    if not isinstance(document, (bytes, bytearray)):
         raise TypeError(f"the JSON object must be str, bytes or bytearray, not {type(document).__name__}")
     if 0 in document[:2] or document[:2] in (b"\xff\xfe", b"\xfe\xff"):
         _unsupported("JSON in UTF-16 or UTF-32")
