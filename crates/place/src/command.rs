@@ -5,20 +5,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use waypoint_machine::{
-    Answer, Encoding, Failure, FrameReport, Holder, MemoryReport, ProgramHash, SavedState,
-    TableOperation,
-};
+use waypoint_machine::{Answer, ProgramHash, TableOperation};
 
-use crate::ids::{AgentId, Era, LaunchKey, Name, PlaceId, SessionId};
-use crate::inspect::{InspectQuery, View};
-use crate::letter::{Cancellation, ClosedBatches};
-use crate::resident::{Boundary, Terms};
-use crate::state::{KnownLaunch, Lease, LossRecoveryOrder};
+use crate::ids::{Era, LaunchKey, Name, PlaceId, SessionId};
+use crate::launch::{KnownLaunch, NewLaunch};
+use crate::report::Outcome;
 use crate::trace::Trace;
-use crate::trail::Trail;
-
-pub(crate) const ARGUMENTS_SHOWN_BYTES_MAX: usize = 1000;
+use crate::view::{InspectQuery, View};
 
 /// Pairs a reply with its command. The caller chooses it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -91,13 +84,6 @@ pub enum Command {
 
     /// `View`. The query changes nothing, and needs no commit.
     Inspect(Box<InspectQuery>),
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct NewLaunch {
-    pub terms: Arc<Terms>,
-    /// A JSON array.
-    pub arguments: Bytes,
 }
 
 /// Identifies a write, so that it applies once however often it is sent. A session has one write in
@@ -223,26 +209,64 @@ pub enum Rejection {
     Invalid(String),
 }
 
-/// How a launch ended.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Outcome {
+/// Of two copies of one lease, the greater is the newer.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Lease {
+    /// The launcher draws it at random.
     pub id: Name,
-    /// The JSON that `main` returned, or why it did not.
-    pub result: Result<String, Box<Report>>,
-    pub output: String,
-    /// The reports of the launch's other agents that failed.
-    pub failures: Vec<Report>,
-    pub dead_letters: u64,
-    pub trace: Option<Box<Trace>>,
+    pub renewal: u64,
+    pub state: LeaseState,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum LeaseState {
+    Sending,
+    /// The launcher failed, or a reader saw that it had stopped renewing.
+    Abandoned,
+    /// The launcher sent all of its input.
+    Finished,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Phase {
+    /// Wait until the place has fenced the lost place, and has sent a letter to the home of each agent
+    /// that the fence stranded.
+    #[default]
+    Fence,
+    /// Start noting every agent that is here or arrives, and wait for the verdicts on everything in
+    /// flight.
+    Watch,
+    /// Each home lists the agents that it believes to be alive.
+    List,
+    /// Wait until each caller whose agent has left has told its home so.
+    Part,
+    /// Tell each home which of its agents this place has seen.
+    Report,
+    /// Each home fails the agents on its list that no place saw.
+    Judge,
+}
+
+/// The order to carry out one phase of one loss recovery. Every place is given the same order.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Report {
-    pub agent: AgentId,
-    pub failure: Failure,
-    pub place: PlaceId,
-    pub hops: u64,
-    pub trail: Trail,
+pub struct LossRecoveryOrder {
+    /// Higher for each new loss recovery. If another place is lost meanwhile, the new recovery replaces
+    /// this one.
+    pub era: Era,
+    pub phase: Phase,
+    /// The places that have been lost since the last loss recovery ended, and those that they answered for,
+    /// each with the place that now takes its launches.
+    pub lost: Vec<(PlaceId, PlaceId)>,
+    /// How many places are registrars.
+    pub registrars: u32,
+    /// For `Judge`: the batches that any place named in its reply to `Report`.
+    pub batches: Vec<Name>,
+}
+
+/// The names of the batches in which no more launches may run.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ClosedBatches {
+    pub cancelled: Vec<Name>,
+    pub forgotten: Vec<Name>,
 }
 
 impl Command {
@@ -265,90 +289,4 @@ impl Command {
         };
         size_of::<Command>() + contents
     }
-}
-
-impl Outcome {
-    /// The reports of all its agents that failed, with `main`'s first.
-    pub fn reports(&self) -> impl Iterator<Item = &Report> {
-        self.result.as_ref().err().map(|report| &**report).into_iter().chain(&self.failures)
-    }
-}
-
-impl NewLaunch {
-    pub fn size_bytes(&self) -> usize {
-        size_of::<Terms>() + self.arguments.len()
-    }
-}
-
-impl Report {
-    pub(crate) fn new(failure: Failure, place: PlaceId, agent: &Boundary) -> Report {
-        Report { agent: agent.agent, failure, place, hops: agent.hops, trail: agent.trail.clone() }
-    }
-
-    /// The size of the agent's whole state, which [`Report::size_bytes`] leaves out.
-    pub(crate) fn saved_bytes(&self) -> usize {
-        self.failure.saved.as_ref().map_or(0, |saved| saved.bytes.len())
-    }
-
-    /// A copy without the agent's whole state, for a reply.
-    pub(crate) fn short(&self) -> Report {
-        let mut report = self.clone();
-        report.failure.saved = None;
-        report
-    }
-
-    /// Whether the agent was only stopped with the rest of its launch.
-    pub fn is_cancellation(&self) -> bool {
-        !self.failure.is_exception && self.failure.kind == Cancellation::Requested.describe().0
-    }
-
-    /// Whether the agent may have got further than the state that is shown, at a place that was lost.
-    pub fn may_be_stale(&self) -> bool {
-        !self.failure.is_exception && self.failure.kind == Cancellation::PlaceLost.describe().0
-    }
-
-    /// Shows the launch's arguments as the agent's state, for when nothing newer is known. The full
-    /// arguments are saved only if the program is known.
-    pub(crate) fn with_arguments(mut self, program: Option<ProgramHash>, json: &Bytes) -> Report {
-        let (shown, rest) = json.split_at(json.len().min(ARGUMENTS_SHOWN_BYTES_MAX));
-        let mut text = shown.utf8_chunks().next().map_or("", |chunk| chunk.valid()).to_owned();
-        text.push_str(if rest.is_empty() { "" } else { "..." });
-        self.failure.frames = vec![FrameReport::of_arguments(text)];
-        let saved =
-            |program| SavedState { program, encoding: Encoding::Arguments, bytes: json.clone() };
-        self.failure.saved = program.map(saved).map(Box::new);
-        self
-    }
-
-    pub(crate) fn size_bytes(&self) -> usize {
-        let Failure { message, traceback, frames, help, memory, .. } = &self.failure;
-        let variables = frames.iter().flat_map(|frame| &frame.variables);
-        size_of::<Report>()
-            + memory.as_deref().map_or(0, memory_bytes)
-            + help.as_ref().map_or(0, String::len)
-            + message.len()
-            + traceback.len()
-            + frames.iter().map(|frame| size_of_val(frame) + frame.source.len()).sum::<usize>()
-            + variables.map(|each| size_of_val(each) + each.0.len() + each.1.len()).sum::<usize>()
-    }
-
-    /// A report for an agent that has no frames to show.
-    pub(crate) fn bare(kind: &str, message: &str, place: PlaceId) -> Report {
-        let failure = Failure {
-            kind: kind.to_owned(),
-            message: message.to_owned(),
-            traceback: format!("{kind}: {message}\n"),
-            ..Failure::default()
-        };
-        Report { agent: AgentId::FIRST, failure, place, hops: 0, trail: Trail::default() }
-    }
-}
-
-/// The memory that the report itself occupies.
-pub(crate) fn memory_bytes(report: &MemoryReport) -> usize {
-    let size = |holder: &Holder| {
-        let variable_bytes = holder.variable.as_ref().map_or(0, String::len);
-        size_of::<Holder>() + holder.file.len() + holder.function.len() + variable_bytes
-    };
-    report.holders.iter().map(size).sum()
 }

@@ -6,14 +6,16 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use waypoint_machine::{BUDGET_EXCEEDED, ProgramHash, TableOperation};
+use waypoint_machine::{ProgramHash, TableOperation};
 
-use crate::command::Report;
-use crate::ids::{AgentId, LaunchKey, Name, PlaceId, ResidentId};
-use crate::resident::{Resident, Wakeup};
-use crate::state::{HandoverState, KnownLaunch, LiveAgents};
-use crate::trace::Note;
-use crate::trail::Trail;
+use crate::cancellation::{Cancellation, Cancellations, Target};
+use crate::command::ClosedBatches;
+use crate::home::Home;
+use crate::ids::{AgentId, LaunchKey, Name, PlaceId, ResidentId, Timestamp};
+use crate::launch::KnownLaunch;
+use crate::post::{Address, End, LiveAgents, Post, Posts};
+use crate::report::Report;
+use crate::resident::{Alarm, Wakeup};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Letter {
@@ -49,213 +51,28 @@ pub enum Letter {
     GiveBack { resident: ResidentId, image: Bytes, wakeup: Wakeup },
 }
 
-/// The names of the batches in which no more launches may run.
+/// What a retired place leaves behind. Tables and agents are never part of it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct ClosedBatches {
-    pub cancelled: Vec<Name>,
-    pub forgotten: Vec<Name>,
+pub struct HandoverState {
+    pub homes: BTreeMap<PlaceId, Home>,
+    /// The timeouts of the agents that wait for messages, measured by `clock`.
+    pub alarms: Vec<(Timestamp, Alarm)>,
+    pub clock: Timestamp,
+    pub cancellations: Cancellations,
+    /// The batches that a later loss recovery must be told about.
+    pub batches: Vec<Name>,
+    /// The successor may have been added after these were cancelled or forgotten.
+    pub closed: ClosedBatches,
 }
 
-/// Everything that one step has to tell the launch's home. Each item is a *post*.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Posts {
-    pub launch: LaunchKey,
-    /// The machine's outermost agent. Together with `number`, it lets the home put the letters back in
-    /// order.
-    pub machine: AgentId,
-    pub number: u64,
-    pub address: Address,
-    pub posts: Vec<Post>,
-}
-
-/// Where a waiting machine is. The machine cannot move until it is answered, so the address stays
-/// valid.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Address {
-    pub place: PlaceId,
-    pub resident: ResidentId,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Post {
-    Output(String),
-    Born {
-        agent: AgentId,
-        is_server: bool,
-    },
-    /// This agent now has a machine of its own, whose letters come after this post.
-    Parted {
-        agent: AgentId,
-    },
-    Send {
-        to: AgentId,
-        message: Bytes,
-    },
-    Reply {
-        server: AgentId,
-        reply: Bytes,
-    },
-    Await {
-        agent: AgentId,
-        awaited: Awaited,
-        loan: Option<Box<Loan>>,
-    },
-    /// `unreceived` counts the messages left in its inbox.
-    Ended {
-        agent: AgentId,
-        end: End,
-        unreceived: u64,
-    },
-    /// The machine is about to end because its launch was cancelled. A place can learn of a cancelled
-    /// batch before the home does. Without this post, another agent could mistake the end for an
-    /// ordinary failure and carry on.
-    Cancelled,
-    /// A trace note, which is sent only if the launch is traced.
-    Note(Box<Note>),
-}
-
-/// A copy of a waiting machine, with which its home may take its next steps.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Loan {
-    pub program: ProgramHash,
-    pub image: Bytes,
-    /// Whether the home has taken any steps, so that the image at the machine's own place is out of
-    /// date.
-    pub is_ahead: bool,
-    /// The hop count and the trail are for the failure report, in case this is the only surviving copy.
-    pub hops: u64,
-    pub trail: Trail,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Awaited {
-    Message { timeout_seconds: Option<f64> },
-    End { agent: AgentId },
-    Reply { server: AgentId, call: Bytes },
-    Call,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum End {
-    Json(String),
-    Parcel(Bytes),
-    Failed(Box<Report>),
-    /// A server that was stopped through no fault of its own.
-    Closed,
-}
-
-/// A whole launch, or one of its agents.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Target {
-    pub launch: LaunchKey,
-    pub agent: Option<AgentId>,
-}
-
-impl Target {
-    /// The map's entry for this machine's whole launch, or else for its innermost agent.
-    pub(crate) fn find<'a, T>(map: &'a BTreeMap<Target, T>, resident: &Resident) -> Option<&'a T> {
-        if map.is_empty() {
-            return None;
-        }
-        let get = |agent| map.get(&Target { launch: resident.terms.launch.clone(), agent });
-        get(None).or_else(|| get(resident.boundaries.last().map(|boundary| boundary.agent)))
-    }
-}
-
-/// Why an agent must stop. It stops at its next wait, but never while it is in doubt.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Cancellation {
-    Requested,
-    MainFailed,
-    /// Only servers are left.
-    LaunchEnded,
-    PlaceLost,
-    TooManyAgents,
-    TooMuchOutput,
-    /// This is the only reason that stops one agent and lets the rest of the launch continue.
-    MailboxFull,
-    TooMuchKept,
-    /// Some letters from the launch's agents to their home were lost with a place.
-    LettersLost,
-    /// Every agent that is left waits for another, after one was lost with a place.
-    WaitsForLostAgent,
-    /// The launch record was lost with its home, and cannot be rebuilt from the surviving agents.
-    HomeLost,
-}
-
-impl Cancellation {
-    /// The type and the message of the report.
-    pub fn describe(self) -> (&'static str, &'static str) {
-        match self {
-            Cancellation::Requested => ("Cancelled", "the launch was cancelled by its owner"),
-            Cancellation::MainFailed => ("Cancelled", "the launch's first agent failed"),
-            Cancellation::LaunchEnded => ("Cancelled", "the launch has ended"),
-            Cancellation::TooManyAgents => (
-                BUDGET_EXCEEDED,
-                "the launch has too many agents at once: join some, or raise --max-children",
-            ),
-            Cancellation::PlaceLost => (
-                "PlaceLost",
-                "a place that it depended on was declared lost; any state shown is the newest that survives, and may be stale",
-            ),
-            Cancellation::LettersLost => (
-                "PlaceLost",
-                "some of the launch's messages or output were lost with a place, so all of it was stopped; any state shown may be stale",
-            ),
-            Cancellation::WaitsForLostAgent => (
-                "PlaceLost",
-                "another agent of the launch was lost with a place, and all those that were left waited for each other with no timeout, so they were stopped",
-            ),
-            Cancellation::HomeLost => (
-                "PlaceLost",
-                "the place where the launch started was declared lost, and its record with it; it may have run in part, or to its end, and any state shown may be stale",
-            ),
-            Cancellation::TooMuchOutput => (BUDGET_EXCEEDED, "the launch has printed too much"),
-            Cancellation::MailboxFull => (
-                BUDGET_EXCEEDED,
-                "the agent's mailbox is full: receive sooner, or raise --max-mailbox",
-            ),
-            Cancellation::TooMuchKept => (
-                BUDGET_EXCEEDED,
-                "the launch's ended agents have left too much: return less, or raise --max-memory",
-            ),
-        }
-    }
-}
-
-impl End {
-    /// The size of a failed agent's saved state, which does not count against any of the program's
-    /// budgets.
-    pub fn saved_bytes(&self) -> usize {
-        if let End::Failed(report) = self { report.saved_bytes() } else { 0 }
+impl HandoverState {
+    pub fn programs(&self) -> impl Iterator<Item = ProgramHash> {
+        self.homes.values().flat_map(Home::programs)
     }
 
+    /// A fixed estimate, which is large enough that the letter is preceded by a probe.
     pub fn size_bytes(&self) -> usize {
-        match self {
-            End::Json(text) => text.len(),
-            End::Parcel(parcel) => parcel.len(),
-            End::Failed(report) => report.size_bytes(),
-            End::Closed => 0,
-        }
-    }
-}
-
-impl Post {
-    pub fn size_bytes(&self) -> usize {
-        let contents = match self {
-            Post::Output(text) => text.len(),
-            Post::Note(note) => note.size_bytes(),
-            Post::Ended { end, .. } => end.size_bytes() + end.saved_bytes(),
-            Post::Send { message: parcel, .. }
-            | Post::Reply { reply: parcel, .. }
-            | Post::Await { awaited: Awaited::Reply { call: parcel, .. }, .. } => parcel.len(),
-            _ => 0,
-        };
-        let lent = match self {
-            Post::Await { loan: Some(loan), .. } => loan.image.len(),
-            _ => 0,
-        };
-        size_of::<Post>() + contents + lent
+        1 << 20
     }
 }
 

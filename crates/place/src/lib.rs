@@ -17,19 +17,27 @@
 //! [`Place`], and outputs are its `poll_*` methods.
 
 mod backstop;
+mod by_place;
+mod cancellation;
 mod command;
 mod delta;
 mod directory;
+mod encoding;
+mod hints;
+mod home;
+mod host;
 mod ids;
 mod inspect;
+mod launch;
 mod leader;
 mod letter;
 mod long;
-mod maps;
 mod message;
 mod place;
 mod place_summary;
+mod post;
 mod record;
+mod report;
 mod resident;
 mod rows;
 mod state;
@@ -38,28 +46,32 @@ mod stored;
 mod tables;
 mod trace;
 mod trail;
+mod view;
 
 pub use backstop::{Backstop, Fault, unmetered_time};
 pub use command::{
-    Command, Document, NewLaunch, Occupancy, Once, Outcome, Rejection, Reply, Report, Results,
-    Ticket,
+    Command, Document, Lease, LeaseState, LossRecoveryOrder, Occupancy, Once, Phase, Rejection,
+    Reply, Results, Ticket,
 };
 pub use delta::{common_prefix, common_suffix};
 pub use directory::{Directory, Listing, Standing};
+pub use encoding::Malformed;
+pub use hints::{Hint, Hints};
+pub use home::Verdict;
+pub use host::{Context, Counters, MapFreshness, Output, Proposal};
 pub use ids::{AgentId, Era, LaunchKey, Moment, Name, PlaceId, Sequence, SessionId, Timestamp};
-pub use inspect::{
-    AgentDump, Bookmark, Cause, Example, Failed, InspectQuery, Seen, Tally, Undelivered, View,
-    WaitGroup, Waited,
-};
-pub use leader::{Hint, Hints, SteadyClock};
+pub use launch::{KnownLaunch, Limits, NewLaunch, Terms};
+pub use leader::SteadyClock;
 pub use long::{Step, Stepped};
-pub use message::{Advice, Body, Cargo, CargoKind, Message, Verdict};
-pub use place::{Context, Counters, MapFreshness, Output, Place, Proposal};
+pub use message::{Advice, Body, Cargo, CargoKind, Message};
+pub use place::Place;
 pub use place_summary::{OldestDoubt, PlaceSummary};
-pub use resident::{Limits, Terms};
-pub use state::{
-    KnownLaunch, Lease, LeaseState, LossRecoveryOrder, Malformed, Phase, State, Summary,
-};
+pub use report::{Outcome, Report};
+pub use state::{State, Summary};
 pub use stored::Elided;
 pub use trace::{Entry, Happening, Note, Trace, Tracing};
 pub use trail::Trail;
+pub use view::{
+    AgentDump, Bookmark, Cause, Example, Failed, InspectQuery, Seen, Tally, Undelivered, View,
+    WaitGroup, Waited,
+};

@@ -9,11 +9,12 @@ use waypoint_machine::{Answer, TableOperation};
 use crate::backstop::Fault;
 use crate::command::Ticket;
 use crate::ids::{LaunchKey, Name};
-use crate::inspect::{PendingDump, View};
-use crate::letter::Address;
+use crate::inspect::PendingDump;
 use crate::message::Message;
+use crate::post::Address;
 use crate::step::{AgentStep, AgentStepped};
 use crate::tables::{Tables, Transaction, too_large};
+use crate::view::View;
 
 /// The answer to a scan from another place is stored in a record, and travels as one letter.
 const REMOTE_SCAN_BYTES_MAX: usize = 64 << 20;

@@ -10,12 +10,13 @@
 //! Messages may be lost, repeated or reordered, and an offer never waits for an earlier one.
 
 use serde::{Deserialize, Serialize};
-use waypoint_machine::{ProgramHash, RefusalReason};
+use waypoint_machine::ProgramHash;
 
+use crate::home::Verdict;
 use crate::ids::{PlaceId, Sequence};
+use crate::launch::ClaimedLaunch;
 use crate::letter::Letter;
 use crate::resident::Traveller;
-use crate::state::ClaimedLaunch;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Message {
@@ -67,12 +68,6 @@ pub enum CargoKind {
     Hop,
     Launch,
     Letter,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Verdict {
-    Accepted,
-    Refused(RefusalReason),
 }
 
 impl Cargo {

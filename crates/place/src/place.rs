@@ -1,120 +1,20 @@
 //! One replica of a place, as its node drives it.
 
-use std::collections::BTreeSet;
-use std::sync::Arc;
-use std::time::Duration;
-
 use bytes::Bytes;
-use foldhash::HashMap;
-use waypoint_machine::{Program, ProgramHash};
+use waypoint_machine::ProgramHash;
 
-use crate::backstop::Backstop;
-use crate::command::{Command, Reply, Ticket};
-use crate::directory::Directory;
-use crate::ids::{Moment, PlaceId, Timestamp};
-use crate::leader::{Hint, Hints, Leader, SteadyClock};
-use crate::long::{Step, Stepped};
+use crate::command::{Command, Ticket};
+use crate::encoding::Malformed;
+use crate::hints::Hints;
+use crate::host::{Context, Counters, Output, Proposal};
+use crate::ids::{Moment, PlaceId};
+use crate::leader::{Leader, SteadyClock};
+use crate::long::Stepped;
 use crate::message::Message;
 use crate::place_summary::PlaceSummary;
-use crate::state::{Malformed, State, Summary};
-use crate::stored::{self, Elided};
-
-/// What a leader needs to know of the world around it.
-#[derive(Clone, Copy)]
-pub struct Context<'a> {
-    pub now: Moment,
-    pub wall_clock: Timestamp,
-    pub directory: &'a Arc<Directory>,
-    pub map_freshness: MapFreshness,
-    /// Must contain every program that the place's state refers to, and the programs of every message
-    /// and command that is passed in.
-    pub programs: &'a HashMap<ProgramHash, Arc<Program>>,
-    pub hints: &'a Hints,
-    /// The sum of [`Place::agents_under_way`] over the places that share this one's thread, as a
-    /// percentage of its limit. Homes start launches more slowly from 50, and at a trickle from 100.
-    pub load_percent: usize,
-    /// Whether the node is short of memory or disk. If so, the place accepts no new launches.
-    pub is_short_of_room: bool,
-    /// Whether the node is short of disk in particular. If so, arrivals are also refused as full.
-    pub is_short_of_disk: bool,
-    /// Whether the node's disk or link makes it far slower than its neighbours.
-    pub is_impaired: bool,
-    /// How long a verdict may take because of network distance alone, without any queueing.
-    pub transit: Duration,
-    pub backstop: &'a dyn Backstop,
-}
-
-/// What the node knows about whether its directory is current.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct MapFreshness {
-    /// The directory shows every change that was made before this moment.
-    pub confirmed_at: Option<Moment>,
-    /// When the node last started or woke from a pause, during which it may have missed a change.
-    pub suspect_since: Moment,
-    /// By this moment, any peer that can reach the node will have told it about a missed change.
-    pub suspect_until: Moment,
-}
-
-pub enum Output {
-    /// A step waits for a later [`MapFreshness::confirmed_at`]. Call [`Place::advance`] once there is one.
-    ConfirmMap,
-    /// Send this to the leader of the place that answers for `message.to`. A retry suggests that
-    /// earlier attempts went to the wrong node.
-    Send {
-        message: Message,
-        is_retry: bool,
-    },
-    Reply {
-        ticket: Ticket,
-        reply: Reply,
-    },
-    Run(Box<Step>),
-    /// Send this to every node, including this one. Delivery need not be reliable.
-    Broadcast(Hint),
-    /// An agent from this place was accepted. The duration runs from the first offer to the verdict,
-    /// minus the time for which the verdict was held. It is for display only.
-    Hopped(Duration),
-}
-
-/// A record to replicate. Proposals must be committed in the order in which they were polled. If that
-/// is impossible, the node must call [`Place::depose`].
-pub struct Proposal {
-    pub record: Bytes,
-    /// The programs that the record refers to. A replica must store them before it stores the record.
-    pub programs: BTreeSet<ProgramHash>,
-}
-
-/// What this replica has committed as a leader.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Counters {
-    /// Agents accepted from another place.
-    pub hops: u64,
-    /// Agents refused here.
-    pub refusals: u64,
-    pub steps: u64,
-    /// Steps that were too long for the place's own thread.
-    pub long_steps: u64,
-    /// Steps that this place took as the home of a lent machine.
-    pub steps_at_home: u64,
-    pub letters: u64,
-    /// Launches that have ended with this place as their home.
-    pub launches_ended: u64,
-    /// How many of the ended launches failed.
-    pub launches_failed: u64,
-}
-
-impl std::ops::AddAssign for Counters {
-    fn add_assign(&mut self, other: Counters) {
-        self.hops += other.hops;
-        self.refusals += other.refusals;
-        self.steps += other.steps;
-        self.long_steps += other.long_steps;
-        self.steps_at_home += other.steps_at_home;
-        self.letters += other.letters;
-        self.launches_ended += other.launches_ended;
-        self.launches_failed += other.launches_failed;
-    }
-}
+use crate::state::{State, Summary};
+use crate::stored;
+use crate::stored::Elided;
 
 /// One replica of a place. A replica that is not the leader ignores the inputs that are meant for a
 /// leader.
@@ -204,7 +104,7 @@ impl Place {
 
     /// A record that has been applied here, without the images of agents that have left since.
     pub fn elide(&self, record: &Bytes) -> Elided {
-        stored::elide(record, &self.committed)
+        stored::elide(record, |id| self.committed.residents.has_left(id))
     }
 
     pub fn handle_message(&mut self, context: Context<'_>, message: Message) {

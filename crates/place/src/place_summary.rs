@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::home::Home;
 use crate::ids::PlaceId;
-use crate::state::{Home, State};
+use crate::state::State;
 
 /// For display only. Its figures mean what they do in a [`Summary`](crate::Summary).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

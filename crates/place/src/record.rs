@@ -10,13 +10,15 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::{Answer, ProgramHash};
 
-use crate::command::{Document, NewLaunch, Once};
+use crate::cancellation::Cancellation;
+use crate::command::{Document, Lease, LossRecoveryOrder, Once};
 use crate::delta::Delta;
+use crate::home::Verdict;
 use crate::ids::{Era, LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId, Timestamp};
-use crate::letter::{Cancellation, Letter, Post};
-use crate::message::Verdict;
+use crate::launch::{ClaimedLaunch, KnownLaunch, NewLaunch};
+use crate::letter::Letter;
+use crate::post::Post;
 use crate::resident::{Form, Resident, Wait};
-use crate::state::{ClaimedLaunch, KnownLaunch, Lease, Lifecycle, LossRecoveryOrder};
 use crate::tables::Write;
 
 /// One change to a place's state. Most changes are small, and each is moved in memory many times, so
@@ -162,6 +164,28 @@ impl Change {
             _ => 0,
         };
         32 + contents
+    }
+}
+
+/// How far a place has got with retiring. `state/retire.rs` describes the stages.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Lifecycle {
+    #[default]
+    Open,
+    /// The place has declined every attempt to freeze it up to this number, so a late copy of one of
+    /// those commands changes nothing.
+    Closed {
+        declined: u64,
+    },
+    Frozen {
+        successor: PlaceId,
+    },
+    HandedOver,
+}
+
+impl Lifecycle {
+    pub fn is_frozen(self) -> bool {
+        matches!(self, Lifecycle::Frozen { .. } | Lifecycle::HandedOver)
     }
 }
 

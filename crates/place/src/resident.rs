@@ -6,43 +6,12 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
-use waypoint_machine::{Answer, Budget, ProgramHash};
+use waypoint_machine::Answer;
 
-use crate::command::NewLaunch;
-use crate::ids::{AgentId, LaunchKey, Name, PlaceId, Timestamp};
-use crate::letter::Cancellation;
-use crate::trace::Tracing;
+use crate::cancellation::Cancellation;
+use crate::ids::{AgentId, LaunchKey, PlaceId, ResidentId, Timestamp};
+use crate::launch::{NewLaunch, Terms};
 use crate::trail::Trail;
-
-/// The settings that were fixed when a launch was made. All its agents share them, and they never
-/// change.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Terms {
-    pub launch: LaunchKey,
-    /// The place where the launch starts, which keeps its launch record, its mailboxes and its outcome.
-    pub home: PlaceId,
-    pub program: ProgramHash,
-    pub limits: Limits,
-    /// The only tables that the launch may use, if its owner is restricted to some.
-    pub tables: Option<Vec<Name>>,
-    pub tracing: Tracing,
-}
-
-/// The budget of each agent of a launch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Limits {
-    pub fuel: u64,
-    pub memory_bytes: u64,
-    pub children: u64,
-    pub mailbox: u64,
-}
-
-impl Default for Limits {
-    fn default() -> Limits {
-        let Budget { fuel, memory_bytes } = Budget::default();
-        Limits { fuel, memory_bytes, children: 100_000, mailbox: 100_000 }
-    }
-}
 
 /// One machine at a place, with what the runtime knows about the agents in it. A machine usually holds
 /// one agent. It holds more while an agent that was called through `agent(f)` has not left its caller.
@@ -136,6 +105,13 @@ pub enum Wait {
     },
 }
 
+/// A wait that ends at a set time.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Alarm {
+    Sleep(ResidentId),
+    Receive { home: PlaceId, launch: LaunchKey, agent: AgentId },
+}
+
 /// How a step begins.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Wakeup {
@@ -217,6 +193,11 @@ impl Resident {
     /// The agent that names this machine to the home.
     pub fn outermost(&self) -> AgentId {
         self.boundaries.first().map_or(AgentId::FIRST, |boundary| boundary.agent)
+    }
+
+    /// The agent that is running or waiting.
+    pub fn innermost(&self) -> Option<AgentId> {
+        self.boundaries.last().map(|boundary| boundary.agent)
     }
 
     pub fn size_bytes(&self) -> usize {

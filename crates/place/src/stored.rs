@@ -19,10 +19,11 @@ use bytes::Bytes;
 use serde::Deserialize;
 use smallvec::SmallVec;
 
+use crate::encoding;
+use crate::encoding::Malformed;
 use crate::ids::ResidentId;
 use crate::record::Change;
 use crate::resident::Form;
-use crate::state::{self, Malformed, State};
 
 /// A decoded image can share the record's buffer, but that keeps the whole record in memory. So an
 /// image is copied out unless it is at least one part in this many of the record.
@@ -56,7 +57,7 @@ pub fn encode(changes: &mut [&mut Change]) -> Bytes {
     let images: SmallVec<[_; 2]> =
         with_images.map(|(id, image)| (id, std::mem::take(image))).collect();
     let contents: Contents = images.iter().map(|(id, image)| (*id, image.len())).collect();
-    let mut record = state::encode(&(contents, &*changes), size_bytes);
+    let mut record = encoding::encode(&(contents, &*changes), size_bytes);
     let with_images = changes.iter_mut().filter_map(|change| image_of(change));
     for ((_, slot), (_, image)) in with_images.zip(images) {
         record.extend_from_slice(&image);
@@ -66,7 +67,7 @@ pub fn encode(changes: &mut [&mut Change]) -> Bytes {
 }
 
 fn split(record: &[u8]) -> Result<Parts<'_>, Malformed> {
-    let (contents, rest): (Contents, _) = state::decode_first(record)?;
+    let (contents, rest): (Contents, _) = encoding::decode_first(record)?;
     let length = contents.iter().try_fold(rest.len(), |left, (_, bytes)| left.checked_sub(*bytes));
     let (changes, images) = rest.split_at(length.ok_or_else(mismatch)?);
     Ok(Parts { contents, changes, images })
@@ -110,15 +111,15 @@ fn decode_with(
     contents.next().map_or(Ok(()), |_| Err(mismatch()))
 }
 
-/// Removes the images of residents that have left. `committed` must already have applied the record.
-pub fn elide(record: &Bytes, committed: &State) -> Elided {
+/// Removes the images of residents that have left. Their departures must be committed.
+pub fn elide(record: &Bytes, has_left: impl Fn(ResidentId) -> bool) -> Elided {
     let Ok(Parts { mut contents, changes, mut images }) = split(record) else {
         return Elided { record: record.clone(), has_images: false };
     };
     let (all_bytes, mut kept) = (images.len(), Vec::new());
     for (id, length) in &mut contents {
         let image = images.split_off(..*length).expect("the lengths add up to the images");
-        match committed.residents.has_left(*id) {
+        match has_left(*id) {
             true => *length = 0,
             false => kept.push(image),
         }
@@ -127,21 +128,8 @@ pub fn elide(record: &Bytes, committed: &State) -> Elided {
     if kept_bytes == all_bytes {
         return Elided { record: record.clone(), has_images: kept_bytes > 0 };
     }
-    let mut elided = state::encode(&contents, record.len() - (all_bytes - kept_bytes));
+    let mut elided = encoding::encode(&contents, record.len() - (all_bytes - kept_bytes));
     elided.extend_from_slice(changes);
     kept.iter().for_each(|image| elided.extend_from_slice(image));
     Elided { record: elided.into(), has_images: kept_bytes > 0 }
-}
-
-#[cfg(test)]
-mod tests {
-    use waypoint_formats::Format;
-
-    use super::*;
-
-    #[test]
-    fn records_and_states_are_as_pinned() {
-        let format = Format::default().with_fact("version", state::FORMAT_VERSION);
-        format.with::<Change>().with::<State>().assert_pinned("places");
-    }
 }

@@ -20,7 +20,7 @@ const ANSWERS_BYTES_MAX: usize = 64 << 20;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Tables {
     /// Values are JSON text.
-    #[serde(deserialize_with = "crate::maps::read")]
+    #[serde(deserialize_with = "crate::encoding::read_map")]
     tables: OrdMap<Name, Rows>,
     /// Counts the changes to this copy and to the copies that it came from. Replicas need not agree on
     /// it.

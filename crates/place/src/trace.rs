@@ -9,9 +9,8 @@
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
-use waypoint_machine::{MemoryReport, RefusalReason, Site};
+use waypoint_machine::{Holder, MemoryReport, RefusalReason, Site};
 
-use crate::command::memory_bytes;
 use crate::ids::{AgentId, PlaceId};
 
 const ENTRIES_KEPT_MAX: usize = 1024;
@@ -140,4 +139,13 @@ impl Note {
             + contents
             + sites.map(|it| it.file.len() + it.function.len()).sum::<usize>()
     }
+}
+
+/// The memory that the report itself occupies.
+pub(crate) fn memory_bytes(report: &MemoryReport) -> usize {
+    let size = |holder: &Holder| {
+        let variable_bytes = holder.variable.as_ref().map_or(0, String::len);
+        size_of::<Holder>() + holder.file.len() + holder.function.len() + variable_bytes
+    };
+    report.holders.iter().map(size).sum()
 }

@@ -5,12 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
-use waypoint_machine::{Budget, Extent, FrameReport, Machine, MemoryReport, Program};
+use waypoint_machine::{Budget, Extent, Machine, Program};
 
-use super::View;
 use crate::backstop::unmetered_time;
 use crate::ids::LaunchKey;
+use crate::view::{AgentDump, View};
 
 const DUMPS_MAX: usize = 8;
 /// No more images are added to a dump once they reach this total.
@@ -19,14 +18,6 @@ const IMAGES_BYTES_MAX: usize = 32 << 20;
 const QUICK_BYTES_MAX: usize = 64 << 10;
 /// Measuring this many values takes some tens of milliseconds.
 const MEASURED_VALUES_MAX: usize = 1 << 20;
-
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct AgentDump {
-    pub frames: Vec<FrameReport>,
-    pub image_bytes: u64,
-    /// `None` for an agent that has another agent inside it.
-    pub memory: Option<MemoryReport>,
-}
 
 /// A view whose dumps have yet to be made. It holds the images, so the agents may move on.
 pub struct PendingDump {

@@ -7,15 +7,17 @@ use std::time::Duration;
 use foldhash::HashMap;
 use waypoint_machine::{Program, ProgramHash};
 
+use super::PendingDump;
 use super::walk::Stop;
-use super::{
-    Bookmark, Cause, Example, Failed, InspectQuery, PendingDump, Seen, Undelivered, View,
-    WaitGroup, Waited,
-};
-use crate::command::{Rejection, Report};
+use crate::command::Rejection;
+use crate::home::Home;
 use crate::ids::{AgentId, LaunchKey, Name, PlaceId, Sequence, Timestamp};
+use crate::report::Report;
 use crate::resident::{Form, Resident};
-use crate::state::{Home, State};
+use crate::state::State;
+use crate::view::{
+    Bookmark, Cause, Example, Failed, InspectQuery, Seen, Undelivered, View, WaitGroup, Waited,
+};
 
 /// The most items that one query visits, which takes a millisecond or two.
 const STOPS_MAX: usize = 8192;

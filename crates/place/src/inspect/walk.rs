@@ -3,28 +3,17 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
-use super::{Cause, Example, Inspector, Seen, Undelivered, Waited};
+use super::Inspector;
 use crate::ids::{AgentId, LaunchKey, PlaceId, ResidentId, Sequence};
-use crate::letter::{Letter, Post, Posts};
+use crate::letter::Letter;
+use crate::post::{Post, Posts};
 use crate::resident::{Resident, Wait};
 use crate::state::{Item, Queued};
+use crate::view::{Bookmark, Cause, Example, Seen, Undelivered, Waited};
 
 /// An agent that retries after a refusal is shown as refused, unless it has been running or in doubt
 /// for this long.
 const RETRY_TIME_MAX: Duration = Duration::from_secs(2);
-
-/// A position in a walk. The walk goes through the variants in their order.
-#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Bookmark {
-    #[default]
-    Start,
-    Resident(ResidentId),
-    Outbox(PlaceId, Sequence),
-    Queue(u64),
-    Mailbox(PlaceId, LaunchKey, AgentId),
-}
 
 /// One item of a walk. An item that is not an agent's wait has `None`, but still counts towards the
 /// page's limit, because it takes time to visit.

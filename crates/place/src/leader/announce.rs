@@ -5,31 +5,25 @@
 //! still running a second later, the home sends letters, which cost a commit at every place and cannot
 //! be lost.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
-
-use serde::{Deserialize, Serialize};
 
 use super::Leader;
 use super::draft::Draft;
+use crate::cancellation::{Cancellation, Target};
+use crate::hints::{HINTS_MAX, Hint, Hints};
+use crate::host::{Context, Output};
 use crate::ids::Moment;
-use crate::letter::{Cancellation, Letter, Target};
-use crate::place::{Context, Output};
+use crate::letter::Letter;
 use crate::record::Change;
-use crate::resident::{Resident, Wait};
+use crate::resident::Wait;
 use crate::state::Item;
 
 /// A burst of failures shares one hint to each node.
 const HINT_INTERVAL: Duration = Duration::from_millis(100);
 /// How long the hints are given to work before letters are sent.
 const LETTERS_DELAY: Duration = Duration::from_secs(1);
-const HINT_LIFETIME: Duration = Duration::from_secs(5);
-const HINTS_MAX: usize = 4096;
 const TELLERS_MAX: usize = 3;
-
-/// These agents are to be stopped, wherever they are.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Hint(Vec<(Target, Cancellation)>);
 
 /// The home's state for announcing cancellations.
 #[derive(Clone, Default)]
@@ -43,13 +37,6 @@ pub struct Announcer {
     /// list too.
     announced_places: usize,
     letters_due: Option<Moment>,
-}
-
-/// The hints that a node has been sent, for all its places. Dropping any of them costs only time.
-#[derive(Default)]
-pub struct Hints {
-    cancellations: BTreeMap<Target, Cancellation>,
-    expiry: Moment,
 }
 
 impl Announcer {
@@ -118,26 +105,6 @@ fn tell_added_places(draft: &mut Draft, context: Context<'_>) {
     let is_among_oldest = || directory.living().take(TELLERS_MAX).any(|place| place == state.id);
     if !untold.is_empty() && !state.lifecycle.is_frozen() && is_among_oldest() {
         draft.change(Change::TellAddedPlaces(untold));
-    }
-}
-
-impl Hints {
-    pub fn add(&mut self, now: Moment, hint: Hint) {
-        self.expire(now);
-        self.cancellations.extend(hint.0);
-        self.expiry = now + HINT_LIFETIME;
-    }
-
-    pub(super) fn cancellation_of(&self, resident: &Resident) -> Option<Cancellation> {
-        Target::find(&self.cancellations, resident).copied()
-    }
-
-    pub fn expire(&mut self, now: Moment) {
-        if !self.cancellations.is_empty()
-            && (self.expiry <= now || self.cancellations.len() >= HINTS_MAX)
-        {
-            self.cancellations.clear();
-        }
     }
 }
 

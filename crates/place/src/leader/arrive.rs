@@ -6,11 +6,12 @@ use waypoint_machine::RefusalReason;
 use super::admission::is_crowded;
 use super::draft::Held;
 use super::{Input, Leader};
+use crate::home::{Inbound, Known, Verdict};
+use crate::host::{Context, Output};
 use crate::ids::{Era, LaunchKey, PlaceId, Sequence};
-use crate::message::{Advice, Body, Cargo, CargoKind, Message, Verdict};
-use crate::place::{Context, Output};
-use crate::record::Change;
-use crate::state::{Inbound, Known, Lifecycle, State};
+use crate::message::{Advice, Body, Cargo, CargoKind, Message};
+use crate::record::{Change, Lifecycle};
+use crate::state::State;
 
 fn known(state: &State, message: &Message) -> Option<Known> {
     Some(inbound(state, message)?.known(message.from, message.sequence))

@@ -13,8 +13,8 @@
 
 use std::time::Duration;
 
+use crate::host::Context;
 use crate::ids::{Moment, Timestamp};
-use crate::place::Context;
 use crate::record::Change;
 use crate::state::State;
 

@@ -6,12 +6,12 @@ use waypoint_machine::{Answer, TableOperation};
 
 use super::Leader;
 use super::draft::Held;
-use crate::command::{Command, Once, Rejection, Reply, Ticket};
+use crate::command::{Command, LossRecoveryOrder, Once, Phase, Rejection, Reply, Ticket};
+use crate::host::{Context, Output};
 use crate::ids::{LaunchKey, Moment, Name, PlaceId, SessionId};
 use crate::letter::Letter;
-use crate::place::{Context, Output};
 use crate::record::Change;
-use crate::state::{LossRecoveryOrder, Phase, Recalled, State};
+use crate::state::{Recalled, State};
 use crate::tables::{Transaction, answer_bytes, is_write, too_many_answers};
 
 /// A long poll gets its reply after this long, even if there is nothing new.

@@ -12,8 +12,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use crate::host::MapFreshness;
 use crate::ids::{Moment, ResidentId};
-use crate::place::MapFreshness;
 use crate::step::MapUse;
 
 /// How often to check whether a waiting agent has been cancelled.

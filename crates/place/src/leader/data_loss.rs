@@ -12,10 +12,11 @@
 use super::arrive::inbound;
 use super::{Input, Leader};
 use crate::command::{Rejection, Reply};
+use crate::home::Known;
+use crate::host::Output;
 use crate::ids::{Era, Sequence};
 use crate::message::{Body, Message};
-use crate::place::Output;
-use crate::state::{Known, State};
+use crate::state::State;
 
 /// Whether the message depends on something that this place once committed and no longer has.
 pub(super) fn shows_data_loss(state: &State, message: &Message) -> bool {

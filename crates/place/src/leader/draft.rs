@@ -11,9 +11,9 @@ use bytes::Bytes;
 use waypoint_machine::ProgramHash;
 
 use crate::command::{Reply, Ticket};
+use crate::host::{Counters, Proposal};
 use crate::ids::Moment;
 use crate::message::Message;
-use crate::place::{Counters, Proposal};
 use crate::record::{Change, ResidentDelta};
 use crate::state::{Event, State};
 use crate::stored;

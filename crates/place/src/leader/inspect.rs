@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use super::Leader;
 use crate::command::{Rejection, Reply, Ticket};
+use crate::host::{Context, Output};
 use crate::ids::PlaceId;
-use crate::inspect::{InspectQuery, Inspector, View};
+use crate::inspect::Inspector;
 use crate::long::Work;
-use crate::place::{Context, Output};
 use crate::state::State;
+use crate::view::{InspectQuery, View};
 
 /// Beyond either of these limits a query is rejected as busy, and its sender tries again.
 const WAITING_MAX: usize = 64;

@@ -1,5 +1,5 @@
 //! The leader's handling of a launch: its registrar claims the id, and then its home accepts it and
-//! starts it. `state/claims.rs` explains why two places are involved.
+//! starts it. `home/claims.rs` explains why two places are involved.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -8,13 +8,14 @@ use waypoint_machine::RefusalReason;
 
 use super::Leader;
 use super::admission::{SATURATED_PERCENT, weight};
-use crate::command::{NewLaunch, Rejection, Reply, Ticket};
+use crate::command::{Rejection, Reply, Ticket};
+use crate::home::Verdict;
+use crate::host::{Context, Output};
 use crate::ids::{LaunchKey, Moment, PlaceId};
-use crate::message::Verdict;
-use crate::place::{Context, Output};
-use crate::record::Change;
+use crate::launch::NewLaunch;
+use crate::record::{Change, Lifecycle};
 use crate::resident::Resident;
-use crate::state::{Lifecycle, State};
+use crate::state::State;
 
 /// A home with more launches than this waiting to start takes no more.
 const WAITING_LAUNCHES_MAX: usize = 16_384;

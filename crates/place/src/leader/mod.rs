@@ -27,7 +27,6 @@ use waypoint_machine::ProgramHash;
 
 use self::admission::Admission;
 use self::announce::Announcer;
-pub use self::announce::{Hint, Hints};
 use self::clock::Clock;
 pub use self::clock::SteadyClock;
 use self::command::Watcher;
@@ -37,11 +36,11 @@ use self::inspect::InspectQueue;
 use self::launch::WaitingClients;
 use self::schedule::Scheduler;
 use self::transmit::Transmitter;
+use crate::cancellation::Target;
 use crate::command::{Command, Rejection, Reply, Ticket};
+use crate::host::{Context, Counters, Output, Proposal};
 use crate::ids::{Moment, PlaceId, Sequence};
-use crate::letter::Target;
 use crate::message::{Body, Message};
-use crate::place::{Context, Counters, Output, Proposal};
 use crate::record::Change;
 use crate::state::{Event, State};
 

@@ -6,8 +6,7 @@ use super::Leader;
 use super::command::CommandResult;
 use crate::command::{Occupancy, Rejection, Reply};
 use crate::ids::PlaceId;
-use crate::record::Change;
-use crate::state::Lifecycle;
+use crate::record::{Change, Lifecycle};
 
 const OCCUPANTS_NAMED_MAX: usize = 10;
 

@@ -16,10 +16,11 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use super::Leader;
+use crate::host::{Context, Output};
 use crate::ids::{PlaceId, ResidentId};
-use crate::letter::{Address, Letter, Posts};
+use crate::letter::Letter;
 use crate::long::{Done, Step, Stepped, Work};
-use crate::place::{Context, Output};
+use crate::post::{Address, Posts};
 use crate::record::Change;
 use crate::resident::{Resident, Wait, Wakeup};
 use crate::state::State;

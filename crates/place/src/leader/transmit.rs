@@ -14,9 +14,10 @@ use waypoint_machine::RefusalReason;
 
 use super::Leader;
 use super::admission::{Destinations, PARTS_PER_AGENT, weight};
+use crate::home::Verdict;
+use crate::host::{Context, Output};
 use crate::ids::{Moment, PlaceId, Sequence};
-use crate::message::{Advice, Body, Cargo, CargoKind, Message, Verdict};
-use crate::place::{Context, Output};
+use crate::message::{Advice, Body, Cargo, CargoKind, Message};
 use crate::place_summary::OldestDoubt;
 use crate::record::Change;
 use crate::resident::Wait;

@@ -8,9 +8,11 @@
 use waypoint_machine::{Answer, Problem};
 
 use super::{Event, Item, State};
+use crate::cancellation::Cancellation;
+use crate::home::Verdict;
 use crate::ids::{Era, PlaceId};
-use crate::letter::{Cancellation, Letter, Post};
-use crate::message::Verdict;
+use crate::letter::Letter;
+use crate::post::Post;
 use crate::resident::{Wait, Wakeup};
 
 impl State {

@@ -9,29 +9,12 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::State;
+use crate::command::{Lease, LeaseState};
 use crate::ids::Name;
 
 /// Beyond this many, an owner's lease that was written longest ago is dropped. If owners shared the
 /// limit, one could displace another's live lease, and so make its `results --wait` end early.
 const LEASES_PER_OWNER_MAX: usize = 1024;
-
-/// Of two copies of one lease, the greater is the newer.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Lease {
-    /// The launcher draws it at random.
-    pub id: Name,
-    pub renewal: u64,
-    pub state: LeaseState,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum LeaseState {
-    Sending,
-    /// The launcher failed, or a reader saw that it had stopped renewing.
-    Abandoned,
-    /// The launcher sent all of its input.
-    Finished,
-}
 
 /// A lease that has ended is kept too, so that a late copy of a renewal cannot bring it back.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -20,22 +20,13 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 
 use super::{Event, Item, State};
-use crate::ids::{AgentId, LaunchKey, PlaceId, ResidentId};
-use crate::letter::{Address, Letter, Loan, Post};
+use crate::home::Woken;
+use crate::ids::{LaunchKey, PlaceId, ResidentId};
+use crate::letter::Letter;
+use crate::post::Post;
 use crate::resident::{Form, Wait, Wakeup};
-
-/// A lent machine whose wait has ended.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Woken {
-    pub agent: AgentId,
-    pub is_server: bool,
-    pub address: Address,
-    pub loan: Box<Loan>,
-    pub wakeup: Wakeup,
-}
 
 /// The lent machines whose waits have ended, oldest first, each with its home and launch. The leader
 /// empties this queue in the same record that fills it.

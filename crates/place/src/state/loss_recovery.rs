@@ -21,59 +21,14 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Event, Home, Item, KnownLaunch, State};
+use super::{Event, Item, State};
+use crate::command::{LossRecoveryOrder, Phase};
+use crate::home::Home;
 use crate::ids::{AgentId, Era, LaunchKey, Name, PlaceId, Sequence};
+use crate::launch::KnownLaunch;
 use crate::letter::Letter;
-use crate::resident::{Limits, Resident, Wait, Wakeup};
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Phase {
-    /// Wait until the place has fenced the lost place, and has sent a letter to the home of each agent
-    /// that the fence stranded.
-    #[default]
-    Fence,
-    /// Start noting every agent that is here or arrives, and wait for the verdicts on everything in
-    /// flight.
-    Watch,
-    /// Each home lists the agents that it believes to be alive.
-    List,
-    /// Wait until each caller whose agent has left has told its home so.
-    Part,
-    /// Tell each home which of its agents this place has seen.
-    Report,
-    /// Each home fails the agents on its list that no place saw.
-    Judge,
-}
-
-/// The order to carry out one phase of one loss recovery. Every place is given the same order.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct LossRecoveryOrder {
-    /// Higher for each new loss recovery. If another place is lost meanwhile, the new recovery replaces
-    /// this one.
-    pub era: Era,
-    pub phase: Phase,
-    /// The places that have been lost since the last loss recovery ended, and those that they answered for,
-    /// each with the place that now takes its launches.
-    pub lost: Vec<(PlaceId, PlaceId)>,
-    /// How many places are registrars.
-    pub registrars: u32,
-    /// For `Judge`: the batches that any place named in its reply to `Report`.
-    pub batches: Vec<Name>,
-}
-
-/// A machine that was seen alive.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct LiveAgent {
-    pub agents: BTreeSet<AgentId>,
-    /// `None` if it was first seen too late for its letters to be waited for.
-    pub letters_sent: Option<u64>,
-    /// The launch's limits. A stand-in needs them, because it has lost the launch record. `None` if the
-    /// machine was seen only through a letter.
-    pub limits: Option<Limits>,
-}
-
-/// By the machine's outermost agent.
-pub type LiveAgents = BTreeMap<AgentId, LiveAgent>;
+use crate::post::{LiveAgent, LiveAgents};
+use crate::resident::{Resident, Wait, Wakeup};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LossRecovery {

@@ -4,21 +4,14 @@
 //! uses.
 
 mod backlog;
-mod batch;
-mod by_place;
 mod cancellation;
 mod claims;
 mod fence;
-mod home;
-mod inbound;
-mod launch;
+mod launches;
 mod leases;
 mod loan;
-mod loss_check;
 mod loss_recovery;
-mod mailbox;
 mod outbox;
-mod outcomes;
 mod queue;
 mod residents;
 mod retire;
@@ -31,29 +24,24 @@ use serde::{Deserialize, Serialize};
 use waypoint_machine::ProgramHash;
 
 use backlog::Backlogged;
-use cancellation::Cancellations;
-pub use claims::{ClaimedLaunch, KnownLaunch};
-pub use home::Home;
-pub use inbound::{Inbound, Known};
 use leases::Leases;
-pub use leases::{Lease, LeaseState};
 use loan::WokenLoans;
 use loss_recovery::LossRecovery;
-pub use loss_recovery::{LiveAgents, LossRecoveryOrder, Phase};
 pub use outbox::{Item, Outbox};
 pub use queue::{Queue, Queued};
 use residents::Residents;
-pub use retire::{HandoverState, Lifecycle};
 pub use session::{Recalled, Sessions};
 
+use crate::cancellation::{Cancellation, Cancellations, Target};
 use crate::command::Document;
-use crate::ids::{AgentId, LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId, Timestamp};
-use crate::letter::{Cancellation, Letter, Target};
-use crate::record::Change;
-use crate::resident::Wakeup;
-
-/// The first byte of an encoded state or record.
-pub const FORMAT_VERSION: u8 = 4;
+use crate::encoding;
+use crate::encoding::Malformed;
+use crate::home::{Home, Launch};
+use crate::ids::{Name, PlaceId, ResidentId, Sequence, SessionId, Timestamp};
+use crate::launch::KnownLaunch;
+use crate::letter::Letter;
+use crate::record::{Change, Lifecycle};
+use crate::resident::{Alarm, Wakeup};
 
 /// A copy is cheap enough for every checkpoint: tables, outcomes and images are shared.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -85,12 +73,6 @@ pub struct State {
     pub(crate) sessions: Sessions,
     pub(crate) leases: Leases,
     pub(crate) document: Document,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Alarm {
-    Sleep(ResidentId),
-    Receive { home: PlaceId, launch: LaunchKey, agent: AgentId },
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -129,16 +111,6 @@ pub struct Summary {
     pub is_halted: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("a place's stored bytes cannot be read: {0}")]
-pub struct Malformed(pub(crate) String);
-
-impl From<postcard::Error> for Malformed {
-    fn from(error: postcard::Error) -> Malformed {
-        Malformed(error.to_string())
-    }
-}
-
 impl State {
     /// The initial state of a place. Every replica must start from the same arguments.
     pub fn new(id: PlaceId, capacity: u64, tables: &[Name]) -> State {
@@ -170,11 +142,11 @@ impl State {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        encode(self, 0)
+        encoding::encode(self, 0)
     }
 
     pub fn decode(bytes: &[u8]) -> Result<State, Malformed> {
-        decode(bytes)
+        encoding::decode(bytes)
     }
 
     /// The state after these records, as far as they can be read.
@@ -237,7 +209,7 @@ impl State {
             agents: self.residents.agents() + self.residents.servers_in_doubt(),
             in_doubt: self.residents.in_doubt(),
             servers: self.residents.servers(),
-            mailboxes: launches().map(launch::Launch::mailboxes).sum(),
+            mailboxes: launches().map(Launch::mailboxes).sum(),
             launches_running: launches().count() as u64,
             launches_waiting: self.queue.len() as u64,
             unsettled: self.outbox.len() as u64,
@@ -378,20 +350,15 @@ impl State {
     }
 }
 
-pub fn encode(value: &impl Serialize, size_hint: usize) -> Vec<u8> {
-    let mut bytes = Vec::with_capacity(size_hint + 1);
-    bytes.push(FORMAT_VERSION);
-    postcard::to_io(value, bytes).expect("writing to a vector cannot fail")
-}
+#[cfg(test)]
+mod tests {
+    use waypoint_formats::Format;
 
-pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Malformed> {
-    decode_first(bytes).map(|(value, _)| value)
-}
+    use super::*;
 
-/// Decodes a value, and also returns the bytes that follow it.
-pub fn decode_first<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8]), Malformed> {
-    match bytes.split_first() {
-        Some((&FORMAT_VERSION, rest)) => Ok(postcard::take_from_bytes(rest)?),
-        _ => Err(Malformed("another version of Waypoint wrote them".to_owned())),
+    #[test]
+    fn records_and_states_are_as_pinned() {
+        let format = Format::default().with_fact("version", encoding::FORMAT_VERSION);
+        format.with::<Change>().with::<State>().assert_pinned("places");
     }
 }

@@ -7,10 +7,11 @@ use serde::{Deserialize, Serialize};
 use waypoint_machine::ProgramHash;
 
 use super::Event;
-use super::by_place::ByPlace;
-use super::claims::ClaimedLaunch;
+use crate::by_place::ByPlace;
 use crate::ids::{Era, PlaceId, ResidentId, Sequence};
-use crate::letter::{Address, Letter};
+use crate::launch::ClaimedLaunch;
+use crate::letter::Letter;
+use crate::post::Address;
 use crate::resident::Wakeup;
 
 /// The limit on unsettled letters and launches towards one place. The step that crosses the limit is

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::ProgramHash;
 
-use crate::command::NewLaunch;
 use crate::ids::{LaunchKey, Timestamp};
+use crate::launch::NewLaunch;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Queue {

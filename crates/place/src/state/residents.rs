@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::{Answer, RefusalReason};
 
-use super::{Alarm, Event, Item, State};
+use super::{Event, Item, State};
+use crate::home::Verdict;
 use crate::ids::ResidentId;
-use crate::message::Verdict;
-use crate::resident::{Resident, Wait, Wakeup};
+use crate::resident::{Alarm, Resident, Wait, Wakeup};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Residents {

@@ -9,61 +9,11 @@
 //! Senders that got no answer from the frozen place keep retrying. Once the cluster map names the
 //! successor, the successor answers in the retired place's name, using the same floors and verdicts.
 
-use std::collections::BTreeMap;
-
-use serde::{Deserialize, Serialize};
-use waypoint_machine::ProgramHash;
-
-use super::cancellation::Cancellations;
-use super::{Alarm, Event, Home, Item, State};
+use super::{Event, Item, State};
+use crate::home::Home;
 use crate::ids::{Name, PlaceId, Timestamp};
-use crate::letter::{ClosedBatches, Letter};
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Lifecycle {
-    #[default]
-    Open,
-    /// The place has declined every attempt to freeze it up to this number, so a late copy of one of
-    /// those commands changes nothing.
-    Closed {
-        declined: u64,
-    },
-    Frozen {
-        successor: PlaceId,
-    },
-    HandedOver,
-}
-
-/// What a retired place leaves behind. Tables and agents are never part of it.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct HandoverState {
-    homes: BTreeMap<PlaceId, Home>,
-    /// The timeouts of the agents that wait for messages, measured by `clock`.
-    alarms: Vec<(Timestamp, Alarm)>,
-    clock: Timestamp,
-    cancellations: Cancellations,
-    /// The batches that a later loss recovery must be told about.
-    batches: Vec<Name>,
-    /// The successor may have been added after these were cancelled or forgotten.
-    closed: ClosedBatches,
-}
-
-impl Lifecycle {
-    pub fn is_frozen(self) -> bool {
-        matches!(self, Lifecycle::Frozen { .. } | Lifecycle::HandedOver)
-    }
-}
-
-impl HandoverState {
-    pub fn programs(&self) -> impl Iterator<Item = ProgramHash> {
-        self.homes.values().flat_map(Home::programs)
-    }
-
-    /// A fixed estimate, which is large enough that the letter is preceded by a probe.
-    pub fn size_bytes(&self) -> usize {
-        1 << 20
-    }
-}
+use crate::letter::{HandoverState, Letter};
+use crate::record::Lifecycle;
 
 impl State {
     /// Whether the place still decides offers from this source. A frozen place must accept what it sent

@@ -7,7 +7,7 @@ use waypoint_machine::BUDGET_EXCEEDED;
 
 use super::{AgentStep, Effects, Reads};
 use crate::backstop::{Backstop, Fault, unmetered_time};
-use crate::command::Report;
+use crate::report::Report;
 use crate::resident::{Form, Wait};
 
 /// Collecting, saving and measuring a heap cost no fuel, and a large allocation is charged only after

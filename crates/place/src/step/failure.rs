@@ -6,8 +6,10 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use waypoint_machine::{Answer, Encoding, Failure, Machine, SavedState};
 
 use super::{AgentStep, Dropped, Effects};
-use crate::command::Report;
-use crate::letter::{Cancellation, End, Letter, Post};
+use crate::cancellation::Cancellation;
+use crate::letter::Letter;
+use crate::post::{End, Post};
+use crate::report::Report;
 use crate::resident::{Form, Wait, Wakeup};
 
 /// Many agents inside one machine can fail in one step, and the state of each may include all the

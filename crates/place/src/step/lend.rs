@@ -4,7 +4,7 @@
 use waypoint_machine::{Answer, Request};
 
 use super::{AgentStep, Effects};
-use crate::letter::{Loan, Post};
+use crate::post::{Loan, Post};
 use crate::resident::{Boundary, Wait, Wakeup};
 
 /// The fuel for a step at the home. Longer steps run at the agents' own places, which spreads the load.

@@ -18,9 +18,11 @@ use waypoint_machine::{Answer, Program, TableOperation};
 
 pub use self::lend::HOME_FUEL;
 use crate::backstop::Fault;
+use crate::cancellation::Cancellation;
 use crate::directory::Directory;
 use crate::ids::{AgentId, PlaceId, ResidentId, Timestamp};
-use crate::letter::{Cancellation, Letter, Post};
+use crate::letter::Letter;
+use crate::post::Post;
 use crate::resident::{Resident, Wait, Wakeup};
 use crate::tables::{Tables, Transaction, Write, answer_bytes};
 

@@ -4,7 +4,7 @@ use waypoint_machine::{Answer, Extent, Request};
 
 use super::run::{HOP_BYTES_MAX, Run};
 use super::{AgentStep, Dropped};
-use crate::letter::Post;
+use crate::post::Post;
 use crate::resident::{Wait, Wakeup};
 use crate::trace::{Happening, Note, Tracing};
 

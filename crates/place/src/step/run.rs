@@ -10,10 +10,10 @@ use super::clock::AgentClock;
 use super::failure::{SAVED_BYTES_MAX, dropped};
 use super::lend::{HOME_FUEL, is_placeless};
 use super::{AgentStep, Dropped, Effects, MapUse, Reads, TableCall};
-use crate::command::Report;
 use crate::directory::Standing;
 use crate::ids::{AgentId, Timestamp};
-use crate::letter::{Awaited, End, Post};
+use crate::post::{Awaited, End, Post};
+use crate::report::Report;
 use crate::resident::{Boundary, Form, Resident, Wait, Wakeup};
 use crate::tables::{
     QUICK_SCAN_BYTES_MAX, Transaction, answer_bytes, no_such_table, operation_bytes,

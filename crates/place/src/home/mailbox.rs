@@ -11,11 +11,11 @@ use serde::{Deserialize, Serialize};
 use waypoint_machine::{Answer, Problem};
 
 use super::launch::{Effects, Launch};
-use super::loan::Woken;
+use crate::cancellation::Cancellation;
 use crate::ids::{AgentId, PlaceId, Timestamp};
-use crate::inspect::{Cause, Seen, Waited};
-use crate::letter::{Address, Awaited, Cancellation, End, Loan};
+use crate::post::{Address, Awaited, End, Loan};
 use crate::resident::Wakeup;
+use crate::view::{Cause, Seen, Waited};
 
 /// A receiver is given up to this much at once, to save a round trip for each message.
 const HANDED_MESSAGES_MAX: usize = 32;
@@ -141,7 +141,7 @@ impl Launch {
         Some((Seen { is_server: *is_server, is_stale: loan.is_some(), ..seen }, loan))
     }
 
-    pub(super) fn remember_loan(&mut self, agent: AgentId, place: PlaceId, loan: Box<Loan>) {
+    pub fn remember_loan(&mut self, agent: AgentId, place: PlaceId, loan: Box<Loan>) {
         if let Some(member) = self.members.get_mut(&agent).filter(|member| member.has_mailbox()) {
             member.given_back = Some((place, loan));
         }
@@ -221,7 +221,7 @@ impl Launch {
         }
     }
 
-    pub(super) fn translate_timeouts(&mut self, translate: impl Fn(Timestamp) -> Timestamp) {
+    pub fn translate_timeouts(&mut self, translate: impl Fn(Timestamp) -> Timestamp) {
         for waiter in self.members.values_mut().filter_map(|member| member.waiter.as_mut()) {
             if let Wants::Message { due: Some(due) } = &mut waiter.wants {
                 *due = translate(*due);
@@ -229,7 +229,7 @@ impl Launch {
         }
     }
 
-    pub(super) fn time_out(&mut self, agent: AgentId, effects: &mut Effects) {
+    pub fn time_out(&mut self, agent: AgentId, effects: &mut Effects) {
         self.answer(agent, Answer::Missing, effects);
     }
 
@@ -332,4 +332,14 @@ impl Launch {
         }
         Some(member.is_server)
     }
+}
+
+/// A lent machine whose wait has ended.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Woken {
+    pub agent: AgentId,
+    pub is_server: bool,
+    pub address: Address,
+    pub loan: Box<Loan>,
+    pub wakeup: Wakeup,
 }

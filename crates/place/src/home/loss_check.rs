@@ -5,10 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::launch::{Effects, Launch};
-use super::loss_recovery::LiveAgents;
-use crate::command::Report;
+use crate::cancellation::Cancellation;
 use crate::ids::{AgentId, PlaceId};
-use crate::letter::{Address, Cancellation, End, Loan, Post};
+use crate::post::{Address, End, LiveAgents, Loan, Post};
+use crate::report::Report;
 use crate::resident::Wakeup;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -8,10 +8,17 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use waypoint_machine::RefusalReason;
 
-use super::by_place::ByPlace;
+use crate::by_place::ByPlace;
 use crate::ids::{PlaceId, Sequence};
-use crate::message::Verdict;
+
+/// A destination's decision on an offer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verdict {
+    Accepted,
+    Refused(RefusalReason),
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Inbound {
@@ -92,8 +99,6 @@ impl Inbound {
 
 #[cfg(test)]
 mod tests {
-    use waypoint_machine::RefusalReason;
-
     use super::*;
 
     #[test]

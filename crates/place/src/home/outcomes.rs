@@ -14,8 +14,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::command::{Outcome, Report};
 use crate::ids::Name;
+use crate::report::{Outcome, Report};
 
 /// A block is full once it reaches this size. Larger blocks compress hardly any better.
 const BLOCK_BYTES_MIN: usize = 64 << 10;
@@ -29,7 +29,7 @@ pub struct Outcomes {
     full_blocks: Vec<(u64, Arc<Block>)>,
     open: Vec<Arc<Outcome>>,
     open_bytes: u64,
-    #[serde(deserialize_with = "crate::maps::read")]
+    #[serde(deserialize_with = "crate::encoding::read_map")]
     positions: imbl::OrdMap<Name, u64>,
     bytes: u64,
 }

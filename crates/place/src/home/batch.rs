@@ -9,9 +9,9 @@ use waypoint_machine::{ProgramHash, SavedState};
 
 use super::launch::Launch;
 use super::outcomes::Outcomes;
-use crate::command::{Outcome, Report};
 use crate::ids::{Name, Timestamp};
-use crate::inspect::{Failed, Tally, View};
+use crate::report::{Outcome, Report};
+use crate::view::{Failed, Tally, View};
 
 const FAILURES_LISTED_MAX: usize = 32;
 /// This limit keeps one launch with many children from filling the list.

@@ -12,15 +12,16 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::ProgramHash;
 
-use super::loan::Woken;
 use super::loss_check::LossCheck;
-use super::mailbox::Member;
-use crate::command::{NewLaunch, Outcome, Report};
+use super::mailbox::{Member, Woken};
+use crate::cancellation::Cancellation;
 use crate::ids::{AgentId, Name, PlaceId, Timestamp};
-use crate::inspect::Failed;
-use crate::letter::{Address, Cancellation, End, Post, Posts};
-use crate::resident::{Limits, Wakeup};
+use crate::launch::{Limits, NewLaunch};
+use crate::post::{Address, End, Post, Posts};
+use crate::report::{Outcome, Report};
+use crate::resident::Wakeup;
 use crate::trace::{Happening, Note, Trace};
+use crate::view::Failed;
 
 const OUTPUT_BYTES_MAX: usize = 64 << 20;
 /// The budget of children applies to each agent, so it cannot stop a deep tree of agents. The launch as
@@ -266,7 +267,7 @@ impl Launch {
 
     /// Reads the posts of a step that a lent machine took here. They need no number: all the machine's
     /// letters have been read, and it sends no more until it is given back.
-    pub(super) fn read_unnumbered(
+    pub fn read_unnumbered(
         &mut self,
         machine: AgentId,
         address: Address,

@@ -1,0 +1,165 @@
+//! Cancellation: stopping agents that may be at any place.
+//!
+//! An agent does not tell its home when it hops, so a home that wants an agent stopped must tell every
+//! place. The home sends its whole list of cancellations with a version number, and each list replaces
+//! the previous one. A burst of failures therefore costs one letter to each place, and a launch that
+//! has ended is simply missing from the next list.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
+use waypoint_machine::BUDGET_EXCEEDED;
+
+use crate::ids::{AgentId, LaunchKey, Name, PlaceId};
+
+/// Why an agent must stop. It stops at its next wait, but never while it is in doubt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Cancellation {
+    Requested,
+    MainFailed,
+    /// Only servers are left.
+    LaunchEnded,
+    PlaceLost,
+    TooManyAgents,
+    TooMuchOutput,
+    /// This is the only reason that stops one agent and lets the rest of the launch continue.
+    MailboxFull,
+    TooMuchKept,
+    /// Some letters from the launch's agents to their home were lost with a place.
+    LettersLost,
+    /// Every agent that is left waits for another, after one was lost with a place.
+    WaitsForLostAgent,
+    /// The launch record was lost with its home, and cannot be rebuilt from the surviving agents.
+    HomeLost,
+}
+
+impl Cancellation {
+    /// The type and the message of the report.
+    pub fn describe(self) -> (&'static str, &'static str) {
+        match self {
+            Cancellation::Requested => ("Cancelled", "the launch was cancelled by its owner"),
+            Cancellation::MainFailed => ("Cancelled", "the launch's first agent failed"),
+            Cancellation::LaunchEnded => ("Cancelled", "the launch has ended"),
+            Cancellation::TooManyAgents => (
+                BUDGET_EXCEEDED,
+                "the launch has too many agents at once: join some, or raise --max-children",
+            ),
+            Cancellation::PlaceLost => (
+                "PlaceLost",
+                "a place that it depended on was declared lost; any state shown is the newest that survives, and may be stale",
+            ),
+            Cancellation::LettersLost => (
+                "PlaceLost",
+                "some of the launch's messages or output were lost with a place, so all of it was stopped; any state shown may be stale",
+            ),
+            Cancellation::WaitsForLostAgent => (
+                "PlaceLost",
+                "another agent of the launch was lost with a place, and all those that were left waited for each other with no timeout, so they were stopped",
+            ),
+            Cancellation::HomeLost => (
+                "PlaceLost",
+                "the place where the launch started was declared lost, and its record with it; it may have run in part, or to its end, and any state shown may be stale",
+            ),
+            Cancellation::TooMuchOutput => (BUDGET_EXCEEDED, "the launch has printed too much"),
+            Cancellation::MailboxFull => (
+                BUDGET_EXCEEDED,
+                "the agent's mailbox is full: receive sooner, or raise --max-mailbox",
+            ),
+            Cancellation::TooMuchKept => (
+                BUDGET_EXCEEDED,
+                "the launch's ended agents have left too much: return less, or raise --max-memory",
+            ),
+        }
+    }
+}
+
+/// A whole launch, or one of its agents.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Target {
+    pub launch: LaunchKey,
+    pub agent: Option<AgentId>,
+}
+
+impl Target {
+    /// The map's entry for the whole launch, or else for this agent.
+    pub(crate) fn find<'a, T>(
+        map: &'a BTreeMap<Target, T>,
+        launch: &LaunchKey,
+        agent: Option<AgentId>,
+    ) -> Option<&'a T> {
+        if map.is_empty() {
+            return None;
+        }
+        let get = |agent| map.get(&Target { launch: launch.clone(), agent });
+        get(None).or_else(|| get(agent))
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Cancellations {
+    pub cancelled_batches: BTreeSet<Name>,
+    pub issued: BTreeMap<Target, Cancellation>,
+    version: u64,
+    /// The version that each place was last sent, unless that list was empty.
+    pub announced: BTreeMap<PlaceId, u64>,
+    heard_versions: BTreeMap<PlaceId, u64>,
+    /// The cancellations that this place has received, each with the place that sent it.
+    pub heard: BTreeMap<Target, (Cancellation, PlaceId)>,
+}
+
+impl Cancellations {
+    pub fn issue(&mut self, target: Target, cancellation: Cancellation) {
+        self.issued.insert(target, cancellation);
+        self.version += 1;
+    }
+
+    pub fn withdraw(&mut self, launch: &LaunchKey) {
+        let first = Target { launch: launch.clone(), agent: None };
+        let last = Target { launch: launch.clone(), agent: Some(AgentId(u128::MAX)) };
+        if self.issued.extract_if(first..=last, |_, _| true).count() > 0 {
+            self.version += 1;
+        }
+    }
+
+    pub fn forget(&mut self, batch: &Name) {
+        self.cancelled_batches.remove(batch);
+        if self.issued.extract_if(.., |target, _| target.launch.batch == *batch).count() > 0 {
+            self.version += 1;
+        }
+    }
+
+    pub fn hear(
+        &mut self,
+        from: PlaceId,
+        version: u64,
+        predecessors: &[PlaceId],
+        cancellations: Vec<(Target, Cancellation)>,
+    ) {
+        let heard_version = self.heard_versions.entry(from).or_default();
+        if version > *heard_version {
+            *heard_version = version;
+            self.heard.retain(|_, (_, source)| *source != from && !predecessors.contains(source));
+            self.heard.extend(
+                cancellations
+                    .into_iter()
+                    .map(|(target, cancellation)| (target, (cancellation, from))),
+            );
+        }
+    }
+
+    /// Takes over a retired place's cancellations. The next announcement replaces the list that the
+    /// retired place sent last.
+    pub fn absorb(&mut self, other: Cancellations) {
+        self.issued.extend(other.issued);
+        self.announced.extend(other.announced.into_keys().map(|place| (place, 0)));
+        self.version += u64::from(other.version > 0);
+    }
+
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    pub fn is_behind(&self, place: PlaceId) -> bool {
+        self.announced.get(&place).map_or(!self.issued.is_empty(), |sent| *sent < self.version)
+    }
+}

@@ -1,0 +1,47 @@
+//! How states and records are written as bytes, and read from bytes that may be garbled.
+
+use imbl::OrdMap;
+use serde::{Deserialize, Deserializer, Serialize};
+
+use crate::ids::Name;
+
+/// The first byte of an encoded state or record.
+pub const FORMAT_VERSION: u8 = 4;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("a place's stored bytes cannot be read: {0}")]
+pub struct Malformed(pub(crate) String);
+
+impl From<postcard::Error> for Malformed {
+    fn from(error: postcard::Error) -> Malformed {
+        Malformed(error.to_string())
+    }
+}
+
+pub fn encode(value: &impl Serialize, size_hint: usize) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(size_hint + 1);
+    bytes.push(FORMAT_VERSION);
+    postcard::to_io(value, bytes).expect("writing to a vector cannot fail")
+}
+
+pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Malformed> {
+    decode_first(bytes).map(|(value, _)| value)
+}
+
+/// Decodes a value, and also returns the bytes that follow it.
+pub fn decode_first<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8]), Malformed> {
+    match bytes.split_first() {
+        Some((&FORMAT_VERSION, rest)) => Ok(postcard::take_from_bytes(rest)?),
+        _ => Err(Malformed("another version of Waypoint wrote them".to_owned())),
+    }
+}
+
+/// Reads a persistent map. `imbl` reserves room for as many entries as the bytes claim to have, so one
+/// wrong byte could ask for all of memory. This reads a list of pairs, which grows only as it is read.
+pub fn read_map<'de, D, V>(bytes: D) -> Result<OrdMap<Name, V>, D::Error>
+where
+    D: Deserializer<'de>,
+    V: Deserialize<'de> + Clone,
+{
+    Ok(Vec::<(Name, V)>::deserialize(bytes)?.into_iter().collect())
+}

@@ -1,0 +1,45 @@
+//! Hints: cancellations that are sent to every node without a commit, and may be lost.
+//! `leader/announce.rs` says when they are sent.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::cancellation::{Cancellation, Target};
+use crate::ids::Moment;
+use crate::resident::Resident;
+
+const HINT_LIFETIME: Duration = Duration::from_secs(5);
+pub const HINTS_MAX: usize = 4096;
+
+/// These agents are to be stopped, wherever they are.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Hint(pub(crate) Vec<(Target, Cancellation)>);
+
+/// The hints that a node has been sent, for all its places. Dropping any of them costs only time.
+#[derive(Default)]
+pub struct Hints {
+    cancellations: BTreeMap<Target, Cancellation>,
+    expiry: Moment,
+}
+
+impl Hints {
+    pub fn add(&mut self, now: Moment, hint: Hint) {
+        self.expire(now);
+        self.cancellations.extend(hint.0);
+        self.expiry = now + HINT_LIFETIME;
+    }
+
+    pub(crate) fn cancellation_of(&self, resident: &Resident) -> Option<Cancellation> {
+        Target::find(&self.cancellations, &resident.terms.launch, resident.innermost()).copied()
+    }
+
+    pub fn expire(&mut self, now: Moment) {
+        if !self.cancellations.is_empty()
+            && (self.expiry <= now || self.cancellations.len() >= HINTS_MAX)
+        {
+            self.cancellations.clear();
+        }
+    }
+}

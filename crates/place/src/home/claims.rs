@@ -1,0 +1,82 @@
+//! Claims: how the cluster makes sure that one id of a batch is launched only once.
+//!
+//! A launch's record lives at its *home*, which is the place where it starts. A repeat of the launch
+//! may name another first place, so the home alone cannot recognise a repeat. Every launch therefore
+//! goes first to its *registrar*, a place that is chosen by a hash of the batch and the id:
+//!
+//! ```text
+//! client ── launch ──▶ registrar ── offer ──▶ home     the registrar commits a claim on the id
+//! client ◀── done ──── registrar ◀─ verdict ─ home     the home commits the launch's record
+//! ```
+//!
+//! The client is answered only once the home has the launch, so an acknowledged launch no longer
+//! needs its registrar. If the home refuses it, the claim is dropped and the client tries again.
+//!
+//! The claim and the record are two traces of one launch. When either place is lost, the loss recovery
+//! rebuilds its half from the other.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{LaunchKey, Name, PlaceId};
+use crate::launch::KnownLaunch;
+
+/// The ids that are taken at one registrar, by batch. They are kept until the batch is forgotten.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Claims(BTreeMap<Name, BatchClaims>);
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct BatchClaims(
+    #[serde(deserialize_with = "crate::encoding::read_map")] imbl::OrdMap<Name, Claim>,
+);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Claim {
+    pub home: PlaceId,
+    /// Whether the home has accepted the launch. From then on the claim never changes.
+    pub is_confirmed: bool,
+    /// As much of the arguments as a report shows, in case the home is lost.
+    pub arguments: Bytes,
+}
+
+impl Claims {
+    pub fn get(&self, key: &LaunchKey) -> Option<&Claim> {
+        self.0.get(&key.batch)?.0.get(&key.id)
+    }
+
+    /// The launches whose claims are confirmed, or with `false`, those whose claims are not.
+    pub fn launches(&self, is_confirmed: bool) -> impl Iterator<Item = KnownLaunch> {
+        self.0.iter().flat_map(move |(batch, claims)| {
+            let key = |id: &Name| LaunchKey { batch: batch.clone(), id: id.clone() };
+            let wanted = claims.0.iter().filter(move |(_, it)| it.is_confirmed == is_confirmed);
+            wanted.map(move |(id, claim)| KnownLaunch::new(key(id), claim.home, &claim.arguments))
+        })
+    }
+
+    /// The size of the claims when they are encoded. This takes time in proportion to their number.
+    pub fn size_bytes(&self) -> u64 {
+        postcard::experimental::serialized_size(self).expect("claims can be encoded") as u64
+    }
+
+    pub fn batch_names(&self) -> impl Iterator<Item = Name> {
+        self.0.keys().cloned()
+    }
+
+    pub fn forget(&mut self, batch: &Name) {
+        self.0.remove(batch);
+    }
+
+    pub fn set(&mut self, key: &LaunchKey, claim: Claim) {
+        self.0.entry(key.batch.clone()).or_default().0.insert(key.id.clone(), claim);
+    }
+
+    pub fn remove(&mut self, key: &LaunchKey) {
+        let Some(claims) = self.0.get_mut(&key.batch) else { return };
+        claims.0.remove(&key.id);
+        if claims.0.is_empty() {
+            self.0.remove(&key.batch);
+        }
+    }
+}

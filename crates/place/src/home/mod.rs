@@ -1,0 +1,241 @@
+//! What a place keeps for others: the launches that start there with their mailboxes and outcomes, the
+//! ids that are claimed there, and its verdicts. When the place retires, its successor takes this over.
+
+mod batch;
+mod claims;
+mod inbound;
+mod launch;
+mod loss_check;
+mod mailbox;
+mod outcomes;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use waypoint_machine::ProgramHash;
+
+pub use self::batch::Batch;
+pub use self::claims::Claim;
+use self::claims::Claims;
+pub use self::inbound::{Inbound, Known, Verdict};
+pub use self::launch::{Effects, Launch};
+pub use self::mailbox::Woken;
+use self::outcomes::outcome_bytes;
+use crate::command::{Rejection, Reply, Results};
+use crate::ids::{Era, LaunchKey, Name, PlaceId};
+use crate::launch::KnownLaunch;
+use crate::report::Outcome;
+use crate::trace::Trace;
+use crate::view::{Tally, View};
+
+/// One reply holds outcomes up to about this size, and always at least one.
+const RESULTS_BYTES_MAX: usize = 1 << 20;
+const BATCHES_LISTED_MAX: usize = 256;
+
+/// The part of a place's state that other places and clients may still need after the place has
+/// retired.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Home {
+    pub inbound: Inbound,
+    pub claims: Claims,
+    pub batches: BTreeMap<Name, Batch>,
+    pub loss: Loss,
+    /// Batches that the place forgot before it retired. Its successor could not forget them at the
+    /// handover, because it still had running launches in them.
+    pub forgotten: BTreeSet<Name>,
+    /// The home accepts only the sequence numbers of this era.
+    pub era: Era,
+}
+
+/// Whether this home stands in for one that was lost with all its records.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Loss {
+    #[default]
+    None,
+    /// The loss recovery has yet to say which batches existed.
+    Uncounted,
+    /// These batches may have had launches here.
+    Of(BTreeSet<Name>),
+}
+
+impl Home {
+    pub fn in_place_of_a_lost_one(era: Era) -> Home {
+        Home { era, loss: Loss::Uncounted, ..Home::default() }
+    }
+
+    pub fn learn_of_lost_batches(&mut self, batches: &[Name]) {
+        if self.loss == Loss::Uncounted {
+            self.loss = Loss::Of(batches.iter().cloned().collect());
+        }
+    }
+
+    /// Whether the batch existed when this place was lost. The loss recovery has then rebuilt the records
+    /// and claims of the launches that left a trace elsewhere, but there may have been others.
+    pub fn may_lack_launches_of(&self, batch: &Name) -> bool {
+        matches!(&self.loss, Loss::Of(batches) if batches.contains(batch))
+    }
+
+    /// The answer for a launch of which there is no record or claim here.
+    pub fn no_such_launch(&self, batch: &Name) -> Rejection {
+        if self.may_lack_launches_of(batch) { Rejection::Lost } else { Rejection::NoSuchLaunch }
+    }
+
+    pub fn batch_names(&self) -> impl Iterator<Item = Name> {
+        self.batches.keys().cloned().chain(self.claims.batch_names())
+    }
+
+    /// Those that have a record or a confirmed claim here, given that this is the place `id`.
+    pub fn known_launches(&self, id: PlaceId) -> impl Iterator<Item = KnownLaunch> {
+        let recorded = self.batches.iter().flat_map(move |(name, batch)| {
+            let running = batch.running.iter().map(|(id, launch)| (id, launch.arguments()));
+            let all = running.chain(batch.outcomes.ids().map(|id| (id, &[][..])));
+            all.map(move |(launch, arguments)| {
+                let key = LaunchKey { batch: name.clone(), id: launch.clone() };
+                KnownLaunch::new(key, id, arguments)
+            })
+        });
+        recorded.chain(self.claims.launches(true))
+    }
+
+    pub fn programs(&self) -> impl Iterator<Item = ProgramHash> {
+        self.batches.values().flat_map(|batch| batch.programs.iter().copied())
+    }
+
+    pub fn for_each_running(&mut self, mut visit: impl FnMut(&LaunchKey, &mut Launch)) {
+        for (name, batch) in &mut self.batches {
+            for (id, launch) in &mut batch.running {
+                visit(&LaunchKey { batch: name.clone(), id: id.clone() }, launch);
+            }
+        }
+    }
+
+    pub fn count_running(&self) -> u64 {
+        self.batches.values().map(|batch| batch.running.len() as u64).sum()
+    }
+
+    pub fn running(&self) -> impl Iterator<Item = &Launch> {
+        self.batches.values().flat_map(|batch| batch.running.values())
+    }
+
+    pub fn running_from(
+        &self,
+        first: Option<LaunchKey>,
+    ) -> impl Iterator<Item = (LaunchKey, &Launch)> {
+        let (first_batch, first_id) = first.map(|key| (key.batch, key.id)).unwrap_or_default();
+        self.batches.range(first_batch.clone()..).flat_map(move |(name, batch)| {
+            let first = if *name == first_batch { first_id.clone() } else { Name::default() };
+            let key = |id: &Name| LaunchKey { batch: name.clone(), id: id.clone() };
+            batch.running.range(first..).map(move |(id, launch)| (key(id), launch))
+        })
+    }
+
+    /// A page of the batches' tallies. A stand-in is busy until the loss recovery has told it which
+    /// batches may be incomplete.
+    pub fn tallies(
+        &self,
+        prefix: &Name,
+        after: &Name,
+        is_forgotten: impl Fn(&Name) -> bool,
+    ) -> Result<View, Rejection> {
+        if self.loss == Loss::Uncounted {
+            return Err(Rejection::Busy);
+        }
+        let first = prefix.max(after).clone();
+        let is_wanted = |name: &&Name| name.starts_with(prefix.as_str());
+        let kept = self.batches.range(first.clone()..).take_while(|(name, _)| is_wanted(name));
+        let kept = kept.map(|(name, batch)| (name.clone(), batch.tally()));
+        let mut batches: BTreeMap<Name, Tally> = kept.take(BATCHES_LISTED_MAX + 2).collect();
+        if let Loss::Of(lost) = &self.loss {
+            let lost = lost.range(first..).take_while(is_wanted).filter(|name| !is_forgotten(name));
+            for name in lost.take(BATCHES_LISTED_MAX + 2) {
+                batches.entry(name.clone()).or_default().is_lost = true;
+            }
+        }
+        batches.remove(after);
+        let has_more = batches.len() > BATCHES_LISTED_MAX;
+        let batches = batches.into_iter().take(BATCHES_LISTED_MAX).collect();
+        Ok(View::Batches { batches, has_more })
+    }
+
+    /// The batches whose names begin with the prefix.
+    pub fn batches_under<'a>(
+        &'a self,
+        prefix: &'a str,
+    ) -> impl Iterator<Item = (&'a Name, &'a Batch)> {
+        let from = self.batches.range(Name::from(prefix)..);
+        from.take_while(move |(name, _)| name.starts_with(prefix))
+    }
+
+    pub fn batch(&self, name: &str) -> Option<&Batch> {
+        self.batches.get(name)
+    }
+
+    pub fn failures(&self, batch: &Name) -> View {
+        self.batches
+            .get(batch)
+            .unwrap_or(&Batch::default())
+            .failures(self.may_lack_launches_of(batch))
+    }
+
+    pub fn outcome(&self, key: &LaunchKey) -> Option<Arc<Outcome>> {
+        self.batches.get(&key.batch)?.outcomes.get(&key.id)
+    }
+
+    /// The approximate size of the home when it is encoded. This takes time for each running launch.
+    pub fn size_bytes(&self) -> u64 {
+        let of_batch = |batch: &Batch| {
+            let running = postcard::experimental::serialized_size(&batch.running);
+            batch.outcomes.size_bytes() + running.expect("a launch can be encoded") as u64
+        };
+        self.batches.values().map(of_batch).sum::<u64>() + self.claims.size_bytes()
+    }
+
+    pub fn running_in(&self, batch: &str) -> u64 {
+        self.batches.get(batch).map_or(0, |batch| batch.running.len() as u64)
+    }
+
+    pub fn launch(&self, key: &LaunchKey) -> Option<&Launch> {
+        self.batches.get(&key.batch)?.running.get(&key.id)
+    }
+
+    pub fn has_record_of(&self, key: &LaunchKey) -> bool {
+        let batch = self.batches.get(&key.batch);
+        batch.is_some_and(|it| it.running.contains_key(&key.id) || it.outcomes.contains(&key.id))
+    }
+
+    /// A launch's output from this byte on, its trace from this entry on, and any outcome.
+    pub fn progress(&self, key: &LaunchKey, from: u64, notes_from: u64) -> Option<Reply> {
+        let reply = |output: &str, trace: Option<&Trace>, outcome| Reply::Progress {
+            output: output.get(from as usize..).unwrap_or_default().to_owned(),
+            trace: trace.map(|trace| trace.starting_at(notes_from)),
+            outcome,
+        };
+        let batch = self.batches.get(&key.batch)?;
+        if let Some(launch) = batch.running.get(&key.id) {
+            return Some(reply(launch.output(), launch.trace(), None));
+        }
+        let outcome = batch.outcomes.get(&key.id)?;
+        Some(reply(&outcome.output, outcome.trace.as_deref(), Some(outcome.clone())))
+    }
+
+    pub fn results(&self, batch: &Name, from: u64) -> Results {
+        let (may_be_incomplete, era) = (self.may_lack_launches_of(batch), self.era);
+        let Some(batch) = self.batches.get(batch) else {
+            return Results { outcomes: Vec::new(), ended: 0, running: 0, may_be_incomplete, era };
+        };
+        let mut bytes = 0;
+        let page = batch.outcomes.starting_at(from).take_while(|outcome| {
+            let fits = bytes < RESULTS_BYTES_MAX;
+            bytes += outcome_bytes(outcome);
+            fits
+        });
+        Results {
+            outcomes: page.collect(),
+            ended: batch.outcomes.len(),
+            running: batch.running.len() as u64,
+            may_be_incomplete,
+            era,
+        }
+    }
+}

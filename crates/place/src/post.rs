@@ -1,0 +1,152 @@
+//! What a launch's home hears about its agents: the posts of their steps, and after a place is lost,
+//! which of them are alive.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use waypoint_machine::ProgramHash;
+
+use crate::ids::{AgentId, LaunchKey, PlaceId, ResidentId};
+use crate::launch::Limits;
+use crate::report::Report;
+use crate::trace::Note;
+use crate::trail::Trail;
+
+/// Everything that one step has to tell the launch's home. Each item is a *post*.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Posts {
+    pub launch: LaunchKey,
+    /// The machine's outermost agent. Together with `number`, it lets the home put the letters back in
+    /// order.
+    pub machine: AgentId,
+    pub number: u64,
+    pub address: Address,
+    pub posts: Vec<Post>,
+}
+
+/// Where a waiting machine is. The machine cannot move until it is answered, so the address stays
+/// valid.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Address {
+    pub place: PlaceId,
+    pub resident: ResidentId,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Post {
+    Output(String),
+    Born {
+        agent: AgentId,
+        is_server: bool,
+    },
+    /// This agent now has a machine of its own, whose letters come after this post.
+    Parted {
+        agent: AgentId,
+    },
+    Send {
+        to: AgentId,
+        message: Bytes,
+    },
+    Reply {
+        server: AgentId,
+        reply: Bytes,
+    },
+    Await {
+        agent: AgentId,
+        awaited: Awaited,
+        loan: Option<Box<Loan>>,
+    },
+    /// `unreceived` counts the messages left in its inbox.
+    Ended {
+        agent: AgentId,
+        end: End,
+        unreceived: u64,
+    },
+    /// The machine is about to end because its launch was cancelled. A place can learn of a cancelled
+    /// batch before the home does. Without this post, another agent could mistake the end for an
+    /// ordinary failure and carry on.
+    Cancelled,
+    /// A trace note, which is sent only if the launch is traced.
+    Note(Box<Note>),
+}
+
+/// A copy of a waiting machine, with which its home may take its next steps.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Loan {
+    pub program: ProgramHash,
+    pub image: Bytes,
+    /// Whether the home has taken any steps, so that the image at the machine's own place is out of
+    /// date.
+    pub is_ahead: bool,
+    /// The hop count and the trail are for the failure report, in case this is the only surviving copy.
+    pub hops: u64,
+    pub trail: Trail,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Awaited {
+    Message { timeout_seconds: Option<f64> },
+    End { agent: AgentId },
+    Reply { server: AgentId, call: Bytes },
+    Call,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum End {
+    Json(String),
+    Parcel(Bytes),
+    Failed(Box<Report>),
+    /// A server that was stopped through no fault of its own.
+    Closed,
+}
+
+impl End {
+    /// The size of a failed agent's saved state, which does not count against any of the program's
+    /// budgets.
+    pub fn saved_bytes(&self) -> usize {
+        if let End::Failed(report) = self { report.saved_bytes() } else { 0 }
+    }
+
+    pub fn size_bytes(&self) -> usize {
+        match self {
+            End::Json(text) => text.len(),
+            End::Parcel(parcel) => parcel.len(),
+            End::Failed(report) => report.size_bytes(),
+            End::Closed => 0,
+        }
+    }
+}
+
+impl Post {
+    pub fn size_bytes(&self) -> usize {
+        let contents = match self {
+            Post::Output(text) => text.len(),
+            Post::Note(note) => note.size_bytes(),
+            Post::Ended { end, .. } => end.size_bytes() + end.saved_bytes(),
+            Post::Send { message: parcel, .. }
+            | Post::Reply { reply: parcel, .. }
+            | Post::Await { awaited: Awaited::Reply { call: parcel, .. }, .. } => parcel.len(),
+            _ => 0,
+        };
+        let lent = match self {
+            Post::Await { loan: Some(loan), .. } => loan.image.len(),
+            _ => 0,
+        };
+        size_of::<Post>() + contents + lent
+    }
+}
+
+/// A machine that was seen alive.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LiveAgent {
+    pub agents: BTreeSet<AgentId>,
+    /// `None` if it was first seen too late for its letters to be waited for.
+    pub letters_sent: Option<u64>,
+    /// The launch's limits. A stand-in needs them, because it has lost the launch record. `None` if the
+    /// machine was seen only through a letter.
+    pub limits: Option<Limits>,
+}
+
+/// By the machine's outermost agent.
+pub type LiveAgents = BTreeMap<AgentId, LiveAgent>;

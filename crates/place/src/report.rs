@@ -1,0 +1,105 @@
+//! How launches and agents end: a launch's outcome, and the report on an agent that failed.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use waypoint_machine::{Encoding, Failure, FrameReport, ProgramHash, SavedState};
+
+use crate::cancellation::Cancellation;
+use crate::ids::{AgentId, Name, PlaceId};
+use crate::launch::ARGUMENTS_SHOWN_BYTES_MAX;
+use crate::resident::Boundary;
+use crate::trace::{Trace, memory_bytes};
+use crate::trail::Trail;
+
+/// How a launch ended.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Outcome {
+    pub id: Name,
+    /// The JSON that `main` returned, or why it did not.
+    pub result: Result<String, Box<Report>>,
+    pub output: String,
+    /// The reports of the launch's other agents that failed.
+    pub failures: Vec<Report>,
+    pub dead_letters: u64,
+    pub trace: Option<Box<Trace>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    pub agent: AgentId,
+    pub failure: Failure,
+    pub place: PlaceId,
+    pub hops: u64,
+    pub trail: Trail,
+}
+
+impl Outcome {
+    /// The reports of all its agents that failed, with `main`'s first.
+    pub fn reports(&self) -> impl Iterator<Item = &Report> {
+        self.result.as_ref().err().map(|report| &**report).into_iter().chain(&self.failures)
+    }
+}
+
+impl Report {
+    pub(crate) fn new(failure: Failure, place: PlaceId, agent: &Boundary) -> Report {
+        Report { agent: agent.agent, failure, place, hops: agent.hops, trail: agent.trail.clone() }
+    }
+
+    /// The size of the agent's whole state, which [`Report::size_bytes`] leaves out.
+    pub(crate) fn saved_bytes(&self) -> usize {
+        self.failure.saved.as_ref().map_or(0, |saved| saved.bytes.len())
+    }
+
+    /// A copy without the agent's whole state, for a reply.
+    pub(crate) fn short(&self) -> Report {
+        let mut report = self.clone();
+        report.failure.saved = None;
+        report
+    }
+
+    /// Whether the agent was only stopped with the rest of its launch.
+    pub fn is_cancellation(&self) -> bool {
+        !self.failure.is_exception && self.failure.kind == Cancellation::Requested.describe().0
+    }
+
+    /// Whether the agent may have got further than the state that is shown, at a place that was lost.
+    pub fn may_be_stale(&self) -> bool {
+        !self.failure.is_exception && self.failure.kind == Cancellation::PlaceLost.describe().0
+    }
+
+    /// Shows the launch's arguments as the agent's state, for when nothing newer is known. The full
+    /// arguments are saved only if the program is known.
+    pub(crate) fn with_arguments(mut self, program: Option<ProgramHash>, json: &Bytes) -> Report {
+        let (shown, rest) = json.split_at(json.len().min(ARGUMENTS_SHOWN_BYTES_MAX));
+        let mut text = shown.utf8_chunks().next().map_or("", |chunk| chunk.valid()).to_owned();
+        text.push_str(if rest.is_empty() { "" } else { "..." });
+        self.failure.frames = vec![FrameReport::of_arguments(text)];
+        let saved =
+            |program| SavedState { program, encoding: Encoding::Arguments, bytes: json.clone() };
+        self.failure.saved = program.map(saved).map(Box::new);
+        self
+    }
+
+    pub(crate) fn size_bytes(&self) -> usize {
+        let Failure { message, traceback, frames, help, memory, .. } = &self.failure;
+        let variables = frames.iter().flat_map(|frame| &frame.variables);
+        size_of::<Report>()
+            + memory.as_deref().map_or(0, memory_bytes)
+            + help.as_ref().map_or(0, String::len)
+            + message.len()
+            + traceback.len()
+            + frames.iter().map(|frame| size_of_val(frame) + frame.source.len()).sum::<usize>()
+            + variables.map(|each| size_of_val(each) + each.0.len() + each.1.len()).sum::<usize>()
+    }
+
+    /// A report for an agent that has no frames to show.
+    pub(crate) fn bare(kind: &str, message: &str, place: PlaceId) -> Report {
+        let failure = Failure {
+            kind: kind.to_owned(),
+            message: message.to_owned(),
+            traceback: format!("{kind}: {message}\n"),
+            ..Failure::default()
+        };
+        Report { agent: AgentId::FIRST, failure, place, hops: 0, trail: Trail::default() }
+    }
+}
