@@ -128,6 +128,7 @@ New readers should start with 13 (the place), 11 (the node), 44 (one record for 
 |---|---|---|
 | [20](20-simulator.md) | The deterministic simulator. | |
 | [31](31-the-long-survey.md) | 100,000 simulator seeds, and real power loss. | |
+| [86](86-seeds-into-scenarios.md) | Named tests instead of the seeds that once failed, and flags instead of ranges of seeds. | |
 | [29](29-models.md) | Model checks of the handoff and of replica recovery. | |
 | [21](21-fault-harness.md) | The fault harness for real processes. | Extended in [78](78-changing-the-cluster-under-faults.md). |
 | [78](78-changing-the-cluster-under-faults.md) | The harness also adds and removes nodes and places. | |

@@ -34,6 +34,8 @@ mod membership;
 mod programs;
 mod random;
 #[cfg(test)]
+mod regressions;
+#[cfg(test)]
 mod replication;
 mod scenario;
 mod seeds;

@@ -1,4 +1,4 @@
-//! The first seeds, those that have failed before, and that a seed replays exactly.
+//! The first seeds, and that a seed replays exactly.
 
 use std::ops::Range;
 
@@ -103,13 +103,6 @@ fn hung_disks_break_no_promise_and_places_fail_over() {
 #[test]
 fn hops_in_doubt_resolve_soon_after_the_healing() {
     require_no_violation(TIMED_SEEDS.chain(TIMED_RELAYING_SEEDS));
-}
-
-#[test]
-fn seeds_that_once_failed_keep_every_promise() {
-    let lines = include_str!("failed-seeds.txt").lines().filter(|line| !line.starts_with('#'));
-    let words = lines.filter_map(|line| line.split_whitespace().next());
-    require_no_violation(words.map(|seed| seed.parse().expect("each line starts with a seed")));
 }
 
 #[test]

@@ -452,3 +452,17 @@ impl Launch {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A snapshot that is readable but false can cause this.
+    #[test]
+    fn a_launch_that_ends_without_a_result_fails_and_does_not_stop_its_home() {
+        let launch = Launch { live_agents: 0, ..Launch::blank() };
+        assert!(launch.has_ended());
+        let outcome = launch.into_outcome("a".into(), PlaceId(0));
+        assert_eq!(outcome.result.unwrap_err().failure.kind, "MachineFault");
+    }
+}

@@ -300,3 +300,91 @@ fn a_place_learns_the_closed_names_though_the_command_that_added_it_was_interrup
     let reply = launch(&mut world, B, "a", COUNT_A_RUN);
     assert_eq!(reply, Reply::Rejected(Rejection::Forgotten("batch".into())));
 }
+
+/// If they did, enough of them would make the nodes refuse launches, and so each other, for ever.
+#[test]
+fn launches_on_offer_do_not_count_as_load_at_either_end() {
+    let mut world = World::new();
+    for id in 0..10 {
+        let launch = starting_at(&mut world, A, &id.to_string(), COUNT_A_RUN);
+        world.tell(REGISTRAR, Command::Launch(launch));
+    }
+    world.work(REGISTRAR);
+    assert_eq!(world.wire.len(), 10, "every launch is on offer");
+    while let Some(offer) = world.wire.pop_front() {
+        world.enqueue(offer);
+    }
+    assert_eq!([REGISTRAR, A].map(|at| world.agents_under_way(at)), [0, 0]);
+    assert_eq!(outcomes(&mut world, A).len(), 10);
+}
+
+#[test]
+fn a_parent_does_not_take_its_childs_cancellation_for_a_failure_before_the_home_has_heard() {
+    let source = "
+def child():
+    travel('b')
+    sleep(3600)
+
+def main(_):
+    try:
+        spawn(child).join()
+    except AgentFailed:
+        return 'a wrong answer'
+";
+    let mut world = World::new();
+    launch(&mut world, A, "a", source);
+    world.pass(1.0);
+    assert_eq!(world.summary(B).agents, 1);
+    world.ask(B, Command::CancelBatch("batch".into()));
+    assert_eq!(failures(&outcomes(&mut world, A)[0]), ["Cancelled", "Cancelled"]);
+}
+
+#[test]
+fn the_output_of_an_ended_agent_whose_birth_was_lost_does_not_vanish_unremarked() {
+    let source = "
+def grandchild():
+    travel('b')
+    stock.put('has ended', True)
+    print('this waits for the news of my birth')
+
+def child():
+    travel('a')
+    spawn(grandchild)
+    sleep(3600)
+
+def main(_):
+    travel('b')
+    try:
+        spawn(child).join()
+    except AgentFailed:
+        return 'only the child is lost'
+";
+    let mut world = World::new();
+    world.severed = Some((A, REGISTRAR));
+    launch(&mut world, REGISTRAR, "a", source);
+    world.pass(5.0);
+    assert_eq!(world.row(B, "has ended"), Some(json!(true)));
+    lose(&mut world, &[A]);
+    let outcome = &outcomes(&mut world, REGISTRAR)[0];
+    let report = outcome.result.as_ref().expect_err("the launch must not seem whole");
+    assert!(report.failure.message.contains("all of it was stopped"), "{report:?}");
+}
+
+/// A new coordinator starts from the first phase, and tells nobody of the second until that is over.
+#[test]
+fn a_place_that_waits_in_a_later_phase_of_a_loss_recovery_has_finished_the_earlier_ones() {
+    let mut world = World::new();
+    launch(&mut world, B, "a", "def main(_):\n    sleep(1)\n    travel('home')\n");
+    world.unreachable = Some(REGISTRAR);
+    world.pass(2.0);
+    world.set_standing(A, Standing::Lost { successor: B, era: Era(1) });
+    world.work(B);
+    let mut is_over = |phase| {
+        let (lost, batches) = (vec![(A, B)], Vec::new());
+        let order = LossRecoveryOrder { era: Era(1), phase, lost, registrars: 1, batches };
+        matches!(world.ask(B, Command::LossRecovery(order)), Reply::Batches(_))
+    };
+    assert!(is_over(Phase::Fence));
+    assert!(!is_over(Phase::Watch), "it waits for the verdict on the hop");
+    assert!(is_over(Phase::Fence));
+}

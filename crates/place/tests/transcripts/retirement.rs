@@ -89,6 +89,8 @@ def main():
     for ahead in [None, Some(HOME), Some(B)] {
         let mut world = World::new();
         ahead.into_iter().for_each(|place| world.set_clock_ahead(place, 5 * 3600));
+        // A place's first leader sets the steady clock by the time of day.
+        ahead.into_iter().for_each(|place| world.fail_over(place));
         world.launch(Limits::default(), source);
         world.pass(60.0);
         world.retire(HOME, B);

@@ -284,6 +284,16 @@ impl World {
         self.think(at);
     }
 
+    /// The message reaches its place, which does not act on it yet.
+    pub fn enqueue(&mut self, message: Message) {
+        let at = message.to;
+        self.places[at.0 as usize].handle_message(self.around.context(at), message);
+    }
+
+    pub fn agents_under_way(&self, at: PlaceId) -> usize {
+        self.places[at.0 as usize].agents_under_way()
+    }
+
     pub fn deliver(&mut self, message: &Message) {
         let at = self.around.directory.resolve(message.to);
         self.hand(at, message);

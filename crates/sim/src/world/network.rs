@@ -44,6 +44,11 @@ pub enum Weather {
         percent: u64,
         delay_max_ms: u64,
     },
+    /// Every packet arrives a second time, exactly this much later.
+    #[cfg(test)]
+    LateCopies {
+        delay: Duration,
+    },
     /// Some packets are delayed, so that later ones overtake them.
     Delays {
         percent: u64,
@@ -112,6 +117,8 @@ impl Network {
                 Weather::Repeats { percent, delay_max_ms } if random.percent(percent) => {
                     copies.push(copies[0] + random.millis(1..=delay_max_ms));
                 }
+                #[cfg(test)]
+                Weather::LateCopies { delay } => copies.push(copies[0] + delay),
                 Weather::Delays { percent, delay_max_ms } if random.percent(percent) => {
                     copies[0] += random.millis(1..=delay_max_ms);
                 }

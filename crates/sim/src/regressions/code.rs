@@ -1,0 +1,91 @@
+//! A node frees a program that nothing uses any more, although a packet or a disk may still name it.
+
+use std::sync::Arc;
+
+use waypoint_node::{Edit, Request};
+
+use super::*;
+use crate::programs::{release, source};
+use crate::world::{Stop, Weather};
+
+fn freeing_code_soon(nodes: u32) -> Scenario {
+    let mut scenario = cluster(nodes, 1);
+    scenario.settings.code_kept_for = 2 * SECOND;
+    scenario
+}
+
+/// Gives the program to the place's nodes directly, so that no packet carries it.
+async fn upload(sim: &Sim) -> Arc<Release> {
+    let code = release(source!("sleeper"), 0);
+    for node in [N0, N1, N2] {
+        let modules = code.modules.iter().map(|module| module.bytes().clone()).collect();
+        sim.ask(node, Request::PutProgram { manifest: code.manifest.clone(), modules }, SECOND)
+            .await;
+    }
+    code
+}
+
+async fn wait_until_the_code_is_freed(sim: &Sim) -> Checked {
+    let is_freed = || {
+        sim.nodes().into_iter().for_each(|node| sim.world().want_checkpoints(node));
+        sim.nodes().into_iter().all(|node| status(sim, node).programs == 0)
+    };
+    wait_until(sim, "the code is freed", is_freed).await
+}
+
+#[test]
+fn a_late_copy_of_an_append_whose_code_is_freed_everywhere_holds_up_no_follower() {
+    run(
+        || freeing_code_soon(3),
+        async |sim| {
+            let (code, delay) = (upload(sim).await, 40 * SECOND);
+            let copies_arrive_at = sim.now() + delay;
+            sim.world().network.weather.push(Weather::LateCopies { delay });
+            run_agent(sim, PLACE, &code, r#"["sleep", 1]"#).await;
+            sim.world().network.weather.clear();
+            wait_until_the_code_is_freed(sim).await?;
+            require!(
+                sim.now() < copies_arrive_at,
+                "the copies came while the code was still there"
+            );
+
+            sim.sleep(copies_arrive_at - sim.now()).await;
+            for _ in 0..50 {
+                sim.sleep(SECOND / 10).await;
+                sim.at_most(10 * SECOND, write(sim, PLACE)).await.ok_or("a write was held up")?;
+            }
+            let last_index = |node| sim.world().host(node).disk.last_index(PLACE.into());
+            let (end, since) = (last_index(N0), sim.now());
+            wait_until(sim, "the followers catch up", || last_index(N1).min(last_index(N2)) >= end)
+                .await?;
+            require!(sim.now() - since < SECOND, "a follower was held up");
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn a_replica_that_is_moving_away_keeps_the_code_that_its_disk_names() {
+    run(
+        || freeing_code_soon(4),
+        async |sim| {
+            run_agent(sim, PLACE, &*upload(sim).await, r#"["sleep", 0]"#).await;
+            // n3 is the only node that can take n1's replica, and hears nothing from n1.
+            sim.world().network.cuts.push((N1, N3));
+            edit(sim, Edit::DrainNode(N1)).await?;
+            wait_until(sim, "the move begins", || sim.map().depends_on(PLACE, N3)).await?;
+            sim.sleep(SECOND / 100).await;
+            sim.world().pause(N3, 20 * SECOND);
+            sim.sleep(15 * SECOND).await;
+
+            let stored = sim.world().host(N1).disk.durable.groups.get(&PLACE.into()).cloned();
+            let entries = stored.ok_or("the move has ended too soon")?.entries;
+            require!(entries.iter().any(|it| !it.programs.is_empty()), "the disk names no code");
+            require!(status(sim, N1).programs == 1, "the code was freed");
+            sim.world().stop(N1, Stop::Killed)?;
+            sim.world().start(N1)?;
+            heal(sim);
+            wait_until_arranged(sim).await
+        },
+    );
+}

@@ -1,0 +1,140 @@
+//! Situations in which a survey once found a bug.
+//!
+//! A seed leads to the same situation only until the code next changes. So each test here sets its
+//! situation up step by step, checks that the situation has come about, and then checks the behaviour.
+//! Bugs that need no node are covered by the transcripts of `crates/place` instead.
+
+mod code;
+mod old_disks;
+mod old_maps;
+mod removals;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use waypoint_node::{ClusterMap, Edit, NodeId, Status};
+use waypoint_place::{Command, LaunchKey, Limits, NewLaunch, Outcome, PlaceId, Reply, Terms};
+
+use crate::Detail;
+use crate::check::{Checked, require};
+use crate::clients::Client;
+use crate::programs::Release;
+use crate::random::Random;
+use crate::scenario::{ROOMY, Scenario, node_entry};
+use crate::sim::Sim;
+
+const SECOND: Duration = Duration::from_secs(1);
+const N0: NodeId = NodeId(0);
+const N1: NodeId = NodeId(1);
+const N2: NodeId = NodeId(2);
+const N3: NodeId = NodeId(3);
+/// Its replicas start at n0, n1 and n2.
+const PLACE: PlaceId = PlaceId(0);
+/// Each script runs with this many different draws of the delays, so that it cannot rely on one.
+const TIMINGS: u64 = 4;
+
+fn cluster(nodes: u32, places: u32) -> Scenario {
+    let map = ClusterMap::new((0..nodes).map(node_entry).collect(), places, ROOMY);
+    Scenario { map: Arc::new(map), ..Scenario::calm(nodes) }
+}
+
+/// Runs the script once the cluster has elected its leaders.
+#[track_caller]
+fn run(scenario: impl Fn() -> Scenario, script: impl AsyncFn(&Sim) -> Checked) {
+    for seed in 0..TIMINGS {
+        let sim = &Sim::of(scenario(), Random::new(seed), Detail::Nothing);
+        let told = sim.drive(async {
+            sim.nodes().into_iter().try_for_each(|node| sim.world().start(node))?;
+            sim.sleep(5 * SECOND).await;
+            sim.at_most(200 * SECOND, script(sim)).await.ok_or("it is stuck")?
+        });
+        assert_eq!(told, Ok(()), "with seed {seed}:{}", sim.world().describe_what_is_left());
+    }
+}
+
+async fn wait_until(sim: &Sim, what: &str, is_so: impl Fn() -> bool) -> Checked {
+    let deadline = sim.now() + 30 * SECOND;
+    while !is_so() {
+        require!(sim.now() < deadline, "waited in vain until {what}");
+        sim.sleep(SECOND / 1000).await;
+    }
+    Ok(())
+}
+
+async fn wait_until_arranged(sim: &Sim) -> Checked {
+    wait_until(sim, "every replica is where it belongs", || !sim.map().needs_arranging()).await
+}
+
+fn status(sim: &Sim, node: NodeId) -> Status {
+    sim.world().host(node).status().expect("the node is running")
+}
+
+fn leads(sim: &Sim, node: NodeId, place: PlaceId) -> bool {
+    status(sim, node).led.iter().any(|led| led.place == place)
+}
+
+/// Cuts the nodes off from all others, in both directions.
+fn isolate(sim: &Sim, inside: &[NodeId]) {
+    for outside in sim.map().node_ids().filter(|node| !inside.contains(node)) {
+        let cuts = inside.iter().flat_map(|node| [(*node, outside), (outside, *node)]);
+        sim.world().network.cuts.extend(cuts);
+    }
+}
+
+fn heal(sim: &Sim) {
+    sim.world().network.cuts.clear();
+}
+
+async fn edit(sim: &Sim, edit: Edit) -> Result<Arc<ClusterMap>, String> {
+    Client::new(sim).edit_map(edit).await
+}
+
+/// Adds a node to the map, and does not start it.
+async fn add_node(sim: &Sim) -> Result<NodeId, String> {
+    let node = NodeId(sim.map().nodes.len() as u32);
+    let map = edit(sim, Edit::AddNode(node_entry(node.0))).await?;
+    sim.world().host(node).first_map = Some(map);
+    Ok(node)
+}
+
+async fn grow_by(sim: &Sim, nodes: u32) -> Checked {
+    for _ in 0..nodes {
+        let node = add_node(sim).await?;
+        sim.world().start(node)?;
+    }
+    wait_until_arranged(sim).await
+}
+
+/// Commits a write. It returns a higher number each time, unless the place has lost a write.
+async fn write(sim: &Sim, place: PlaceId) -> u64 {
+    match Client::new(sim).command(place, Command::OpenSession).await {
+        Reply::Session(session) => session.0,
+        reply => panic!("a session was answered with {reply:?}"),
+    }
+}
+
+/// Launches an agent at `home`, and waits for it to end.
+async fn run_agent(
+    sim: &Sim,
+    home: PlaceId,
+    code: &Release,
+    arguments: &'static str,
+) -> Arc<Outcome> {
+    let (mut client, launch) =
+        (Client::new(sim), LaunchKey { batch: "batch".into(), id: "a".into() });
+    let registrar = sim.map().directory().registrar_of(&launch);
+    let (program, limits) = (code.manifest.hash(), Limits::default());
+    let terms = Terms { launch, home, program, limits, tables: None, tracing: Default::default() };
+    let launch = NewLaunch { terms: Arc::new(terms), arguments: arguments.into() };
+    let reply = client.command_with_code(registrar, Command::Launch(launch), Some(code)).await;
+    assert_eq!(reply, Reply::Done);
+    loop {
+        let results = Command::Results { batch: "batch".into(), from: 0, wait: false };
+        if let Reply::Results(mut results) = client.command(home, results).await
+            && let Some(outcome) = results.outcomes.pop()
+        {
+            return outcome;
+        }
+        sim.sleep(SECOND / 10).await;
+    }
+}

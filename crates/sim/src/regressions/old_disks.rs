@@ -1,0 +1,78 @@
+//! A node loses its disk after the cluster has changed, and starts with what it knew long ago.
+
+use waypoint_node::{Request, Stored};
+
+use super::*;
+use crate::world::Stop;
+
+fn restart_with(sim: &Sim, node: NodeId, disk: Stored) -> Checked {
+    sim.world().stop(node, Stop::PowerLost)?;
+    sim.world().host(node).disk.durable = disk;
+    sim.world().host(node).disk.is_bad = true;
+    sim.world().start(node)
+}
+
+async fn wait_until_recovered(sim: &Sim, node: NodeId) -> Checked {
+    let has_recovered = || {
+        let status = status(sim, node);
+        status.recovering == 0 && status.map_version == sim.map().version
+    };
+    wait_until(sim, "the node has recovered", has_recovered).await
+}
+
+/// Grows a cluster from n0 alone to three nodes, and then gives n0 the disk.
+async fn check_that_the_first_node_waits_for_the_others(sim: &Sim, disk: Stored) -> Checked {
+    grow_by(sim, 2).await?;
+    require!(sim.map().replicas(PLACE).len() == 3, "the place has not grown");
+    let before = write(sim, PLACE).await;
+    isolate(sim, &[N0]);
+    restart_with(sim, N0, disk)?;
+    let request = Request::Command { place: PLACE, command: Command::OpenSession };
+    let response = sim.ask(N0, request, 10 * SECOND).await;
+    require!(response.is_none(), "n0 has begun a second history, with {response:?}");
+    require!(status(sim, N0).recovering > 0, "n0 has recovered without asking anyone");
+    heal(sim);
+    wait_until_recovered(sim, N0).await?;
+    require!(write(sim, PLACE).await > before, "a write was lost");
+    Ok(())
+}
+
+#[test]
+fn the_first_node_of_a_cluster_that_has_grown_does_not_serve_alone_from_an_empty_disk() {
+    run(
+        || cluster(1, 1),
+        async |sim| check_that_the_first_node_waits_for_the_others(sim, Stored::default()).await,
+    );
+}
+
+#[test]
+fn a_replica_that_is_rolled_back_to_when_it_was_the_only_one_recovers_from_the_others() {
+    run(
+        || cluster(1, 1),
+        async |sim| {
+            write(sim, PLACE).await;
+            edit(sim, Edit::AddTable("so that the disk holds a map".into())).await?;
+            sim.sleep(SECOND).await;
+            let backup = sim.world().host(N0).disk.durable.clone();
+            check_that_the_first_node_waits_for_the_others(sim, backup).await
+        },
+    );
+}
+
+#[test]
+fn a_node_with_an_empty_disk_is_found_although_every_other_node_that_it_knows_is_gone() {
+    run(
+        || cluster(3, 2),
+        async |sim| {
+            grow_by(sim, 2).await?;
+            for node in [N1, N2] {
+                edit(sim, Edit::DrainNode(node)).await?;
+            }
+            wait_until_arranged(sim).await?;
+            [N1, N2].into_iter().try_for_each(|node| sim.world().stop(node, Stop::PowerLost))?;
+            restart_with(sim, N0, Stored::default())?;
+            require!(status(sim, N0).map_version == 1, "n0 knows of the new nodes");
+            wait_until_recovered(sim, N0).await
+        },
+    );
+}

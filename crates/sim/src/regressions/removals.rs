@@ -1,0 +1,125 @@
+//! A node is removed in the middle of another change to the cluster.
+
+use std::collections::BTreeSet;
+
+use waypoint_node::{METADATA_GROUP, Request};
+
+use super::*;
+use crate::world::{Stop, Weather};
+
+async fn destroy_and_remove(sim: &Sim, node: NodeId) -> Checked {
+    sim.world().stop(node, Stop::PowerLost)?;
+    edit(sim, Edit::ForceRemoval { node, may_lose: BTreeSet::new() }).await.map(drop)
+}
+
+/// Waits until the replica slot of some place moves from `from` to `to`, and returns that place.
+async fn wait_for_a_move(sim: &Sim, from: NodeId, to: NodeId) -> Result<PlaceId, String> {
+    let moving = || sim.map().arrivals().find(|(_, it)| (it.from, it.node) == (Some(from), to));
+    wait_until(sim, "a replica moves", || moving().is_some()).await?;
+    Ok(moving().expect("it was there just now").0)
+}
+
+#[test]
+fn a_removed_newcomers_slot_goes_back_to_the_node_that_was_handing_it_over() {
+    run(
+        || cluster(3, 9),
+        async |sim| {
+            let newcomer = add_node(sim).await?;
+            sim.world().start(newcomer)?;
+            let place = wait_for_a_move(sim, N0, newcomer).await?;
+            destroy_and_remove(sim, newcomer).await?;
+            wait_until_arranged(sim).await?;
+            require!(sim.map().replicas(place).contains(&N0), "the slot was not filled");
+            write(sim, place).await;
+            Ok(())
+        },
+    );
+}
+
+/// n0 leads a place, hands its slot to a newcomer, and gets it back empty when the newcomer is removed.
+/// Its follower n2 is cut off meanwhile, so the place has the same replicas in every map that n2 sees.
+#[test]
+fn a_follower_stops_following_a_leader_that_left_and_came_back_in_maps_that_it_skipped() {
+    let scenario = || {
+        let mut scenario = cluster(3, 9);
+        // Otherwise n2 would take its leader for dead, and stop following it for that reason.
+        scenario.settings.dead_after = 1000 * SECOND;
+        scenario
+    };
+    run(scenario, async |sim| {
+        let newcomer = add_node(sim).await?;
+        let delay = 60 * SECOND;
+        let copies_arrive_at = sim.now() + delay;
+        sim.world().network.weather.push(Weather::LateCopies { delay });
+        for place in sim.places() {
+            write(sim, place).await;
+        }
+        sim.sleep(SECOND).await;
+        sim.world().network.weather.clear();
+        let copies_end_at = sim.now() + delay;
+        let led_by_n0: Vec<PlaceId> =
+            sim.places().into_iter().filter(|it| leads(sim, N0, *it)).collect();
+
+        isolate(sim, &[N2]);
+        let old_version = status(sim, N2).map_version;
+        sim.world().start(newcomer)?;
+        let has_left = |place: &&PlaceId| !sim.map().replicas(**place).contains(&N0);
+        wait_until(sim, "a leader leaves", || led_by_n0.iter().any(|it| has_left(&it))).await?;
+        let place = *led_by_n0.iter().find(has_left).expect("it was there just now");
+        destroy_and_remove(sim, newcomer).await?;
+        wait_until(sim, "it comes back", || sim.map().replicas(place).contains(&N0)).await?;
+        require!(status(sim, N2).map_version == old_version, "n2 has not skipped the maps");
+
+        // n2 learns the new map, and then gets late copies of what n0 sent as its leader. Only after
+        // that can n1 reach it, and n1 needs its vote.
+        heal(sim);
+        isolate(sim, &[N1]);
+        wait_until(sim, "n2 has the map", || status(sim, N2).map_version == sim.map().version)
+            .await?;
+        require!(sim.now() < copies_arrive_at, "the copies came too soon");
+        sim.sleep(copies_end_at - sim.now()).await;
+        sim.world().network.cuts.retain(|(from, to)| *from != N2 && *to != N2);
+        sim.at_most(20 * SECOND, write(sim, place)).await.ok_or("the place has no leader")?;
+        Ok(())
+    });
+}
+
+#[test]
+fn a_new_metadata_group_is_founded_without_a_drained_node_that_the_lost_one_told_to_exit() {
+    run(
+        || cluster(9, 2),
+        async |sim| {
+            // This node has no replicas, so it is drained as soon as it is leaving.
+            let (drained, lost) = (NodeId(8), sim.map().metadata_replicas.clone());
+            let informed = [&lost[..], &[drained]].concat();
+            let survivors: Vec<NodeId> =
+                sim.nodes().into_iter().filter(|it| !informed.contains(it)).collect();
+            isolate(sim, &survivors);
+            let leaving = sim.map().edited(&Edit::DrainNode(drained)).ok().flatten().map(Arc::new);
+            sim.ask(lost[0], Request::EditMap(Edit::DrainNode(drained)), 5 * SECOND).await;
+            wait_until(sim, "the node exits", || sim.world().host(drained).life().is_none())
+                .await?;
+
+            // The others get only the map in which it is leaving, and then the metadata group is lost.
+            lost.iter().try_for_each(|node| sim.world().stop(*node, Stop::PowerLost))?;
+            heal(sim);
+            for node in &survivors {
+                sim.world().stop(*node, Stop::Killed)?;
+                sim.world().host(*node).first_map = leaving.clone();
+                sim.world().start(*node)?;
+                let is_drained =
+                    sim.world().host(*node).node().is_some_and(|it| it.map().is_drained(drained));
+                require!(is_drained, "{node} does not think that {drained} is still leaving");
+            }
+            for node in lost {
+                for survivor in &survivors {
+                    let removal = Request::ForceRemoval { node, may_lose: [METADATA_GROUP].into() };
+                    sim.ask(*survivor, removal, SECOND).await;
+                }
+            }
+            let is_founded = || sim.map().metadata_replicas.iter().all(|it| survivors.contains(it));
+            wait_until(sim, "there is a new metadata group", is_founded).await?;
+            wait_until_arranged(sim).await
+        },
+    );
+}
