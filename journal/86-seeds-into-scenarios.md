@@ -48,5 +48,6 @@ Passing proved little. Four of the tests above passed at first with their fixes 
 ## Flags
 
 Each range became a flag, such as `--losses`. The features are drawn in the same order as before, so an old seed with the flags of its old range
-is the same run. We compared the old and the new simulator on every range that `cargo test` and `.ci/run` use, and the counts of all paths were equal.
+is the same run. We ran the old and the new simulator on 12 seeds of each line of `.ci/run`, and the counts of all paths were equal. The exception is
+timed runs with lasting cuts, where odd seeds used to have relays. Those are now two lines, with and without `--relays`.
 Older entries in this journal name seeds by the old ranges. `git log -- crates/sim/src/seeds.rs` finds their table.

@@ -33,8 +33,8 @@ pub fn is_stop_at_a_false_record(panic: &str) -> bool {
 }
 
 /// Runs a seed with forgeries. Also returns a sample of them, whether or not they can be decoded.
-pub fn run_with_forgeries(seed: u64, detail: Detail) -> (Run, Vec<Bytes>) {
-    let sim = Sim::new(Features::default(), seed, detail);
+pub fn run_with_forgeries(features: Features, seed: u64, detail: Detail) -> (Run, Vec<Bytes>) {
+    let sim = Sim::new(features, seed, detail);
     sim.world().forger = Some(Forger::new(seed));
     let script = async {
         // A simulated client panics at a reply of the wrong kind, which is no fault of a node's.

@@ -1,5 +1,5 @@
 //! A deterministic simulator, which runs real nodes on a simulated network, disk and clock. One
-//! seed determines a whole run.
+//! seed, with any [`Features`], determines a whole run.
 //!
 //! The seed picks a [`scenario`]: a cluster, its settings, some [`workloads`] and some [`faults`].
 //! Every run then follows the same script, in [`story`]:
@@ -24,6 +24,7 @@ mod crowd;
 #[cfg(test)]
 mod detours;
 mod faults;
+mod features;
 mod fuzz;
 #[cfg(test)]
 mod hung_disks;
@@ -38,7 +39,6 @@ mod regressions;
 #[cfg(test)]
 mod replication;
 mod scenario;
-mod seeds;
 mod sim;
 #[cfg(test)]
 mod stale_maps;
@@ -52,9 +52,9 @@ use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
 pub use crowd::{Cost, Costs, Crowd};
+pub use features::Features;
 pub use fuzz::{is_stop_at_a_false_record, run_with_forgeries};
-pub use scenario::Features;
-pub use survey::{Survey, survey, survey_with};
+pub use survey::{Survey, survey};
 
 /// How often each rare path was reached.
 pub type Paths = BTreeMap<&'static str, u64>;
@@ -78,11 +78,7 @@ pub struct Run {
     pub paths: Paths,
 }
 
-pub fn run(seed: u64, detail: Detail) -> Run {
-    run_with(Features::default(), seed, detail)
-}
-
-pub fn run_with(features: Features, seed: u64, detail: Detail) -> Run {
+pub fn run(features: Features, seed: u64, detail: Detail) -> Run {
     let sim = sim::Sim::new(features, seed, detail);
     let told = catch_unwind(AssertUnwindSafe(|| sim.drive(story::tell(&sim))));
     let checked = told.unwrap_or_else(|panic| Err(describe_panic(panic)));

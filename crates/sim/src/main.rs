@@ -37,6 +37,8 @@ enum Command {
         from: u64,
         #[arg(long, value_enum, default_value_t = Detail::Nothing)]
         detail: Detail,
+        #[command(flatten)]
+        features: Features,
     },
     /// Counts what a hop and an idle node send, in calm clusters of several sizes.
     Crowd {
@@ -66,12 +68,14 @@ fn main() -> ExitCode {
             let cores = std::thread::available_parallelism().map_or(1, usize::from);
             survey(features, from..from.saturating_add(seeds), threads.unwrap_or(cores), violations)
         }
-        Command::Fuzz { seeds, from, detail } => fuzz(from..from.saturating_add(seeds), detail),
+        Command::Fuzz { seeds, from, detail, features } => {
+            fuzz(features, from..from.saturating_add(seeds), detail)
+        }
         Command::Crowd { nodes, agents_per_node, direct } => nodes
             .into_iter()
             .all(|nodes| crowd(Crowd { nodes, agents_per_node, is_direct: direct })),
         Command::Trace { seed, detail, features } => {
-            let violation = waypoint_sim::run_with(features, seed, detail).violation;
+            let violation = waypoint_sim::run(features, seed, detail).violation;
             println!("seed {seed}: {}", violation.as_deref().unwrap_or("every promise was kept"));
             violation.is_none()
         }
@@ -86,7 +90,7 @@ fn survey(
     violations_max: usize,
 ) -> bool {
     let began = Instant::now();
-    let survey = waypoint_sim::survey_with(features, seeds, threads, violations_max);
+    let survey = waypoint_sim::survey(features, seeds, threads, violations_max);
     println!("{:<48} {:>8} {:>12}", "path", "seeds", "times");
     for (path, (seeds, times)) in &survey.paths {
         println!("{path:<48} {seeds:>8} {times:>12}");
@@ -95,7 +99,11 @@ fn survey(
         println!("seed {seed}: {violation}");
     }
     let (failed, seconds) = (survey.violations.len(), began.elapsed().as_secs_f64());
-    println!("{} seeds, {failed} failed, in {seconds:.1} s on {threads} threads", survey.seeds);
+    let note = if features == Features::default() { ", with no features (see --help)" } else { "" };
+    println!(
+        "{} seeds, {failed} failed, in {seconds:.1} s on {threads} threads{note}",
+        survey.seeds
+    );
     failed == 0
 }
 
@@ -119,10 +127,10 @@ fn crowd(crowd: Crowd) -> bool {
     true
 }
 
-fn fuzz(seeds: std::ops::Range<u64>, detail: Detail) -> bool {
+fn fuzz(features: Features, seeds: std::ops::Range<u64>, detail: Detail) -> bool {
     let (mut forgeries, mut stops, mut panics) = (0, 0, 0);
     for seed in seeds {
-        let (run, _) = waypoint_sim::run_with_forgeries(seed, detail);
+        let (run, _) = waypoint_sim::run_with_forgeries(features, seed, detail);
         forgeries += run.paths.get("forgery: given to a node").unwrap_or(&0);
         if let Some(panic) = run.violation {
             println!("seed {seed}: {panic}");

@@ -20,17 +20,6 @@ pub const ROOMY: u64 = 10_000;
 /// How many times faster things happen in a *frenzy*. See `whip_into_frenzy`.
 const FRENZY_HASTE: u32 = 10;
 
-/// Kinds of trouble that a run has only if it is asked to, on top of what its seed draws.
-#[derive(Clone, Copy, Debug, Default, clap::Args)]
-pub struct Features {
-    /// Several operators add and remove nodes, and add, retire and lose places, all at once.
-    #[arg(long)]
-    pub overlapping_commands: bool,
-    /// Disks hang. In some seeds nothing else goes wrong, and places must then fail over in time.
-    #[arg(long)]
-    pub hung_disks: bool,
-}
-
 pub struct Scenario {
     pub map: Arc<ClusterMap>,
     pub place_names: Vec<String>,
@@ -125,18 +114,9 @@ impl Scenario {
         }
     }
 
-    pub fn add_features(&mut self, features: Features, random: &mut Random) {
-        if features.overlapping_commands {
-            self.add_overlapping_commands(random);
-        }
-        if features.hung_disks {
-            self.add_hung_disks(random);
-        }
-    }
-
     /// Adds hung disks. Failover has a time limit only with the default settings and no other
     /// faults.
-    fn add_hung_disks(&mut self, random: &mut Random) {
+    pub fn add_hung_disks(&mut self, random: &mut Random) {
         let is_steady = self.member_changes == 0
             && self.retiring.is_empty()
             && self.planned_stops_seed.is_none()
@@ -151,7 +131,7 @@ impl Scenario {
     }
 
     /// Adds concurrent operators, and enough nodes that several can leave.
-    fn add_overlapping_commands(&mut self, random: &mut Random) {
+    pub fn add_overlapping_commands(&mut self, random: &mut Random) {
         self.overlapping_operators = random.number(2..=4);
         self.member_changes = random.number(1..=3);
         if self.map.region_of_node(NodeId(0)).is_none() {

@@ -14,9 +14,9 @@ use waypoint_place::PlaceId;
 
 use crate::Detail;
 use crate::check::Checked;
+use crate::features::Features;
 use crate::random::Random;
-use crate::scenario::{Features, Scenario};
-use crate::seeds;
+use crate::scenario::Scenario;
 use crate::world::World;
 
 pub struct Sim {
@@ -36,10 +36,9 @@ impl Wake for Woken {
 impl Sim {
     pub fn new(features: Features, seed: u64, detail: Detail) -> Sim {
         let mut random = Random::new(seed);
-        let mut scenario = seeds::scenario_of(seed, &mut random);
-        scenario.add_features(features, &mut random);
+        let scenario = features.draw_scenario(seed, &mut random);
         let sim = Sim::of(scenario, random, detail);
-        sim.world().network.gags_verdicts = seeds::VERDICTLESS_SEEDS.contains(&seed);
+        sim.world().network.gags_verdicts = features.lost_verdicts;
         sim
     }
 

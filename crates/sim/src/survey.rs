@@ -16,14 +16,6 @@ pub struct Survey {
 
 /// Runs the seeds until they run out or `violations_max` of them have failed.
 pub fn survey(
-    seeds: impl Iterator<Item = u64> + Send,
-    threads: usize,
-    violations_max: usize,
-) -> Survey {
-    survey_with(Features::default(), seeds, threads, violations_max)
-}
-
-pub fn survey_with(
     features: Features,
     seeds: impl Iterator<Item = u64> + Send,
     threads: usize,
@@ -39,7 +31,7 @@ pub fn survey_with(
         for _ in 0..threads {
             scope.spawn(|| {
                 while let Some(seed) = next_seed() {
-                    let run = crate::run_with(features, seed, Detail::Nothing);
+                    let run = crate::run(features, seed, Detail::Nothing);
                     lock().1.add(seed, run);
                 }
             });

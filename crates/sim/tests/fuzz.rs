@@ -4,7 +4,7 @@ use bytes::Bytes;
 use rand_pcg::Pcg64Mcg;
 use rand_pcg::rand_core::{RngCore, SeedableRng};
 use waypoint_node::{Encoded, PROTOCOL_VERSION, Packet};
-use waypoint_sim::{Detail, is_stop_at_a_false_record, run_with_forgeries};
+use waypoint_sim::{Detail, Features, is_stop_at_a_false_record, run_with_forgeries};
 
 /// A list reserves up to 1 MiB before it has read anything, and lists nest.
 const RESERVED_BYTES_MAX: u64 = 8 << 20;
@@ -41,10 +41,14 @@ fn random_bytes_are_decoded_within_bounds() {
 
 #[test]
 fn garbled_packets_stop_a_node_only_by_putting_a_false_record_in_its_log() {
-    for seed in (0..40).chain(1000..1010).chain(2_000_000..2_000_020) {
-        let (run, forgeries) = run_with_forgeries(seed, Detail::Nothing);
+    let surveys = [(0..40, ""), (1000..1010, "--frenzy"), (2_000_000..2_000_020, "--retirements")];
+    for (seed, flags) in
+        surveys.into_iter().flat_map(|(seeds, it)| seeds.zip(std::iter::repeat(it)))
+    {
+        let (run, forgeries) =
+            run_with_forgeries(Features::from_flags(flags), seed, Detail::Nothing);
         if let Some(panic) = run.violation {
-            assert!(is_stop_at_a_false_record(&panic), "seed {seed}: {panic}");
+            assert!(is_stop_at_a_false_record(&panic), "seed {seed} {flags}: {panic}");
         }
         forgeries.into_iter().for_each(decode_within_bounds);
     }

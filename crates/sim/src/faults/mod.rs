@@ -60,7 +60,7 @@ pub const ALL: &[Fault] = faults![
     operator::demand_checkpoints,
 ];
 
-/// This fault is not in `ALL`, so that the seeds that predate it still draw the same faults.
+/// A run has the faults below only if a feature asks for them.
 pub const FULL_DISKS: &[Fault] = faults![disk::fill_disk];
 
 pub const HUNG_DISKS: &[Fault] = faults![disk::hang_disk];

@@ -2,14 +2,13 @@
 //! language's rules alone what the launch must produce. That prediction is a [`Plan`].
 //!
 //! To add a workload, write its agent and a function that returns a [`Plan`], and list it in
-//! [`LATER`].
+//! [`ALL`], or give it a flag in `features.rs`.
 
 mod failures;
 mod messages;
 mod travel;
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 
 use serde_json::Value;
 use waypoint_place::{Limits, PlaceId};
@@ -39,21 +38,11 @@ pub const NOMADS: Workload = messages::nomads;
 /// For runs in which places are lost.
 pub const CASTAWAYS: Workload = travel::castaways;
 
-/// Workloads that were added later, each with the seeds that run it. Adding them to [`ALL`] would
-/// change what every seed draws, including the seeds that once found bugs.
-pub const LATER: &[(Range<u64>, Workload)] = &[
-    (2000..1_000_000, messages::relay),
-    // Loans: under ordinary faults, and while places retire, move and are lost.
-    (60_000..70_000, messages::partners),
-    (2_060_000..2_070_000, messages::partners),
-    (5_060_000..5_070_000, messages::partners),
-    (7_060_000..7_070_000, travel::hermits),
-    // Several loans at once, and with full disks too.
-    (70_000..80_000, messages::tellers),
-    (2_070_000..2_080_000, messages::tellers),
-    (5_070_000..5_080_000, messages::tellers),
-    (9_070_000..9_080_000, messages::tellers),
-];
+/// Agents that pass references on.
+pub const REFERENCES: Workload = messages::relay;
+
+/// Launches that lend several agents at once.
+pub const TELLERS: Workload = messages::tellers;
 
 /// One launch, and what it is expected to produce.
 pub struct Plan {
