@@ -64,6 +64,7 @@ New readers should start with 13 (the place), 11 (the node), 44 (one record for 
 | [39](39-skipping-what-is-there.md) | Deduplication pays in the log, but not on the network. | |
 | [41](41-failover.md) | Failing over within a second under load. | |
 | [69](69-hung-disks.md) | A node whose disk hangs counts as down. | |
+| [87](87-configuration.md) | The few settings that an operator can change, and why the ping interval is not one. | |
 | [70](70-lost-transfers.md) | Finding out that a snapshot was lost, without a timeout. | |
 | [71](71-empty-probes.md) | Raft's probes sent a large entry again and again over a slow link. | |
 

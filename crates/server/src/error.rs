@@ -21,6 +21,9 @@ pub enum ServeError {
     /// The cluster directory cannot be read, or has no such node.
     #[error(transparent)]
     Cluster(#[from] waypoint_config::Error),
+    /// The configuration file, or the variable that overrides it, has a mistake.
+    #[error("cannot use {origin}: {reason}; correct it, or remove it to use the defaults")]
+    Configuration { origin: String, reason: String },
     /// The operating system refused something in the data directory.
     #[error("cannot use {path} as a data directory: {source}")]
     DataUnusable { path: PathBuf, source: io::Error },

@@ -17,6 +17,7 @@
 
 mod backstop;
 mod clock;
+mod configuration;
 mod data_directory;
 mod driver;
 mod error;

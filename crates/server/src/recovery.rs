@@ -18,6 +18,7 @@ use crate::log::{Directory, Log, LogError, Space};
 /// replica can safely forget everything, because it consults its peers before it votes again, but
 /// it must not act on only a part of what it had stored.
 pub fn recover(
+    settings: &Settings,
     map: &Arc<ClusterMap>,
     id: NodeId,
     data: &DataDirectory,
@@ -25,7 +26,7 @@ pub fn recover(
     release: &str,
 ) -> Result<(Log<Directory>, Node), ServeError> {
     let unless_upgraded = |reason: String| data.check_release(release, &reason).map(|()| reason);
-    let reason = match start_from_log(map, id, data, clock, release) {
+    let reason = match start_from_log(settings, map, id, data, clock, release) {
         // A wrong checksum means that the disk is at fault, whichever release finds it.
         Err(ServeError::LogUnreadable { source: LogError::Damaged(reason), .. }) => reason,
         Err(ServeError::LogUnreadable { source: error @ LogError::Senseless, .. }) => {
@@ -37,10 +38,11 @@ pub fn recover(
         outcome => return outcome,
     };
     data.set_log_aside(&reason)?;
-    start_from_log(map, id, data, clock, release)
+    start_from_log(settings, map, id, data, clock, release)
 }
 
 fn start_from_log(
+    settings: &Settings,
     map: &Arc<ClusterMap>,
     id: NodeId,
     data: &DataDirectory,
@@ -60,7 +62,7 @@ fn start_from_log(
     {
         data.check_release(release, &reason)?;
     }
-    let node = Node::new(Settings::default(), id, Arc::clone(map), stored, seed, clock.now())?;
+    let node = Node::new(settings.clone(), id, Arc::clone(map), stored, seed, clock.now())?;
     Ok((log, node))
 }
 
@@ -110,7 +112,15 @@ mod tests {
         }
 
         fn start(&self, release: &str) -> Result<Log<Directory>, ServeError> {
-            recover(&self.map, NodeId(0), &self.data, &Clock::start(), release).map(|(log, _)| log)
+            recover(
+                &Settings::default(),
+                &self.map,
+                NodeId(0),
+                &self.data,
+                &Clock::start(),
+                release,
+            )
+            .map(|(log, _)| log)
         }
 
         fn has_set_log_aside(&self) -> bool {

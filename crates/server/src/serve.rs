@@ -10,10 +10,11 @@ use std::time::Instant;
 use tokio::runtime::{self, Runtime};
 use tokio::sync::{oneshot, watch};
 use waypoint_config::{Cluster, is_loopback};
-use waypoint_node::{ClusterMap, NodeEntry, NodeId, PROTOCOL_VERSION, StartError};
+use waypoint_node::{ClusterMap, NodeEntry, NodeId, PROTOCOL_VERSION, Settings, StartError};
 
 use crate::backstop::Supervisor;
 use crate::clock::Clock;
+use crate::configuration::Configuration;
 use crate::data_directory::{self, Copies, DataDirectory, Identity};
 use crate::driver::{Driver, Workers};
 use crate::error::ServeError;
@@ -49,14 +50,18 @@ pub fn serve(
     process::raise_open_file_limit();
     let cluster = Cluster::open(cluster_directory)?;
     let id = cluster.find_node(name)?;
+    let configuration = Configuration::read(cluster_directory)?;
     let identity = Identity::new(cluster.id().to_string(), name.to_owned());
     let is_alone = cluster.map().places.iter().any(|place| place.replicas == [id]);
     let copies = if is_alone { Copies::OnlyHere } else { Copies::Elsewhere };
     let data = DataDirectory::claim(data_path, &identity, copies)?;
 
-    let cores = share_of_cores(cluster.map(), id);
+    let cores =
+        configuration.cores.map_or_else(|| share_of_cores(cluster.map(), id), |it| it.get().into());
+    let settings = configuration.apply(Settings::default());
+    configuration.log(&settings, cores);
     let runtime = network_runtime(cores)?;
-    let outcome = runtime.block_on(run(&cluster, id, &data, cores, release));
+    let outcome = runtime.block_on(run(&cluster, id, &data, &settings, cores, release));
     runtime.shutdown_background();
     outcome
 }
@@ -65,6 +70,7 @@ async fn run(
     cluster: &Cluster,
     id: NodeId,
     data: &DataDirectory,
+    settings: &Settings,
     cores: usize,
     release: &str,
 ) -> Result<(), ServeError> {
@@ -72,7 +78,7 @@ async fn run(
     let name = cluster.map().node(id).map_or("", |node| &node.name);
     let path = data.path().display();
     tracing::info!(event = "starting", node = name, release, data = %path, "reading the log");
-    let (driver, handle, api) = assemble(cluster, id, data, cores, release)?;
+    let (driver, handle, api) = assemble(cluster, id, data, settings, cores, release)?;
     let (inbox, removed) = (Arc::clone(&driver.inbox), Arc::clone(&driver.removed));
     let address = cluster.http_listen_address(id)?;
     tracing::info!(event = "serving", node = name, %address, "the ports are open");
@@ -101,11 +107,13 @@ fn assemble(
     cluster: &Cluster,
     id: NodeId,
     data: &DataDirectory,
+    settings: &Settings,
     cores: usize,
     release: &str,
 ) -> Result<(Driver, NodeHandle, Api), ServeError> {
     let clock = Clock::start();
-    let (log, node) = recover(&Arc::new(cluster.map().clone()), id, data, &clock, release)?;
+    let (log, node) =
+        recover(settings, &Arc::new(cluster.map().clone()), id, data, &clock, release)?;
     data.note_release(release);
     let supervisor = Supervisor::start()?;
     let node = node.with_release(release).with_backstop(supervisor);

@@ -57,6 +57,24 @@ fn what_does_not_exist_is_named() {
 }
 
 #[test]
+fn a_node_uses_its_configuration_and_does_not_start_with_a_mistake_in_it() {
+    let cluster = Cluster::stopped(1, 1);
+    let (directory, file) = (cluster.directory(), cluster.directory().join("waypoint.toml"));
+    let serve = || waypoint(&["serve", text(&directory), "n0"]);
+    std::fs::write(&file, "failure_timeout = 3").unwrap();
+    run(&mut serve(), "").fails(2, "waypoint.toml: line 1: a duration is a number and a unit");
+    std::fs::write(&file, "failure_timeout = '3s'\nreplace_after = '1h'").unwrap();
+    run(serve().env("WAYPOINT_REPLACE_AFTER", "10"), "").fails(2, "WAYPOINT_REPLACE_AFTER");
+    assert!(!directory.join("n0").exists());
+
+    let node = Running::start(serve().env("WAYPOINT_REPLACE_AFTER", "10s"));
+    cluster.wait_until_serving();
+    node.signal("TERM");
+    let log = node.finish().succeeds().stderr;
+    assert!(log.contains("failure_timeout=3s") && log.contains("replace_after=10s"), "{log}");
+}
+
+#[test]
 fn a_wrong_token_is_refused() {
     let cluster = Cluster::start(1, 1);
     let path = cluster.directory().join("credentials/operator.token");
