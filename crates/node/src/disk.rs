@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use waypoint_machine::{ModuleHash, ProgramHash};
 use waypoint_place::{Place, PlaceId};
 
-use crate::map::{ClusterMap, NodeId};
+use crate::map::{ClusterMap, NodeId, Position};
 
 /// Identifies a Raft group. A place's group has the same number as the place.
 #[derive(
@@ -188,7 +188,25 @@ impl From<PlaceId> for GroupId {
     }
 }
 
+impl StoredGroup {
+    /// The position of the checkpoint, after which the entries begin.
+    pub fn base(&self) -> Position {
+        let checkpoint = self.checkpoint.as_ref();
+        checkpoint.map_or(Position::default(), |it| Position { term: it.term, index: it.index })
+    }
+}
+
 impl GroupId {
+    /// The group's index in a table of all groups. The metadata group comes first, so that places can
+    /// be added at the end.
+    pub(crate) fn slot(self) -> usize {
+        self.0.wrapping_add(1) as usize
+    }
+
+    pub(crate) fn of_slot(slot: usize) -> GroupId {
+        GroupId((slot as u32).wrapping_sub(1))
+    }
+
     pub fn place(self) -> PlaceId {
         PlaceId(self.0)
     }

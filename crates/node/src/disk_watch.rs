@@ -13,7 +13,7 @@ use waypoint_place::Moment;
 
 use crate::disk::Room;
 use crate::settings::Settings;
-use crate::shared::Shared;
+use crate::writer::Writer;
 
 #[derive(Default)]
 pub struct DiskWatch {
@@ -23,45 +23,35 @@ pub struct DiskWatch {
     stalled_for: Duration,
 }
 
-impl DiskWatch {
-    pub fn note_progress(&mut self, now: Moment) {
-        *self = DiskWatch { progress_at: now, checked_at: now, stalled_for: Duration::ZERO };
-    }
-}
-
 /// This is longer than the time between pings, so a node with neighbours never wakes just to check.
 fn check_interval(settings: &Settings) -> Duration {
     2 * settings.ping_interval
 }
 
-impl Shared {
-    pub fn is_disk_hung(&self) -> bool {
-        self.disk_watch.stalled_for >= self.settings.disk_hung_after
+impl DiskWatch {
+    pub fn note_progress(&mut self, now: Moment) {
+        *self = DiskWatch { progress_at: now, checked_at: now, stalled_for: Duration::ZERO };
+    }
+
+    pub fn is_hung(&self, settings: &Settings) -> bool {
+        self.stalled_for >= settings.disk_hung_after
     }
 
     /// Call it in each round, before the round's writes are issued.
-    pub fn watch_disk(&mut self) {
-        let (watch, now) = (&mut self.disk_watch, self.now.moment);
+    pub fn check(&mut self, now: Moment, settings: &Settings, writer: &Writer, room: Room) {
         // A longer gap means that the whole process was paused, which is not the disk's fault.
-        let elapsed = now.since(watch.checked_at).min(check_interval(&self.settings));
-        let is_waiting = self.writer.has_unsynced_batches() && self.room != Room::Full;
-        watch.stalled_for = if is_waiting { watch.stalled_for + elapsed } else { Duration::ZERO };
-        watch.checked_at = now;
+        let elapsed = now.since(self.checked_at).min(check_interval(settings));
+        let is_waiting = writer.has_unsynced_batches() && room != Room::Full;
+        self.stalled_for = if is_waiting { self.stalled_for + elapsed } else { Duration::ZERO };
+        self.checked_at = now;
     }
 
-    /// Call it after the round's writes are issued.
-    pub fn probe_disk_if_idle(&mut self) {
-        if self.disk_probe_at().is_some_and(|due| due <= self.now.moment) {
-            self.outputs.push_back(self.writer.issue());
-        }
+    /// When the disk must be given an empty batch, if it has no other.
+    pub fn probe_at(&self, settings: &Settings, writer: &Writer) -> Option<Moment> {
+        (!writer.has_unsynced_batches()).then_some(self.progress_at + settings.disk_probe_interval)
     }
 
-    fn disk_probe_at(&self) -> Option<Moment> {
-        let due = self.disk_watch.progress_at + self.settings.disk_probe_interval;
-        (!self.writer.has_unsynced_batches()).then_some(due)
-    }
-
-    pub fn next_disk_check(&self) -> Moment {
-        self.disk_probe_at().unwrap_or(self.disk_watch.checked_at) + check_interval(&self.settings)
+    pub fn next_check(&self, settings: &Settings, writer: &Writer) -> Moment {
+        self.probe_at(settings, writer).unwrap_or(self.checked_at) + check_interval(settings)
     }
 }

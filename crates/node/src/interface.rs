@@ -14,6 +14,7 @@ use crate::job::Job;
 use crate::map::{ClusterMap, Edit, EditError, NodeId};
 use crate::metrics::NodeMetrics;
 use crate::packet::{Incarnation, Lane, Packet};
+use crate::scheduler::Batch;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Now {
@@ -37,6 +38,10 @@ pub enum Output {
         number: WriteNumber,
         writes: Vec<Write>,
     },
+    /// Run a batch of replicas on another thread at once, and give it to
+    /// [`Node::handle_batch_done`](crate::Node::handle_batch_done). There are no more of these at a
+    /// time than [`Settings::replica_threads`](crate::Settings::replica_threads).
+    Run(Batch),
     /// Run a job on another thread. The host must return the result of every job.
     Job(Job),
     /// The node has a newer map.

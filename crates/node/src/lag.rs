@@ -49,7 +49,7 @@ impl Stopwatch {
 }
 
 /// How long each follower has lately taken to acknowledge.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Lags {
     followers: BTreeMap<NodeId, Duration>,
 }
@@ -73,6 +73,26 @@ impl Lags {
     pub fn is_slow_peer(&self, follower: NodeId) -> bool {
         let lag = self.followers.get(&follower);
         lag.is_some_and(|lag| is_outlier(*lag, self.followers.values().copied()))
+    }
+}
+
+/// The average time that commits wait for partners, over all of a node's groups. [`Lags`] is unsuitable
+/// for this: it tracks each node closely, so a partner that slowed down would raise its own timeout.
+#[derive(Default)]
+pub struct Promptness {
+    usual: Duration,
+}
+
+impl Promptness {
+    /// How many acknowledgements the average is mostly made of.
+    const AVERAGED_COUNT: u32 = 256;
+
+    pub fn note(&mut self, taken: Duration) {
+        self.usual = (self.usual * (Self::AVERAGED_COUNT - 1) + taken) / Self::AVERAGED_COUNT;
+    }
+
+    pub fn usual(&self) -> Duration {
+        self.usual
     }
 }
 

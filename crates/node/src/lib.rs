@@ -15,7 +15,8 @@
 //!
 //! | module | what it decides |
 //! |---|---|
-//! | `group` | everything about one replica: elections, replication, snapshots, checkpoints |
+//! | `replica` | everything about one replica: elections, replication, snapshots, checkpoints |
+//! | `scheduler` | which replicas run, and on which thread |
 //! | `recovery` | when a replica whose disk may have lost data can take part again |
 //! | `peers` | which neighbours are alive, and what goes in which packet |
 //! | `mesh` | how a large cluster's nodes reach each other through relays |
@@ -41,23 +42,26 @@ mod disk;
 mod disk_watch;
 mod encoded;
 mod freshness;
-mod group;
 mod interface;
 mod job;
 mod lag;
 mod mesh;
 mod metrics;
 mod node;
+mod outputs;
 mod packer;
 mod packet;
 mod peers;
+mod random;
 pub mod recovery;
+mod replica;
 mod replica_sender;
 mod requests;
 mod router;
 mod schedule;
+mod scheduler;
 mod settings;
-mod shared;
+mod topology;
 mod writer;
 
 pub use disk::{
@@ -78,5 +82,6 @@ pub use metrics::{
 };
 pub use node::Node;
 pub use packet::{Incarnation, Lane, MalformedPacket, PROTOCOL_VERSION, Packet};
+pub use scheduler::Batch;
 pub use settings::Settings;
 use waypoint_map as map;

@@ -83,15 +83,18 @@ pub enum Item {
         /// The place's steady clock, if the sender knows it.
         clock: Option<Timestamp>,
     },
-    /// Asks for the receiver's term and log position in each group, on behalf of recovering replicas.
-    /// Each group comes with its epoch.
+    /// A recovering replica asks for the receiver's term and log position. The nonce is its node's
+    /// incarnation.
     Question {
+        group: GroupId,
+        epoch: u64,
         nonce: Incarnation,
-        groups: Vec<(GroupId, u64)>,
     },
-    Answers {
+    Answer {
+        group: GroupId,
+        epoch: u64,
         nonce: Incarnation,
-        answers: Vec<(GroupId, u64, Answer)>,
+        answer: Answer,
     },
 
     /// The sender leads `message.from` in this term.
@@ -212,7 +215,7 @@ pub enum RaftMessage {
     TimeoutNow,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Snapshot {
     pub position: Position,
     pub data: Bytes,

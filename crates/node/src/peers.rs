@@ -82,6 +82,17 @@ struct Window {
     waiting: VecDeque<(Item, usize)>,
 }
 
+/// What the failure detector says of one node.
+#[derive(Clone, Copy, Default)]
+pub struct NodeState {
+    pub incarnation: Option<Incarnation>,
+    /// `None` while the node counts as dead. A node always counts itself as alive.
+    pub alive_since: Option<Moment>,
+    pub is_stopping: bool,
+    pub is_short_of_disk: bool,
+    pub is_disk_hung: bool,
+}
+
 /// What an envelope revealed about its sender.
 #[derive(Clone, Copy, Default)]
 pub struct News {
@@ -145,8 +156,26 @@ impl Peers {
         self.incarnation
     }
 
-    pub fn incarnation_of(&self, peer: NodeId) -> Option<Incarnation> {
-        self.neighbours.get(&peer)?.incarnation
+    /// The states of this node and its neighbours, in order of id.
+    pub fn states(&self) -> Vec<(NodeId, NodeState)> {
+        let own = NodeState {
+            incarnation: Some(self.incarnation),
+            alive_since: Some(Moment::default()),
+            is_stopping: self.is_stopping,
+            is_short_of_disk: self.room != Room::Plenty,
+            is_disk_hung: self.is_disk_hung,
+        };
+        let state_of = |neighbour: &Neighbour| NodeState {
+            incarnation: neighbour.incarnation,
+            alive_since: (neighbour.alive_ticks > 0).then_some(neighbour.alive_since),
+            is_stopping: neighbour.is_stopping,
+            is_short_of_disk: neighbour.is_short_of_disk,
+            is_disk_hung: neighbour.is_disk_hung,
+        };
+        let neighbours = self.neighbours.iter().map(|(id, it)| (*id, state_of(it)));
+        let mut states: Vec<_> = neighbours.chain([(self.me, own)]).collect();
+        states.sort_by_key(|(id, _)| *id);
+        states
     }
 
     pub fn neighbours(&self) -> impl Iterator<Item = NodeId> + '_ {
@@ -180,13 +209,6 @@ impl Peers {
         living.map(|(id, neighbour)| (*id, neighbour.load_report)).collect()
     }
 
-    pub fn is_short_of_disk(&self, node: NodeId) -> bool {
-        match self.neighbours.get(&node) {
-            Some(neighbour) => neighbour.is_short_of_disk,
-            None => node == self.me && self.room != Room::Plenty,
-        }
-    }
-
     pub fn announce_disk_hung(&mut self, is_hung: bool) {
         self.is_disk_hung = is_hung;
         self.greet_neighbours();
@@ -206,13 +228,6 @@ impl Peers {
 
     fn greet_neighbours(&mut self) {
         self.neighbours().collect::<Vec<_>>().into_iter().for_each(|node| self.greet(node));
-    }
-
-    pub fn is_stopping(&self, node: NodeId) -> bool {
-        match self.neighbours.get(&node) {
-            Some(neighbour) => neighbour.is_stopping,
-            None => node == self.me && self.is_stopping,
-        }
     }
 
     fn ticks_of_grace(&self) -> u32 {

@@ -8,14 +8,16 @@
 //! Only a limited number of bytes is on its way to one node at a time, because the transport drops
 //! what does not fit in its queue. The other transfers wait here for their turn.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use waypoint_place::Moment;
 
 use crate::disk::{GroupId, WriteNumber};
 use crate::map::NodeId;
 use crate::packet::Item;
-use crate::shared::Shared;
+use crate::peers::Peers;
+use crate::settings::Settings;
+use crate::writer::Writer;
 
 #[derive(Default)]
 pub struct ReplicaSender {
@@ -62,27 +64,33 @@ impl ReplicaSender {
     pub fn next_deadline(&self) -> Option<Moment> {
         self.transfers.iter().any(|it| it.item.is_none()).then_some(self.ask_at)
     }
-}
 
-impl Shared {
+    /// Drops the transfers to nodes that have been removed.
+    pub fn forget(&mut self, removed: &BTreeSet<NodeId>) {
+        self.transfers.retain(|it| !removed.contains(&it.to));
+    }
+
     /// Sends the transfers whose turn has come, and asks for receipts when that is due.
-    pub fn tend_replica_sender(&mut self) {
-        let (sender, now) = (&mut self.replica_sender, self.now.moment);
-        sender.transfers.retain(|it| !self.removed.contains(&it.to));
-        let is_time_to_ask = sender.ask_at <= now;
+    pub fn advance(
+        &mut self,
+        now: Moment,
+        settings: &Settings,
+        writer: &Writer,
+        peers: &mut Peers,
+    ) {
+        let is_time_to_ask = self.ask_at <= now;
         if is_time_to_ask {
-            sender.ask_at = now + self.settings.ask_again_after;
+            self.ask_at = now + settings.ask_again_after;
         }
         let mut bytes_ahead: BTreeMap<NodeId, usize> = BTreeMap::new();
-        for Transfer { number, group, to, bytes, after, item } in &mut sender.transfers {
+        for Transfer { number, group, to, bytes, after, item } in &mut self.transfers {
             let ahead = bytes_ahead.entry(*to).or_default();
-            let may_leave =
-                *ahead < self.settings.peer_flight_bytes_max && self.writer.is_synced(*after);
+            let may_leave = *ahead < settings.peer_flight_bytes_max && writer.is_synced(*after);
             *ahead += *bytes;
             if let Some(item) = item.take_if(|_| may_leave) {
-                self.peers.send(*to, item);
+                peers.send(*to, item);
             } else if item.is_none() && is_time_to_ask {
-                self.peers.send(*to, Item::WantReceipt { group: *group, number: *number });
+                peers.send(*to, Item::WantReceipt { group: *group, number: *number });
             }
         }
     }

@@ -4,19 +4,22 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use waypoint_machine::ProgramHash;
-use waypoint_place::{Command, Moment, PlaceId, Rejection, Reply};
+use waypoint_place::{Command, Moment, PlaceId};
 
-use crate::interface::{RequestId, Response};
+use crate::interface::RequestId;
 use crate::map::NodeId;
 use crate::packet::{Call, Item};
+use crate::peers::Peers;
+use crate::router::Router;
 use crate::schedule::{Timers, backoff};
-use crate::shared::Shared;
+use crate::settings::Settings;
 
 #[derive(Default)]
 pub struct Requests {
     pending: BTreeMap<RequestId, Pending>,
     by_target: BTreeSet<(Target, RequestId)>,
     retries: Timers<RequestId>,
+    unsent: Vec<RequestId>,
 }
 
 struct Pending {
@@ -36,62 +39,54 @@ pub enum RequestBody {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Target {
+pub enum Target {
     Place(PlaceId),
     Node(NodeId),
 }
 
 impl Requests {
-    pub fn handle_command(
-        &mut self,
-        shared: &mut Shared,
-        id: RequestId,
-        at: PlaceId,
-        command: Command,
-    ) {
-        let place = shared.directory.resolve(at);
-        let now = shared.now.moment;
-        if shared.map.replicas(place).is_empty() {
-            shared.respond(id, Response::UnknownPlace);
-        } else if let Some(hash) = command.program().filter(|hash| !shared.code.touch(now, *hash)) {
-            shared.respond(id, Response::UnknownProgram(hash));
-        } else if self.pending.len() >= shared.settings.requests_max {
-            shared.respond(id, Response::Reply(Reply::Rejected(Rejection::Busy)));
-        } else {
-            self.start(shared, id, Target::Place(place), RequestBody::Command(at, command));
-        }
+    pub fn len(&self) -> usize {
+        self.pending.len()
     }
 
-    pub fn ask_node(
-        &mut self,
-        shared: &mut Shared,
-        id: RequestId,
-        node: NodeId,
-        body: RequestBody,
-    ) {
-        let is_member = shared.map.node(node).is_some() && !shared.removed.contains(&node);
-        match is_member && self.pending.len() < shared.settings.requests_max {
-            true => self.start(shared, id, Target::Node(node), body),
-            false => shared.respond(id, Response::Unreachable),
-        }
-    }
-
-    fn start(&mut self, shared: &mut Shared, id: RequestId, target: Target, body: RequestBody) {
+    /// Adds a request, which the next call of [`Requests::advance`] sends.
+    pub fn start(&mut self, id: RequestId, target: Target, body: RequestBody) {
         self.pending.insert(id, Pending { target, body, retries: 0 });
         self.by_target.insert((target, id));
-        self.send(shared, id, false);
+        self.unsent.push(id);
     }
 
-    fn send(&mut self, shared: &mut Shared, id: RequestId, is_retry: bool) {
+    /// Sends the requests that are new, rerouted or due for a retry.
+    pub fn advance(
+        &mut self,
+        now: Moment,
+        settings: &Settings,
+        router: &mut Router,
+        peers: &mut Peers,
+    ) {
+        for id in std::mem::take(&mut self.unsent) {
+            self.send(now, settings, router, peers, id, false);
+        }
+        while let Some(id) = self.retries.pop_due(now) {
+            self.send(now, settings, router, peers, id, true);
+        }
+    }
+
+    fn send(
+        &mut self,
+        now: Moment,
+        settings: &Settings,
+        router: &mut Router,
+        peers: &mut Peers,
+        id: RequestId,
+        is_retry: bool,
+    ) {
         let Some(pending) = self.pending.get_mut(&id) else { return };
         pending.retries = pending.retries.saturating_add(u32::from(is_retry));
-        let now = shared.now.moment;
-        let call = Call { incarnation: shared.peers.incarnation(), id };
+        let call = Call { incarnation: peers.incarnation(), id };
         let (to, first_pause) = match pending.target {
-            Target::Place(place) => {
-                (shared.router.route(now, place, is_retry), shared.settings.request_retry)
-            }
-            Target::Node(node) => (Some(node), shared.settings.ask_again_after),
+            Target::Place(place) => (router.route(now, place, is_retry), settings.request_retry),
+            Target::Node(node) => (Some(node), settings.ask_again_after),
         };
         let item = match pending.body.clone() {
             RequestBody::Command(at, command) => Item::Command { call, at, command },
@@ -99,20 +94,14 @@ impl Requests {
             RequestBody::Metrics { since } => Item::WantMetrics { call, since },
         };
         if let Some(to) = to {
-            shared.peers.send(to, item);
+            peers.send(to, item);
             if is_retry {
-                shared.peers.detours.suspect(to);
+                peers.detours.suspect(to);
             }
         }
         // The pause doubles only once. After a longer one, the router would stop searching for the
         // leader.
         self.retries.set(id, now + backoff(first_pause, pending.retries.min(1)));
-    }
-
-    pub fn handle_response(&mut self, shared: &mut Shared, call: Call, response: Response) {
-        if call.incarnation == shared.peers.incarnation() && self.cancel(call.id) {
-            shared.respond(call.id, response);
-        }
     }
 
     /// Stops retrying the request, and returns whether it was pending.
@@ -123,10 +112,8 @@ impl Requests {
         true
     }
 
-    pub fn handle_rerouted(&mut self, shared: &mut Shared, place: PlaceId) {
-        for id in self.waiting_for(Target::Place(place)) {
-            self.send(shared, id, false);
-        }
+    pub fn handle_rerouted(&mut self, place: PlaceId) {
+        self.unsent.extend(self.waiting_for(Target::Place(place)));
     }
 
     /// Redirects the requests for a retired or lost place to its successor.
@@ -138,26 +125,13 @@ impl Requests {
         }
     }
 
-    pub fn handle_unreachable(&mut self, shared: &mut Shared, node: NodeId) {
-        for id in self.waiting_for(Target::Node(node)) {
-            self.cancel(id);
-            shared.respond(id, Response::Unreachable);
-        }
-    }
-
-    fn waiting_for(&self, target: Target) -> Vec<RequestId> {
+    pub fn waiting_for(&self, target: Target) -> Vec<RequestId> {
         let all = (target, RequestId(0))..=(target, RequestId(u64::MAX));
         self.by_target.range(all).map(|(_, id)| *id).collect()
     }
 
-    pub fn advance(&mut self, shared: &mut Shared) {
-        while let Some(id) = self.retries.pop_due(shared.now.moment) {
-            self.send(shared, id, true);
-        }
-    }
-
-    pub fn next_deadline(&self) -> Option<Moment> {
-        self.retries.next_deadline()
+    pub fn next_deadline(&self, now: Moment) -> Option<Moment> {
+        if self.unsent.is_empty() { self.retries.next_deadline() } else { Some(now) }
     }
 
     /// The programs of pending launches, which their homes may still need to fetch from this node.

@@ -1,4 +1,4 @@
-//! Timers, queues and permits. Their cost depends only on the groups that use them, so idle groups cost
+//! Timers and permits. Their cost depends only on the groups that use them, so idle groups cost
 //! nothing.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -59,66 +59,38 @@ impl<Key: Copy + Ord> Timers<Key> {
     }
 }
 
-/// A first-in, first-out queue of groups, in which no group appears twice.
-#[derive(Default)]
-pub struct Line {
-    order: VecDeque<GroupId>,
-    members: foldhash::HashSet<GroupId>,
-}
-
-impl Line {
-    pub fn push(&mut self, group: GroupId) {
-        if self.members.insert(group) {
-            self.order.push_back(group);
-        }
-    }
-
-    pub fn pop(&mut self) -> Option<GroupId> {
-        let group = self.order.pop_front()?;
-        self.members.remove(&group);
-        Some(group)
-    }
-
-    pub fn len(&self) -> usize {
-        self.order.len()
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.order.is_empty()
-    }
-}
-
-/// Lets only a few groups at a time do something costly.
+/// Lets only a few groups at a time do something costly. They get their turns in the order in which
+/// they asked.
 pub struct Permits {
-    free: usize,
-    waiting: Line,
+    count: usize,
+    holders: Vec<GroupId>,
+    waiting: VecDeque<GroupId>,
 }
 
 impl Permits {
     pub fn new(count: usize) -> Permits {
-        Permits { free: count.max(1), waiting: Line::default() }
+        Permits { count: count.max(1), holders: Vec::new(), waiting: VecDeque::new() }
     }
 
-    /// Takes a permit if one is free. Otherwise the group is queued, and is woken when it should try
-    /// again.
-    pub fn take(&mut self, group: GroupId) -> bool {
-        if self.free == 0 {
-            self.waiting.push(group);
-            return false;
-        }
-        self.free -= 1;
-        true
+    pub fn request(&mut self, group: GroupId) {
+        self.waiting.push_back(group);
     }
 
-    pub fn give_back(&mut self) {
-        self.free += 1;
+    /// Gives a free permit to the group that has waited longest.
+    pub fn poll_grant(&mut self) -> Option<GroupId> {
+        let group = self.waiting.pop_front_if(|_| self.holders.len() < self.count)?;
+        self.holders.push(group);
+        Some(group)
     }
 
-    pub fn has_any_to_wake(&self) -> bool {
-        self.free > 0 && !self.waiting.is_empty()
+    pub fn give_back(&mut self, group: GroupId) {
+        let position = self.holders.iter().position(|holder| *holder == group);
+        self.holders.swap_remove(position.expect("a permit is returned only by its holder"));
     }
 
-    pub fn pop_to_wake(&mut self) -> Option<GroupId> {
-        self.has_any_to_wake().then(|| self.waiting.pop())?
+    /// Takes back all the group's permits, and cancels its requests.
+    pub fn forget(&mut self, group: GroupId) {
+        self.holders.retain(|holder| *holder != group);
+        self.waiting.retain(|waiter| *waiter != group);
     }
 }

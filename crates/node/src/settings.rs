@@ -86,7 +86,7 @@ pub struct Settings {
     pub quiet_log_bytes_min: usize,
     pub checkpoints_max: usize,
     /// How long a checkpoint waits for the agents in it to leave, so that their images can be left out.
-    pub checkpoint_ripening: Duration,
+    pub checkpoint_delay: Duration,
 
     /// How long a program that no replica refers to is kept after its last use.
     pub code_kept_for: Duration,
@@ -104,11 +104,30 @@ pub struct Settings {
     /// With more bytes than this held by agents and waiting launches, the node does not even record new
     /// launches.
     pub load_bytes_max: usize,
-    /// How many leaders get a turn in one call of `advance`, which bounds how long the call takes.
-    pub turns_per_advance_max: usize,
+
+    /// How many threads may run replicas at once. With one, the node's own thread runs them all.
+    pub replica_threads: usize,
+    /// A smaller batch of replicas is not worth giving to another thread. Each replica and each of its
+    /// inputs counts as one.
+    pub batch_cost_min: usize,
+    /// Bounds how long one batch takes, unless it has only one replica.
+    pub batch_cost_max: usize,
 }
 
 impl Settings {
+    /// The default settings for a node that has this many cores to itself. With one or two, the node's
+    /// own thread runs all replicas, and the log and the network use the rest.
+    pub fn for_cores(cores: usize) -> Settings {
+        let (one, threads) = (Settings::default(), if cores <= 2 { 1 } else { cores });
+        Settings {
+            replica_threads: threads,
+            agents_under_way_max: one.agents_under_way_max * threads.div_ceil(2),
+            unsynced_bytes_max: one.unsynced_bytes_max * threads.div_ceil(4),
+            retained_bytes_max: one.retained_bytes_max * threads.div_ceil(4),
+            ..one
+        }
+    }
+
     pub(crate) fn appends_in_flight_max(&self) -> usize {
         (self.group_flight_bytes_max / self.append_bytes_max.max(1)).max(1)
     }
@@ -154,14 +173,16 @@ impl Default for Settings {
             quiet_after: Duration::from_secs(5),
             quiet_log_bytes_min: 16 << 10,
             checkpoints_max: 2,
-            checkpoint_ripening: Duration::from_millis(400),
+            checkpoint_delay: Duration::from_millis(400),
             code_kept_for: Duration::from_secs(60),
             parked_bytes_max: 64 << 20,
             agents_under_way_max: 2000,
             wide_area_transit: Duration::from_millis(150),
             unsynced_bytes_max: 64 << 20,
             load_bytes_max: 1 << 30,
-            turns_per_advance_max: 64,
+            replica_threads: 1,
+            batch_cost_min: 32,
+            batch_cost_max: 512,
         }
     }
 }

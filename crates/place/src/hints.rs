@@ -2,6 +2,7 @@
 //! `leader/announce.rs` says when they are sent.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -18,16 +19,16 @@ pub const HINTS_MAX: usize = 4096;
 pub struct Hint(pub(crate) Vec<(Target, Cancellation)>);
 
 /// The hints that a node has been sent, for all its places. Dropping any of them costs only time.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Hints {
-    cancellations: BTreeMap<Target, Cancellation>,
+    cancellations: Arc<BTreeMap<Target, Cancellation>>,
     expiry: Moment,
 }
 
 impl Hints {
     pub fn add(&mut self, now: Moment, hint: Hint) {
         self.expire(now);
-        self.cancellations.extend(hint.0);
+        Arc::make_mut(&mut self.cancellations).extend(hint.0);
         self.expiry = now + HINT_LIFETIME;
     }
 
@@ -39,7 +40,7 @@ impl Hints {
         if !self.cancellations.is_empty()
             && (self.expiry <= now || self.cancellations.len() >= HINTS_MAX)
         {
-            self.cancellations.clear();
+            self.cancellations = Arc::default();
         }
     }
 }

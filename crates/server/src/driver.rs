@@ -12,7 +12,9 @@ use std::time::Instant;
 use foldhash::HashMap;
 use tokio::sync::{Notify, oneshot, watch};
 use waypoint_config::Cluster;
-use waypoint_node::{ClusterMap, Encoded, Job, Node, NodeId, Now, Output, RequestId, Response};
+use waypoint_node::{
+    Batch, ClusterMap, Encoded, Job, Node, NodeId, Now, Output, RequestId, Response,
+};
 use waypoint_place::Backstop;
 
 use crate::backstop::Supervisor;
@@ -41,20 +43,34 @@ const CHECKPOINT_THREADS_MAX: usize = 2;
 /// hang for some seconds.
 pub struct Workers {
     supervisor: &'static Supervisor,
+    replicas: Pool,
     steps: Pool,
     isolated_steps: Pool,
     checkpoints: Pool,
 }
 
 impl Workers {
-    pub fn new(step_threads_max: usize, supervisor: &'static Supervisor) -> Workers {
+    pub fn new(
+        replica_threads: usize,
+        step_threads_max: usize,
+        supervisor: &'static Supervisor,
+    ) -> Workers {
         let checkpoint_threads_max = step_threads_max.min(CHECKPOINT_THREADS_MAX);
         Workers {
             supervisor,
+            replicas: Pool::new("replicas", replica_threads, 0),
             steps: Pool::new("step", step_threads_max, STEP_NICENESS),
             isolated_steps: Pool::new("isolated step", 1, STEP_NICENESS),
             checkpoints: Pool::new("checkpoint", checkpoint_threads_max, CHECKPOINT_NICENESS),
         }
+    }
+
+    fn run_batch(&self, batch: Batch, inbox: Arc<Inbox>) {
+        self.replicas.run(move || {
+            batch.run();
+            inbox.push(Input::BatchDone(batch));
+            memory::tend();
+        });
     }
 
     fn run(&self, job: Job, inbox: Arc<Inbox>) {
@@ -152,6 +168,7 @@ impl Driver {
             }
             Input::Transport(Event::Unreachable(peer)) => self.node.handle_unreachable(now, peer),
             Input::Synced(number) => self.node.handle_synced(now, number),
+            Input::BatchDone(batch) => self.node.handle_batch_done(now, batch),
             Input::JobDone(done) => self.node.handle_job_done(now, done),
             Input::Request { id, request, responder } => {
                 self.responders.insert(id, responder);
@@ -199,6 +216,7 @@ impl Driver {
                 Output::OutOfReach { detoured, silent } => {
                     logging::tell_of_reach(self.node.map(), detoured, silent)
                 }
+                Output::Run(batch) => self.workers.run_batch(batch, Arc::clone(&self.inbox)),
                 Output::Job(job) => self.workers.run(job, Arc::clone(&self.inbox)),
                 Output::Respond { id, response } => {
                     if let Some(responder) = self.responders.remove(&id) {

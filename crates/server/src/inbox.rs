@@ -5,14 +5,14 @@
 //!
 //! - The transport stops reading a lane while too many of that lane's packets are unhandled.
 //! - Requests wait for a permit in [`NodeHandle`](crate::NodeHandle).
-//! - Each write and job that the node asked for produces at most one completion.
+//! - Each write, batch and job that the node asked for produces at most one completion.
 
 use std::collections::VecDeque;
 use std::time::Instant;
 
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
-use waypoint_node::{GroupId, JobDone, Request, RequestId, Response, Room, WriteNumber};
+use waypoint_node::{Batch, GroupId, JobDone, Request, RequestId, Response, Room, WriteNumber};
 
 use crate::pings::Pings;
 use crate::transport::Event;
@@ -20,6 +20,7 @@ use crate::transport::Event;
 pub enum Input {
     Transport(Event),
     Synced(WriteNumber),
+    BatchDone(Batch),
     JobDone(JobDone),
     Request {
         id: RequestId,

@@ -58,7 +58,7 @@ pub fn serve(
 
     let cores =
         configuration.cores.map_or_else(|| share_of_cores(cluster.map(), id), |it| it.get().into());
-    let settings = configuration.apply(Settings::default());
+    let settings = configuration.apply(Settings::for_cores(cores));
     configuration.log(&settings, cores);
     let runtime = network_runtime(cores)?;
     let outcome = runtime.block_on(run(&cluster, id, &data, &settings, cores, release));
@@ -144,7 +144,7 @@ fn assemble(
         log: LogWriter::start(log, Arc::clone(&inbox), meters)?,
         inbox,
         transport,
-        workers: Workers::new(cores.min(STEP_THREADS_MAX), supervisor),
+        workers: Workers::new(settings.replica_threads, cores.min(STEP_THREADS_MAX), supervisor),
         pace: Pace::new(Instant::now()),
         responders: Default::default(),
     };

@@ -61,7 +61,8 @@ pub struct Pace {
     pub packet_us: u64,
     pub sync_us: u64,
     pub job_us: u64,
-    /// From an input to the node's next turn. The longer it is, the more inputs share a turn.
+    /// From an input to the node's next turn. The longer it is, the more inputs share a turn. A batch of
+    /// replicas takes as long on another thread, and now and then far longer.
     pub turn_us: u64,
 }
 
@@ -153,7 +154,7 @@ impl Scenario {
         let times = [
             (&mut settings.lazy_follower_tick, 2..=1000),
             (&mut settings.partner_timeout_min, 1..=500),
-            (&mut settings.checkpoint_ripening, 1..=3000),
+            (&mut settings.checkpoint_delay, 1..=3000),
         ];
         for (time, range) in times {
             if random.percent(50) {
@@ -330,7 +331,7 @@ fn draw_settings(random: &mut Random) -> Settings {
         (&mut settings.parked_bytes_max, 4096..=1 << 20),
         (&mut settings.agents_under_way_max, 2..=32),
         (&mut settings.unsynced_bytes_max, 4096..=1 << 20),
-        (&mut settings.turns_per_advance_max, 1..=4),
+        (&mut settings.batch_cost_max, 2..=16),
     ];
     for (size, range) in sizes {
         if random.percent(50) {

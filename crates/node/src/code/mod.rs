@@ -13,23 +13,26 @@ use std::sync::Arc;
 use bytes::Bytes;
 use foldhash::HashMap;
 use waypoint_machine::{Manifest, Module, ModuleHash, Program, ProgramHash};
-use waypoint_place::{Moment, PlaceId};
+use waypoint_place::Moment;
 
 use self::fetch::Fetches;
 pub use self::fetch::Parked;
 use crate::disk::{BlobKey, Write};
 use crate::interface::{RequestId, Response};
 use crate::job::{Linked, Work};
-use crate::shared::Shared;
+use crate::map::NodeId;
+use crate::outputs::Outputs;
+use crate::peers::Peers;
+use crate::settings::Settings;
 use crate::writer::Writer;
 
 /// How many times the store looks for unused programs in each period of `Settings::code_kept_for`.
 const SWEEPS_PER_GRACE: u32 = 4;
 
-#[derive(Default)]
 pub struct Code {
+    settings: Arc<Settings>,
     /// Never iterated, for its order differs from run to run.
-    programs: HashMap<ProgramHash, Arc<Program>>,
+    programs: Arc<HashMap<ProgramHash, Arc<Program>>>,
     /// When each program in `programs` was last used.
     used_at: BTreeMap<ProgramHash, Moment>,
     modules: BTreeMap<ModuleHash, Module>,
@@ -40,8 +43,14 @@ pub struct Code {
 impl Code {
     /// Loads the stored code. Anything that does not match its hash or does not link is deleted from
     /// the disk.
-    pub fn recover(blobs: BTreeMap<BlobKey, Bytes>, now: Moment, writer: &mut Writer) -> Code {
-        let mut code = Code { swept_at: now, ..Code::default() };
+    pub fn recover(
+        settings: Arc<Settings>,
+        blobs: BTreeMap<BlobKey, Bytes>,
+        now: Moment,
+        writer: &mut Writer,
+    ) -> Code {
+        let (programs, used_at, modules, fetches) = Default::default();
+        let mut code = Code { settings, programs, used_at, modules, fetches, swept_at: now };
         // Backwards, because modules sort after the manifests that need them.
         for (key, data) in blobs.into_iter().rev() {
             if code.recover_blob(now, key, data).is_none() {
@@ -61,14 +70,14 @@ impl Code {
             BlobKey::Manifest(hash) => {
                 let modules = self.modules_of(&postcard::from_bytes(&data).ok()?)?;
                 let program = Program::link(&modules).ok().filter(|it| it.hash() == hash)?;
-                self.programs.insert(hash, Arc::new(program));
+                Arc::make_mut(&mut self.programs).insert(hash, Arc::new(program));
                 self.used_at.insert(hash, now);
             }
         }
         Some(())
     }
 
-    pub fn programs(&self) -> &HashMap<ProgramHash, Arc<Program>> {
+    pub fn programs(&self) -> &Arc<HashMap<ProgramHash, Arc<Program>>> {
         &self.programs
     }
 
@@ -106,88 +115,109 @@ impl Code {
             module
         });
     }
-}
 
-impl Shared {
-    pub fn handle_put_program(&mut self, id: RequestId, manifest: Manifest, given: Vec<Bytes>) {
+    pub fn handle_put_program(
+        &mut self,
+        now: Moment,
+        outputs: &mut Outputs,
+        id: RequestId,
+        manifest: Manifest,
+        given: Vec<Bytes>,
+    ) {
         let hash = manifest.hash();
-        if self.code.touch(self.now.moment, hash) {
-            let has_main = self.code.programs[&hash].has_main();
-            return self.respond(id, Response::ProgramStored { program: hash, has_main });
+        if self.touch(now, hash) {
+            let has_main = self.programs[&hash].has_main();
+            return outputs.respond(id, Response::ProgramStored { program: hash, has_main });
         }
-        match self.code.gather(&manifest, given) {
-            Ok(modules) => self.start_job(Work::Link { hash, modules, request: Some(id) }),
-            Err(reason) => self.respond(id, Response::InvalidProgram(reason)),
+        match self.gather(&manifest, given) {
+            Ok(modules) => outputs.start_job(Work::Link { hash, modules, request: Some(id) }),
+            Err(reason) => outputs.respond(id, Response::InvalidProgram(reason)),
         }
     }
 
-    pub fn handle_get_program(&mut self, id: RequestId, hash: ProgramHash, from: PlaceId) {
-        if self.code.touch(self.now.moment, hash)
-            && let Some(modules) = self.code.modules_of(self.code.programs[&hash].manifest())
+    /// Answers a client that asks for a program. If the store lacks it, it is fetched from the sources.
+    pub fn handle_get_program(
+        &mut self,
+        now: Moment,
+        peers: &mut Peers,
+        hash: ProgramHash,
+        sources: impl Iterator<Item = NodeId>,
+    ) -> Response {
+        if self.touch(now, hash)
+            && let Some(modules) = self.modules_of(self.programs[&hash].manifest())
         {
-            let modules = modules.iter().map(|module| module.bytes().clone()).collect();
-            return self.respond(id, Response::Program(modules));
+            return Response::Program(
+                modules.iter().map(|module| module.bytes().clone()).collect(),
+            );
         }
-        let mut sources = self.map.replicas(self.directory.resolve(from)).to_vec();
-        sources.retain(|node| *node != self.me);
-        sources.into_iter().for_each(|node| self.fetch(hash, node));
-        self.respond(id, Response::UnknownProgram(hash));
+        sources.for_each(|node| self.fetch(now, peers, hash, node));
+        Response::UnknownProgram(hash)
     }
 
     /// Stores a program that has been linked, and returns the items that were parked for it.
-    pub fn handle_linked(&mut self, linked: Linked) -> Vec<Parked> {
-        let Linked { hash, modules, request, program } = linked;
-        let parked = self.code.fetches.finish(hash);
+    pub fn handle_linked(
+        &mut self,
+        now: Moment,
+        writer: &mut Writer,
+        outputs: &mut Outputs,
+        Linked { hash, modules, request, program }: Linked,
+    ) -> Vec<Parked> {
+        let parked = self.fetches.finish(hash);
         let (response, parked) = match program {
             Ok(program) => {
                 let has_main = program.has_main();
-                self.put_program(program, modules);
+                self.put_program(now, writer, program, modules);
                 (Response::ProgramStored { program: hash, has_main }, parked)
             }
             Err(error) => (Response::InvalidProgram(error.to_string()), Vec::new()),
         };
         if let Some(id) = request {
-            self.respond(id, response);
+            outputs.respond(id, response);
         }
         parked
     }
 
-    fn put_program(&mut self, program: Arc<Program>, modules: Vec<Module>) {
+    fn put_program(
+        &mut self,
+        now: Moment,
+        writer: &mut Writer,
+        program: Arc<Program>,
+        modules: Vec<Module>,
+    ) {
         let hash = program.hash();
-        if self.code.used_at.insert(hash, self.now.moment).is_some() {
+        if self.used_at.insert(hash, now).is_some() {
             return;
         }
-        modules.into_iter().for_each(|module| self.code.put_module(&mut self.writer, module));
+        modules.into_iter().for_each(|module| self.put_module(writer, module));
         let data = postcard::to_stdvec(program.manifest()).expect("a manifest can be encoded");
-        self.writer.write(Write::PutBlob { key: BlobKey::Manifest(hash), data: data.into() });
-        self.code.programs.insert(hash, program);
+        writer.write(Write::PutBlob { key: BlobKey::Manifest(hash), data: data.into() });
+        Arc::make_mut(&mut self.programs).insert(hash, program);
     }
 
     pub fn next_sweep(&self) -> Option<Moment> {
         let pause = self.settings.code_kept_for / SWEEPS_PER_GRACE;
-        (!self.code.modules.is_empty()).then(|| self.code.swept_at + pause)
+        (!self.modules.is_empty()).then(|| self.swept_at + pause)
     }
 
     /// Frees the programs that are not in `named` and have not been used recently, and the modules that
     /// only they needed.
-    pub fn sweep_code(&mut self, named: &BTreeSet<ProgramHash>) {
-        let (now, Shared { code, writer, settings, .. }) = (self.now.moment, self);
-        code.swept_at = now;
-        let mut needed: BTreeSet<ModuleHash> = code.fetches.modules().collect();
-        code.used_at.retain(|hash, used_at| {
+    pub fn sweep(&mut self, now: Moment, writer: &mut Writer, named: &BTreeSet<ProgramHash>) {
+        self.swept_at = now;
+        let mut needed: BTreeSet<ModuleHash> = self.fetches.modules().collect();
+        self.used_at.retain(|hash, used_at| {
             if named.contains(hash) {
                 *used_at = now;
             }
-            let is_kept = now.since(*used_at) <= settings.code_kept_for;
+            let is_kept = now.since(*used_at) <= self.settings.code_kept_for;
             if is_kept {
-                needed.extend(&code.programs[hash].manifest().modules);
+                needed.extend(&self.programs[hash].manifest().modules);
             } else {
-                code.programs.remove(hash);
+                Arc::make_mut(&mut self.programs).remove(hash);
                 writer.write(Write::DropBlob { key: BlobKey::Manifest(*hash) });
             }
             is_kept
         });
-        for (hash, _) in code.modules.extract_if(.., |hash, _| !needed.contains(hash)) {
+        for (hash, _) in self.modules.extract_if(.., |hash, _| !needed.contains(hash)) {
             writer.write(Write::DropBlob { key: BlobKey::Module(hash) });
         }
     }

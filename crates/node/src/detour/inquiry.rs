@@ -16,11 +16,10 @@ use std::time::Duration;
 
 use waypoint_place::Moment;
 
-use super::{Path, has_repeats};
+use super::{Detouring, Path, has_repeats};
 use crate::interface::Output;
 use crate::map::NodeId;
 use crate::packet::{Item, Lane};
-use crate::shared::Shared;
 
 /// How long to wait for a path pong by a new detour.
 const TIMEOUT: Duration = Duration::from_secs(1);
@@ -59,7 +58,7 @@ pub struct Troubles {
     next_report_at: Moment,
 }
 
-impl Shared {
+impl Detouring<'_> {
     pub(super) fn tend_inquiries(&mut self) {
         while let Some(node) = self.peers.detours.inquiry_timers.pop_due(self.now.moment) {
             self.continue_inquiry(node);
@@ -134,7 +133,7 @@ impl Shared {
     fn paths_to(&mut self, node: NodeId) -> Vec<Path> {
         let ours = self.peers.neighbours().filter(|it| self.peers.is_alive(*it) && *it != node);
         let ours = self.draw_some(ours.collect());
-        let theirs = &self.map.neighbours_of(node) - &self.removed;
+        let theirs = &self.map.neighbours_of(node) - self.removed;
         let theirs = self.draw_some(theirs.into_iter().filter(|it| *it != self.me).collect());
         let either: BTreeSet<&NodeId> = ours.iter().chain(&theirs).collect();
         let short = either.into_iter().map(|via| vec![self.me, *via, node]);
@@ -185,7 +184,7 @@ impl Shared {
         if troubles.next_report_at <= now && troubles.detoured.len() + troubles.silent.len() > 0 {
             troubles.next_report_at = now + REPORT_INTERVAL;
             let (detoured, silent) = (take(&mut troubles.detoured), take(&mut troubles.silent));
-            self.outputs.push_back(Output::OutOfReach { detoured, silent });
+            self.outputs.push(Output::OutOfReach { detoured, silent });
         }
     }
 }

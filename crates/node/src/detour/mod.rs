@@ -25,7 +25,6 @@ use crate::map::{METADATA_GROUP, NodeId};
 use crate::mesh::{Role, role};
 use crate::packet::{Item, Lane};
 use crate::schedule::Timers;
-use crate::shared::Shared;
 
 /// Both ends, and a neighbour of each.
 const PATH_NODES_MAX: usize = 4;
@@ -126,7 +125,21 @@ impl Detours {
     }
 }
 
-impl Shared {
+/// The parts of a node that detours use.
+pub struct Detouring<'a> {
+    pub me: NodeId,
+    pub now: crate::interface::Now,
+    pub settings: &'a crate::settings::Settings,
+    pub map: &'a crate::map::ClusterMap,
+    pub removed: &'a BTreeSet<NodeId>,
+    pub peers: &'a mut crate::peers::Peers,
+    pub router: &'a mut crate::router::Router,
+    pub random: &'a mut crate::random::Random,
+    pub outputs: &'a mut crate::outputs::Outputs,
+    pub counters: &'a mut crate::interface::Counters,
+}
+
+impl Detouring<'_> {
     /// Handles an item that arrived in a packet from `by`. Returns the item and its original sender if
     /// the rest of this node should handle it.
     pub fn handle_detoured(&mut self, by: NodeId, detoured: Detoured) -> Option<(NodeId, Item)> {

@@ -66,24 +66,24 @@ impl Node {
         if !self.is_early(&packet) {
             self.release_early_packets();
             // The new map may say that its sender has been removed.
-            return (!self.shared.removed.contains(&from)).then_some(packet);
+            return (!self.topology.removed.contains(&from)).then_some(packet);
         }
         self.compare_maps(from, packet.map_version);
-        self.early.push(EarlyPacket { from, packet, arrived_at: self.shared.now.moment });
+        self.early.push(EarlyPacket { from, packet, arrived_at: self.now.moment });
         None
     }
 
     /// A ping is never early, because it has nothing to act on. Nor is a notice that this node has been
     /// removed, because a removed node is never sent the new map.
     fn is_early(&self, packet: &Packet) -> bool {
-        packet.directory_version > self.shared.map.version
+        packet.directory_version > self.topology.map.version
             && packet.item_count() > 0
             && !packet.items.contains(&Item::Removed)
     }
 
     /// Acts on the packets whose map has come, and asks again for the map that the others need.
     pub(super) fn release_early_packets(&mut self) {
-        let (now, version) = (self.shared.now, self.shared.map.version);
+        let (now, version) = (self.now, self.topology.map.version);
         self.early.expire(now.moment);
         if version > self.early.reviewed_at_version {
             let packets = take(&mut self.early).packets;

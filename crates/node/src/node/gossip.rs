@@ -50,11 +50,10 @@ impl Node {
     /// harm, because every later packet carries the version too.
     pub(super) fn spread_map(&mut self) {
         self.gossip.heard_at = None;
-        let shared = &mut self.shared;
-        let roots = ROOTS.filter(|_| shared.led.contains(&METADATA_GROUP.into()));
-        for node in roots.chain(children_of(shared.me)).map(NodeId) {
-            if shared.map.node(node).is_some() {
-                shared.peers.greet(node);
+        let roots = ROOTS.filter(|_| self.scheduler.led().contains(&METADATA_GROUP.into()));
+        for node in roots.chain(children_of(self.me)).map(NodeId) {
+            if self.topology.map.node(node).is_some() {
+                self.peers.greet(node);
             }
         }
     }
@@ -62,51 +61,52 @@ impl Node {
     /// Polls a replica of the metadata group if it is this node's turn. The replica answers only if its
     /// map is newer. This needs no timer, because the node wakes regularly to ping.
     pub(super) fn poll_metadata_group(&mut self) {
-        let (shared, gossip) = (&mut self.shared, &mut self.gossip);
-        if shared.now.moment < gossip.next_turn_at {
+        let gossip = &mut self.gossip;
+        if self.now.moment < gossip.next_turn_at {
             return;
         }
-        gossip.next_turn_at = shared.now.moment + CALL_INTERVAL;
-        let map = &shared.map;
-        let is_near = |node: &NodeId| map.region_of_node(*node) == map.region_of_node(shared.me);
+        gossip.next_turn_at = self.now.moment + CALL_INTERVAL;
+        let map = &self.topology.map;
+        let is_near = |node: &NodeId| map.region_of_node(*node) == map.region_of_node(self.me);
         if map.metadata_replicas.iter().any(is_near) {
             return;
         }
-        let region: Vec<NodeId> =
-            map.node_ids().filter(|it| is_near(it) && !shared.removed.contains(it)).collect();
-        let Some(position) = region.iter().position(|node| *node == shared.me) else { return };
+        let region: Vec<NodeId> = map
+            .node_ids()
+            .filter(|it| is_near(it) && !self.topology.removed.contains(it))
+            .collect();
+        let Some(position) = region.iter().position(|node| *node == self.me) else { return };
         gossip.turns += 1;
         if gossip.turns % region.len() == position {
             // A node always polls the same replica, so that each replica has a third of the
             // connections.
             gossip.called = map.metadata_replicas.iter().copied().cycle().nth(position);
-            gossip.called.into_iter().for_each(|metadata_group| shared.peers.greet(metadata_group));
+            gossip.called.into_iter().for_each(|metadata_group| self.peers.greet(metadata_group));
         }
     }
 
     /// Handles the map version in a packet: asks for the map if it is newer, and notifies the sender if
     /// older.
     pub(super) fn compare_maps(&mut self, from: NodeId, version: u64) {
-        if version > self.shared.map.version {
+        if version > self.topology.map.version {
             self.ask_for_map(from);
-        } else if version < self.shared.map.version {
+        } else if version < self.topology.map.version {
             // The sender may be our neighbour only in its old map, and then we would never send it
             // anything.
-            self.shared.peers.greet(from);
+            self.peers.greet(from);
         }
     }
 
     fn ask_for_map(&mut self, from: NodeId) {
-        let shared = &mut self.shared;
-        let (now, interval) = (shared.now.moment, shared.settings.search_interval);
+        let (now, interval) = (self.now.moment, self.settings.search_interval);
         let is_overdue = now.since(*self.gossip.heard_at.get_or_insert(now)) >= interval;
-        let is_usual_source = ROOTS.contains(&shared.me.0)
+        let is_usual_source = ROOTS.contains(&self.me.0)
             || self.gossip.called == Some(from)
-            || children_of(from).contains(&shared.me.0)
-            || shared.peers.neighbours().any(|neighbour| neighbour == from);
+            || children_of(from).contains(&self.me.0)
+            || self.peers.neighbours().any(|neighbour| neighbour == from);
         if (is_usual_source || is_overdue) && self.gossip.next_ask_at <= now {
             self.gossip.next_ask_at = now + interval;
-            shared.peers.send(from, Item::WantMap);
+            self.peers.send(from, Item::WantMap);
         }
     }
 }

@@ -24,6 +24,7 @@ use crate::disk::{BlobKey, GroupId, Write};
 use crate::interface::{Output, RequestId, Response};
 use crate::map::{ClusterMap, Edit, METADATA_GROUP, Membership, NodeId, Report, Survey};
 use crate::packet::{Item, Packet};
+use crate::replica::Input;
 
 /// A larger cluster is surveyed less often, so that the coordinator's work does not grow with it.
 const REPORTS_PER_INTERVAL_MAX: usize = 64;
@@ -67,68 +68,74 @@ impl Node {
     /// Starts to remove a node that is down. Its peers are told directly, because the metadata group
     /// may itself be waiting for that node and unable to commit the edit.
     pub(super) fn presume_dead(&mut self, id: RequestId, node: NodeId) {
-        let shared = &mut self.shared;
-        if let Err(error) = shared.map.check_removal(node, &shared.removed, false) {
-            return shared.respond(id, Response::EditRefused(error));
+        if let Err(error) = self.topology.map.check_removal(node, &self.topology.removed, false) {
+            return self.outputs.respond(id, Response::EditRefused(error));
         }
-        let groups = shared.map.groups().filter(|place| shared.map.depends_on(*place, node));
-        let peers: BTreeSet<&NodeId> = groups.flat_map(|it| shared.map.replicas(it)).collect();
+        let groups =
+            self.topology.map.groups().filter(|place| self.topology.map.depends_on(*place, node));
+        let peers: BTreeSet<&NodeId> =
+            groups.flat_map(|it| self.topology.map.replicas(it)).collect();
         for peer in peers.into_iter().filter(|peer| **peer != node) {
-            shared.peers.send(*peer, Item::PresumedDead(node));
+            self.peers.send(*peer, Item::PresumedDead(node));
         }
         self.begin_edit(Edit::PresumeDead(node), Some(id));
     }
 
     pub(super) fn stop_waiting_for_the_dead(&mut self) {
-        let (map, now) = (self.shared.map.clone(), self.shared.now.moment);
+        let (map, now) = (self.topology.map.clone(), self.now.moment);
         for node in map.node_ids().filter(|it| map.membership(*it) == Membership::PresumedDead) {
             self.members.note_presumed_dead(now, node);
         }
         for (node, since) in self.members.presumed_dead.clone() {
-            if now.since(since) >= self.shared.settings.presumed_dead_after {
-                for id in self.recovering.clone() {
-                    self.with_group(id, |group, shared| group.stop_waiting_for(shared, node));
+            if now.since(since) >= self.settings.presumed_dead_after {
+                for id in self.scheduler.recovering().collect::<Vec<_>>() {
+                    self.scheduler.post(id, Input::PresumedDead(node));
                 }
             }
         }
     }
 
     pub(super) fn emptied_replicas(&self) -> impl Iterator<Item = PlaceId> {
-        self.recovering.iter().filter(|id| self.groups[id].may_be_emptied()).map(|id| id.place())
+        let is_emptied =
+            |id: &GroupId| self.scheduler.lock(*id).is_some_and(|it| it.may_be_emptied(self.me));
+        self.scheduler.recovering().filter(is_emptied).map(GroupId::place)
     }
 
     pub(super) fn force_removal(&mut self, node: NodeId, may_lose: &BTreeSet<PlaceId>) -> Response {
         if let Err(error) =
-            self.shared.map.check_forced_removal(node, &self.shared.removed, may_lose)
+            self.topology.map.check_forced_removal(node, &self.topology.removed, may_lose)
         {
             return Response::EditRefused(error);
         }
         self.learn_removals(&[node]);
-        Response::Map(self.shared.map.clone())
+        Response::Map(self.topology.map.clone())
     }
 
     pub(super) fn learn_removals(&mut self, nodes: &[NodeId]) {
-        let shared = &mut self.shared;
-        let is_news = |it: &NodeId| shared.map.node(*it).is_some() && !shared.removed.contains(it);
+        let is_news = |it: &NodeId| {
+            self.topology.map.node(*it).is_some() && !self.topology.removed.contains(it)
+        };
         let news: Vec<NodeId> = nodes.iter().copied().filter(is_news).collect();
         if news.is_empty() {
             return;
         }
-        shared.removed.extend(&news);
-        let data = postcard::to_stdvec(&shared.removed).expect("writing to a vector cannot fail");
-        shared.writer.write(Write::PutBlob { key: BlobKey::Removed, data: data.into() });
-        shared.adopt(shared.map.clone());
+        self.settle_replicas();
+        let removed: BTreeSet<NodeId> =
+            self.topology.removed.iter().chain(&news).copied().collect();
+        let data = postcard::to_stdvec(&removed).expect("writing to a vector cannot fail");
+        self.writer.write(Write::PutBlob { key: BlobKey::Removed, data: data.into() });
+        self.adopt(self.topology.map.clone(), removed);
         self.handle_removals(news);
         self.regroup();
     }
 
     pub(super) fn handle_removals(&mut self, news: impl IntoIterator<Item = NodeId>) {
         for node in news {
-            if node == self.shared.me {
-                self.shared.outputs.push_back(Output::Removed);
+            if node == self.me {
+                self.outputs.push(Output::Removed);
             }
-            self.shared.peers.detours.handle_removal(node);
-            self.requests.handle_unreachable(&mut self.shared, node);
+            self.peers.detours.handle_removal(node);
+            self.fail_requests_to(node);
             self.handle_death(node);
         }
     }
@@ -136,30 +143,30 @@ impl Node {
     /// Contacts the other nodes in turn. If this node's map is very old, none of the neighbours that it
     /// lists may be left to supply a newer one.
     pub(super) fn call_on_next_node(&mut self) {
-        let intervals = self.shared.map.nodes.len().div_ceil(NODES_PER_CALL_INTERVAL);
+        let intervals = self.topology.map.nodes.len().div_ceil(NODES_PER_CALL_INTERVAL);
         self.members.calls_put_off += 1;
         if self.members.calls_put_off < intervals.min(CALL_INTERVALS_MAX) {
             return;
         }
         self.members.calls_put_off = 0;
         self.members.calls_paid += 1;
-        let next =
-            (self.shared.me.0 as usize + self.members.calls_paid) % self.shared.map.nodes.len();
-        self.shared.peers.greet(NodeId(next as u32));
+        let next = (self.me.0 as usize + self.members.calls_paid) % self.topology.map.nodes.len();
+        self.peers.greet(NodeId(next as u32));
     }
 
     /// Sends the map, unasked, to silent neighbours that are older than this node. An older node that
     /// has lost its disk may know none of the current nodes, and then it can neither answer them nor
     /// ask for their map.
     pub(super) fn introduce_self(&mut self) {
-        let shared = &mut self.shared;
-        if shared.map.slot_assignments.is_empty() || shared.now.moment < self.members.introduce_at {
+        if self.topology.map.slot_assignments.is_empty()
+            || self.now.moment < self.members.introduce_at
+        {
             return;
         }
-        self.members.introduce_at = shared.now.moment + shared.settings.introduction_interval;
-        let is_unheard = |node: &NodeId| *node < shared.me && !shared.peers.is_alive(*node);
-        for node in shared.peers.neighbours().filter(is_unheard).collect::<Vec<_>>() {
-            shared.peers.send(node, Item::Map(shared.map.encode()));
+        self.members.introduce_at = self.now.moment + self.settings.introduction_interval;
+        let is_unheard = |node: &NodeId| *node < self.me && !self.peers.is_alive(*node);
+        for node in self.peers.neighbours().filter(is_unheard).collect::<Vec<_>>() {
+            self.peers.send(node, Item::Map(self.topology.map.encode()));
         }
     }
 
@@ -174,77 +181,74 @@ impl Node {
     }
 
     pub(super) fn handle_want_report(&mut self, from: NodeId) {
+        // A report waits for the writes so far, which must include all that it tells of.
+        self.settle_replicas();
         let log_of =
-            |(place, _)| Some((place, self.groups.get_mut(&GroupId::from(place))?.log_ends()?));
-        let logs = self.shared.map.arrivals().filter_map(log_of).collect();
-        let unsettled = self.recovering.iter().chain(self.moves.awaited.keys());
+            |(place, _)| Some((place, self.scheduler.lock(GroupId::from(place))?.log_ends()?));
+        let logs = self.topology.map.arrivals().filter_map(log_of).collect();
+        let unsettled = self.scheduler.recovering().chain(self.moves.awaited.keys().copied());
         let report = Report {
-            map_version: self.shared.map.version,
-            removed: self.shared.removed.clone(),
+            map_version: self.topology.map.version,
+            removed: self.topology.removed.clone(),
             unsettled: unsettled.map(|group| group.place()).collect(),
             logs,
             has_salvage: !self.salvage.is_empty(),
         };
-        self.shared.send_once_synced(self.shared.writer.latest(), from, Item::Report(report));
+        self.send_once_synced(self.writer.latest(), from, Item::Report(report));
     }
 
     pub(super) fn handle_report(&mut self, from: NodeId, report: Report) {
-        self.members.reports.insert(from, (self.shared.now.moment, report));
-    }
-
-    fn remaining_nodes(&self) -> impl Iterator<Item = NodeId> {
-        self.shared.map.node_ids().filter(|node| !self.shared.removed.contains(node))
+        self.members.reports.insert(from, (self.now.moment, report));
     }
 
     pub(super) fn survey_deadline(&self) -> Option<Moment> {
-        let is_surveyor = match self.shared.is_metadata_group_lost {
+        let is_surveyor = match self.topology.is_metadata_group_lost {
             true => {
-                self.remaining_nodes().find(|it| !self.shared.map.is_drained(*it))
-                    == Some(self.shared.me)
+                self.topology.members().find(|it| !self.topology.map.is_drained(*it))
+                    == Some(self.me)
             }
             false => {
-                self.shared.needs_arranging && self.shared.led.contains(&METADATA_GROUP.into())
+                self.topology.needs_arranging
+                    && self.scheduler.led().contains(&METADATA_GROUP.into())
             }
         };
         is_surveyor.then_some(self.members.survey_at)
     }
 
     pub(super) fn survey(&mut self) {
-        if self.shared.is_metadata_group_lost {
+        if self.topology.is_metadata_group_lost {
             // The lost metadata group may have told drained nodes to exit without telling any other
             // node.
-            let drained = self.remaining_nodes().filter(|it| self.shared.map.is_drained(*it));
+            let drained = self.topology.members().filter(|it| self.topology.map.is_drained(*it));
             self.learn_removals(&drained.collect::<Vec<_>>());
         }
-        let (now, settings) = (self.shared.now.moment, &self.shared.settings);
+        let (now, settings) = (self.now.moment, &self.settings);
         self.members.survey_at = now + settings.search_interval;
-        let remaining: BTreeSet<NodeId> = self.remaining_nodes().collect();
+        let remaining: BTreeSet<NodeId> = self.topology.members().collect();
         let intervals = remaining.len().div_ceil(REPORTS_PER_INTERVAL_MAX) as u32;
         let lifetime = settings.dead_after + settings.search_interval * intervals.saturating_sub(1);
         if self.members.ask_for_reports_at <= now {
             self.members.ask_for_reports_at = now + settings.search_interval * intervals;
-            remaining.iter().for_each(|node| self.shared.peers.send(*node, Item::WantReport));
+            remaining.iter().for_each(|node| self.peers.send(*node, Item::WantReport));
         }
         let reports = &mut self.members.reports;
         reports.retain(|node, (at, _)| now.since(*at) < lifetime && remaining.contains(node));
         let reports = reports.iter().map(|(node, (_, report))| (*node, report.clone())).collect();
-        let survey = Survey { removed: self.shared.removed.clone(), reports };
-        if self.shared.is_metadata_group_lost {
+        let survey = Survey { removed: self.topology.removed.clone(), reports };
+        if self.topology.is_metadata_group_lost {
             return self.refound_metadata_group(&survey, remaining.len());
         }
         let edit = Edit::Arrange(survey);
-        if !self.tasks.is_arranging() && matches!(self.shared.map.edited(&edit), Ok(Some(_))) {
+        if !self.tasks.is_arranging() && matches!(self.topology.map.edited(&edit), Ok(Some(_))) {
             self.begin_edit(edit, None);
         }
     }
 
     fn refound_metadata_group(&mut self, survey: &Survey, remaining: usize) {
-        let map = &self.shared.map;
+        let map = &self.topology.map;
         let agrees = |it: &&Report| it.map_version == map.version && it.removed == survey.removed;
         if survey.reports.values().filter(agrees).count() == remaining {
-            self.handle_map(
-                &map.with_metadata_group_refounded(self.shared.me, &survey.removed).encode(),
-            );
+            self.handle_map(&map.with_metadata_group_refounded(self.me, &survey.removed).encode());
         }
     }
 }

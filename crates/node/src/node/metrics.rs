@@ -8,16 +8,17 @@ use crate::metrics::{NodeMetrics, Unreachable};
 impl Node {
     /// Returns the node's metrics, with a page of its history that starts at the step `since`.
     pub fn metrics(&mut self, since: u64) -> NodeMetrics {
-        let history = self.shared.history.page(self.shared.now.moment, since);
-        let (shared, peers) = (&self.shared, &self.shared.peers);
-        let led = shared.led.iter().filter(|id| id.place() != METADATA_GROUP);
-        let leaderless = self.groups.iter().filter(|(_, it)| it.serving_leader(shared).is_none());
+        let history = self.history.page(self.now.moment, since);
+        let (view, peers) = (self.view(), &self.peers);
+        let led = self.scheduler.led().iter().filter(|id| id.place() != METADATA_GROUP);
+        let has_leader = |id| self.scheduler.lock(id).and_then(|it| it.serving_leader(&view));
+        let leaderless = self.scheduler.ids().filter(|id| has_leader(*id).is_none());
         let dead = peers.neighbours().filter(|node| !peers.is_alive(*node));
         NodeMetrics {
-            replicas: self.groups.len() as u64,
+            replicas: self.scheduler.ids().count() as u64,
             recovering: self.count_recovering(),
-            leaderless: leaderless.map(|(id, _)| id.place()).collect(),
-            led: led.filter_map(|id| self.groups[id].metrics(shared.now.moment)).collect(),
+            leaderless: leaderless.map(|id| id.place()).collect(),
+            led: led.filter_map(|id| self.scheduler.lock(*id)?.metrics(self.now.moment)).collect(),
             neighbours: peers.neighbours().count() as u64,
             unreachable: dead
                 .map(|node| Unreachable {
@@ -25,18 +26,19 @@ impl Node {
                     is_heard: peers.hears(node) && !peers.is_disk_hung(node),
                 })
                 .collect(),
-            is_congested: shared.is_congested(),
-            is_short_of_disk: shared.room != Room::Plenty,
-            is_disk_full: shared.room == Room::Full,
-            is_disk_hung: shared.is_disk_hung(),
+            is_congested: self.is_congested(),
+            is_short_of_disk: self.room != Room::Plenty,
+            is_disk_full: self.room == Room::Full,
+            is_disk_hung: self.is_disk_hung(),
             is_stopping: self.stopping.is_some(),
-            counters: shared.counters,
-            hop_times: shared.history.hop_times(),
+            counters: self.counters,
+            hop_times: self.history.hop_times(),
             history,
         }
     }
 
     pub(super) fn count_recovering(&self) -> u64 {
-        (self.recovering.len() + self.moves.awaited.len() + self.moves.leaving.len()) as u64
+        (self.scheduler.recovering().len() + self.moves.awaited.len() + self.moves.leaving.len())
+            as u64
     }
 }

@@ -1,5 +1,8 @@
-//! [`Node`], the type that the host drives. This file starts a node and handles its inputs, except for
-//! packets (`receive.rs`). `advance.rs` does the work that the inputs call for.
+//! [`Node`], the type that the host drives. It owns the node's parts, and passes each input and each
+//! part's outputs to the part that needs them.
+//!
+//! This file starts a node and handles its inputs, except for packets (`receive.rs`). `advance.rs` does
+//! one round of work, and `replicas.rs` carries out what the replicas ask for.
 
 mod advance;
 mod early;
@@ -9,69 +12,102 @@ mod metrics;
 mod moves;
 mod receive;
 mod remap;
+mod replicas;
 mod salvage;
 mod stop;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use waypoint_place::{Backstop, Moment, PlaceId, State};
+use waypoint_machine::ProgramHash;
+use waypoint_place::{Backstop, Command, Hints, Moment, PlaceId, Rejection, Reply, State};
 
 use self::early::EarlyPackets;
 use self::gossip::Gossip;
 use self::members::Members;
 use self::moves::Moves;
-use self::receive::Question;
 use self::remap::Tasks;
 use self::salvage::Salvage;
 use self::stop::Stopping;
 use crate::balance::Balancer;
 use crate::code::Code;
+use crate::coordinator::Coordinator;
+use crate::detour::Detouring;
 use crate::disk::{BlobKey, GroupId, Room, Stored, Write, WriteNumber};
-use crate::group::Group;
-use crate::interface::{Now, Output, Request, RequestId, Response, StartError, Status};
-use crate::job::{Done, JobDone, Purpose};
+use crate::disk_watch::DiskWatch;
+use crate::freshness::Freshness;
+use crate::interface::{Counters, Now, Output, Request, RequestId, Response, StartError, Status};
+use crate::job::{Done, JobDone};
+use crate::lag::{Lags, Promptness};
 use crate::map::{ClusterMap, Edit, NodeId};
+use crate::mesh::Grid;
 use crate::metrics::History;
-use crate::packet::Incarnation;
+use crate::outputs::Outputs;
+use crate::packet::{Call, Incarnation, Item};
 use crate::peers::Peers;
-use crate::requests::{RequestBody, Requests};
+use crate::random::Random;
+use crate::replica::Input;
+use crate::replica_sender::ReplicaSender;
+use crate::requests::{RequestBody, Requests, Target};
 use crate::router::Router;
-use crate::schedule::{Line, Permits, Timers};
+use crate::scheduler::Scheduler;
 use crate::settings::Settings;
-use crate::shared::{Random, Shared};
+use crate::topology::Topology;
 use crate::writer::{Held, Writer};
 
 pub struct Node {
-    groups: BTreeMap<GroupId, Box<Group>>,
-    shared: Shared,
+    me: NodeId,
+    settings: Arc<Settings>,
+    backstop: &'static dyn Backstop,
+    release: String,
+    now: Now,
+    random: Random,
+    has_input: bool,
+    outputs: Outputs,
+    stopping: Option<Stopping>,
+
+    // The replicas, and what they need to run agents.
+    scheduler: Scheduler,
+    code: Code,
+    hints: Hints,
+
+    // The network.
+    peers: Peers,
+    router: Router,
     requests: Requests,
-    tasks: Tasks,
-    gossip: Gossip,
+    replica_sender: ReplicaSender,
     early: EarlyPackets,
+
+    // The disk.
+    writer: Writer,
+    disk_watch: DiskWatch,
+    room: Room,
+
+    // The cluster.
+    topology: Arc<Topology>,
+    freshness: Freshness,
+    gossip: Gossip,
+    tasks: Tasks,
     members: Members,
     moves: Moves,
     salvage: Salvage,
-    /// Groups that have had an input since they were last tended.
-    dirty: Line,
-    timers: Timers<GroupId>,
-    /// The groups whose replicas have not finished recovery.
-    recovering: BTreeSet<GroupId>,
-    /// When to next ask the recovering replicas' peers for their answers.
+    /// When to next look for what the recovering replicas lack.
     ask_at: Moment,
-    /// The questions that other nodes' recovering replicas have asked since the last call of `advance`.
-    questions: Vec<Question>,
-    stopping: Option<Stopping>,
-    release: String,
-    has_input: bool,
+
+    // Measurements.
+    balancer: Balancer,
+    lags: Lags,
+    promptness: Promptness,
+    counters: Counters,
+    history: History,
 }
 
 impl Node {
     /// Starts a node from what its disk holds. The seed must be different at each start.
     pub fn new(
         settings: Settings,
-        id: NodeId,
+        me: NodeId,
         map: impl Into<Arc<ClusterMap>>,
         stored: Stored,
         seed: [u8; 32],
@@ -79,55 +115,98 @@ impl Node {
     ) -> Result<Node, StartError> {
         let given: Arc<ClusterMap> = map.into();
         let seen = stored.blobs.get(&BlobKey::Map).and_then(|bytes| ClusterMap::decode(bytes));
-        let needs_storing = seen.is_none() && given.version > 1;
+        let mut writer = Writer::default();
+        if seen.is_none() && given.version > 1 {
+            writer.write(Write::PutBlob { key: BlobKey::Map, data: given.encode() });
+        }
         // The stored replicas match the stored map, so start from that and adopt a newer map
         // afterwards.
         let map = seen.map_or(given.clone(), Arc::new);
-        map.node(id).ok_or(StartError::UnknownNode(id))?;
-        let mut shared = share(settings, id, map.clone(), seed, now);
+        map.node(me).ok_or(StartError::UnknownNode(me))?;
         let removed = stored.blobs.get(&BlobKey::Removed);
-        shared.removed = removed.and_then(|it| postcard::from_bytes(it).ok()).unwrap_or_default();
-        shared.adopt(map.clone());
-        shared.freshness.suspect(now.moment);
-        if shared.removed.contains(&id) || given.removed().contains(&id) {
-            return Err(StartError::Removed(id));
+        let removed = removed.and_then(|it| postcard::from_bytes(it).ok()).unwrap_or_default();
+        let topology = Arc::new(Topology::new(map, removed));
+        if topology.removed.contains(&me) || given.removed().contains(&me) {
+            return Err(StartError::Removed(me));
         }
-        if needs_storing {
-            shared.writer.write(Write::PutBlob { key: BlobKey::Map, data: map.encode() });
-        }
-        shared.outputs.push_back(Output::Map(map));
-        let salvage = Salvage::recover(stored.blobs.get(&BlobKey::Salvage));
-        shared.code = Code::recover(stored.blobs, now.moment, &mut shared.writer);
-        let mut node = Node { salvage, ..Node::without_replicas(shared) };
+        let (settings, mut random) = (Arc::new(settings), Random::new(seed));
+        let incarnation = Incarnation(random.bytes());
+        let mut node = Node {
+            me,
+            backstop: &(),
+            release: String::new(),
+            now,
+            random,
+            has_input: true,
+            outputs: Outputs::default(),
+            stopping: None,
+            scheduler: Scheduler::new(settings.clone()),
+            salvage: Salvage::recover(stored.blobs.get(&BlobKey::Salvage)),
+            code: Code::recover(settings.clone(), stored.blobs, now.moment, &mut writer),
+            hints: Hints::default(),
+            peers: Peers::new(me, incarnation, (*settings).clone(), now.moment),
+            router: Router::new(settings.search_interval),
+            requests: Requests::default(),
+            replica_sender: ReplicaSender::default(),
+            early: EarlyPackets::default(),
+            writer,
+            disk_watch: DiskWatch::default(),
+            room: Room::Plenty,
+            topology,
+            freshness: Freshness::default(),
+            gossip: Gossip::default(),
+            tasks: Tasks::default(),
+            members: Members::default(),
+            moves: Moves::default(),
+            ask_at: now.moment,
+            balancer: Balancer::default(),
+            lags: Lags::default(),
+            promptness: Promptness::default(),
+            counters: Counters::default(),
+            history: History::new(now),
+            settings,
+        };
+        node.spread_topology();
+        node.freshness.suspect(now.moment);
+        node.outputs.push(Output::Map(node.topology.map.clone()));
         for (group, stored) in stored.groups {
             node.recover_group(group, stored)?;
         }
         node.regroup();
-        if given.version > node.shared.map.version {
+        if given.version > node.topology.map.version {
             node.handle_map(&given.encode());
         }
         Ok(node)
     }
 
-    fn without_replicas(shared: Shared) -> Node {
-        Node {
-            groups: BTreeMap::new(),
-            requests: Requests::default(),
-            tasks: Tasks::default(),
-            gossip: Gossip::default(),
-            early: EarlyPackets::default(),
-            members: Members::default(),
-            moves: Moves::default(),
-            salvage: Salvage::default(),
-            dirty: Line::default(),
-            timers: Timers::default(),
-            recovering: BTreeSet::new(),
-            ask_at: shared.now.moment,
-            questions: Vec::new(),
-            stopping: None,
-            release: String::new(),
-            has_input: true,
-            shared,
+    /// Adopts a new map or more removals. Call `settle_replicas` before this, so that no replica is
+    /// still working with the old ones, and `regroup` afterwards.
+    fn adopt(&mut self, map: Arc<ClusterMap>, removed: BTreeSet<NodeId>) {
+        self.topology = Arc::new(Topology::new(map, removed));
+        self.spread_topology();
+    }
+
+    /// Updates the parts that keep their own copy of something in the topology.
+    fn spread_topology(&mut self) {
+        let Topology { map, removed, unmapped_removals, .. } = &*self.topology;
+        self.tasks.has_coordinator_work = Coordinator::has_work(map);
+        self.router.adopt(map);
+        self.peers.adopt(map, unmapped_removals.clone(), &(&map.neighbours_of(self.me) - removed));
+        self.peers.mesh.adopt(Grid::new(map, removed));
+    }
+
+    fn detours(&mut self) -> Detouring<'_> {
+        Detouring {
+            me: self.me,
+            now: self.now,
+            settings: &self.settings,
+            map: &self.topology.map,
+            removed: &self.topology.removed,
+            peers: &mut self.peers,
+            router: &mut self.router,
+            random: &mut self.random,
+            outputs: &mut self.outputs,
+            counters: &mut self.counters,
         }
     }
 
@@ -138,82 +217,87 @@ impl Node {
 
     /// Sets the backstop, which a node lacks by default. Call this before the first input.
     pub fn with_backstop(mut self, backstop: &'static dyn Backstop) -> Node {
-        self.shared.backstop = backstop;
+        self.backstop = backstop;
         self
     }
 
     pub fn map(&self) -> &Arc<ClusterMap> {
-        &self.shared.map
+        &self.topology.map
     }
 
     /// How long the records of the places that it leads have lately taken to commit.
     pub fn commit_time(&self) -> Duration {
-        self.shared.balancer.slow_score.commit_time()
+        self.balancer.slow_score.commit_time()
     }
 
     fn note_input(&mut self, now: Now) {
-        self.shared.now = now;
+        self.now = now;
         self.has_input = true;
     }
 
-    /// Gives a group an input, if this node has the group.
-    fn with_group(&mut self, id: GroupId, input: impl FnOnce(&mut Group, &mut Shared)) {
-        if let Some(group) = self.groups.get_mut(&id) {
-            input(group, &mut self.shared);
-            self.dirty.push(id);
+    fn is_disk_hung(&self) -> bool {
+        self.disk_watch.is_hung(&self.settings)
+    }
+
+    fn send_once_synced(&mut self, number: WriteNumber, to: NodeId, item: Item) {
+        match self.writer.is_synced(number) {
+            true => self.peers.send(to, item),
+            false => self.writer.hold(number, Held::Send(to, Box::new(item))),
+        }
+    }
+
+    /// Handles the item again once this node has the program, which the item's sender has.
+    fn park(&mut self, hash: ProgramHash, from: NodeId, item: Item) {
+        // The program may have arrived while the replica that parks the item was running.
+        match self.code.has(hash) {
+            true => self.handle_item(from, item),
+            false => self.code.park(self.now.moment, &mut self.peers, hash, from, item),
         }
     }
 
     /// Reports that every batch up to and including this one is on disk.
     pub fn handle_synced(&mut self, now: Now, number: WriteNumber) {
         self.handle_disk_progress(now);
-        for held in self.shared.writer.handle_synced(number) {
+        for held in self.writer.handle_synced(number) {
             match held {
-                Held::Send(to, item) => self.shared.peers.send(to, *item),
+                Held::Send(to, item) => self.peers.send(to, *item),
                 Held::Persisted { group, ready } => {
-                    self.with_group(group, |group, _| group.handle_persisted(ready));
+                    self.scheduler.post(group, Input::Synced(ready))
                 }
             }
         }
+        self.scheduler.handle_synced(&self.writer);
     }
 
     /// The disk has completed some work that finished no batch, such as a part of a very large one.
     pub fn handle_disk_progress(&mut self, now: Now) {
         self.note_input(now);
-        self.shared.disk_watch.note_progress(now.moment);
+        self.disk_watch.note_progress(now.moment);
     }
 
     /// Reports a change in free disk space. A node assumes [`Room::Plenty`] when it starts.
     pub fn handle_room(&mut self, now: Now, room: Room) {
         self.note_input(now);
-        self.shared.room = room;
-        self.shared.peers.set_room(room);
-        self.shared.led.iter().for_each(|group| self.dirty.push(*group));
+        self.room = room;
+        self.peers.set_room(room);
+        self.scheduler.wake_all();
     }
 
     pub fn handle_job_done(&mut self, now: Now, done: JobDone) {
         self.note_input(now);
         match done.0 {
-            Done::Stepped(group, stepped) => {
-                self.with_group(group, |group, shared| group.handle_stepped(shared, *stepped));
-            }
+            Done::Stepped(group, stepped) => self.scheduler.post(group, Input::Stepped(stepped)),
             Done::Encoded { group, purpose, snapshot } => {
-                // Return the permit even if the group is no longer on this node.
-                if matches!(purpose, Purpose::Checkpoint) {
-                    self.shared.checkpoint_slots.give_back();
-                }
-                self.with_group(group, |group, shared| match purpose {
-                    Purpose::Checkpoint => group.handle_checkpoint_encoded(shared, snapshot),
-                    Purpose::Snapshot { to } => group.handle_snapshot_encoded(shared, to, snapshot),
-                });
+                self.scheduler.post(group, Input::Encoded(purpose, snapshot));
             }
-            Done::Decoded { group, origin, decoded } => self.with_group(group, |group, shared| {
-                group.handle_snapshot_decoded(shared, origin, decoded);
-            }),
+            Done::Decoded { group, origin, decoded } => {
+                self.scheduler.post(group, Input::Decoded(origin, decoded));
+            }
             Done::Packed(moved) => self.handle_packed(moved),
             Done::Unpacked(moved, state) => self.handle_unpacked(*moved, state),
             Done::Linked(linked) => {
-                for parked in self.shared.handle_linked(linked) {
+                let (writer, outputs) = (&mut self.writer, &mut self.outputs);
+                for parked in self.code.handle_linked(now.moment, writer, outputs, linked) {
                     self.handle_item(parked.from, parked.item);
                 }
             }
@@ -224,37 +308,70 @@ impl Node {
         self.note_input(now);
         match request {
             Request::Command { .. } | Request::PutProgram { .. } | Request::EditMap(_)
-                if self.shared.room == Room::Full =>
+                if self.room == Room::Full =>
             {
-                self.shared.respond(id, Response::DiskFull);
+                self.outputs.respond(id, Response::DiskFull);
             }
             Request::Command { .. } | Request::PutProgram { .. } | Request::EditMap(_)
-                if self.shared.is_disk_hung() =>
+                if self.is_disk_hung() =>
             {
-                self.shared.respond(id, Response::DiskHung);
+                self.outputs.respond(id, Response::DiskHung);
             }
-            Request::Command { place, command } => {
-                self.requests.handle_command(&mut self.shared, id, place, command);
-            }
+            Request::Command { place, command } => self.send_command(id, place, command),
             Request::PutProgram { manifest, modules } => {
-                self.shared.handle_put_program(id, manifest, modules);
+                self.code.handle_put_program(now.moment, &mut self.outputs, id, manifest, modules);
             }
             Request::GetProgram { program, from } => {
-                self.shared.handle_get_program(id, program, from)
+                let replicas = self.topology.map.replicas(self.topology.directory.resolve(from));
+                let sources = replicas.iter().copied().filter(|node| *node != self.me);
+                let response =
+                    self.code.handle_get_program(now.moment, &mut self.peers, program, sources);
+                self.outputs.respond(id, response);
             }
             Request::EditMap(Edit::PresumeDead(node)) => self.presume_dead(id, node),
             Request::EditMap(edit) => self.begin_edit(edit, Some(id)),
             Request::ForceRemoval { node, may_lose } => {
                 let response = self.force_removal(node, &may_lose);
-                self.shared.respond(id, response);
+                self.outputs.respond(id, response);
             }
-            Request::Status => self.shared.respond(id, Response::Status(Box::new(self.status()))),
-            Request::PeerStatus(node) => {
-                self.requests.ask_node(&mut self.shared, id, node, RequestBody::Status)
-            }
+            Request::Status => self.outputs.respond(id, Response::Status(Box::new(self.status()))),
+            Request::PeerStatus(node) => self.ask_node(id, node, RequestBody::Status),
             Request::NodeMetrics { node, since } => {
-                self.requests.ask_node(&mut self.shared, id, node, RequestBody::Metrics { since })
+                self.ask_node(id, node, RequestBody::Metrics { since });
             }
+        }
+    }
+
+    fn send_command(&mut self, id: RequestId, at: PlaceId, command: Command) {
+        let (now, place) = (self.now.moment, self.topology.directory.resolve(at));
+        if self.topology.map.replicas(place).is_empty() {
+            self.outputs.respond(id, Response::UnknownPlace);
+        } else if let Some(hash) = command.program().filter(|hash| !self.code.touch(now, *hash)) {
+            self.outputs.respond(id, Response::UnknownProgram(hash));
+        } else if self.requests.len() >= self.settings.requests_max {
+            self.outputs.respond(id, Response::Reply(Reply::Rejected(Rejection::Busy)));
+        } else {
+            self.requests.start(id, Target::Place(place), RequestBody::Command(at, command));
+        }
+    }
+
+    fn ask_node(&mut self, id: RequestId, node: NodeId, body: RequestBody) {
+        match self.topology.is_member(node) && self.requests.len() < self.settings.requests_max {
+            true => self.requests.start(id, Target::Node(node), body),
+            false => self.outputs.respond(id, Response::Unreachable),
+        }
+    }
+
+    fn handle_response(&mut self, call: Call, response: Response) {
+        if call.incarnation == self.peers.incarnation() && self.requests.cancel(call.id) {
+            self.outputs.respond(call.id, response);
+        }
+    }
+
+    fn fail_requests_to(&mut self, node: NodeId) {
+        for id in self.requests.waiting_for(Target::Node(node)) {
+            self.requests.cancel(id);
+            self.outputs.respond(id, Response::Unreachable);
         }
     }
 
@@ -268,80 +385,43 @@ impl Node {
     /// space.
     pub fn handle_checkpoints_wanted(&mut self, groups: impl IntoIterator<Item = GroupId>) {
         for group in groups {
-            self.with_group(group, |group, _| group.handle_checkpoint_wanted());
+            self.scheduler.post(group, Input::CheckpointWanted);
         }
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
-        self.shared.outputs.pop_front()
+        self.outputs.for_host.pop_front()
     }
 
     pub fn status(&self) -> Status {
-        let shared = &self.shared;
+        let led = self.scheduler.led().iter();
         Status {
-            node: shared.me,
-            incarnation: shared.peers.incarnation(),
-            map_version: shared.map.version,
-            replicas: self.groups.len() as u64,
+            node: self.me,
+            incarnation: self.peers.incarnation(),
+            map_version: self.topology.map.version,
+            replicas: self.scheduler.ids().count() as u64,
             recovering: self.count_recovering(),
             emptied: self.emptied_replicas().collect(),
-            led: shared.led.iter().filter_map(|id| self.groups[id].led_place()).collect(),
-            counters: shared.counters,
-            programs: shared.code.programs().len() as u64,
-            retained_bytes: shared.totals.retained_bytes as u64,
-            is_congested: shared.is_congested(),
-            is_disk_full: shared.room == Room::Full,
-            is_disk_hung: shared.is_disk_hung(),
+            led: led.filter_map(|id| self.scheduler.lock(*id)?.led_place()).collect(),
+            counters: self.counters,
+            programs: self.code.programs().len() as u64,
+            retained_bytes: self.scheduler.load().retained_bytes as u64,
+            is_congested: self.is_congested(),
+            is_disk_full: self.room == Room::Full,
+            is_disk_hung: self.is_disk_hung(),
             is_stopping: self.stopping.is_some(),
             release: self.release.clone(),
         }
     }
 
-    /// The index of the last entry that this node's replica has applied, and the state after it.
-    pub fn replica(&self, place: PlaceId) -> Option<(u64, &State)> {
-        self.groups.get(&place.into()).map(|group| group.applied())
-    }
-}
-
-fn share(settings: Settings, me: NodeId, map: Arc<ClusterMap>, seed: [u8; 32], now: Now) -> Shared {
-    let mut random = Random::new(seed);
-    let incarnation = Incarnation(random.bytes());
-
-    Shared {
-        me,
-        backstop: &(),
-        removed: BTreeSet::new(),
-        is_metadata_group_lost: false,
-        needs_arranging: false,
-        directory: Arc::new(map.directory()),
-        freshness: Default::default(),
-        first_slots: BTreeMap::new(),
-        now,
-        random,
-        peers: Peers::new(me, incarnation, settings.clone(), now.moment),
-        replica_sender: Default::default(),
-        writer: Writer::default(),
-        disk_watch: Default::default(),
-        room: Room::Plenty,
-        code: Code::default(),
-        hints: Default::default(),
-        router: Router::new(settings.search_interval),
-        balancer: Balancer::default(),
-        outputs: VecDeque::new(),
-        own_responses: VecDeque::new(),
-        has_coordinator_work: false,
-        counters: Default::default(),
-        history: History::new(now),
-        totals: Default::default(),
-        promptness: Default::default(),
-        lags: Default::default(),
-        led: BTreeSet::new(),
-        runnable: Line::default(),
-        retained: VecDeque::new(),
-        checkpoint_slots: Permits::new(settings.checkpoints_max),
-        snapshot_slots: Permits::new(settings.snapshots_max),
-        transfer_slots: Permits::new(settings.transfers_max),
-        settings,
-        map,
+    /// Reads the index of the last entry that this node's replica has applied, and the state after it.
+    pub fn with_replica<T>(
+        &self,
+        place: PlaceId,
+        read: impl FnOnce(u64, &State) -> T,
+    ) -> Option<T> {
+        let replica = self.scheduler.lock(place.into())?;
+        let (index, state) = replica.applied();
+        Some(read(index, state))
     }
 }

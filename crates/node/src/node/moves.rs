@@ -13,11 +13,11 @@ use waypoint_place::State;
 
 use super::Node;
 use crate::disk::{Checkpoint, GroupId, StoredGroup, Write};
-use crate::group::Group;
 use crate::interface::StartError;
 use crate::job::Work;
 use crate::map::NodeId;
 use crate::packet::{Item, MovedReplica};
+use crate::replica::{Replica, View};
 
 #[derive(Default)]
 pub struct Moves {
@@ -46,19 +46,19 @@ impl Moves {
 impl Node {
     /// Whether one of the group's slots is moving away from this node.
     fn is_source(&self, id: GroupId) -> bool {
-        let arrival = self.shared.map.slot_assignment(id.place()).arrival;
-        arrival.is_some_and(|arrival| arrival.from == Some(self.shared.me))
+        let arrival = self.topology.map.slot_assignment(id.place()).arrival;
+        arrival.is_some_and(|arrival| arrival.from == Some(self.me))
     }
 
     /// The node that is to send this one its replica, if there is one that can.
     fn source_of(&self, id: GroupId) -> Option<NodeId> {
-        let arrival = self.shared.map.slot_assignment(id.place()).arrival;
-        let from = arrival.filter(|it| it.node == self.shared.me && !it.may_start_empty)?.from;
-        from.filter(|from| !self.shared.removed.contains(from))
+        let arrival = self.topology.map.slot_assignment(id.place()).arrival;
+        let from = arrival.filter(|it| it.node == self.me && !it.may_start_empty)?.from;
+        from.filter(|from| !self.topology.removed.contains(from))
     }
 
     fn has_slot(&self, id: GroupId) -> bool {
-        self.shared.map.replicas(id.place()).contains(&self.shared.me)
+        self.topology.map.replicas(id.place()).contains(&self.me)
     }
 
     /// Opens a stored replica, or keeps or deletes it if its slot has moved. The current map must be
@@ -69,12 +69,12 @@ impl Node {
         stored: StoredGroup,
     ) -> Result<(), StartError> {
         if !self.has_slot(id) && !self.is_source(id) {
-            let state = Group::stored_state(&self.shared, id, &stored).ok();
+            let state = Replica::stored_state(&self.topology.map, id, &stored).ok();
             self.drop_group(id, state, &stored.entries);
             return Ok(());
         }
         let damaged = |reason| StartError::DamagedGroup { group: id, reason };
-        let state = Group::stored_state(&self.shared, id, &stored).map_err(damaged)?;
+        let state = Replica::stored_state(&self.topology.map, id, &stored).map_err(damaged)?;
         match self.has_slot(id) {
             true => self.open_group(id, &stored, state).map_err(damaged)?,
             false => self.leave(id, stored, state, Vec::new()),
@@ -88,11 +88,11 @@ impl Node {
         stored: &StoredGroup,
         state: State,
     ) -> Result<(), String> {
-        self.groups.insert(id, Box::new(Group::recover(&self.shared, id, stored, state)?));
+        let replica = Replica::open(&self.view(), id, stored, state, self.random.bytes())?;
+        self.scheduler.insert(id, replica);
+        self.scheduler.begin_recovery(id, &self.writer);
         self.moves.awaited.remove(&id);
-        self.recovering.insert(id);
-        self.dirty.push(id);
-        self.ask_at = self.shared.now.moment;
+        self.ask_at = self.now.moment;
         Ok(())
     }
 
@@ -113,14 +113,17 @@ impl Node {
     /// Brings the node's replicas into line with the map. Call it after any change to the map or the
     /// removals.
     pub(super) fn regroup(&mut self) {
-        for id in self.groups.keys().copied().collect::<Vec<_>>() {
-            if !self.has_slot(id) || !self.groups[&id].is_founded_as_in(&self.shared) {
-                self.close_group(id);
-            } else if self.groups.get_mut(&id).is_some_and(|it| it.reassign_slots(&mut self.shared))
-            {
-                self.recovering.insert(id);
-                self.dirty.push(id);
-                self.ask_at = self.shared.now.moment;
+        let view = self.view();
+        for id in self.scheduler.ids().collect::<Vec<_>>() {
+            let Some(mut replica) = self.scheduler.lock(id) else { continue };
+            let is_kept = self.has_slot(id) && replica.is_founded_as_in(&self.topology.map);
+            let has_changed = is_kept && replica.reassign_slots(&view);
+            drop(replica);
+            if !is_kept {
+                self.close_group(&view, id);
+            } else if has_changed {
+                self.scheduler.begin_recovery(id, &self.writer);
+                self.ask_at = self.now.moment;
             }
         }
         for group in self.moves.leaving.keys().copied().collect::<Vec<_>>() {
@@ -133,32 +136,39 @@ impl Node {
         self.make_missing_replicas();
     }
 
-    fn close_group(&mut self, id: GroupId) {
-        let Some(group) = self.groups.remove(&id) else { return };
-        let (stored, state) = group.stored_contents();
-        if self.is_source(id) {
-            self.leave(id, stored, state, group.programs().collect());
-        } else {
-            self.drop_group(id, Some(state), &stored.entries);
+    fn close_group(&mut self, view: &View, id: GroupId) {
+        let Some(mut replica) = self.scheduler.lock(id) else { return };
+        let ((stored, state), programs) = (replica.stored_contents(), replica.programs().collect());
+        replica.close(view);
+        let outputs: Vec<_> = std::iter::from_fn(|| replica.poll_output()).collect();
+        drop(replica);
+        outputs.into_iter().for_each(|output| self.carry_out(id, output));
+        if self.scheduler.led().contains(&id) {
+            for node in self.router.correspondents(self.now.moment) {
+                self.redirect(node, id.place());
+            }
         }
-        group.dissolve(&mut self.shared);
-        self.recovering.remove(&id);
+        self.scheduler.remove(id, &mut self.writer);
+        match self.is_source(id) {
+            true => self.leave(id, stored, state, programs),
+            false => self.drop_group(id, Some(state), &stored.entries),
+        }
     }
 
     fn make_missing_replicas(&mut self) {
-        let (map, me) = (self.shared.map.clone(), self.shared.me);
+        let (map, me) = (self.topology.map.clone(), self.me);
         let slots: BTreeSet<GroupId> = map.groups_at(me).map(GroupId::from).collect();
         self.moves.awaited.retain(|id, _| slots.contains(id));
         let left = map.arrivals().filter(|(_, arrival)| arrival.from == Some(me));
         for id in slots.into_iter().chain(left.map(|(place, _)| place.into())) {
-            if self.groups.contains_key(&id) || self.moves.leaving.contains_key(&id) {
+            if self.scheduler.contains(id) || self.moves.leaving.contains_key(&id) {
                 continue;
             }
             if self.source_of(id).is_none() {
                 self.recover_group(id, StoredGroup::default()).expect("an empty replica is sound");
             } else if let Entry::Vacant(awaited) = self.moves.awaited.entry(id) {
                 awaited.insert(false);
-                self.ask_at = self.shared.now.moment;
+                self.ask_at = self.now.moment;
             }
         }
     }
@@ -166,54 +176,53 @@ impl Node {
     pub(super) fn ask_for_replicas(&mut self) {
         for (&group, _) in self.moves.awaited.iter().filter(|(_, is_unpacking)| !**is_unpacking) {
             if let Some(source) = self.source_of(group) {
-                let epoch = self.shared.map.slot_assignment(group.place()).epoch;
-                self.shared.peers.send(source, Item::WantReplica { group, epoch });
+                let epoch = self.topology.map.slot_assignment(group.place()).epoch;
+                self.peers.send(source, Item::WantReplica { group, epoch });
             }
         }
     }
 
     pub(super) fn handle_want_replica(&mut self, group: GroupId, epoch: u64) {
-        let shared = &mut self.shared;
-        let slot_assignment = shared.map.slot_assignment(group.place());
+        let slot_assignment = self.topology.map.slot_assignment(group.place());
         if let Some(leaving) = self.moves.leaving.get_mut(&group)
             && epoch == slot_assignment.epoch
             && slot_assignment
                 .arrival
-                .is_some_and(|it| !shared.replica_sender.is_sending(group, it.node))
+                .is_some_and(|it| !self.replica_sender.is_sending(group, it.node))
             && !std::mem::replace(&mut leaving.is_packing, true)
         {
             let moved = Box::new(MovedReplica { epoch, ..leaving.moved.clone() });
-            shared.start_job(Work::Pack { moved, state: Box::new(leaving.state.clone()) });
+            self.outputs.start_job(Work::Pack { moved, state: Box::new(leaving.state.clone()) });
         }
     }
 
     /// Sends an encoded replica once the map is synced. Otherwise a restart could bring back the old
     /// map, and this node would use the slot again.
     pub(super) fn handle_packed(&mut self, moved: Box<MovedReplica>) {
-        let shared = &mut self.shared;
-        let (group, written) = (moved.group, shared.writer.latest());
+        let (group, written) = (moved.group, self.writer.latest());
         let Some(leaving) = self.moves.leaving.get_mut(&group) else { return };
         leaving.is_packing = false;
-        let Some(arrival) = shared.map.slot_assignment(group.place()).arrival else { return };
-        shared.replica_sender.send(group, arrival.node, written, Item::Replica(moved));
+        let Some(arrival) = self.topology.map.slot_assignment(group.place()).arrival else {
+            return;
+        };
+        self.replica_sender.send(group, arrival.node, written, Item::Replica(moved));
     }
 
     fn is_awaited(&self, moved: &MovedReplica) -> bool {
         self.moves.awaited.contains_key(&moved.group)
-            && moved.epoch == self.shared.map.slot_assignment(moved.group.place()).epoch
+            && moved.epoch == self.topology.map.slot_assignment(moved.group.place()).epoch
     }
 
     pub(super) fn handle_replica(&mut self, from: NodeId, moved: Box<MovedReplica>) {
         if !self.is_awaited(&moved) || self.source_of(moved.group) != Some(from) {
             return;
         }
-        let shared = &mut self.shared;
-        let now = shared.now.moment;
-        if let Some(hash) = moved.programs.iter().find(|hash| !shared.code.touch(now, **hash)) {
-            return shared.park(*hash, from, Item::Replica(moved));
+        let now = self.now.moment;
+        if let Some(hash) = moved.programs.iter().find(|hash| !self.code.touch(now, **hash)) {
+            return self.park(*hash, from, Item::Replica(moved));
         }
         if self.moves.awaited.insert(moved.group, true) == Some(false) {
-            shared.start_job(Work::Unpack(moved));
+            self.outputs.start_job(Work::Unpack(moved));
         }
     }
 
@@ -225,7 +234,7 @@ impl Node {
         let MovedReplica { group, stored, .. } = moved;
         let state = match state {
             Some(state) => Ok(*state),
-            None => Group::stored_state(&self.shared, group, &stored),
+            None => Replica::stored_state(&self.topology.map, group, &stored),
         };
         // A replica that cannot be opened stays in `awaited`, so it is requested again.
         if state.and_then(|state| self.open_group(group, &stored, state)).is_ok() {
@@ -235,14 +244,14 @@ impl Node {
 
     fn store_replica(&mut self, group: GroupId, stored: StoredGroup) {
         let StoredGroup { term, vote, commit, checkpoint, entries } = stored;
-        let writer = &mut self.shared.writer;
+        let writer = &mut self.writer;
         if let Some(Checkpoint { index, term, data }) = checkpoint {
             writer.write(Write::Checkpoint { group, index, term, data, discards_log: true });
         }
         if !entries.is_empty() {
             writer.write(Write::Entries { group, entries });
         }
-        let number = writer.write(Write::HardState { group, term, vote, commit });
-        self.with_group(group, |group, _| group.note_written(number));
+        writer.write(Write::HardState { group, term, vote, commit });
+        self.scheduler.begin_recovery(group, writer);
     }
 }

@@ -17,11 +17,13 @@ use crate::coordinator::{Coordinator, CoordinatorTask};
 use crate::disk::{BlobKey, Write};
 use crate::interface::{Output, RequestId, Response};
 use crate::map::{ClusterMap, Edit, METADATA_GROUP};
+use crate::replica::Input;
 
 /// The commands that the node has sent on its own behalf, and that have no reply yet.
 #[derive(Default)]
 pub struct Tasks {
     coordinator: Coordinator,
+    pub has_coordinator_work: bool,
     pending: BTreeMap<RequestId, Task>,
     issued: u64,
 }
@@ -63,17 +65,19 @@ impl Node {
         self.tasks.issued += 1;
         let id = RequestId::own(self.tasks.issued);
         self.tasks.pending.insert(id, task);
-        self.requests.handle_command(&mut self.shared, id, place, command);
+        self.send_command(id, place, command);
     }
 
     pub(super) fn tend_map(&mut self) {
-        if let Some((_, state)) = self.replica(METADATA_GROUP)
-            && !self.shared.is_metadata_group_lost
-            && state.document().version > self.shared.map.version
+        let committed = self.with_replica(METADATA_GROUP, |_, state| {
+            Some(state.document()).filter(|it| it.version > self.topology.map.version).cloned()
+        });
+        if let Some(document) =
+            committed.flatten().filter(|_| !self.topology.is_metadata_group_lost)
         {
-            self.handle_map(&state.document().bytes.clone());
+            self.handle_map(&document.bytes);
         }
-        while let Some((id, response)) = self.shared.own_responses.pop_front() {
+        while let Some((id, response)) = self.outputs.own_responses.pop_front() {
             let reply = if let Response::Reply(reply) = response { Some(reply) } else { None };
             match (self.tasks.pending.remove(&id), reply) {
                 (Some(Task::Edit { edit, client }), reply) => {
@@ -81,16 +85,15 @@ impl Node {
                 }
                 (Some(Task::Coordinator(coordinator_task)), Some(reply)) => {
                     let edit = self.tasks.coordinator.handle_reply(
-                        &self.shared.map,
+                        &self.topology.map,
                         coordinator_task,
                         reply,
                     );
                     self.begin_own_edit(edit);
                 }
                 (Some(Task::ConfirmMap), reply) => {
-                    let shared = &mut self.shared;
-                    shared.freshness.handle_reply(shared.now.moment, reply == Some(Reply::Done));
-                    shared.led.iter().for_each(|group| shared.runnable.push(*group));
+                    self.freshness.handle_reply(self.now.moment, reply == Some(Reply::Done));
+                    self.scheduler.post_to_leaders(|| Input::MapConfirmed);
                 }
                 (Some(Task::Salvage(registrar)), reply) => {
                     self.handle_salvage_reply(registrar, reply)
@@ -98,28 +101,28 @@ impl Node {
                 _ => {}
             }
         }
-        if self.shared.freshness.poll_ping(self.shared.now.moment) {
+        if self.freshness.poll_ping(self.now.moment) {
             self.start_task(Task::ConfirmMap, METADATA_GROUP, Command::Ping);
         }
         self.send_salvage();
-        if self.coordinator_deadline().is_some_and(|due| due <= self.shared.now.moment) {
+        if self.coordinator_deadline().is_some_and(|due| due <= self.now.moment) {
             self.run_coordinator_tasks();
         }
-        if self.survey_deadline().is_some_and(|due| due <= self.shared.now.moment) {
+        if self.survey_deadline().is_some_and(|due| due <= self.now.moment) {
             self.survey();
         }
     }
 
     pub(super) fn coordinator_deadline(&self) -> Option<Moment> {
-        let is_coordinator = self.shared.led.contains(&METADATA_GROUP.into());
-        (is_coordinator && self.shared.has_coordinator_work).then_some(self.tasks.coordinator.due)
+        let is_coordinator = self.scheduler.led().contains(&METADATA_GROUP.into());
+        (is_coordinator && self.tasks.has_coordinator_work).then_some(self.tasks.coordinator.due)
     }
 
     fn run_coordinator_tasks(&mut self) {
-        let edit = self.tasks.coordinator.review_loss_recovery(&self.shared.map);
+        let edit = self.tasks.coordinator.review_loss_recovery(&self.topology.map);
         self.begin_own_edit(edit);
-        self.tasks.coordinator.due = self.shared.now.moment + self.shared.settings.search_interval;
-        let mut coordinator_tasks = self.tasks.coordinator.tasks(&self.shared.map);
+        self.tasks.coordinator.due = self.now.moment + self.settings.search_interval;
+        let mut coordinator_tasks = self.tasks.coordinator.tasks(&self.topology.map);
         let is_obsolete = |_: &RequestId, task: &mut Task| matches!(task, Task::Coordinator(coordinator_task) if coordinator_tasks.remove(coordinator_task).is_none());
         for (id, _) in self.tasks.pending.extract_if(.., is_obsolete) {
             self.requests.cancel(id);
@@ -141,7 +144,7 @@ impl Node {
         let response = match reply {
             Some(Reply::Published(current)) => {
                 self.handle_map(&current.bytes);
-                match self.shared.map.edited(&edit) {
+                match self.topology.map.edited(&edit) {
                     Ok(Some(next)) => {
                         let document = Document { version: next.version, bytes: next.encode() };
                         return self.start_task(
@@ -150,14 +153,14 @@ impl Node {
                             Command::Publish(document),
                         );
                     }
-                    Ok(None) => Response::Map(self.shared.map.clone()),
+                    Ok(None) => Response::Map(self.topology.map.clone()),
                     Err(error) => Response::EditRefused(error),
                 }
             }
             _ => Response::Reply(Reply::Rejected(waypoint_place::Rejection::Busy)),
         };
         if let Some(client) = client {
-            self.shared.respond(client, response);
+            self.outputs.respond(client, response);
         }
     }
 
@@ -168,7 +171,7 @@ impl Node {
     /// second history. Raft could not tell those entries from the true ones, so the node must never
     /// take part in the group.
     pub(super) fn handle_map_from_peer(&mut self, bytes: &Bytes) {
-        let (own, me) = (&self.shared.map, self.shared.me);
+        let (own, me) = (&self.topology.map, self.me);
         let Some(map) = ClusterMap::decode(bytes).filter(|map| map.version > own.version) else {
             return;
         };
@@ -178,37 +181,43 @@ impl Node {
                 && map.has_needed(me, place)
         };
         if own.groups().any(has_forked) {
-            return self.shared.outputs.push_back(Output::Forked);
+            return self.outputs.push(Output::Forked);
         }
         self.handle_map(bytes);
     }
 
     pub(super) fn handle_map(&mut self, bytes: &Bytes) {
         let Some(map) =
-            ClusterMap::decode(bytes).filter(|map| map.version > self.shared.map.version)
+            ClusterMap::decode(bytes).filter(|map| map.version > self.topology.map.version)
         else {
             return;
         };
-        let shared = &mut self.shared;
         let map = Arc::new(map);
-        let is_alone = |map: &ClusterMap, place| map.replicas(place) == [shared.me];
-        if shared.map.groups().any(|place| is_alone(&shared.map, place) && !is_alone(&map, place)) {
-            shared.outputs.push_back(Output::StartFrom(map.clone()));
+        self.settle_replicas();
+        let is_alone = |map: &ClusterMap, place| map.replicas(place) == [self.me];
+        if self
+            .topology
+            .map
+            .groups()
+            .any(|place| is_alone(&self.topology.map, place) && !is_alone(&map, place))
+        {
+            self.outputs.push(Output::StartFrom(map.clone()));
         }
-        shared.writer.write(Write::PutBlob { key: BlobKey::Map, data: bytes.clone() });
-        let (earlier, removed_earlier) = (shared.directory.clone(), shared.removed.clone());
-        self.members.note_new_map(&shared.map, &map);
-        shared.adopt(map);
-        shared.outputs.push_back(Output::Map(shared.map.clone()));
-        let ended = earlier.living().map(|place| (place, shared.directory.resolve(place)));
+        self.writer.write(Write::PutBlob { key: BlobKey::Map, data: bytes.clone() });
+        let (earlier, removed_earlier) =
+            (self.topology.directory.clone(), self.topology.removed.clone());
+        self.members.note_new_map(&self.topology.map, &map);
+        self.adopt(map, removed_earlier.clone());
+        self.outputs.push(Output::Map(self.topology.map.clone()));
+        let ended = earlier.living().map(|place| (place, self.topology.directory.resolve(place)));
         for (place, successor) in
             ended.filter(|(place, successor)| place != successor).collect::<Vec<_>>()
         {
             self.requests.retarget(place, successor);
-            shared.router.reroute(successor);
+            self.router.reroute(successor);
         }
         self.spread_map();
-        self.handle_removals(&self.shared.removed - &removed_earlier);
+        self.handle_removals(&self.topology.removed - &removed_earlier);
         self.regroup();
     }
 }

@@ -42,12 +42,12 @@ impl Salvage {
 impl Node {
     pub(super) fn salvage_deadline(&self) -> Option<Moment> {
         let Salvage { launches, sent, due } = &self.salvage;
-        (sent.len() < launches.len() && self.shared.map.loss_recovery.is_none()).then_some(*due)
+        (sent.len() < launches.len() && self.topology.map.loss_recovery.is_none()).then_some(*due)
     }
 
     /// Deletes a replica from the disk. The entries are those that `state` does not include.
     pub(super) fn drop_group(&mut self, group: GroupId, state: Option<State>, entries: &[Entry]) {
-        let directory = self.shared.directory.clone();
+        let directory = self.topology.directory.clone();
         if let Some(state) = state.filter(|_| is_lost(&directory, group.place())) {
             // This replica may not know that an entry was committed, so all of them count.
             let state = state.with_records(entries.iter().map(|entry| &entry.data));
@@ -57,22 +57,20 @@ impl Node {
             }
             if !self.salvage.launches.is_empty() {
                 let data = postcard::to_stdvec(&self.salvage.launches).expect("names encode");
-                self.shared
-                    .writer
-                    .write(Write::PutBlob { key: BlobKey::Salvage, data: data.into() });
+                self.writer.write(Write::PutBlob { key: BlobKey::Salvage, data: data.into() });
             }
         }
-        self.shared.writer.write(Write::DropGroup { group });
+        self.writer.write(Write::DropGroup { group });
     }
 
     pub(super) fn send_salvage(&mut self) {
-        if self.salvage_deadline().is_none_or(|due| due > self.shared.now.moment) {
+        if self.salvage_deadline().is_none_or(|due| due > self.now.moment) {
             return;
         }
         let Salvage { launches, sent, .. } = &mut self.salvage;
         let mut parts = Vec::new();
         for (registrar, all) in launches.iter_mut().filter(|(it, _)| !sent.contains_key(it)) {
-            all.retain(|launch| is_lost(&self.shared.directory, launch.home));
+            all.retain(|launch| is_lost(&self.topology.directory, launch.home));
             if !all.is_empty() {
                 parts.push((
                     *registrar,
@@ -94,7 +92,7 @@ impl Node {
             return;
         };
         if reply != Some(Reply::Done) {
-            *due = self.shared.now.moment + self.shared.settings.ask_again_after;
+            *due = self.now.moment + self.settings.ask_again_after;
             return;
         }
         all.drain(..count);
@@ -105,7 +103,7 @@ impl Node {
         let launches = &mut self.salvage.launches;
         launches.retain(|_, all| !all.is_empty());
         if launches.is_empty() {
-            self.shared.writer.write(Write::DropBlob { key: BlobKey::Salvage });
+            self.writer.write(Write::DropBlob { key: BlobKey::Salvage });
         }
     }
 }

@@ -11,7 +11,6 @@ use std::time::Duration;
 use waypoint_place::Moment;
 
 use super::Node;
-use crate::disk::GroupId;
 use crate::interface::Now;
 use crate::map::NodeId;
 
@@ -34,7 +33,7 @@ impl Node {
     /// true.
     pub fn handle_stop_wanted(&mut self, now: Now) {
         self.note_input(now);
-        let peers = &mut self.shared.peers;
+        let peers = &mut self.peers;
         peers.announce_stop();
         let has_company = peers.neighbours().any(|node| peers.is_alive(node));
         self.stopping.get_or_insert(Stopping {
@@ -46,7 +45,7 @@ impl Node {
 
     /// Whether the graceful shutdown had finished at the last call of `advance`.
     pub fn may_stop(&self) -> bool {
-        self.stop_deadline().is_some_and(|deadline| deadline <= self.shared.now.moment)
+        self.stop_deadline().is_some_and(|deadline| deadline <= self.now.moment)
     }
 
     pub(super) fn stop_deadline(&self) -> Option<Moment> {
@@ -54,21 +53,21 @@ impl Node {
     }
 
     pub(super) fn hand_over_leads(&mut self) {
+        let Some(view) = self.stopping.is_some().then(|| self.view()) else { return };
         let Some(stopping) = &mut self.stopping else { return };
-        let led: Vec<GroupId> = self.shared.led.iter().copied().collect();
-        for id in led {
-            let Some(group) = self.groups.get_mut(&id) else { continue };
-            if !group.is_handing_over() {
-                let transferees = group.transferees_before_stop(&self.shared);
+        for id in self.scheduler.led().clone() {
+            let Some(replica) = self.scheduler.lock(id) else { continue };
+            if !replica.is_transferring() {
+                let transferees = replica.transferees_before_stop(&view);
                 let Some(transferee) = transferees.min_by_key(|node| stopping.handed.get(node))
                 else {
                     continue;
                 };
+                drop(replica);
                 *stopping.handed.entry(transferee).or_default() += 1;
-                group.name_transferee(transferee);
-                self.dirty.push(id);
+                self.scheduler.update(id, |replica| replica.transfer_leadership(transferee));
             }
-            stopping.stop_at = self.shared.now.moment + LINGER;
+            stopping.stop_at = self.now.moment + LINGER;
         }
     }
 }

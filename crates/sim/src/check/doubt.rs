@@ -67,5 +67,5 @@ fn hops_in_doubt(sim: &Sim, place: PlaceId) -> Option<Hops> {
     let mut nodes = world.hosts.iter().filter_map(|host| host.node());
     let leader = nodes
         .find(|node| node.status().led.iter().any(|led| led.place == place && led.term >= term))?;
-    Some(leader.replica(place)?.1.hops_in_doubt().collect())
+    leader.with_replica(place, |_, state| state.hops_in_doubt().collect())
 }

@@ -34,7 +34,7 @@ fn is_hollow(state: &State) -> bool {
 }
 
 fn has_hollow_replica(node: &Node, place: PlaceId) -> bool {
-    node.replica(place).is_some_and(|(_, state)| is_hollow(state))
+    node.with_replica(place, |_, state| is_hollow(state)) == Some(true)
 }
 
 /// A node that has just started has applied nothing after its checkpoints.

@@ -72,7 +72,7 @@ impl Replicas {
             let slots =
                 self.slots.entry(place).or_insert_with(|| SlotHistory::new(node.map(), place));
             slots.follow(node.map(), place);
-            let Some((index, state)) = node.replica(place) else {
+            let Some(index) = node.with_replica(place, |index, _| index) else {
                 self.checked.remove(&(place, id));
                 continue;
             };
@@ -90,7 +90,8 @@ impl Replicas {
                     }
                 }
             }
-            self.check_state(id, place, index, state)?;
+            node.with_replica(place, |_, state| self.check_state(id, place, index, state))
+                .transpose()?;
         }
         Ok(())
     }

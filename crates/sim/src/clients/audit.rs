@@ -146,8 +146,11 @@ fn is_empty(summary: Summary) -> bool {
 fn has_committed_its_rest(sim: &Sim) -> bool {
     sim.places().into_iter().all(|place| {
         let (leader, mut world) = (sim.map().replicas(place)[0], sim.world());
-        let replica = world.host(leader).node().and_then(|node| node.replica(place));
-        replica.is_some_and(|(_, state)| is_empty(state.summary()))
+        let replica = world
+            .host(leader)
+            .node()
+            .and_then(|node| node.with_replica(place, |_, it| it.summary()));
+        replica.is_some_and(is_empty)
     })
 }
 
@@ -167,7 +170,8 @@ fn is_dropped(sim: &Sim, place: PlaceId) -> bool {
     sim.nodes().into_iter().all(|node| {
         let mut world = sim.world();
         let host = world.host(node);
-        let is_in_memory = host.node().is_some_and(|node| node.replica(place).is_some());
+        let is_in_memory =
+            host.node().is_some_and(|node| node.with_replica(place, |_, _| ()).is_some());
         !is_in_memory && !host.disk.durable.groups.contains_key(&place.into())
     })
 }

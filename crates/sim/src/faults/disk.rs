@@ -72,7 +72,7 @@ async fn replace_disk(mut strike: Strike<'_>, contents: Stored) -> Checked {
     for place in sim.places() {
         let mut world = sim.world();
         let host = world.host(victim);
-        if let Some((applied, _)) = host.node().and_then(|node| node.replica(place)) {
+        if let Some(applied) = host.node().and_then(|it| it.with_replica(place, |index, _| index)) {
             host.disk.owed.push((place, applied.min(host.disk.last_index(place.into()))));
         }
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use waypoint_node::{ClusterMap, METADATA_GROUP, Node, NodeId, StartError, Status};
+use waypoint_node::{ClusterMap, METADATA_GROUP, Node, NodeId, Settings, StartError, Status};
 use waypoint_place::PlaceId;
 
 use super::clock::Clock;
@@ -119,7 +119,13 @@ impl World {
         };
         host.clock.restart(self.event_queue.now, &mut self.random);
         let (stored, now) = (host.disk.durable.clone(), host.clock.read(self.event_queue.now));
-        let (settings, seed) = (self.settings.clone(), self.random.seed());
+        // Machines differ in their cores. Small batches make even a light load use the other threads.
+        let settings = Settings {
+            replica_threads: self.random.pick(&[1, 2, 4]),
+            batch_cost_min: self.random.pick(&[1, 1, 4]),
+            ..self.settings.clone()
+        };
+        let seed = self.random.seed();
         let node = match Node::new(settings, id, map, stored, seed, now) {
             Err(StartError::Removed(_)) => return self.check_is_removed(id),
             node => {

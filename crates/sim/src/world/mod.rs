@@ -18,7 +18,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_channel::oneshot;
 use waypoint_node::{
-    ClusterMap, Job, NodeId, Request, RequestId, Response, Room, Settings, WriteNumber,
+    Batch, ClusterMap, Job, NodeId, Request, RequestId, Response, Room, Settings, WriteNumber,
 };
 
 pub use self::forger::Forger;
@@ -87,6 +87,7 @@ enum Input {
     Packet(NodeId, Bytes),
     Unreachable(NodeId),
     Synced(WriteNumber),
+    Batch(Batch),
     Job(Job),
     Request(RequestId, Request),
     Cancel(RequestId),

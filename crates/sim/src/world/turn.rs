@@ -77,6 +77,10 @@ impl World {
                 }
                 Input::Unreachable(peer) => node.handle_unreachable(now, peer),
                 Input::Synced(number) => node.handle_synced(now, number),
+                Input::Batch(batch) => {
+                    batch.run();
+                    node.handle_batch_done(now, batch);
+                }
                 Input::Job(job) => node.handle_job_done(now, job.run()),
                 Input::Cancel(request_id) => node.cancel_request(request_id),
                 Input::Room(room) => node.handle_room(now, room),
@@ -117,6 +121,12 @@ impl World {
                 self.log.count("node: peer reached by a detour", detoured.len() as u64);
                 self.log
                     .note(Story, format_args!("{node} detours to {detoured:?}, not {silent:?}"));
+            }
+            Output::Run(batch) => {
+                self.log.count("node: batch run on another thread", 1);
+                let factor = if self.random.percent(2) { 20 } else { 1 };
+                let time = self.random.micros(1..=self.pace.turn_us * factor);
+                self.schedule_at(node, time, Local::Input(Input::Batch(batch)));
             }
             Output::Job(job) => {
                 let time =
@@ -220,7 +230,7 @@ impl World {
         if may_recover && process.node.status().recovering == 0 {
             host.disk.is_bad = false;
             for (place, index) in std::mem::take(&mut host.disk.owed) {
-                let is_back = process.node.replica(place).is_none()
+                let is_back = process.node.with_replica(place, |_, _| ()).is_none()
                     || host.disk.last_index(place.into()) >= index;
                 require!(
                     is_back,

@@ -1,0 +1,176 @@
+//! Runs the node's replicas, and carries out their outputs. `scheduler` decides which replicas run where.
+
+use std::sync::Arc;
+
+use waypoint_map::NodeId;
+
+use super::Node;
+use crate::disk::{GroupId, Room};
+use crate::interface::{self, Now};
+use crate::packet::Item;
+use crate::replica::{Event, Input, Output, Pressure, View};
+use crate::scheduler::{Batch, Done};
+
+impl Node {
+    /// What a replica may know of the node now.
+    pub(super) fn view(&self) -> View {
+        let retained_bytes = self.scheduler.load().retained_bytes;
+        View {
+            me: self.me,
+            incarnation: self.peers.incarnation(),
+            now: self.now.moment,
+            wall_clock: self.now.wall_clock,
+            settings: Arc::clone(&self.settings),
+            topology: Arc::clone(&self.topology),
+            map_freshness: self.freshness.known(),
+            backstop: self.backstop,
+            programs: Arc::clone(self.code.programs()),
+            programs_coming: self.code.programs_coming().collect(),
+            hints: self.hints.clone(),
+            nodes: self.peers.states(),
+            lags: self.lags.clone(),
+            usual_acknowledgement: self.promptness.usual(),
+            pressure: Pressure {
+                disk: self.room,
+                load_percent: self.load_percent(),
+                is_short_of_room: self.is_short_of_room(),
+                is_impaired: self.balancer.is_impaired(),
+                retains_much: retained_bytes > self.settings.retained_bytes_max / 2,
+            },
+        }
+    }
+
+    /// A lack of disk space does not count as load, because launches that wait here can start
+    /// elsewhere.
+    fn load_percent(&self) -> usize {
+        let agents = self.scheduler.load().agents_under_way;
+        let of_agents = 100 * agents / self.settings.agents_under_way_max;
+        of_agents.max(100 * self.writer.unsynced_bytes() / self.settings.unsynced_bytes_max)
+    }
+
+    fn is_short_of_room(&self) -> bool {
+        self.scheduler.load().agent_bytes > self.settings.load_bytes_max
+            || self.room != Room::Plenty
+    }
+
+    pub(super) fn is_congested(&self) -> bool {
+        self.load_percent() >= 100 || self.is_short_of_room()
+    }
+
+    /// Runs the replicas that are ready, on this thread or on others.
+    pub(super) fn run_replicas(&mut self) {
+        if !self.scheduler.can_start_batch() {
+            return;
+        }
+        let view = Arc::new(self.view());
+        let spawn = |batch| self.outputs.push(interface::Output::Run(batch));
+        if let Some(batch) = self.scheduler.start_batches(view, spawn) {
+            self.finish_batch(batch);
+        }
+    }
+
+    /// Takes back a batch that the host has run.
+    pub fn handle_batch_done(&mut self, now: Now, batch: Batch) {
+        self.note_input(now);
+        if let Some(batch) = self.scheduler.take_batch(batch.number) {
+            self.finish_batch(batch);
+        }
+    }
+
+    /// Makes every replica handle the inputs that it has been given so far, and carries out all the
+    /// outputs. No replica runs again before the next call of `advance`. This holds up the node's
+    /// thread, so it is only for rare changes that concern all replicas at once, such as a new map.
+    pub(super) fn settle_replicas(&mut self) {
+        while let Some(batch) = self.scheduler.recall() {
+            self.finish_batch(batch);
+        }
+        let batch = self.scheduler.make_batch(&Arc::new(self.view()), usize::MAX);
+        self.finish_batch(batch);
+    }
+
+    fn finish_batch(&mut self, batch: Batch) {
+        let Done { replicas, outputs } = batch.finish();
+        let mut outputs = outputs.into_iter();
+        for (id, count, summary) in replicas {
+            outputs.by_ref().take(count).for_each(|output| self.carry_out(id, output));
+            let led_before = self.scheduler.end_run(self.now.moment, id, summary, &self.writer);
+            if led_before != summary.leading_term {
+                self.counters.elections += u64::from(summary.leading_term.is_some());
+                // A deposed leader has dropped offers, and a leader that has hung sends no redirects.
+                // Telling recent senders of the change saves them a timeout.
+                for from in self.router.correspondents(self.now.moment) {
+                    let is_redirect = led_before.is_some();
+                    self.scheduler.post(id, Input::WhoLeads { from, is_redirect });
+                }
+            }
+        }
+    }
+
+    pub(super) fn carry_out(&mut self, id: GroupId, output: Output) {
+        if self.scheduler.is_stale(id, &output) {
+            return;
+        }
+        match output {
+            Output::Send(to, item) => self.peers.send(to, item),
+            Output::SendOnceSynced(to, item) => {
+                let write = self.scheduler.last_write(id);
+                self.send_once_synced(write, to, item);
+            }
+            Output::SendToPlace { term, message, is_retry } => {
+                let place = self.topology.directory.resolve(message.to);
+                if let Some(to) = self.router.route(self.now.moment, place, is_retry) {
+                    if is_retry {
+                        self.peers.detours.suspect(to);
+                    }
+                    self.peers.send(to, Item::Place { term, message });
+                }
+            }
+            Output::SendSnapshot(to, item) => {
+                self.replica_sender.send(id, to, Default::default(), item);
+            }
+            Output::CancelSnapshot(to) => {
+                self.replica_sender.cancel(id, to);
+                self.report_if_settled(id, to);
+            }
+            Output::Broadcast(hint) => {
+                for node in self.topology.members() {
+                    self.peers.send(node, Item::Hint(hint.clone()));
+                }
+            }
+            Output::Write(write) => self.scheduler.note_write(id, self.writer.write(write)),
+            Output::WriteInBackground(write) => _ = self.writer.write(write),
+            Output::AwaitSync(ready) => self.scheduler.await_sync(id, ready, &mut self.writer),
+            Output::Job(work) => self.outputs.start_job(work),
+            Output::Park(hash, from, item) => self.park(hash, from, *item),
+            Output::ConfirmMap => self.freshness.want_confirmation(self.now.moment),
+            Output::WantPermit(permit) => self.scheduler.want_permit(id, permit),
+            Output::ReturnPermit(permit) => self.scheduler.return_permit(id, permit),
+            Output::Event(event) => self.count(event),
+        }
+    }
+
+    pub(super) fn report_if_settled(&mut self, id: GroupId, to: NodeId) {
+        if !self.replica_sender.is_sending(id, to) {
+            self.scheduler.post(id, Input::SnapshotSettled(to));
+        }
+    }
+
+    fn count(&mut self, event: Event) {
+        match event {
+            Event::Proposed => self.counters.records += 1,
+            Event::Applied { cost, counters } => {
+                self.balancer.meter.add(cost);
+                self.counters.add_place(counters);
+                self.history.count_record(counters);
+            }
+            Event::Committed(taken) => self.balancer.slow_score.note_commit(taken),
+            Event::Acknowledged(node, taken) => self.lags.note_acknowledgement(node, taken),
+            Event::AwaitedPartner(taken) => self.promptness.note(taken),
+            Event::Hopped(time) => self.history.count_hop_time(time),
+            Event::PartnerChanged => self.counters.partners_changed += 1,
+            Event::SnapshotSent => self.counters.snapshots_sent += 1,
+            Event::SnapshotInstalled => self.counters.snapshots_installed += 1,
+            Event::Checkpointed => self.counters.checkpoints += 1,
+        }
+    }
+}

@@ -1,0 +1,194 @@
+//! What a leader does for followers that fall behind: heartbeats and snapshots. Raft itself sends the
+//! appends.
+//!
+//! Heartbeats are not periodic. The leader sends one only to a living follower that lacks entries or
+//! the commit index, and to which no append has been sent recently. The follower's answer makes Raft
+//! send whatever is missing.
+//!
+//! A follower that needs entries which the leader no longer has in memory gets a snapshot. That is the
+//! leader's committed state as it is now, not its last checkpoint. Other threads encode and decode it,
+//! and the follower stores the same bytes as its own checkpoint.
+
+use waypoint_map::{METADATA_GROUP, NodeId};
+use waypoint_place::{Moment, Place};
+
+use super::interface::{Event, Outbox, Output, Permit};
+use super::lazy_follower::LazyFollower;
+use super::raft::{Flow, Raft};
+use super::view::View;
+use crate::job::{Purpose, Work};
+use crate::lag::{self, Stopwatch};
+use crate::packet::{Item, RaftMessage, Snapshot};
+use crate::schedule::backoff;
+
+/// Nothing depends on the partner learning the commit index quickly. The leader therefore waits this
+/// many heartbeat intervals, in case the next append carries it.
+const COMMIT_NEWS_FACTOR: u32 = 5;
+
+/// Another replica of the group, as this one sees it while it leads.
+pub struct Follower {
+    pub node: NodeId,
+    sent_at: Moment,
+    /// How many heartbeats have been sent since the follower last made progress.
+    stalls: u32,
+    /// The follower's match index and commit index when it last made progress.
+    progress: (u64, u64),
+    stopwatch: Stopwatch,
+    /// The snapshot that the follower waits for. It holds one of the node's snapshot permits.
+    snapshot: Option<Sending>,
+    /// Whether a snapshot, perhaps an abandoned one, may still arrive. No other is sent meanwhile.
+    is_snapshot_in_flight: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Sending {
+    index: u64,
+    is_encoded: bool,
+}
+
+impl Follower {
+    pub fn new(node: NodeId) -> Follower {
+        Follower {
+            node,
+            sent_at: Moment::default(),
+            stalls: 0,
+            progress: (0, 0),
+            stopwatch: Stopwatch::default(),
+            snapshot: None,
+            is_snapshot_in_flight: false,
+        }
+    }
+
+    pub fn note_append_sent(&mut self, now: Moment) {
+        self.sent_at = now;
+    }
+
+    /// Resets the backoff of heartbeats, because whatever kept the follower from answering may be over.
+    pub fn expect_progress(&mut self) {
+        self.stalls = 0;
+    }
+
+    /// The index of the snapshot that is being sent. The follower will need the entries after it.
+    pub fn snapshot_index(&self) -> Option<u64> {
+        self.snapshot.map(|sending| sending.index)
+    }
+
+    /// Times the follower's acknowledgements, and gives up on its snapshot if it cannot take one now.
+    /// Returns whether it is a living follower of this replica.
+    pub fn observe(&mut self, view: &View, raft: &mut Raft, outbox: &mut Outbox) -> bool {
+        if !raft.is_leader() || !view.is_alive(self.node) {
+            self.stopwatch = Stopwatch::default();
+            self.abandon_snapshot(raft, outbox);
+            return false;
+        }
+        let progress = raft.progress(self.node);
+        // The metadata group's replicas are far apart on purpose, so their times would mislead.
+        if progress.flow != Flow::Replicate || outbox.group.place() == METADATA_GROUP {
+            self.stopwatch = Stopwatch::default();
+        } else if let Some(lap) =
+            self.stopwatch.lap(view.now, progress.sent, progress.matched, lag::TIME_MAX)
+        {
+            outbox.note(Event::Acknowledged(self.node, lap.taken));
+        }
+        true
+    }
+
+    /// Sends a heartbeat if one is due, and returns when the next will be.
+    pub fn advance_heartbeat(
+        &mut self,
+        view: &View,
+        raft: &Raft,
+        outbox: &mut Outbox,
+        lazy_follower: &LazyFollower,
+    ) -> Option<Moment> {
+        if self.snapshot.is_some() || lazy_follower.is_lazy(self.node) {
+            return None;
+        }
+        let progress = raft.progress(self.node);
+        if self.progress != (progress.matched, progress.commit) {
+            (self.progress, self.stalls) = ((progress.matched, progress.commit), 0);
+        }
+        let has_all = progress.matched == raft.last_index();
+        if has_all && progress.commit >= raft.commit() {
+            return None;
+        }
+        let may_wait = has_all && lazy_follower.is_partner(self.node);
+        let interval =
+            view.settings.heartbeat_interval * if may_wait { COMMIT_NEWS_FACTOR } else { 1 };
+        if self.sent_at + backoff(interval, self.stalls) <= view.now {
+            self.stalls = self.stalls.saturating_add(1);
+            self.send_heartbeat(view, raft, outbox);
+        }
+        Some(self.sent_at + backoff(interval, self.stalls))
+    }
+
+    pub fn send_heartbeat(&mut self, view: &View, raft: &Raft, outbox: &mut Outbox) {
+        let commit = raft.progress(self.node).matched.min(raft.commit());
+        let message = RaftMessage::Heartbeat { commit, held_by_all: raft.held_by_all() };
+        outbox.send_raft(view.now, self.node, raft.term(), message);
+        self.sent_at = view.now;
+    }
+
+    /// Starts, ends or abandons a snapshot.
+    pub fn advance_snapshot(&mut self, raft: &mut Raft, outbox: &mut Outbox, place: &Place) {
+        let applied = raft.applied();
+        match self.snapshot {
+            None => {}
+            Some(_) if raft.progress(self.node).flow != Flow::Snapshot => self.end_snapshot(outbox),
+            // The follower has given a receipt but no acknowledgement, so the snapshot was lost.
+            Some(Sending { is_encoded: true, .. }) if !self.is_snapshot_in_flight => {
+                self.abandon_snapshot(raft, outbox);
+            }
+            Some(_) => return,
+        }
+        if raft.needs_snapshot(self.node)
+            && !self.is_snapshot_in_flight
+            && outbox.take_permit(Permit::Snapshot)
+        {
+            self.snapshot = Some(Sending { index: applied.index, is_encoded: false });
+            raft.await_snapshot(self.node, applied.index);
+            outbox.push(Output::Job(Work::Encode {
+                group: outbox.group,
+                purpose: Purpose::Snapshot { to: self.node },
+                position: applied,
+                state: Box::new(place.state().clone()),
+            }));
+        }
+    }
+
+    pub fn handle_snapshot_encoded(
+        &mut self,
+        raft: &Raft,
+        outbox: &mut Outbox,
+        snapshot: Snapshot,
+    ) {
+        let Some(sending) = self.snapshot.as_mut().filter(|_| raft.is_leader()) else { return };
+        if sending.index == snapshot.position.index && !sending.is_encoded {
+            (sending.is_encoded, self.is_snapshot_in_flight) = (true, true);
+            let (group, message) = (outbox.group, RaftMessage::Snapshot(snapshot));
+            let item = Item::Raft { group, term: raft.term(), message, clock: None };
+            outbox.push(Output::SendSnapshot(self.node, item));
+            outbox.note(Event::SnapshotSent);
+        }
+    }
+
+    pub fn handle_snapshot_settled(&mut self) {
+        self.is_snapshot_in_flight = false;
+    }
+
+    pub fn end_snapshot(&mut self, outbox: &mut Outbox) {
+        if self.snapshot.take().is_some() {
+            outbox.push(Output::ReturnPermit(Permit::Snapshot));
+            outbox.push(Output::CancelSnapshot(self.node));
+        }
+    }
+
+    /// Gives up on a snapshot. It may have arrived anyway, so the follower is probed before another is
+    /// sent.
+    fn abandon_snapshot(&mut self, raft: &mut Raft, outbox: &mut Outbox) {
+        if self.snapshot.is_some() {
+            self.end_snapshot(outbox);
+            raft.probe_again(self.node);
+        }
+    }
+}

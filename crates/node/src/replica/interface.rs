@@ -1,0 +1,251 @@
+//! What passes between a replica and its node.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use waypoint_machine::ProgramHash;
+use waypoint_map::{Incarnation, NodeId};
+use waypoint_place::{
+    Command, Counters, Hint, Message, Moment, PlaceId, SteadyClock, Stepped, Timestamp,
+};
+
+use crate::disk::{GroupId, Write};
+use crate::job::{Decoded, Origin, Purpose, Work};
+use crate::packet::{Call, Item, RaftMessage, Snapshot};
+use crate::recovery::Answer;
+
+/// The first seven variants come from other nodes, and [`Item`] explains them.
+pub enum Input {
+    /// The message must have been addressed to this incarnation of the node.
+    Raft {
+        from: NodeId,
+        term: u64,
+        message: RaftMessage,
+        clock: Option<Timestamp>,
+    },
+    Question {
+        from: NodeId,
+        epoch: u64,
+        nonce: Incarnation,
+    },
+    /// The question must have been asked by this incarnation of the node.
+    Answer {
+        from: NodeId,
+        epoch: u64,
+        answer: Answer,
+    },
+    Message {
+        from: NodeId,
+        term: u64,
+        message: Message,
+    },
+    Command {
+        from: NodeId,
+        call: Call,
+        at: PlaceId,
+        command: Command,
+    },
+    /// With `is_redirect`, something that the node sent here may have been dropped.
+    WhoLeads {
+        from: NodeId,
+        is_redirect: bool,
+    },
+    WantReceipt {
+        from: NodeId,
+        number: u64,
+    },
+
+    /// Answers [`Output::AwaitSync`].
+    Synced(u64),
+    /// Answers [`Output::WantPermit`].
+    Permit(Permit),
+    /// The snapshot that was sent to this node has been handled, or will never arrive.
+    SnapshotSettled(NodeId),
+    Stepped(Box<Stepped>),
+    Encoded(Purpose, Snapshot),
+    Decoded(Origin, Option<Box<Decoded>>),
+
+    PeerRestarted(NodeId),
+    PeerRevived(NodeId),
+    /// The operator is removing this dead node, and it has stayed silent for long enough.
+    PresumedDead(NodeId),
+    /// Messages to these places may have been lost.
+    Rerouted(Arc<[PlaceId]>),
+    /// The view has new hints.
+    Hinted,
+    /// The view has a newer confirmation of the map.
+    MapConfirmed,
+    /// The replica's old entries keep the node's log from freeing space.
+    CheckpointWanted,
+    /// The node needs the memory of the applied entries up to this index.
+    Trim(u64),
+}
+
+pub enum Output {
+    Send(NodeId, Item),
+    /// Send this once all the replica's writes so far are synced.
+    SendOnceSynced(NodeId, Item),
+    /// Send this to whichever node leads the place that it is for.
+    SendToPlace {
+        term: u64,
+        message: Message,
+        is_retry: bool,
+    },
+    /// Send this when there is room on the link, and answer with [`Input::SnapshotSettled`].
+    SendSnapshot(NodeId, Item),
+    /// The snapshot for this node need not be sent any more.
+    CancelSnapshot(NodeId),
+    Broadcast(Hint),
+    Write(Write),
+    /// A write that [`Output::SendOnceSynced`] and [`Output::AwaitSync`] need not wait for.
+    WriteInBackground(Write),
+    /// Return this number in [`Input::Synced`] once all the replica's writes so far are synced.
+    AwaitSync(u64),
+    Job(Work),
+    /// Fetch the program from the node, and then handle the node's item again.
+    Park(ProgramHash, NodeId, Box<Item>),
+    /// Confirm that the map is current, and answer with [`Input::MapConfirmed`].
+    ConfirmMap,
+    WantPermit(Permit),
+    ReturnPermit(Permit),
+    Event(Event),
+}
+
+/// Work that only a few of a node's replicas may do at a time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Permit {
+    Checkpoint,
+    Snapshot,
+    Transfer,
+}
+
+impl Permit {
+    pub const ALL: [Permit; 3] = [Permit::Checkpoint, Permit::Snapshot, Permit::Transfer];
+}
+
+/// Something for the node to count or to average.
+pub enum Event {
+    Proposed,
+    /// Records were applied. `cost` is the balancer's estimate of their work.
+    Applied {
+        cost: u64,
+        counters: Counters,
+    },
+    /// A record took this long from its proposal until it was applied.
+    Committed(Duration),
+    /// A follower took this long to acknowledge an entry.
+    Acknowledged(NodeId, Duration),
+    /// A commit waited this long for the partner. See `lazy_follower`.
+    AwaitedPartner(Duration),
+    Hopped(Duration),
+    PartnerChanged,
+    SnapshotSent,
+    SnapshotInstalled,
+    Checkpointed,
+}
+
+/// The state of a replica after [`Replica::advance`](super::Replica::advance).
+#[derive(Clone, Copy, Default)]
+pub struct Summary {
+    /// When `advance` must be called again if there is no input first.
+    pub deadline: Option<Moment>,
+    /// The term in which the place acts as leader.
+    pub leading_term: Option<u64>,
+    /// Whether recovery is over. The disk can be relied on once the writes so far are synced too.
+    pub has_caught_up: bool,
+    /// The index of the last applied entry, if it is still in memory.
+    pub retained_index: Option<u64>,
+    pub load: Load,
+}
+
+/// What a replica adds to the totals of its node.
+#[derive(Clone, Copy, Default)]
+pub struct Load {
+    pub agents_under_way: usize,
+    pub agent_bytes: usize,
+    pub retained_bytes: usize,
+}
+
+impl Load {
+    /// Updates a total when one of its terms changes.
+    pub fn replace(&mut self, old: Load, new: Load) {
+        self.agents_under_way = self.agents_under_way + new.agents_under_way - old.agents_under_way;
+        self.agent_bytes = self.agent_bytes + new.agent_bytes - old.agent_bytes;
+        self.retained_bytes = self.retained_bytes + new.retained_bytes - old.retained_bytes;
+    }
+}
+
+/// The outputs that a replica's parts have made, and that its node has not polled yet.
+pub struct Outbox {
+    pub group: GroupId,
+    /// The place's steady clock, once this replica has led or has heard from one that knows it. Every
+    /// Raft message carries its reading.
+    pub clock: Option<SteadyClock>,
+    outputs: VecDeque<Output>,
+    permits: [PermitState; Permit::ALL.len()],
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum PermitState {
+    #[default]
+    Unwanted,
+    Requested,
+    Granted,
+}
+
+impl Outbox {
+    pub fn new(group: GroupId) -> Outbox {
+        Outbox { group, clock: None, outputs: VecDeque::new(), permits: Default::default() }
+    }
+
+    pub fn push(&mut self, output: Output) {
+        self.outputs.push_back(output);
+    }
+
+    pub fn pop(&mut self) -> Option<Output> {
+        self.outputs.pop_front()
+    }
+
+    pub fn note(&mut self, event: Event) {
+        self.push(Output::Event(event));
+    }
+
+    pub fn raft_item(&self, now: Moment, term: u64, message: RaftMessage) -> Item {
+        Item::Raft { group: self.group, term, message, clock: self.clock.map(|it| it.at(now)) }
+    }
+
+    pub fn send_raft(&mut self, now: Moment, to: NodeId, term: u64, message: RaftMessage) {
+        self.push(Output::Send(to, self.raft_item(now, term, message)));
+    }
+
+    pub fn handle_permit(&mut self, permit: Permit) {
+        self.permits[permit as usize] = PermitState::Granted;
+    }
+
+    /// Takes the permit if the node has granted it, and otherwise asks for it. The taker must return it
+    /// with [`Output::ReturnPermit`].
+    pub fn take_permit(&mut self, permit: Permit) -> bool {
+        let state = std::mem::replace(&mut self.permits[permit as usize], PermitState::Requested);
+        match state {
+            PermitState::Unwanted => self.push(Output::WantPermit(permit)),
+            PermitState::Requested => {}
+            PermitState::Granted => self.permits[permit as usize] = PermitState::Unwanted,
+        }
+        state == PermitState::Granted
+    }
+
+    /// Returns the permits that were no longer needed when they came.
+    pub fn return_unused_permits(&mut self) {
+        for permit in Permit::ALL {
+            if self.permits[permit as usize] == PermitState::Granted {
+                self.permits[permit as usize] = PermitState::Unwanted;
+                self.push(Output::ReturnPermit(permit));
+            }
+        }
+    }
+
+    pub fn shrink(&mut self) {
+        self.outputs.shrink_to_fit();
+    }
+}

@@ -1,0 +1,220 @@
+//! The lazy follower: sending entries late to one follower, so that it never receives the images of
+//! agents that stay only briefly.
+//!
+//! A commit needs two disks: the leader's and that of one follower, which is called the *partner*. The
+//! other follower is *lazy*. The leader sends it each entry a moment later, on a periodic *tick*. By
+//! then the entry is committed and most of its agents have left the place, so their images can be
+//! elided (left out). To Raft, the lazy follower is just a follower that lags, so safety is unaffected.
+//! An agent that stays at the place gets its third copy within [`TICKS_MAX`] ticks.
+//!
+//! The cost is that a commit waits for one chosen follower instead of the faster of two. The followers
+//! therefore swap roles if the partner is much slower than partners usually are, or consistently slower
+//! than the lazy follower. If anything else is wrong, such as a follower being down, no follower is
+//! lazy and Raft replicates as usual.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use waypoint_map::NodeId;
+use waypoint_place::{Moment, Place};
+
+use super::interface::{Event, Outbox};
+use super::raft::{Flow, Raft};
+use super::view::View;
+use crate::lag::Stopwatch;
+
+/// The most ticks that an entry waits for its agents to leave. The lazy follower has the same time to
+/// acknowledge an entry.
+const TICKS_MAX: usize = 4;
+/// A partner is given this many times as long as acknowledgements have lately taken.
+const TIMEOUT_FACTOR: u32 = 4;
+/// How long the group goes without a lazy follower after one has failed to keep up.
+const REST: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct LazyFollower {
+    roles: Option<Roles>,
+    /// Times the partner's acknowledgements.
+    stopwatch: Stopwatch,
+    tick_at: Option<Moment>,
+    /// The log's progress at each of the last few ticks, oldest first.
+    marks: VecDeque<Mark>,
+    /// Elision is finished for all entries up to this index, so they may be sent to the lazy follower.
+    elided: u64,
+    rests_until: Moment,
+}
+
+#[derive(Clone, Copy)]
+struct Roles {
+    partner: NodeId,
+    lazy: NodeId,
+}
+
+#[derive(Clone, Copy)]
+struct Mark {
+    applied: u64,
+    /// The index of the last entry that had been sent to the lazy follower.
+    sent: u64,
+}
+
+impl LazyFollower {
+    pub fn is_lazy(&self, node: NodeId) -> bool {
+        self.roles.is_some_and(|roles| roles.lazy == node)
+    }
+
+    pub fn is_partner(&self, node: NodeId) -> bool {
+        self.roles.is_some_and(|roles| roles.partner == node)
+    }
+
+    /// Does what is due, and returns when to call it again. `followers` is `None` unless the place
+    /// leads, has exactly two followers, and is neither transferring its leadership nor moving a replica.
+    pub fn advance(
+        &mut self,
+        view: &View,
+        raft: &mut Raft,
+        outbox: &mut Outbox,
+        place: &Place,
+        followers: Option<[NodeId; 2]>,
+    ) -> Option<Moment> {
+        let is_sound = |node| {
+            view.is_alive(node)
+                && !view.node(node).is_stopping
+                && raft.progress(node).flow == Flow::Replicate
+        };
+        let is_allowed = self.rests_until <= view.now && !view.node(view.me).is_stopping;
+        match followers.filter(|both| is_allowed && both.iter().copied().all(is_sound)) {
+            None => self.end(raft, place),
+            Some([a, b]) if self.roles.is_none() => {
+                if [a, b].iter().all(|node| raft.progress(*node).sent >= raft.commit()) {
+                    let (partner, lazy) = if view.lags.is_slower(a, b) { (b, a) } else { (a, b) };
+                    self.assign_roles(raft, Roles { partner, lazy });
+                }
+            }
+            Some(_) => {}
+        }
+        let timeout_ends_at = self.watch_partner(view, raft, outbox, place);
+        if self.tick_at.take_if(|due| *due <= view.now).is_some() && raft.is_leader() {
+            self.tick(view, raft, outbox, place);
+        }
+        self.plan_tick(view, raft);
+        timeout_ends_at.into_iter().chain(self.tick_at).min()
+    }
+
+    fn assign_roles(&mut self, raft: &mut Raft, roles: Roles) {
+        raft.pause_appends(roles.lazy);
+        self.roles = Some(roles);
+    }
+
+    fn swap_roles(&mut self, raft: &mut Raft, outbox: &mut Outbox, place: &Place) {
+        let Some(Roles { partner, lazy }) = self.roles else { return };
+        outbox.note(Event::PartnerChanged);
+        self.end(raft, place);
+        self.assign_roles(raft, Roles { partner: lazy, lazy: partner });
+    }
+
+    /// Lets Raft replicate to both followers as usual.
+    pub fn end(&mut self, raft: &mut Raft, place: &Place) {
+        let Some(Roles { lazy, .. }) = self.roles.take() else { return };
+        self.stopwatch = Stopwatch::default();
+        self.marks.iter_mut().for_each(|mark| mark.sent = 0);
+        if raft.is_leader() {
+            self.elide(raft, place, self.elided);
+        }
+        raft.resume_appends(lazy);
+    }
+
+    /// Swaps the roles if the partner's acknowledgement is overdue. Returns when it will next be.
+    fn watch_partner(
+        &mut self,
+        view: &View,
+        raft: &mut Raft,
+        outbox: &mut Outbox,
+        place: &Place,
+    ) -> Option<Moment> {
+        let matched = raft.progress(self.roles?.partner).matched;
+        let timeout =
+            (view.usual_acknowledgement * TIMEOUT_FACTOR).max(view.settings.partner_timeout_min);
+        if let Some(lap) = self.stopwatch.lap(view.now, raft.last_index(), matched, timeout) {
+            outbox.note(Event::AwaitedPartner(lap.taken));
+            if lap.is_overdue {
+                self.swap_roles(raft, outbox, place);
+                return self.watch_partner(view, raft, outbox, place);
+            }
+        }
+        self.stopwatch.started_at().map(|since| since + timeout)
+    }
+
+    /// Entries are also elided while a follower is down, so that its backlog takes little memory and is
+    /// quick to send when it returns.
+    fn plan_tick(&mut self, view: &View, raft: &Raft) {
+        let is_behind = |Roles { lazy, .. }| {
+            let progress = raft.progress(lazy);
+            progress.matched < raft.last_index() || progress.commit < raft.commit()
+        };
+        let has_work = raft.is_leader()
+            && (self.roles.is_some_and(is_behind)
+                || self.elided.max(raft.held_by_all()) < raft.applied().index);
+        if has_work {
+            self.tick_at.get_or_insert(view.now + view.settings.lazy_follower_tick);
+        } else {
+            self.tick_at = None;
+            self.marks.clear();
+        }
+    }
+
+    fn tick(&mut self, view: &View, raft: &mut Raft, outbox: &mut Outbox, place: &Place) {
+        if self.roles.is_some_and(|roles| view.lags.is_slower(roles.partner, roles.lazy)) {
+            self.swap_roles(raft, outbox, place);
+        }
+        let is_full = self.marks.len() >= TICKS_MAX - 1;
+        let oldest = self.marks.pop_front_if(|_| is_full);
+        let applied = raft.applied().index;
+        let overdue = match view.pressure.retains_much {
+            true => applied,
+            false => oldest.map_or(0, |mark| mark.applied),
+        };
+        self.elide(raft, place, overdue);
+        let mut sent = 0;
+        if let Some(Roles { lazy, .. }) = self.roles {
+            let is_answering = raft.progress(lazy).matched >= oldest.map_or(0, |mark| mark.sent);
+            if is_answering && self.send_elided(view, raft, outbox, lazy) {
+                sent = raft.progress(lazy).sent;
+            } else {
+                self.rests_until = view.now + REST;
+                self.end(raft, place);
+            }
+        }
+        self.marks.push_back(Mark { applied, sent });
+    }
+
+    /// Elides the applied entries. Those up to `overdue` count as finished even if they still have
+    /// images.
+    fn elide(&mut self, raft: &mut Raft, place: &Place, overdue: u64) {
+        self.elided = self.elided.max(raft.log().base().index);
+        for index in self.elided + 1..=raft.applied().index {
+            let has_images = raft.log_mut().elide(index, place);
+            if self.elided + 1 == index && (!has_images || index <= overdue) {
+                self.elided = index;
+            }
+        }
+    }
+
+    /// Sends the entries whose elision is finished, and returns whether all of them could be sent. Even
+    /// an empty append is sent: it carries the commit index, and a rejection shows that an earlier one
+    /// was lost.
+    fn send_elided(&self, view: &View, raft: &mut Raft, outbox: &mut Outbox, to: NodeId) -> bool {
+        for _ in 0..view.settings.appends_in_flight_max() {
+            let append = raft.next_append(to, self.elided, view.settings.append_bytes_max);
+            let Some(append) = append else { return false };
+            outbox.send_raft(view.now, to, raft.term(), append);
+            if raft.progress(to).sent >= self.elided {
+                return true;
+            }
+        }
+        false
+    }
+
+    pub fn shrink(&mut self) {
+        self.marks.shrink_to_fit();
+    }
+}

@@ -1,0 +1,476 @@
+//! One node's replica of one place: the place's state machine, and the Raft instance that replicates
+//! it.
+//!
+//! A replica shares no mutable state with its node or with other replicas, so any thread can run it, and
+//! a test can build it alone (see `tests`). It is driven in three steps:
+//!
+//! 1. [`Replica::handle`] takes any number of [`Input`]s, such as messages from peers.
+//! 2. [`Replica::advance`] examines the state as a whole, and does whatever is due. For example, it
+//!    schedules an election because the [`View`] shows no living leader, and not because it was told
+//!    that the leader died. Extra calls are harmless, and no order of events can cause work to be
+//!    forgotten.
+//! 3. [`Replica::poll_output`] returns what the node must write and send.
+//!
+//! Each part below has its own state, and is given the other parts that it needs as arguments.
+
+mod checkpoint;
+mod election;
+mod followers;
+mod interface;
+mod lazy_follower;
+mod log;
+mod membership;
+mod raft;
+mod receive;
+mod slots;
+mod tenure;
+mod transfer;
+mod view;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use bytes::Bytes;
+use waypoint_machine::ProgramHash;
+use waypoint_map::{ClusterMap, Incarnation, METADATA_GROUP, NodeId, Position};
+use waypoint_place::{Moment, Place, State};
+
+use self::checkpoint::Checkpoints;
+use self::election::{Election, living_leader};
+use self::followers::Follower;
+use self::interface::Outbox;
+pub use self::interface::{Event, Input, Load, Output, Permit, Summary};
+use self::lazy_follower::LazyFollower;
+use self::raft::{HardState, Outgoing, Raft};
+use self::slots::Slots;
+use self::tenure::Tenure;
+use self::transfer::{Transfer, fit_to_lead};
+pub use self::view::{Pressure, View};
+use crate::balance::{self, Lead};
+use crate::disk::{Entry, GroupId, Room, StoredGroup, Write};
+use crate::interface::LedPlace;
+use crate::job::Decoded;
+use crate::metrics::PlaceMetrics;
+use crate::packet::Item;
+use crate::random::Random;
+use crate::recovery::{Answer, Recovery};
+
+pub struct Replica {
+    slots: Slots,
+    raft: Raft,
+    place: Place,
+    outbox: Outbox,
+    random: Random,
+    election: Election,
+    transfer: Transfer,
+    followers: Vec<Follower>,
+    lazy_follower: LazyFollower,
+    checkpoints: Checkpoints,
+    /// Present while the place acts as leader, which begins shortly after Raft's election is won.
+    tenure: Option<Tenure>,
+
+    recovery: Recovery,
+    /// When to next ask the peers whose answers recovery still needs.
+    ask_at: Moment,
+    started_empty: bool,
+    /// See [`LogEnds::fenced`](waypoint_map::LogEnds::fenced). It is noted when first asked for in an
+    /// epoch.
+    fenced: Option<Position>,
+
+    /// Questions that are answered once everything before them has been handed to the disk.
+    questions: Vec<(NodeId, Question)>,
+    /// The nodes to notify as soon as there is a leader.
+    askers: BTreeSet<NodeId>,
+    /// The last leader that was announced, and its term.
+    announced: Option<(NodeId, u64)>,
+    /// The program for which a Raft message was parked, and when. Later appends queue behind it.
+    awaited_program: Option<(ProgramHash, Moment)>,
+    is_decoding: bool,
+    /// A snapshot that Raft has accepted, until its next `Ready`.
+    installing: Option<Box<Decoded>>,
+}
+
+enum Question {
+    Recovery { epoch: u64, nonce: Incarnation },
+    Receipt(u64),
+}
+
+impl Replica {
+    /// Decodes the stored checkpoint, or returns a new place's state if there is no checkpoint.
+    pub fn stored_state(
+        map: &ClusterMap,
+        id: GroupId,
+        stored: &StoredGroup,
+    ) -> Result<State, String> {
+        match &stored.checkpoint {
+            Some(checkpoint) => State::decode(&checkpoint.data).map_err(|error| error.to_string()),
+            None => Ok(State::new(id.place(), map.initial_capacity, &map.first_tables(id.place()))),
+        }
+    }
+
+    /// Rebuilds a replica from what was stored. The error says what is wrong with the stored data.
+    pub fn open(
+        view: &View,
+        id: GroupId,
+        stored: &StoredGroup,
+        state: State,
+        seed: [u8; 32],
+    ) -> Result<Replica, String> {
+        let slots = Slots::of(view, id.place());
+        let raft = Raft::new(view.me, &slots.nodes, stored, &view.settings)?;
+        let bytes = stored.checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.data.len());
+        let mut checkpoints = Checkpoints::new(stored.base().index, bytes, state.programs());
+        checkpoints.note_logged(&stored.entries);
+        if let Some(hash) = checkpoints.programs().find(|hash| !view.has_program(*hash)) {
+            return Err(format!("the program {hash} is missing"));
+        }
+        let is_first_run = slots.assignment.first_runs.contains(&Some(view.incarnation));
+        let to_ask = if is_first_run { &[] } else { &slots.recovery_peers[..] };
+        let peers = slots.nodes.iter().copied().filter(|node| *node != view.me);
+        let mut random = Random::new(seed);
+        Ok(Replica {
+            raft,
+            place: Place::new(state),
+            outbox: Outbox::new(id),
+            election: Election::new(Random::new(random.bytes())),
+            random,
+            transfer: Transfer::default(),
+            followers: peers.map(Follower::new).collect(),
+            lazy_follower: LazyFollower::default(),
+            checkpoints,
+            tenure: None,
+            recovery: Recovery::new(to_ask.iter().copied()),
+            ask_at: view.now,
+            started_empty: stored.term == 0,
+            fenced: None,
+            questions: Vec::new(),
+            askers: BTreeSet::new(),
+            announced: None,
+            awaited_program: None,
+            is_decoding: false,
+            installing: None,
+            slots,
+        })
+    }
+
+    /// Does whatever is due. The view must be no older than any that the replica has seen.
+    pub fn advance(&mut self, view: &View) -> Summary {
+        self.recovery.handle_own_position(self.raft.last_position());
+        let recovery = self.ask_peers(view);
+        let election = self.election.advance(view, &mut self.raft, &self.slots, &self.recovery);
+        self.end_tenure_if_deposed(view);
+        let Replica { raft, outbox, slots, tenure, .. } = self;
+        let transfer = self.transfer.advance(view, raft, outbox, slots, tenure.is_some());
+
+        // Commits are applied first, because they can give the place more to do in its turn.
+        self.handle_ready(view);
+        let turn = self.take_turn(view);
+        let followers = self.advance_followers(view);
+
+        let applied = self.raft.applied();
+        let checkpoint = self.checkpoints.advance(view, &mut self.outbox, &mut self.place, applied);
+        self.trim(self.raft.held_by_all());
+        self.announce_leader(view);
+        self.answer_questions(view);
+        self.outbox.return_unused_permits();
+
+        let more = self.raft.has_ready().then_some(view.now);
+        let deadlines = [recovery, election, transfer, turn, followers, checkpoint, more];
+        Summary {
+            deadline: deadlines.into_iter().flatten().min(),
+            leading_term: self.leading_term(),
+            has_caught_up: self.recovery.is_done(),
+            retained_index: Some(applied.index).filter(|it| self.raft.log().base().index < *it),
+            load: Load {
+                agents_under_way: self.place.agents_under_way(),
+                agent_bytes: self.place.state().load_bytes(),
+                retained_bytes: self.raft.log().size_bytes(),
+            },
+        }
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output> {
+        self.outbox.pop()
+    }
+
+    /// Steps down before the replica is dropped, so that the nodes which wait for replies look for the
+    /// next leader at once.
+    pub fn close(&mut self, view: &View) {
+        self.followers.iter_mut().for_each(|follower| follower.end_snapshot(&mut self.outbox));
+        self.raft.step_down();
+        self.end_tenure_if_deposed(view);
+    }
+
+    /// Asks the living peers for the answers that recovery needs, and returns when to ask again.
+    fn ask_peers(&mut self, view: &View) -> Option<Moment> {
+        let is_wanted =
+            |node: &&NodeId| self.recovery.wants_answer_from(**node) && view.is_alive(**node);
+        let mut peers = self.slots.recovery_peers.iter().filter(is_wanted).peekable();
+        peers.peek()?;
+        if self.ask_at <= view.now {
+            self.ask_at = view.now + view.settings.ask_again_after;
+            let (group, epoch) = (self.outbox.group, self.slots.assignment.epoch);
+            for peer in peers {
+                let question = Item::Question { group, epoch, nonce: view.incarnation };
+                self.outbox.push(Output::Send(*peer, question));
+            }
+        }
+        Some(self.ask_at)
+    }
+
+    /// The answers wait for the disk, so they report only what is durable. A receipt also follows
+    /// Raft's acknowledgement of its snapshot that way.
+    fn answer_questions(&mut self, view: &View) {
+        for (from, question) in std::mem::take(&mut self.questions) {
+            let is_busy = self.is_decoding || self.awaited_program(view).is_some();
+            let answer = match question {
+                Question::Recovery { epoch, nonce } if epoch == self.slots.assignment.epoch => {
+                    let answer =
+                        Answer { term: self.raft.term(), position: self.raft.last_position() };
+                    Item::Answer { group: self.outbox.group, epoch, nonce, answer }
+                }
+                Question::Receipt(number) if !is_busy => Item::Receipt(number),
+                // The sender will ask again.
+                _ => continue,
+            };
+            self.outbox.push(Output::SendOnceSynced(from, answer));
+        }
+    }
+
+    /// Writes, sends and applies whatever Raft has ready. Nothing here waits for the disk.
+    fn handle_ready(&mut self, view: &View) {
+        let Some(ready) = self.raft.poll_ready() else { return };
+        let group = self.outbox.group;
+        if let Some(index) = ready.snapshot {
+            self.install_snapshot(index);
+        }
+        if !ready.entries.is_empty() {
+            self.checkpoints.note_logged(&ready.entries);
+            self.outbox.push(Output::Write(Write::Entries { group, entries: ready.entries }));
+        }
+        if let Some(HardState { term, vote, commit }) = ready.hard_state {
+            self.outbox.push(Output::Write(Write::HardState { group, term, vote, commit }));
+        }
+        if let Some(number) = ready.number {
+            self.outbox.push(Output::AwaitSync(number));
+        }
+        for Outgoing { to, term, message, awaits_sync } in ready.messages {
+            let item = self.outbox.raft_item(view.now, term, message);
+            if let Some(follower) = self.follower(to).filter(|_| item.is_append()) {
+                follower.note_append_sent(view.now);
+            }
+            self.outbox.push(match awaits_sync {
+                true => Output::SendOnceSynced(to, item),
+                false => Output::Send(to, item),
+            });
+        }
+        self.apply(view, ready.committed);
+    }
+
+    fn install_snapshot(&mut self, index: u64) {
+        let decoded = self.installing.take().filter(|decoded| decoded.position.index == index);
+        let Decoded { position, data, state, programs } =
+            *decoded.expect("Raft sees only snapshots that are decoded");
+        assert!(self.tenure.is_none(), "only a follower takes a snapshot");
+        self.place = Place::new(state);
+        self.checkpoints.restart_at(index, data.len(), programs);
+        let (group, term) = (self.outbox.group, position.term);
+        let write = Write::Checkpoint { group, index, term, data, discards_log: true };
+        self.outbox.push(Output::Write(write));
+        self.outbox.note(Event::SnapshotInstalled);
+    }
+
+    fn apply(&mut self, view: &View, entries: Vec<(Position, Bytes)>) {
+        let (mut cost, mut total) = (0, waypoint_place::Counters::default());
+        for (Position { term, index }, record) in entries {
+            self.checkpoints.note_applied(view.now, size_of::<Entry>() + record.len());
+            if record.is_empty() {
+                if self.raft.is_leader() && term == self.raft.term() {
+                    self.begin_tenure(view);
+                }
+                continue;
+            }
+            // Skipping a record would make this replica differ from the others for ever.
+            let counters =
+                self.place.handle_committed(view.context(), &record).unwrap_or_else(|error| {
+                    panic!("entry {index} of {:?} is committed, but {error}", self.outbox.group)
+                });
+            total += counters;
+            cost += balance::replica_cost(record.len());
+            if let Some(tenure) = &mut self.tenure {
+                let entry = (index, record.len());
+                cost += tenure.note_applied(view.now, &mut self.outbox, entry, counters);
+            }
+        }
+        if cost > 0 {
+            self.outbox.note(Event::Applied { cost, counters: total });
+        }
+    }
+
+    /// Runs the place if this replica leads it, and returns when it must run again.
+    fn take_turn(&mut self, view: &View) -> Option<Moment> {
+        // Raft would drop a proposal during a transfer, and the place must never have one dropped.
+        let may_propose = self.raft.transferee().is_none();
+        if may_propose {
+            self.tenure.as_mut()?.take_turn(
+                view,
+                &mut self.raft,
+                &mut self.outbox,
+                &mut self.place,
+            );
+            self.handle_ready(view);
+        }
+        let tenure = self.tenure.as_mut()?;
+        tenure.send_outputs(&mut self.outbox, &mut self.place);
+        tenure.deadline(view.now, &self.place).filter(|_| may_propose)
+    }
+
+    fn advance_followers(&mut self, view: &View) -> Option<Moment> {
+        let Replica { raft, outbox, place, lazy_follower, .. } = self;
+        raft.update_held_by_all();
+        let is_settled = self.tenure.is_some()
+            && raft.transferee().is_none()
+            && self.slots.assignment.arrival.is_none();
+        let pair = match &self.followers[..] {
+            [a, b] if is_settled => Some([a.node, b.node]),
+            _ => None,
+        };
+        let tick = lazy_follower.advance(view, raft, outbox, place, pair);
+        let heartbeats = self.followers.iter_mut().filter_map(|follower| {
+            follower.observe(view, raft, outbox).then_some(())?;
+            follower.advance_snapshot(raft, outbox, place);
+            follower.advance_heartbeat(view, raft, outbox, lazy_follower)
+        });
+        heartbeats.chain(tick).min()
+    }
+
+    fn follower(&mut self, node: NodeId) -> Option<&mut Follower> {
+        self.followers.iter_mut().find(|follower| follower.node == node)
+    }
+
+    /// Drops applied entries from memory. They are useful only to a replica that lacks them.
+    fn trim(&mut self, index: u64) {
+        let snapshots = self.followers.iter().filter_map(Follower::snapshot_index);
+        let index = snapshots.fold(index.min(self.raft.applied().index), u64::min);
+        self.raft.log_mut().trim(index);
+        self.checkpoints.release_programs(self.raft.log().base().index);
+    }
+
+    fn begin_tenure(&mut self, view: &View) {
+        let clock = self.place.lead(view.context(), self.random.bytes(), self.outbox.clock);
+        self.outbox.clock = Some(clock);
+        self.tenure = Some(Tenure::new(view.now, self.raft.term()));
+        self.transfer.begin_tenure();
+    }
+
+    /// The current term, if the place is in a tenure and Raft is still the leader of that same term.
+    fn leading_term(&self) -> Option<u64> {
+        let term = self.tenure.as_ref()?.term;
+        (self.raft.is_leader() && term == self.raft.term()).then_some(term)
+    }
+
+    fn end_tenure_if_deposed(&mut self, view: &View) {
+        if self.leading_term().is_none()
+            && let Some(mut tenure) = self.tenure.take()
+        {
+            tenure.send_outputs(&mut self.outbox, &mut self.place);
+            self.place.depose();
+            // The place has just dropped these nodes' commands. A redirect saves them a timeout.
+            tenure.callers().into_iter().for_each(|node| self.tell_leader(view, node, true));
+        }
+    }
+
+    /// The leader to which senders should be directed. This replica counts only once its tenure has
+    /// begun.
+    pub fn serving_leader(&self, view: &View) -> Option<NodeId> {
+        living_leader(view, &self.raft).filter(|it| *it != view.me || self.leading_term().is_some())
+    }
+
+    fn tell_leader(&mut self, view: &View, to: NodeId, is_redirect: bool) {
+        let (place, term) = (self.outbox.group.place(), self.raft.term());
+        let leader = self.serving_leader(view);
+        if leader.is_none() {
+            self.askers.insert(to);
+        }
+        if leader.is_some() || is_redirect {
+            self.outbox.push(Output::Send(to, Item::Leader { place, term, leader, is_redirect }));
+        }
+    }
+
+    fn announce_leader(&mut self, view: &View) {
+        let Some(leader) = self.serving_leader(view) else { return };
+        if self.announced.replace((leader, self.raft.term())) != self.announced {
+            self.askers.insert(view.me);
+        }
+        while let Some(node) = self.askers.pop_first() {
+            self.tell_leader(view, node, false);
+        }
+    }
+
+    /// Ends a balancing round for a place that this replica leads. Returns a description of the place
+    /// for the balancer, if its leadership may be transferred now.
+    pub fn end_round(&mut self, view: &View, length: Duration) -> Option<Lead> {
+        let load = self.tenure.as_mut()?.end_round(length)?;
+        let preferred_leader = *self.slots.nodes.first()?;
+        let is_settled =
+            load == 0 && preferred_leader == view.me && view.pressure.disk == Room::Plenty;
+        if is_settled || self.transfer.is_under_way() || self.transfer.is_resting(view.now) {
+            return None;
+        }
+        // A node that is the preferred leader of only one place is taken to be that depot's own
+        // machine.
+        let group = self.outbox.group;
+        let is_tied = group.place() == METADATA_GROUP
+            || view.topology.first_slots.get(&preferred_leader) == Some(&1);
+        // A slow node gets little done, so its load can look low. Only an idle place may be transferred
+        // to such a node, because an idle place has no way to measure that the node is fast again.
+        let transferees = fit_to_lead(view, &self.raft, &self.slots)
+            .filter(|node| load == 0 || !view.lags.is_slow_peer(*node))
+            .collect();
+        Some(Lead { group, load, transferees, preferred_leader, is_tied })
+    }
+
+    /// How long the commit that is being timed has taken so far.
+    pub fn pending_commit(&self, now: Moment) -> Option<Duration> {
+        self.tenure.as_ref()?.pending_commit(now)
+    }
+
+    /// The possible transferees when this node is stopping. There are none just after an attempt has
+    /// timed out, because an election costs less than a second timeout.
+    pub fn transferees_before_stop(&self, view: &View) -> impl Iterator<Item = NodeId> {
+        fit_to_lead(view, &self.raft, &self.slots)
+            .filter(|_| !self.transfer.has_just_timed_out(view.now))
+    }
+
+    pub fn transfer_leadership(&mut self, transferee: NodeId) {
+        self.transfer.choose(transferee);
+    }
+
+    pub fn is_transferring(&self) -> bool {
+        self.transfer.is_under_way()
+    }
+
+    pub fn led_place(&self) -> Option<LedPlace> {
+        let (place, term) = (self.outbox.group.place(), self.leading_term()?);
+        Some(LedPlace { place, term, summary: self.place.summary() })
+    }
+
+    pub fn metrics(&self, now: Moment) -> Option<PlaceMetrics> {
+        Some(PlaceMetrics {
+            place: self.outbox.group.place(),
+            term: self.leading_term()?,
+            place_summary: self.place.place_summary(now),
+            hops_per_second: self.tenure.as_ref()?.hops.per_second(now),
+        })
+    }
+
+    /// The index of the last entry that has been applied, and the state after it.
+    pub fn applied(&self) -> (u64, &State) {
+        (self.raft.applied().index, self.place.state())
+    }
+
+    /// The code that the node must keep for this replica's sake.
+    pub fn programs(&self) -> impl Iterator<Item = ProgramHash> + '_ {
+        self.checkpoints.programs().chain(self.place.programs_not_proposed())
+    }
+}

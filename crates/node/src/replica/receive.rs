@@ -1,0 +1,253 @@
+//! Handles a replica's inputs, and filters out the messages that Raft must not see.
+
+use waypoint_machine::ProgramHash;
+use waypoint_map::NodeId;
+use waypoint_place::{Command, Message, Place, PlaceId, SteadyClock, Timestamp};
+
+use super::election::Candidate;
+use super::interface::{Input, Output};
+use super::raft::NUMBER_MAX;
+use super::view::View;
+use super::{Question, Replica};
+use crate::job::{Decoded, Origin, Purpose, Work};
+use crate::packet::{Call, Item, RaftMessage, Snapshot};
+
+impl Replica {
+    /// Call [`Replica::advance`] after any number of inputs.
+    pub fn handle(&mut self, view: &View, input: Input) {
+        match input {
+            Input::Raft { from, term, message, clock } => {
+                self.handle_raft(view, from, term, message, clock);
+            }
+            Input::Question { from, epoch, nonce } => {
+                self.expect_progress(from);
+                self.questions.push((from, Question::Recovery { epoch, nonce }));
+            }
+            Input::Answer { from, epoch, answer } => {
+                if epoch == self.slots.assignment.epoch
+                    && answer.term < NUMBER_MAX
+                    && let Some(term) = self.recovery.handle_answer(from, answer)
+                {
+                    self.raft.take_term_as_voted(term);
+                }
+            }
+            Input::Message { from, term, message } => {
+                self.handle_message(view, from, term, message)
+            }
+            Input::Command { from, call, at, command } => {
+                self.handle_command(view, from, call, at, command);
+            }
+            Input::WhoLeads { from, is_redirect } => self.tell_leader(view, from, is_redirect),
+            Input::WantReceipt { from, number } => {
+                self.questions.push((from, Question::Receipt(number)));
+            }
+
+            Input::Synced(number) => self.raft.handle_synced(number),
+            Input::Permit(permit) => self.outbox.handle_permit(permit),
+            Input::SnapshotSettled(node) => {
+                self.follower(node).into_iter().for_each(|it| it.handle_snapshot_settled());
+            }
+            Input::Stepped(stepped) => {
+                self.place.handle_stepped(view.context(), *stepped);
+                self.request_turn();
+            }
+            Input::Encoded(Purpose::Checkpoint, snapshot) => self.handle_checkpoint(view, snapshot),
+            Input::Encoded(Purpose::Snapshot { to }, snapshot) => {
+                if let Some(follower) = self.followers.iter_mut().find(|it| it.node == to) {
+                    follower.handle_snapshot_encoded(&self.raft, &mut self.outbox, snapshot);
+                }
+            }
+            Input::Decoded(origin, decoded) => self.handle_decoded(view, origin, decoded),
+
+            Input::PeerRestarted(peer) => self.forget_peer(peer),
+            Input::PeerRevived(peer) => {
+                self.expect_progress(peer);
+                self.ask_at = view.now;
+            }
+            Input::PresumedDead(node) => self.stop_waiting_for(view, node),
+            Input::Rerouted(places) => {
+                places.iter().for_each(|place| self.place.handle_rerouted(view.context(), *place));
+                self.request_turn();
+            }
+            Input::Hinted => {
+                if self.place.handle_hints(&view.hints) {
+                    self.request_turn();
+                }
+            }
+            Input::MapConfirmed => self.request_turn(),
+            Input::CheckpointWanted => self.checkpoints.handle_wanted(),
+            Input::Trim(index) => self.trim(index),
+        }
+    }
+
+    fn request_turn(&mut self) {
+        self.tenure.iter_mut().for_each(|tenure| tenure.request_turn());
+    }
+
+    fn expect_progress(&mut self, node: NodeId) {
+        self.follower(node).into_iter().for_each(|follower| follower.expect_progress());
+    }
+
+    /// Forgets what was known about a peer that has restarted, including that it was the leader and
+    /// what it had acknowledged. Those entries may be gone from its disk.
+    pub(super) fn forget_peer(&mut self, peer: NodeId) {
+        let Some(follower) = self.followers.iter_mut().find(|it| it.node == peer) else { return };
+        follower.end_snapshot(&mut self.outbox);
+        self.recovery.handle_peer_restarted(peer);
+        self.raft.forget_peer(peer);
+    }
+
+    fn handle_message(&mut self, view: &View, from: NodeId, term: u64, message: Message) {
+        if self.leading_term().is_none() {
+            return self.tell_leader(view, from, true);
+        }
+        let missing = message.programs().find(|hash| !view.has_program(*hash));
+        if let Some(hash) = missing {
+            return self.park(hash, from, Item::Place { term, message });
+        }
+        self.place.handle_message(view.context(), message);
+        self.request_turn();
+    }
+
+    fn handle_command(
+        &mut self,
+        view: &View,
+        from: NodeId,
+        call: Call,
+        at: PlaceId,
+        command: Command,
+    ) {
+        let is_leading = self.leading_term().is_some();
+        let Some(tenure) = self.tenure.as_mut().filter(|_| is_leading) else {
+            return self.tell_leader(view, from, true);
+        };
+        match command.program().filter(|hash| !view.has_program(*hash)) {
+            Some(hash) => self.park(hash, from, Item::Command { call, at, command }),
+            None => tenure.handle_command(&mut self.place, (from, call), at, command),
+        }
+    }
+
+    fn park(&mut self, hash: ProgramHash, from: NodeId, item: Item) {
+        self.outbox.push(Output::Park(hash, from, Box::new(item)));
+    }
+
+    fn handle_raft(
+        &mut self,
+        view: &View,
+        from: NodeId,
+        term: u64,
+        message: RaftMessage,
+        clock: Option<Timestamp>,
+    ) {
+        if !self.slots.trusted_peers.contains(&from)
+            || !self.recovery.may_acknowledge()
+            || !self.raft.is_possible(term, &message)
+            || !has_readable_records(&message)
+        {
+            return;
+        }
+        self.hear_clock(view, term, &message, clock);
+        if let Some(hash) = self.missing_program(view, &message) {
+            self.awaited_program = Some((hash, view.now));
+            let item = Item::Raft { group: self.outbox.group, term, message, clock: None };
+            return self.park(hash, from, item);
+        }
+        match message {
+            RaftMessage::WantVote { is_pre_vote: true, .. } if self.raft.is_leader() => {
+                if let Some(follower) = self.followers.iter_mut().find(|it| it.node == from) {
+                    follower.expect_progress();
+                    follower.send_heartbeat(view, &self.raft, &mut self.outbox);
+                }
+            }
+            RaftMessage::WantVote { is_pre_vote, last } => {
+                let candidate = Candidate { node: from, term, is_pre_vote, last };
+                self.election.handle_want_vote(view, &mut self.raft, &self.recovery, candidate);
+            }
+            RaftMessage::Snapshot(snapshot) => {
+                if !std::mem::replace(&mut self.is_decoding, true) {
+                    let origin =
+                        Origin { node: from, incarnation: view.node(from).incarnation, term };
+                    let group = self.outbox.group;
+                    self.outbox.push(Output::Job(Work::Decode { group, origin, snapshot }));
+                }
+            }
+            RaftMessage::TimeoutNow if !self.recovery.is_done() => {}
+            _ => self.raft.handle_message(from, term, message),
+        }
+    }
+
+    /// Updates the place's steady clock from a message. The leader's reading is authoritative. A
+    /// replica that has no reading yet accepts any peer's, so the votes that elect it also tell it the
+    /// time.
+    fn hear_clock(
+        &mut self,
+        view: &View,
+        term: u64,
+        message: &RaftMessage,
+        clock: Option<Timestamp>,
+    ) {
+        use RaftMessage::{Append, Heartbeat, TimeoutNow};
+        let is_from_leader = term >= self.raft.term()
+            && matches!(message, Append { .. } | Heartbeat { .. } | TimeoutNow);
+        if let Some(reading) = clock
+            && (is_from_leader || self.outbox.clock.is_none())
+        {
+            self.outbox.clock = Some(SteadyClock { reading, read_at: view.now });
+        }
+    }
+
+    fn missing_program(&self, view: &View, message: &RaftMessage) -> Option<ProgramHash> {
+        let is_missing = |hash: &&ProgramHash| !view.has_program(**hash);
+        match message {
+            // Raft stores nothing from a stale append, and its code may have been freed on every node.
+            RaftMessage::Append { after, .. } if after.index < self.raft.commit() => None,
+            RaftMessage::Append { entries, .. } => {
+                let mut named = entries.iter().flat_map(|entry| &entry.programs);
+                self.awaited_program(view).or_else(|| named.find(is_missing).copied())
+            }
+            RaftMessage::Snapshot(snapshot) => snapshot.programs.iter().find(is_missing).copied(),
+            _ => None,
+        }
+    }
+
+    /// The program for which a Raft message is parked, while it is worth waiting for. A program that a
+    /// stray message referred to may never arrive. The view shows a fetch only from the next round.
+    pub(super) fn awaited_program(&self, view: &View) -> Option<ProgramHash> {
+        let (hash, parked_at) = self.awaited_program?;
+        let is_coming = parked_at == view.now || view.programs_coming.contains(&hash);
+        (is_coming && !view.has_program(hash)).then_some(hash)
+    }
+
+    /// Passes a decoded snapshot to Raft. To Raft, the time spent decoding is just a delay in the
+    /// network.
+    fn handle_decoded(&mut self, view: &View, origin: Origin, decoded: Option<Box<Decoded>>) {
+        self.is_decoding = false;
+        if let Some(decoded) = decoded
+            && origin.incarnation == view.node(origin.node).incarnation
+            && self.slots.trusted_peers.contains(&origin.node)
+            && decoded.programs.iter().all(|hash| view.has_program(*hash))
+            && self.raft.handle_snapshot(origin.node, origin.term, decoded.position)
+        {
+            self.installing = Some(decoded);
+        }
+    }
+
+    /// Every period of activity ends with a checkpoint, so this is also the time to free unused memory.
+    fn handle_checkpoint(&mut self, view: &View, snapshot: Snapshot) {
+        let applied = self.raft.applied().index;
+        if self.checkpoints.handle_encoded(&mut self.outbox, snapshot, applied)
+            && self.checkpoints.is_quiet(view)
+        {
+            self.checkpoints.repack(&mut self.place);
+            self.raft.shrink();
+            self.lazy_follower.shrink();
+            self.outbox.shrink();
+        }
+    }
+}
+
+/// A record that cannot be read must never reach a log, where it would stop the replica for good.
+fn has_readable_records(message: &RaftMessage) -> bool {
+    let RaftMessage::Append { entries, .. } = message else { return true };
+    entries.iter().all(|it| it.data.is_empty() || Place::can_read(&it.data, &it.programs))
+}

@@ -1,0 +1,151 @@
+//! Connects a place to Raft and to the rest of the cluster while this replica leads it.
+//!
+//! A *tenure* is the period in which the place acts as leader. It begins when the empty entry that
+//! starts the Raft term is applied, because all the records of earlier leaders have then been applied
+//! too. It ends when Raft's term or role changes in any way.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use waypoint_map::NodeId;
+use waypoint_place::{Command, Counters, Moment, Place, PlaceId, Ticket};
+
+use super::interface::{Event, Outbox, Output};
+use super::raft::Raft;
+use super::view::View;
+use crate::balance::{self, Load, Meter};
+use crate::disk::Entry;
+use crate::job::Work;
+use crate::metrics::Rate;
+use crate::packet::{Call, Item};
+
+/// A busy place is not transferred again for this many balancing rounds. By then its load has been
+/// measured, and is included in its node's load.
+const ROUNDS_LED_MIN: u32 = 4;
+
+#[derive(Default)]
+pub struct Tenure {
+    pub term: u64,
+    /// Whether the place has had an input since its last turn.
+    wants_turn: bool,
+    /// Commands that the place has yet to reply to.
+    callers: BTreeMap<Ticket, (NodeId, Call)>,
+    /// The same commands by caller, so that a command that is sent again is not queued twice.
+    calls: BTreeSet<(NodeId, Call)>,
+    tickets_issued: u64,
+    /// The one entry whose commit is being timed, and when it was proposed.
+    timed: Option<(u64, Moment)>,
+    pub hops: Rate,
+    /// Measures the work that would move to another node with the leadership.
+    meter: Meter,
+    rounds_led: u32,
+}
+
+impl Tenure {
+    pub fn new(now: Moment, term: u64) -> Tenure {
+        Tenure { term, wants_turn: true, hops: Rate::new(now), ..Tenure::default() }
+    }
+
+    /// Call this after giving the place any input.
+    pub fn request_turn(&mut self) {
+        self.wants_turn = true;
+    }
+
+    /// The nodes that wait for replies.
+    pub fn callers(&self) -> BTreeSet<NodeId> {
+        self.calls.iter().map(|(node, _)| *node).collect()
+    }
+
+    pub fn handle_command(
+        &mut self,
+        place: &mut Place,
+        caller: (NodeId, Call),
+        at: PlaceId,
+        command: Command,
+    ) {
+        if self.calls.insert(caller) {
+            self.tickets_issued += 1;
+            let ticket = Ticket(self.tickets_issued);
+            self.callers.insert(ticket, caller);
+            place.handle_command(ticket, at, command);
+            self.request_turn();
+        }
+    }
+
+    /// Lets the place run its steps, if it has reason to, and proposes their records.
+    pub fn take_turn(
+        &mut self,
+        view: &View,
+        raft: &mut Raft,
+        outbox: &mut Outbox,
+        place: &mut Place,
+    ) {
+        let is_due = || place.next_deadline(view.now).is_some_and(|due| due <= view.now);
+        if !std::mem::take(&mut self.wants_turn) && !is_due() {
+            return;
+        }
+        place.advance(view.context());
+        while let Some(proposal) = place.poll_proposal(view.now) {
+            let programs = proposal.programs.into_iter().collect();
+            raft.propose(&Entry { data: proposal.record, programs, index: 0, term: 0 });
+            self.timed.get_or_insert((raft.last_index(), view.now));
+            outbox.note(Event::Proposed);
+        }
+    }
+
+    /// When the place needs its next turn.
+    pub fn deadline(&self, now: Moment, place: &Place) -> Option<Moment> {
+        if self.wants_turn { Some(now) } else { place.next_deadline(now) }
+    }
+
+    /// Notes that a record has been applied, and returns what leading added to its cost.
+    pub fn note_applied(
+        &mut self,
+        now: Moment,
+        outbox: &mut Outbox,
+        (index, bytes): (u64, usize),
+        counters: Counters,
+    ) -> u64 {
+        self.request_turn();
+        if let Some((_, since)) = self.timed.take_if(|(timed, _)| *timed <= index) {
+            outbox.note(Event::Committed(now.since(since)));
+        }
+        self.hops.count(now, counters.hops);
+        let cost = balance::leader_cost(bytes, counters);
+        self.meter.add(cost);
+        cost
+    }
+
+    /// Ends a balancing round. Returns the place's load, unless it is too soon to know it.
+    pub fn end_round(&mut self, length: Duration) -> Option<Load> {
+        let load = self.meter.end_round(length);
+        self.rounds_led = self.rounds_led.saturating_add(1);
+        (load == 0 || self.rounds_led >= ROUNDS_LED_MIN).then_some(load)
+    }
+
+    /// How long the commit that is being timed has taken so far.
+    pub fn pending_commit(&self, now: Moment) -> Option<Duration> {
+        self.timed.map(|(_, since)| now.since(since))
+    }
+
+    pub fn send_outputs(&mut self, outbox: &mut Outbox, place: &mut Place) {
+        use waypoint_place::Output as FromPlace;
+        while let Some(output) = place.poll_output() {
+            let output = match output {
+                FromPlace::Send { message, is_retry } => {
+                    Output::SendToPlace { term: self.term, message, is_retry }
+                }
+                FromPlace::Reply { ticket, reply } => {
+                    let Some((to, call)) = self.callers.remove(&ticket) else { continue };
+                    self.calls.remove(&(to, call));
+                    Output::Send(to, Item::Reply { call, reply })
+                }
+                FromPlace::Run(step) => Output::Job(Work::Step(outbox.group, step)),
+                FromPlace::ConfirmMap => Output::ConfirmMap,
+                FromPlace::Broadcast(hint) => Output::Broadcast(hint),
+                FromPlace::Hopped(time) => Output::Event(Event::Hopped(time)),
+            };
+            outbox.push(output);
+        }
+    }
+}

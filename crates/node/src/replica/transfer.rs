@@ -1,0 +1,98 @@
+//! Leadership transfer, to a replica (the *transferee*) that `balance` or `node::stop` has chosen.
+//!
+//! Raft brings the transferee's log up to date and then tells it to campaign. The place proposes
+//! nothing meanwhile, so a transfer pauses it for about three disk syncs. Offers that arrive in that
+//! time are dropped, and their senders repeat them as soon as the transferee is serving (see `tenure`).
+
+use waypoint_map::NodeId;
+use waypoint_place::Moment;
+
+use super::interface::{Outbox, Output, Permit};
+use super::raft::{Flow, Raft};
+use super::slots::Slots;
+use super::view::View;
+use crate::schedule::backoff;
+
+#[derive(Default)]
+pub struct Transfer {
+    /// The transferee that has been chosen, until the transfer begins.
+    chosen: Option<NodeId>,
+    /// When the current transfer times out. While this is set, the replica holds a transfer permit.
+    ends_at: Option<Moment>,
+    not_before: Moment,
+    /// How many transfers in a row have timed out in this tenure. A transferee with a slow disk never
+    /// catches up in time, and each attempt pauses the place, so the pause between attempts doubles.
+    timeouts: u32,
+}
+
+impl Transfer {
+    pub fn begin_tenure(&mut self) {
+        (self.chosen, self.timeouts) = (None, 0);
+    }
+
+    pub fn choose(&mut self, transferee: NodeId) {
+        self.chosen = Some(transferee);
+    }
+
+    pub fn is_under_way(&self) -> bool {
+        self.chosen.is_some() || self.ends_at.is_some()
+    }
+
+    /// Whether the last attempt ended so recently that the balancer should not start another.
+    pub fn is_resting(&self, now: Moment) -> bool {
+        now < self.not_before
+    }
+
+    pub fn has_just_timed_out(&self, now: Moment) -> bool {
+        self.timeouts > 0 && self.is_resting(now)
+    }
+
+    /// Begins or ends a transfer, and returns when the current one times out.
+    pub fn advance(
+        &mut self,
+        view: &View,
+        raft: &mut Raft,
+        outbox: &mut Outbox,
+        slots: &Slots,
+        is_leading: bool,
+    ) -> Option<Moment> {
+        if let Some(ends_at) = self.ends_at {
+            let transferee = raft.transferee();
+            if transferee.is_some_and(|node| view.is_alive(node)) && view.now < ends_at {
+                return Some(ends_at);
+            }
+            raft.abort_transfer();
+            self.ends_at = None;
+            outbox.push(Output::ReturnPermit(Permit::Transfer));
+            let earlier = if transferee.is_some() { self.timeouts } else { 0 };
+            self.not_before = view.now + backoff(view.settings.stable_after, earlier);
+            self.timeouts = earlier.saturating_add(u32::from(view.now >= ends_at));
+        }
+        // A transferee can become unfit, or lose its slot, while the transfer waits for a permit.
+        self.chosen
+            .take_if(|node| !is_leading || !fit_to_lead(view, raft, slots).any(|it| it == *node));
+        if let Some(transferee) = self.chosen.take_if(|_| outbox.take_permit(Permit::Transfer)) {
+            raft.transfer_leadership(transferee);
+            self.ends_at = Some(view.now + view.settings.transfer_timeout);
+        }
+        self.ends_at
+    }
+}
+
+/// The other replicas that could take over now. A node that is short of disk could not, because it
+/// would refuse arrivals.
+pub fn fit_to_lead(view: &View, raft: &Raft, slots: &Slots) -> impl Iterator<Item = NodeId> {
+    slots.nodes.iter().copied().filter(|node| {
+        let (state, progress) = (view.node(*node), raft.progress(*node));
+        let Some(alive_since) = state.alive_since.filter(|_| *node != view.me) else {
+            return false;
+        };
+        // In a rolling restart, the transferees of a node that stops have only just come back themselves.
+        let is_stable =
+            alive_since + view.settings.stable_after <= view.now || view.node(view.me).is_stopping;
+        let is_keeping_up =
+            progress.flow == Flow::Replicate || progress.matched == raft.last_index();
+        let is_well = !state.is_stopping && !state.is_short_of_disk && !state.is_disk_hung;
+        is_stable && is_keeping_up && is_well
+    })
+}

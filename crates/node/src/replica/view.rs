@@ -1,0 +1,85 @@
+//! What a replica may know of its node.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use waypoint_machine::{Program, ProgramHash};
+use waypoint_map::{Incarnation, NodeId};
+use waypoint_place::{Backstop, Context, Hints, MapFreshness, Moment, Timestamp};
+
+use crate::disk::Room;
+use crate::lag::Lags;
+use crate::peers::NodeState;
+use crate::settings::Settings;
+use crate::topology::Topology;
+
+/// A copy of the node's state as it was in one round. Replicas on many threads share it, and none
+/// changes it.
+#[derive(Clone)]
+pub struct View {
+    pub me: NodeId,
+    pub incarnation: Incarnation,
+    pub now: Moment,
+    pub wall_clock: Timestamp,
+    pub settings: Arc<Settings>,
+    pub topology: Arc<Topology>,
+    pub map_freshness: MapFreshness,
+    pub backstop: &'static dyn Backstop,
+    pub programs: Arc<HashMap<ProgramHash, Arc<Program>>>,
+    /// The programs that are being fetched, and have needed no retry so far.
+    pub programs_coming: Vec<ProgramHash>,
+    pub hints: Hints,
+    /// This node and its neighbours, in order of id.
+    pub nodes: Vec<(NodeId, NodeState)>,
+    pub lags: Lags,
+    /// The average time that partners take to acknowledge. See `lazy_follower`.
+    pub usual_acknowledgement: Duration,
+    pub pressure: Pressure,
+}
+
+/// What the node is short of. [`Context`] explains the fields.
+#[derive(Clone, Copy, Default)]
+pub struct Pressure {
+    pub disk: Room,
+    pub load_percent: usize,
+    pub is_short_of_room: bool,
+    pub is_impaired: bool,
+    /// Whether log entries take much of the memory that is allowed for them.
+    pub retains_much: bool,
+}
+
+impl View {
+    pub fn node(&self, node: NodeId) -> NodeState {
+        let position = self.nodes.binary_search_by_key(&node, |(id, _)| *id);
+        position.map_or_else(|_| NodeState::default(), |position| self.nodes[position].1)
+    }
+
+    pub fn is_alive(&self, node: NodeId) -> bool {
+        self.node(node).alive_since.is_some()
+    }
+
+    pub fn has_program(&self, hash: ProgramHash) -> bool {
+        self.programs.contains_key(&hash)
+    }
+
+    pub fn context(&self) -> Context<'_> {
+        Context {
+            now: self.now,
+            wall_clock: self.wall_clock,
+            directory: &self.topology.directory,
+            map_freshness: self.map_freshness,
+            programs: &self.programs,
+            backstop: self.backstop,
+            hints: &self.hints,
+            load_percent: self.pressure.load_percent,
+            is_short_of_room: self.pressure.is_short_of_room,
+            is_short_of_disk: self.pressure.disk != Room::Plenty,
+            is_impaired: self.pressure.is_impaired,
+            transit: match self.topology.map.region_of_node(self.me) {
+                Some(_) => self.settings.wide_area_transit,
+                None => Duration::ZERO,
+            },
+        }
+    }
+}

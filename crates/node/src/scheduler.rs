@@ -1,0 +1,432 @@
+//! Runs a node's replicas, on several threads at once if the node is busy.
+//!
+//! Each replica has a *mailbox* of inputs. In each round, the scheduler takes the replicas that have
+//! inputs or a timer that is due, and divides them into *batches*. A batch carries its replicas' inputs
+//! and a [`View`] of the node, so it can run on any thread. It comes back with their outputs, which the
+//! node's own thread carries out. A replica is in one batch at a time, and what arrives for it meanwhile
+//! waits in its mailbox. The busier a replica is, the more inputs it therefore handles at once.
+//!
+//! No replica belongs to a thread. A busy place ends up in a batch of its own, and the other replicas
+//! spread over the remaining threads. The design is that of TiKV's batch system.
+//!
+//! A batch's outputs depend only on what it carries, and not on which thread runs it. So the node's
+//! thread can run a batch itself. It does that if the batch is too small to be worth waking another
+//! thread for, or if it must have every batch back before it goes on ([`Scheduler::recall`]). The
+//! simulator runs batches one at a time, in an order that its seed chooses.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::mem::{replace, take};
+use std::sync::Arc;
+
+use parking_lot::{Mutex, MutexGuard};
+use waypoint_map::NodeId;
+use waypoint_place::Moment;
+
+use crate::disk::{GroupId, WriteNumber};
+use crate::replica::{Input, Load, Output, Permit, Replica, Summary, View};
+use crate::schedule::{Permits, Timers};
+use crate::settings::Settings;
+use crate::writer::{Held, Writer};
+
+pub struct Scheduler {
+    settings: Arc<Settings>,
+    /// By [`GroupId::slot`].
+    mailboxes: Vec<Option<Box<Mailbox>>>,
+    count: usize,
+    /// The replicas that have a reason to run and are in no batch, oldest first.
+    ready: VecDeque<GroupId>,
+    /// The batches that have been given to other threads, by number.
+    running: BTreeMap<u64, Batch>,
+    batches_made: u64,
+    timers: Timers<GroupId>,
+    /// By [`Permit`].
+    permits: [Permits; Permit::ALL.len()],
+    /// The replicas that have applied entries in memory, oldest first.
+    retained: VecDeque<Retained>,
+    /// The sum of all the replicas' loads.
+    load: Load,
+    led: BTreeSet<GroupId>,
+    /// The replicas whose disk cannot be relied on yet. One that has caught up stays here until the
+    /// given batch of writes is synced, because a power cut would lose its new entries.
+    recovering: BTreeMap<GroupId, Option<WriteNumber>>,
+}
+
+struct Mailbox {
+    /// Only one thread runs a replica at a time. The lock lets the node's thread look at it meanwhile.
+    replica: Arc<Mutex<Replica>>,
+    inputs: Vec<Input>,
+    /// Whether the replica has a reason to run, as soon as it is in no batch.
+    is_woken: bool,
+    is_running: bool,
+    /// Peers that have restarted since the replica was put in its batch.
+    restarted: Vec<NodeId>,
+    summary: Summary,
+    is_in_retained: bool,
+    /// The batch of writes that the replica's promises must wait for.
+    last_write: WriteNumber,
+}
+
+/// The replica's entries up to `index` had been applied by `since`, and its log then had this size.
+struct Retained {
+    group: GroupId,
+    index: u64,
+    bytes: usize,
+    since: Moment,
+}
+
+/// Some replicas with their inputs. Clones refer to the same batch.
+#[derive(Clone)]
+pub struct Batch {
+    pub(crate) number: u64,
+    work: Arc<Mutex<Work>>,
+}
+
+struct Work {
+    view: Arc<View>,
+    waiting: Vec<(GroupId, Arc<Mutex<Replica>>, Vec<Input>)>,
+    done: Done,
+}
+
+/// What the replicas of a batch have done.
+#[derive(Default)]
+pub struct Done {
+    /// Each replica, with the number of its outputs and its state afterwards.
+    pub replicas: Vec<(GroupId, usize, Summary)>,
+    pub outputs: Vec<Output>,
+}
+
+impl std::fmt::Debug for Batch {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "Batch({})", self.number)
+    }
+}
+
+impl Batch {
+    /// Runs the replicas, unless that has been done. If another thread is doing it, this waits.
+    pub fn run(&self) {
+        let Work { view, waiting, done } = &mut *self.work.lock();
+        for (id, replica, inputs) in take(waiting) {
+            let mut replica = replica.lock();
+            inputs.into_iter().for_each(|input| replica.handle(view, input));
+            let (summary, before) = (replica.advance(view), done.outputs.len());
+            done.outputs.extend(std::iter::from_fn(|| replica.poll_output()));
+            done.replicas.push((id, done.outputs.len() - before, summary));
+        }
+    }
+
+    pub(crate) fn finish(self) -> Done {
+        self.run();
+        take(&mut self.work.lock().done)
+    }
+}
+
+impl Scheduler {
+    pub fn new(settings: Arc<Settings>) -> Scheduler {
+        let permits = Permit::ALL.map(|permit| match permit {
+            Permit::Checkpoint => Permits::new(settings.checkpoints_max),
+            Permit::Snapshot => Permits::new(settings.snapshots_max),
+            Permit::Transfer => Permits::new(settings.transfers_max),
+        });
+        Scheduler {
+            settings,
+            mailboxes: Vec::new(),
+            count: 0,
+            ready: VecDeque::new(),
+            running: BTreeMap::new(),
+            batches_made: 0,
+            timers: Timers::default(),
+            permits,
+            retained: VecDeque::new(),
+            load: Load::default(),
+            led: BTreeSet::new(),
+            recovering: BTreeMap::new(),
+        }
+    }
+
+    pub fn insert(&mut self, id: GroupId, replica: Replica) {
+        self.mailboxes.resize_with(self.mailboxes.len().max(id.slot() + 1), || None);
+        let earlier = self.mailboxes[id.slot()].replace(Box::new(Mailbox {
+            replica: Arc::new(Mutex::new(replica)),
+            inputs: Vec::new(),
+            is_woken: false,
+            is_running: false,
+            restarted: Vec::new(),
+            summary: Summary::default(),
+            is_in_retained: false,
+            last_write: WriteNumber::default(),
+        }));
+        self.count += 1;
+        assert!(earlier.is_none(), "a node has one replica of a group at most");
+    }
+
+    /// Notes that the replica may have to recover, and that it may promise nothing before everything
+    /// written so far is synced. That includes its stored data, and the map that gives it its slot.
+    pub fn begin_recovery(&mut self, id: GroupId, writer: &Writer) {
+        let Some(mailbox) = self.mailbox(id) else { return };
+        mailbox.last_write = writer.latest();
+        self.recovering.insert(id, None);
+        self.wake(id);
+    }
+
+    /// The replica must be in no batch.
+    pub fn remove(&mut self, id: GroupId, writer: &mut Writer) {
+        let Some(mailbox) = self.mailboxes.get_mut(id.slot()).and_then(Option::take) else {
+            return;
+        };
+        assert!(!mailbox.is_running, "a replica that is running cannot be removed");
+        self.count -= 1;
+        self.load.replace(mailbox.summary.load, Load::default());
+        self.led.remove(&id);
+        self.recovering.remove(&id);
+        self.ready.retain(|ready| *ready != id);
+        self.retained.retain(|retained| retained.group != id);
+        writer.purge_persisted(id);
+        for permit in Permit::ALL {
+            self.permits[permit as usize].forget(id);
+            self.grant(permit);
+        }
+    }
+
+    fn mailbox(&mut self, id: GroupId) -> Option<&mut Mailbox> {
+        self.mailboxes.get_mut(id.slot())?.as_deref_mut()
+    }
+
+    pub fn contains(&self, id: GroupId) -> bool {
+        self.mailboxes.get(id.slot()).is_some_and(Option::is_some)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.count == 0
+    }
+
+    pub fn ids(&self) -> impl Iterator<Item = GroupId> {
+        (0..self.mailboxes.len()).map(GroupId::of_slot).filter(|id| self.contains(*id))
+    }
+
+    /// Locks a replica, which waits if another thread is running it. The replica may not have handled
+    /// its latest inputs, and its latest outputs may not have been carried out.
+    pub fn lock(&self, id: GroupId) -> Option<MutexGuard<'_, Replica>> {
+        Some(self.mailboxes.get(id.slot())?.as_ref()?.replica.lock())
+    }
+
+    /// Changes a replica directly, and makes it run.
+    pub fn update<T>(&mut self, id: GroupId, change: impl FnOnce(&mut Replica) -> T) -> Option<T> {
+        self.wake(id);
+        self.lock(id).map(|mut replica| change(&mut replica))
+    }
+
+    pub fn load(&self) -> Load {
+        self.load
+    }
+
+    /// The groups whose places this node leads.
+    pub fn led(&self) -> &BTreeSet<GroupId> {
+        &self.led
+    }
+
+    pub fn recovering(&self) -> impl ExactSizeIterator<Item = GroupId> {
+        self.recovering.keys().copied()
+    }
+
+    /// Makes the replica run, if this node has it.
+    pub fn wake(&mut self, id: GroupId) {
+        if let Some(mailbox) = self.mailbox(id)
+            && !replace(&mut mailbox.is_woken, true)
+            && !mailbox.is_running
+        {
+            self.ready.push_back(id);
+        }
+    }
+
+    pub fn wake_all(&mut self) {
+        (0..self.mailboxes.len()).for_each(|slot| self.wake(GroupId::of_slot(slot)));
+    }
+
+    /// Gives the replica an input, if this node has it.
+    pub fn post(&mut self, id: GroupId, input: Input) {
+        let Some(mailbox) = self.mailbox(id) else { return };
+        if let Input::PeerRestarted(peer) = input {
+            // The peer's new incarnation is not bound by what the old one said, and must not get what
+            // was meant for the old one. See `is_stale`.
+            mailbox.inputs.retain(|it| !matches!(it, Input::Raft { from, .. } if *from == peer));
+            mailbox.restarted.extend(mailbox.is_running.then_some(peer));
+        }
+        mailbox.inputs.push(input);
+        self.wake(id);
+    }
+
+    pub fn post_to_leaders(&mut self, input: impl Fn() -> Input) {
+        self.led.clone().into_iter().for_each(|id| self.post(id, input()));
+    }
+
+    pub fn handle_synced(&mut self, writer: &Writer) {
+        self.recovering.retain(|_, write| !write.is_some_and(|write| writer.is_synced(write)));
+    }
+
+    /// Wakes the replicas whose timers are due, and those that must free memory.
+    ///
+    /// Applied entries are useful only to a replica that lacks them. While there may be such a replica,
+    /// they are kept until the node's limit on their size or their age is reached.
+    pub fn advance(&mut self, now: Moment) {
+        while let Some(id) = self.timers.pop_due(now) {
+            self.wake(id);
+        }
+        while let Some(Retained { group, index, bytes, .. }) = self.retained.pop_front_if(|it| {
+            self.load.retained_bytes > self.settings.retained_bytes_max
+                || it.since + self.settings.retained_age_max <= now
+        }) {
+            let mailbox = self.mailbox(group).expect("a removed replica retains nothing");
+            mailbox.is_in_retained = false;
+            // This estimate stands until the replica has run.
+            let freed = bytes.min(mailbox.summary.load.retained_bytes);
+            mailbox.summary.load.retained_bytes -= freed;
+            self.load.retained_bytes -= freed;
+            self.post(group, Input::Trim(index));
+        }
+    }
+
+    pub fn next_deadline(&self, now: Moment) -> Option<Moment> {
+        let expiry = self.retained.front().map(|it| it.since + self.settings.retained_age_max);
+        let ready = self.can_start_batch().then_some(now);
+        [ready, self.timers.next_deadline(), expiry].into_iter().flatten().min()
+    }
+
+    pub fn can_start_batch(&self) -> bool {
+        !self.ready.is_empty() && self.running.len() < self.settings.replica_threads.max(1)
+    }
+
+    /// A rough measure of how long the replica will run: one unit for the replica and one for each
+    /// input. A replica that left work over in its last turn will probably use all of its next.
+    fn cost(&self, id: GroupId, now: Moment) -> usize {
+        let mailbox = self.mailboxes[id.slot()].as_ref().expect("a ready replica has a mailbox");
+        let Summary { deadline, load, .. } = mailbox.summary;
+        let is_behind = deadline.is_some_and(|due| due <= now);
+        1 + mailbox.inputs.len() + if is_behind { load.agents_under_way } else { 0 }
+    }
+
+    /// Divides ready replicas into batches. Returns one that the caller must run now, or else gives
+    /// `spawn` those that other threads must run and return to [`Scheduler::take_batch`].
+    pub fn start_batches(&mut self, view: Arc<View>, spawn: impl FnMut(Batch)) -> Option<Batch> {
+        let &Settings { replica_threads, batch_cost_min, batch_cost_max, .. } = &*self.settings;
+        let cost: usize = self.ready.iter().map(|id| self.cost(*id, view.now)).sum();
+        if replica_threads <= 1 || cost < batch_cost_min {
+            return Some(self.make_batch(&view, batch_cost_max));
+        }
+        let count = (cost / batch_cost_min).min(replica_threads - self.running.len());
+        let share = cost.div_ceil(count).min(batch_cost_max);
+        let batches = std::iter::from_fn(|| {
+            let batch = self.can_start_batch().then(|| self.make_batch(&view, share))?;
+            self.running.insert(batch.number, batch.clone());
+            Some(batch)
+        });
+        batches.for_each(spawn);
+        None
+    }
+
+    /// Makes a batch of the replicas that have been ready for longest. It has at least one.
+    pub fn make_batch(&mut self, view: &Arc<View>, cost_max: usize) -> Batch {
+        let (mut waiting, mut total) = (Vec::new(), 0usize);
+        while let Some(&id) = self.ready.front() {
+            total += self.cost(id, view.now);
+            if total > cost_max && !waiting.is_empty() {
+                break;
+            }
+            self.ready.pop_front();
+            let mailbox = self.mailbox(id).expect("a ready replica has a mailbox");
+            (mailbox.is_woken, mailbox.is_running) = (false, true);
+            waiting.push((id, Arc::clone(&mailbox.replica), take(&mut mailbox.inputs)));
+        }
+        self.batches_made += 1;
+        let work = Work { view: Arc::clone(view), waiting, done: Done::default() };
+        Batch { number: self.batches_made, work: Arc::new(Mutex::new(work)) }
+    }
+
+    /// Takes back a batch that another thread has run, unless it was recalled.
+    pub fn take_batch(&mut self, number: u64) -> Option<Batch> {
+        self.running.remove(&number)
+    }
+
+    /// Takes back any one batch, whether or not another thread has run it.
+    pub fn recall(&mut self) -> Option<Batch> {
+        Some(self.running.pop_first()?.1)
+    }
+
+    /// Whether the output concerns a Raft message to or from an incarnation of a peer that has ended
+    /// while the replica was running. Such a message relies on promises that the peer may have forgotten.
+    pub fn is_stale(&mut self, id: GroupId, output: &Output) -> bool {
+        let (peer, item) = match output {
+            Output::Send(peer, item) | Output::SendOnceSynced(peer, item) => (peer, item),
+            Output::Park(_, peer, item) => (peer, &**item),
+            _ => return false,
+        };
+        item.is_raft() && self.mailbox(id).is_some_and(|it| it.restarted.contains(peer))
+    }
+
+    pub fn note_write(&mut self, id: GroupId, number: WriteNumber) {
+        self.mailbox(id).into_iter().for_each(|mailbox| mailbox.last_write = number);
+    }
+
+    pub fn last_write(&mut self, id: GroupId) -> WriteNumber {
+        self.mailbox(id).expect("only a replica of this node has outputs").last_write
+    }
+
+    pub fn await_sync(&mut self, id: GroupId, ready: u64, writer: &mut Writer) {
+        writer.hold(self.last_write(id), Held::Persisted { group: id, ready });
+    }
+
+    pub fn want_permit(&mut self, id: GroupId, permit: Permit) {
+        self.permits[permit as usize].request(id);
+        self.grant(permit);
+    }
+
+    pub fn return_permit(&mut self, id: GroupId, permit: Permit) {
+        self.permits[permit as usize].give_back(id);
+        self.grant(permit);
+    }
+
+    fn grant(&mut self, permit: Permit) {
+        while let Some(id) = self.permits[permit as usize].poll_grant() {
+            self.post(id, Input::Permit(permit));
+        }
+    }
+
+    /// Ends a replica's run, once its outputs have been carried out. Returns the term that it led in
+    /// before.
+    pub fn end_run(
+        &mut self,
+        now: Moment,
+        id: GroupId,
+        summary: Summary,
+        writer: &Writer,
+    ) -> Option<u64> {
+        let mailbox = self.mailboxes[id.slot()].as_mut().expect("a running replica has a mailbox");
+        let before = replace(&mut mailbox.summary, summary);
+        mailbox.is_running = false;
+        mailbox.restarted.clear();
+        mailbox.is_woken |= summary.deadline.is_some_and(|due| due <= now);
+        if mailbox.is_woken {
+            self.ready.push_back(id);
+        } else if let Some(due) = summary.deadline {
+            self.timers.wake_by(id, due);
+        }
+        self.load.replace(before.load, summary.load);
+        if let Some(index) = summary.retained_index
+            && !replace(&mut mailbox.is_in_retained, true)
+        {
+            let bytes = summary.load.retained_bytes;
+            self.retained.push_back(Retained { group: id, index, bytes, since: now });
+        }
+        if summary.has_caught_up
+            && let Some(write) = self.recovering.get_mut(&id)
+            && writer.is_synced(*write.get_or_insert(mailbox.last_write))
+        {
+            self.recovering.remove(&id);
+        }
+        match (before.leading_term, summary.leading_term) {
+            (None, Some(_)) => _ = self.led.insert(id),
+            (Some(_), None) => _ = self.led.remove(&id),
+            _ => {}
+        }
+        before.leading_term
+    }
+}
