@@ -54,6 +54,9 @@ fn oracle_trials() -> Vec<Trial> {
         let name = format!("oracle::random_programs::seed_{seed}");
         trials.push(Trial::test(name, move || compare_random_programs(seed, count)));
     }
+    trials.push(Trial::test("oracle::order_of_sets", move || {
+        (first_seed..first_seed + count).try_for_each(|seed| compare_printed("set_order.py", seed))
+    }));
     trials.into_iter().map(|trial| trial.with_ignored_flag(!has_python)).collect()
 }
 
@@ -64,6 +67,20 @@ fn python(script: &str, arguments: &[String]) -> Result<(), Failed> {
         return Ok(());
     }
     Err(String::from_utf8_lossy(&[run.stdout, run.stderr].concat()).into())
+}
+
+/// Checks the program that a script prints for this seed.
+fn compare_printed(script: &str, seed: u64) -> Result<(), Failed> {
+    let folder = tempfile::tempdir()?;
+    let (script, program) =
+        (repository_path("tests/oracle").join(script), folder.path().join("printed.py"));
+    let source = Command::new(PYTHON).arg(&script).arg(seed.to_string()).output()?.stdout;
+    std::fs::write(&program, source)?;
+    python("expect.py", &["--write".to_owned(), program.display().to_string()])?;
+    let mode = if seed.is_multiple_of(STRIDE) { Mode::Restored } else { Mode::Plain };
+    let describe =
+        |failure: Failed| format!("seed {seed}: {}", failure.message().unwrap_or_default());
+    Ok(compare(&program, mode).map_err(describe)?)
 }
 
 fn compare_random_programs(seed: u64, count: u64) -> Result<(), Failed> {

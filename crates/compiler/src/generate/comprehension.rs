@@ -71,7 +71,7 @@ impl<'a> Generator<'a, '_> {
     }
 
     fn iterator(&mut self, clause: &'a Comprehension) {
-        self.expression(&clause.iter);
+        self.iterable(&clause.iter);
         self.emit(Op::GetIter);
     }
 

@@ -105,7 +105,13 @@ impl<'a> Generator<'a, '_> {
     fn chain(&mut self, compare: &'a ast::ExprCompare, test: impl Fn(&mut Self)) {
         self.expression(&compare.left);
         for (index, (operator, right)) in compare.ops.iter().zip(&compare.comparators).enumerate() {
-            self.expression(right);
+            match (operator, right) {
+                // Its order cannot be seen, so it is built in the quickest way.
+                (ast::CmpOp::In | ast::CmpOp::NotIn, Expr::Set(set)) => {
+                    self.set_by_adding(&set.elts)
+                }
+                _ => self.expression(right),
+            }
             if index + 1 == compare.ops.len() {
                 self.emit(compare_op(*operator));
             } else {

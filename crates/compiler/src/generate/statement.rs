@@ -103,7 +103,7 @@ impl<'a> Generator<'a, '_> {
 
     fn for_loop(&mut self, repeat: &'a ast::StmtFor) {
         let (exhausted, done) = (self.label(), self.label());
-        self.expression(&repeat.iter);
+        self.iterable(&repeat.iter);
         self.emit(Op::GetIter);
         let next = self.frame.code.here();
         self.jump(Op::ForIter, exhausted);

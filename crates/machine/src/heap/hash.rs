@@ -8,6 +8,7 @@
 
 use num_bigint::{BigInt, Sign};
 use num_traits::{Float, ToPrimitive};
+use smallvec::SmallVec;
 use twox_hash::XxHash3_64;
 
 use super::key::{Key, is_simple};
@@ -54,6 +55,8 @@ impl Heap {
             Key::Str(_) | Key::Bytes(_) if demand == Demand::Numeric => None,
             Key::Str(text) => Some(hash_of_bytes(text.as_bytes())),
             Key::Bytes(bytes) => Some(hash_of_bytes(bytes)),
+            // No frozenset remembers its hash, so nested ones could take exponential time.
+            Key::Set(_) if demand == Demand::Numeric && depth > 1 => None,
             Key::Set(members) => self.hash_of_members(members, demand, depth)?,
             // Its receiver counts by identity, so only its function is hashed.
             Key::Compound(class, parts) if class.as_type() == Some(Type::Method) => {
@@ -65,7 +68,7 @@ impl Heap {
             }
             Key::Compound(_, parts) => {
                 self.charge_for_parts(value, parts.len())?;
-                let mut hashes = Vec::with_capacity(parts.len());
+                let mut hashes = SmallVec::<[i64; 8]>::new();
                 for part in parts {
                     let Some(hash) = self.nested_hash(part, demand, depth + 1)? else {
                         return Ok(None);
@@ -91,9 +94,7 @@ impl Heap {
             return Ok(by_identity());
         }
         let name = match self.view(&value)? {
-            View::Int(number) => {
-                return Ok(Some(signed(number < 0, number.unsigned_abs() % MODULUS)));
-            }
+            View::Int(number) => return Ok(Some(hash_of_int(number))),
             View::Float(number) => return Ok(hash_of_float(number).or_else(by_identity)),
             _ if demand == Demand::Numeric => return Ok(None),
             View::Str(text) => text,
@@ -145,6 +146,11 @@ pub fn valid_hash(hash: i64) -> i64 {
 
 fn signed(is_negative: bool, residue: u64) -> i64 {
     valid_hash(if is_negative { -(residue as i64) } else { residue as i64 })
+}
+
+#[inline]
+pub(super) fn hash_of_int(number: i64) -> i64 {
+    signed(number < 0, number.unsigned_abs() % MODULUS)
 }
 
 fn hash_of_big_int(number: &BigInt) -> i64 {

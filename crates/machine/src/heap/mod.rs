@@ -26,7 +26,7 @@ use std::sync::Arc;
 
 pub use ancestry::ANCESTORS_MAX;
 pub use attributes::Access;
-pub use dict::Dict;
+pub use dict::{DUMMY, Dict};
 pub use fuel::{Fuel, count_as_spent, fuel_spent_on_this_thread};
 pub use hash::{Demand, hash_of_tuple, valid_hash};
 pub use identity::{Identities, Identity};

@@ -8,8 +8,8 @@ use super::{Decoder, kind};
 use crate::bytecode::Op;
 use crate::error::{Result, fault};
 use crate::heap::{
-    ANCESTORS_MAX, ByteArray, Class, Complex, Dict, DictPart, Exception, Function, Generator,
-    GeneratorState, Instance, Iter, Lineage, MemoryView, Object, Position, Range,
+    ANCESTORS_MAX, ByteArray, Class, Complex, DUMMY, Dict, DictPart, Exception, Function,
+    Generator, GeneratorState, Instance, Iter, Lineage, MemoryView, Object, Position, Range,
 };
 use crate::types::Type;
 use crate::value::{SHORT_STR_BYTES_MAX, Value};
@@ -50,6 +50,7 @@ impl<'a> Decoder<'a> {
             kind::DICT => Object::Dict(self.dict()?),
             kind::SET => Object::Set(self.set()?),
             kind::FROZEN_SET => Object::FrozenSet(self.set()?),
+            kind::SLOTTED_SET => self.slotted_set(Ok)?,
             kind::RANGE => Object::Range(self.range()?),
             kind::WIDE_RANGE => Object::WideRange([self.value()?, self.value()?, self.value()?]),
             kind::NAN => Object::Nan { is_negative: self.value()? == Value::TRUE },
@@ -96,6 +97,7 @@ impl<'a> Decoder<'a> {
             kind::DICT => Object::Dict(attach(self.dict()?)?),
             kind::SET => Object::Set(attach(self.set()?)?),
             kind::FROZEN_SET => Object::FrozenSet(attach(self.set()?)?),
+            kind::SLOTTED_SET => self.slotted_set(attach)?,
             kind @ (kind::CLASS | kind::CLASS_WITH_LINEAGE) => {
                 let class = self.class(kind)?;
                 Object::Class(Box::new(Class { attributes: attach(class.attributes)?, ..class }))
@@ -149,11 +151,25 @@ impl<'a> Decoder<'a> {
         let keys = keys.ok_or_else(|| fault("a dict has an unknown shape"))?;
         let mut entries = Vec::with_capacity(keys.len());
         self.values(keys.len(), |index, value| entries.push((keys[index], value)))?;
-        Ok(Dict::from_entries(entries))
+        let mut table = Dict::from_entries(entries);
+        table.find_start(0);
+        Ok(table)
     }
 
     fn set(&mut self) -> Result<Dict> {
         self.entries(|_| Ok(Value::NONE))
+    }
+
+    fn slotted_set(&mut self, finish: impl FnOnce(Dict) -> Result<Dict>) -> Result<Object> {
+        let (finger, kind) = (self.input.index()?, self.input.byte()?);
+        let slot = |member| if member == Value::EXHAUSTED { DUMMY } else { (member, Value::NONE) };
+        let slots =
+            (0..self.input.count()?).map(|_| self.value().map(slot)).collect::<Result<_>>()?;
+        match (Dict::from_entries(slots).into_slotted(finger), kind) {
+            (Some(members), kind::SET) => finish(members).map(Object::Set),
+            (Some(members), kind::FROZEN_SET) => finish(members).map(Object::FrozenSet),
+            _ => Err(fault("a set has an impossible number of slots")),
+        }
     }
 
     fn entries(&mut self, value: impl Fn(&mut Self) -> Result<Value>) -> Result<Dict> {
@@ -163,7 +179,9 @@ impl<'a> Decoder<'a> {
             let key = self.value()?;
             entries.push((key, if key.is_unbound() { Value::NONE } else { value(self)? }));
         }
-        Ok(Dict::from_entries(entries))
+        let mut table = Dict::from_entries(entries);
+        table.find_start(0);
+        Ok(table)
     }
 
     fn memory_view(&mut self) -> Result<MemoryView> {

@@ -7,7 +7,7 @@ use super::decode_object::{DICT_PARTS, GENERATOR_STATES};
 use super::{Encoder, kind};
 use crate::error::{Result, fault};
 use crate::heap::{
-    Class, Dict, Exception, Function, Generator, Id, Iter, MemoryView, Object, Range,
+    Class, DUMMY, Dict, Exception, Function, Generator, Id, Iter, MemoryView, Object, Range,
 };
 use crate::value::Value;
 
@@ -45,8 +45,8 @@ impl Encoder<'_> {
             Object::List(items) => self.items(kind::LIST, kind::FLAT_LIST, items),
             Object::Tuple(items) => self.items(kind::TUPLE, kind::FLAT_TUPLE, items),
             Object::Dict(dict) => self.kind(kind::DICT).dict(dict),
-            Object::Set(members) => self.kind(kind::SET).set(members),
-            Object::FrozenSet(members) => self.kind(kind::FROZEN_SET).set(members),
+            Object::Set(members) => self.set(kind::SET, members),
+            Object::FrozenSet(members) => self.set(kind::FROZEN_SET, members),
             Object::Range(range) => self.kind(kind::RANGE).range(*range),
             Object::WideRange(bounds) => self.kind(kind::WIDE_RANGE).values(bounds),
             Object::Nan { is_negative } => {
@@ -136,9 +136,14 @@ impl Encoder<'_> {
         }
     }
 
-    fn set(&mut self, members: &Dict) {
-        self.output.count(members.entries().len());
-        members.entries().iter().for_each(|(member, _)| self.value(*member));
+    fn set(&mut self, kind: u8, members: &Dict) {
+        if let Some(slots) = members.slots() {
+            self.kind(kind::SLOTTED_SET).output.unsigned(slots.finger.into());
+        }
+        self.kind(kind).output.count(members.entries().len());
+        for entry in members.entries() {
+            self.value(if *entry == DUMMY { Value::EXHAUSTED } else { entry.0 });
+        }
     }
 
     fn memory_view(&mut self, view: &MemoryView) {

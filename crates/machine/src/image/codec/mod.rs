@@ -85,6 +85,8 @@ mod kind {
     pub const BYTE_ARRAY: u8 = 29;
     pub const MEMORY_VIEW: u8 = 30;
     pub const COMPLEX: u8 = 31;
+    /// A set or frozenset whose entries are the slots of CPython's table.
+    pub const SLOTTED_SET: u8 = 32;
 
     // A *flat* list or tuple is short, and holds only immediate data, so it is a leaf too. Its
     // count is added to its kind.

@@ -149,7 +149,11 @@ fn scalars() -> Vec<Value> {
 fn objects() -> Vec<Object> {
     let [a, b, c] = [1, 2, 3].map(Value::int);
     let shaped = || Dict::from_entries(vec![(short("a"), a), (Value::object(Id::frozen(0)), b)]);
-    let holed = || Dict::from_entries(vec![(Value::UNBOUND, Value::NONE), (a, Value::NONE)]);
+    let holed = || {
+        let mut table = Dict::from_entries(vec![(Value::UNBOUND, Value::NONE), (a, Value::NONE)]);
+        table.find_start(0);
+        table
+    };
     let (routine, attributes) = (CALLER, c);
     let function =
         Function { routine, defaults: a, keyword_defaults: b, cells: [].into(), attributes };
@@ -191,6 +195,11 @@ fn objects() -> Vec<Object> {
         Object::Dict(holed()),
         Object::Set(holed()),
         Object::FrozenSet(holed()),
+        Object::Set(
+            Dict::from_entries([(a, Value::NONE), crate::heap::DUMMY].repeat(4))
+                .into_slotted(3)
+                .unwrap(),
+        ),
         Object::Range(Range { start: i64::MIN, stop: 5, step: -3 }),
         Object::Slice { start: a, stop: b, step: c },
         Object::DictView { dict: a, part: DictPart::Items },

@@ -15,7 +15,7 @@ const NATIVE_NESTING_MAX: u32 = 3;
 /// A table's iterator keeps its entry in so many low bits of its position.
 pub const ENTRY_BITS: u32 = 32;
 /// Stepping over a removed entry is one comparison.
-const HOLES_PER_FUEL: usize = 16;
+pub const HOLES_PER_FUEL: usize = 16;
 
 #[derive(Clone, Copy, Debug)]
 pub enum Step {

@@ -63,35 +63,44 @@ def _dict_union(left, right):
 
 
 def _combine_sets(symbol, left, right):
-    if symbol == "&":
-        smaller, larger = (left, right) if len(left) < len(right) else (right, left)
-        result = set()
-        for key, _, key_hash in _entries(smaller):
-            if _has_entry(larger, key, key_hash):
-                _put_entry(result, key, None, key_hash)
-    else:
-        result = _apply_to_set(symbol, set(left), right)
-    return result if type(left) is set else frozenset(result)
+    result = _combine_as_set(symbol, left, right)
+    return result if type(left) is set else _frozen(result)
+
+
+def _combine_all_sets(symbol, first, others):
+    return _apply_all_to_set(symbol, _combine_as_set(symbol, first, _plain(others[0])), others[1:], first)
+
+
+def _combine_as_set(symbol, left, right):
+    if left is right and (symbol == "&" or symbol == "|"):
+        return set(left)
+    if symbol == "^":
+        return _apply_to_set(symbol, set(right), left)
+    if symbol == "|" or (symbol == "-" and len(left) // 4 > len(right)):
+        return _apply_to_set(symbol, set(left), right)
+    if symbol == "&" and len(left) >= len(right):
+        left, right = right, left
+    result = set()
+    for key, _, key_hash in _entries(left):
+        if _has_entry(right, key, key_hash) == (symbol == "&"):
+            _put_entry(result, key, None, key_hash)
+    return result
 
 
 def _apply_to_set(symbol, target, other):
     if symbol == "&":
-        common = _combine_sets(symbol, target, other)
-        target.clear()
-        target.update(common)
+        return _replace_members(target, _combine_as_set(symbol, target, other))
+    if target is other:
+        return target if symbol == "|" else _replace_members(target, set())
+    if symbol == "|" and _make_room(target, other):
         return target
     for key, _, key_hash in _entries(other):
         was_removed = symbol != "|" and _remove_entry(target, key, key_hash)
         if symbol != "-" and not was_removed:
             _put_entry(target, key, None, key_hash)
-    return target
+    return _drop_dummies(target) if symbol == "-" else target
 
 
 def _are_disjoint_sets(one, other):
-    return not _combine_sets("&", one, other)
-
-
-def _frozenset_update(members, others):
-    return frozenset(_set_update(members, others, members))
-
+    return not _combine_as_set("&", one, other)
 

@@ -34,6 +34,9 @@ pub const NATIVES: &[Native] = &[
 /// The entries of a dict or a set, in a table of their own.
 pub fn copy_of_table(heap: &Heap, table: Value) -> Result<Dict> {
     let table = heap.dict(table)?;
+    if table.slots().is_some() {
+        return heap.copy_of_slots(table);
+    }
     heap.reserve(table.size_bytes())?;
     heap.charge_for_index(table)?;
     if table.len() == table.entries().len() {
@@ -145,6 +148,11 @@ pub fn view_operator(
         BinaryOp::Xor => "_view_symmetric_difference",
         _ => return Ok(None),
     };
+    // CPython makes a set of the keys as it would of their dict.
+    let left = match machine.heap.object(left)? {
+        Some(&Object::DictView { dict, part: DictPart::Keys }) if op != BinaryOp::And => dict,
+        _ => left,
+    };
     machine.ask(twin, &[left, right]).map(Some)
 }
 
@@ -165,7 +173,7 @@ fn update_method(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     }
 }
 
-pub fn clear(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+fn clear(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [table] = args.exactly()?;
     *machine.heap.dict_mut(table)? = Dict::default();
     Ok(Value::NONE)

@@ -85,8 +85,8 @@ pub fn builtin_iter(machine: &mut Machine, value: Value) -> Result<Option<Value>
 }
 
 fn table_iterator(heap: &mut Heap, class: Type, table: Value) -> Result<Option<Value>> {
-    let size = Value::count(heap.dict(table)?.len());
-    new_iterator(heap, class, table, size, 0).map(Some)
+    let (size, start) = heap.dict(table).map(|table| (table.len(), table.start()))?;
+    new_iterator(heap, class, table, Value::count(size), start as i64).map(Some)
 }
 
 /// The plain value that iterating over this one comes down to, unless the program has a say.

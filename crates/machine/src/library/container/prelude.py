@@ -264,24 +264,29 @@ def _dict_update_resume(target, rest, keywords, result):
 
 
 def _view_union(left, right):
-    return set(left).union(right)
+    result = set(left)
+    result.update(right)
+    return result
 
 
 def _view_difference(left, right):
-    return set(left).difference(right)
+    result = set(left)
+    result.difference_update(right)
+    return result
 
 
 def _is_set_view(value):
     return type(value) is type({}.keys()) or type(value) is type({}.items())
 
 
-def _view_intersection(left, right):
-    if not (_is_set_view(right) or isinstance(right, (set, frozenset))):
-        left, right = right, left
-    elif not _is_set_view(right) and type(left) is type({}.items()):
-        # The items need not be hashable, so they cannot be looked up in a set.
-        left, right = right, left
-    return {member for member in left if member in right}
+def _view_intersection(view, other):
+    if not _is_set_view(view):
+        view, other = other, view
+    if type(other) is set and len(view) <= len(other):
+        return other.intersection(view)
+    if _is_set_view(other) and len(other) > len(view):
+        view, other = other, view
+    return {member for member in other if member in view}
 
 
 def _view_symmetric_difference(left, right):
@@ -289,7 +294,9 @@ def _view_symmetric_difference(left, right):
         # Items that the two share need not be hashable.
         members = {item for item in left if item not in right}
         return members | {item for item in right if item not in left}
-    return set(left).symmetric_difference(right)
+    result = set(left)
+    result.symmetric_difference_update(right)
+    return result
 
 
 # Sets.
@@ -303,48 +310,38 @@ def _set_of(iterable):
     return {item for item in iterable}
 
 
-def _set_update(target, others, result):
+def _set_of_any(iterable):
+    return set(iterable)
+
+
+def _apply_all_to_set(symbol, target, others, model):
     for other in others:
-        if _is_set(other):
-            _apply_to_set("|", target, _plain(other))
-            continue
-        for item in other:
-            target.add(item)
-    return result
+        if _is_set(other) or (type(other) is dict and symbol != "&"):
+            _apply_to_set(symbol, target, _plain(other))
+        elif symbol == "|":
+            for item in other:
+                target.add(item)
+        elif symbol == "-":
+            for item in other:
+                _remove_entry(target, item, None)
+            _drop_dummies(target)
+        elif symbol == "^":
+            _apply_to_set(symbol, target, set(other))
+        else:
+            common = set()
+            for item in other:
+                if _has_entry(target, item, None):
+                    common.add(item)
+                    if len(common) >= len(target):
+                        break
+            _replace_members(target, common)
+    if model is None:
+        return None
+    return target if type(model) is set else _frozen(target)
 
 
-def _set_difference_update(target, others, result):
-    for other in others:
-        if _is_set(other):
-            _apply_to_set("-", target, _plain(other))
-            continue
-        for item in other:
-            target -= {item}
-    return result
-
-
-def _set_intersection_update(target, others, result):
-    for other in others:
-        if _is_set(other):
-            _apply_to_set("&", target, _plain(other))
-            continue
-        common = set()
-        for item in other:
-            if {item} <= target:
-                common.add(item)
-                if len(common) >= len(target):
-                    break
-        target &= common
-    return result
-
-
-def _set_symmetric_difference_update(target, others, result):
-    target ^= set(others[0])
-    return result
-
-
-def _frozenset_method(name, receiver, others):
-    return frozenset(getattr(set(receiver), name)(*others))
+def _intersect_with_all(target, others):
+    _replace_members(target, target.intersection(*others))
 
 
 def _set_is_superset(members, other):
@@ -359,5 +356,10 @@ def _is_disjoint(members, other):
         if item in members:
             return False
     return True
+
+
+def _set_extend(members, iterable):
+    members.update(iterable)
+    return members
 
 

@@ -1,10 +1,10 @@
-//! Sets and frozensets, which iterate in insertion order.
+//! Sets and frozensets.
 //!
-//! The result of an operation has the left operand's members in their order, then the right's. Each
-//! operation is written once, to change a table in place; a new set starts as a copy.
+//! The order of a set of numbers depends on how it was built (see `heap/dict/slots.rs`). So each operation
+//! here, and each twin in the prelude, copies, adds and removes in the same sequence as CPython's.
 
-use super::advance::next_native;
-use super::dict::{clear, copy_of_table};
+use super::advance::{HOLES_PER_FUEL, next_native};
+use super::dict::copy_of_table;
 use super::iterate::native_iterator;
 use crate::bytecode::BinaryOp;
 use crate::error::{Result, key_error, raise};
@@ -18,7 +18,9 @@ pub const NATIVES: &[Native] = &[
     Native::constructor("set()", set),
     Native::method("set.__init__", initialize),
     Native::method("set.add", add),
-    Native::method("set.clear", clear),
+    Native::method("set.clear", |machine, args| {
+        machine.heap.replace_members(args.exactly::<1>()?[0], Dict::default()).map(|()| Value::NONE)
+    }),
     Native::method("set.copy", copy),
     Native::method("set.difference", difference),
     Native::method("set.difference_update", difference_update),
@@ -43,6 +45,26 @@ pub const NATIVES: &[Native] = &[
     Native::method("frozenset.issuperset", is_superset),
     Native::method("frozenset.symmetric_difference", symmetric_difference),
     Native::method("frozenset.union", union),
+    Native::function("_constant_frozenset", constant_frozenset),
+    Native::function("_frozen", |machine, args| frozen(&mut machine.heap, args.exactly::<1>()?[0])),
+    Native::function("_replace_members", |machine, args| {
+        let [set, other] = sets(&machine.heap, args)?;
+        let members = exact_copy(&machine.heap, other)?;
+        machine.heap.replace_members(set, members).map(|()| set)
+    }),
+    Native::function("_drop_dummies", |machine, args| {
+        let [set] = sets(&machine.heap, args)?;
+        machine.heap.drop_dummies(set).map(|()| set)
+    }),
+    // It says whether it has already added the members.
+    Native::function("_make_room", |machine, args| {
+        let [set, table] = args.exactly()?;
+        sets::<1>(&machine.heap, Args { positional: &[set], ..args })?;
+        match is_copy(&machine.heap, set, table)? {
+            true => apply(&mut machine.heap, Operation::Union, set, table).map(|()| Value::TRUE),
+            false => machine.heap.make_room(set, table).map(|()| Value::FALSE),
+        }
+    }),
 ];
 
 /// What one lookup or insertion costs.
@@ -74,16 +96,6 @@ impl Operation {
             Operation::Difference => "-",
             Operation::SymmetricDifference => "^",
         })
-    }
-
-    /// The prelude function that applies it in place, with any iterables.
-    fn twin(self) -> &'static str {
-        match self {
-            Operation::Union => "_set_update",
-            Operation::Intersection => "_set_intersection_update",
-            Operation::Difference => "_set_difference_update",
-            Operation::SymmetricDifference => "_set_symmetric_difference_update",
-        }
     }
 }
 
@@ -127,8 +139,9 @@ pub fn is_subset(heap: &Heap, set: &Dict, other: &Dict) -> Result<bool> {
 /// Whether every member of `set` is in `other`; or, without `inside`, whether none is.
 fn each_is(heap: &Heap, set: &Dict, other: &Dict, inside: bool) -> Result<bool> {
     heap.check_keys_unchanged(set)?;
-    for (member, _) in set.entries() {
-        heap.charge(FUEL_PER_MEMBER)?;
+    for (position, (member, _)) in set.entries().iter().enumerate() {
+        let hole_fuel = usize::from(position.is_multiple_of(HOLES_PER_FUEL));
+        heap.charge(if member.is_unbound() { hole_fuel } else { FUEL_PER_MEMBER })?;
         if !member.is_unbound() && heap.find(other, *member)?.is_some() != inside {
             return Ok(false);
         }
@@ -136,10 +149,13 @@ fn each_is(heap: &Heap, set: &Dict, other: &Dict, inside: bool) -> Result<bool> 
     Ok(true)
 }
 
-/// A set is looked for as the frozenset that it equals.
+/// A set is looked for as the frozenset that it equals, unless its class gives it a hash.
 #[inline]
 fn as_member(heap: &mut Heap, item: Value) -> Result<Value> {
-    if item.as_object().is_none() || !matches!(heap.plain_view(&item)?, View::Set(_)) {
+    if item.as_object().is_none()
+        || !matches!(heap.plain_view(&item)?, View::Set(_))
+        || heap.special(item, "__hash__")?.is_some_and(|it| !it.is_none())
+    {
         return Ok(item);
     }
     heap.allocate(Object::FrozenSet(copy_of_table(heap, heap.plain(item)?)?))
@@ -150,7 +166,64 @@ fn as_set(heap: &Heap, value: Value) -> Result<Option<Value>> {
     Ok(matches!(heap.view(&plain)?, View::Set(_) | View::FrozenSet(_)).then_some(plain))
 }
 
-/// An iterable as a plain set, if that neither needs the program nor uses an iterator up.
+/// The arguments, which must be plain sets.
+fn sets<const N: usize>(heap: &Heap, args: Args<'_>) -> Result<[Value; N]> {
+    let is_set = |value: &Value| matches!(heap.peek(*value), Some(Object::Set(_)));
+    args.exactly()
+        .ok()
+        .filter(|all: &[Value; N]| all.iter().all(is_set))
+        .ok_or_else(|| args.error("needs sets"))
+}
+
+fn new_set(heap: &mut Heap) -> Result<Value> {
+    heap.allocate(Object::Set(Dict::default()))
+}
+
+/// Unlike CPython's copy, this one has every member in the same place.
+fn exact_copy(heap: &Heap, set: Value) -> Result<Dict> {
+    let set = as_set(heap, set)?.ok_or_else(|| heap.expected("a set", set))?;
+    let members = heap.dict(set)?;
+    heap.reserve(members.size_bytes())?;
+    heap.charge_for_index(members).map(|()| members.clone())
+}
+
+fn frozen(heap: &mut Heap, set: Value) -> Result<Value> {
+    heap.allocate(Object::FrozenSet(exact_copy(heap, set)?))
+}
+
+/// A new set, turned into a frozenset if the model is one.
+fn like(heap: &mut Heap, model: Value, set: Value) -> Result<Value> {
+    if matches!(heap.view(&model)?, View::FrozenSet(_))
+        && let Some(object) = heap.object_mut(set)?
+        && let Object::Set(members) = object
+    {
+        *object = Object::FrozenSet(std::mem::take(members));
+    }
+    Ok(set)
+}
+
+/// What CPython's compiler makes of the tuple of constants in a set display. It builds the set twice.
+fn constant_frozenset(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let heap = &mut machine.heap;
+    let (mut members, mut set) = (heap.items(args.exactly::<1>()?[0])?.to_vec(), Value::NONE);
+    for _ in 0..2 {
+        set = heap.allocate(Object::FrozenSet(Dict::default()))?;
+        heap.charge(members.len() * FUEL_PER_MEMBER)?;
+        members.iter().try_for_each(|member| heap.insert(set, *member, Value::NONE).map(drop))?;
+        members = heap.dict(set)?.keys().collect();
+    }
+    Ok(set)
+}
+
+/// A native iterator, if iterating neither needs the program nor uses an iterator up.
+fn fresh_iterator(machine: &mut Machine, iterable: Value) -> Result<Option<Value>> {
+    match machine.heap.object(iterable)? {
+        Some(Object::Iterator(_)) => Ok(None),
+        _ => native_iterator(machine, iterable),
+    }
+}
+
+/// An iterable as a plain set, if [`fresh_iterator`] allows.
 fn operand(machine: &mut Machine, iterable: Value) -> Result<Option<Value>> {
     if let Some(set) = as_set(&machine.heap, iterable)? {
         return Ok(Some(set));
@@ -158,23 +231,22 @@ fn operand(machine: &mut Machine, iterable: Value) -> Result<Option<Value>> {
     if let Some(Object::Iterator(_)) = machine.heap.object(iterable)? {
         return Ok(None);
     }
-    let set = machine.heap.allocate(Object::Set(Dict::default()))?;
+    let set = new_set(&mut machine.heap)?;
     Ok(add_natively(machine, set, iterable)?.is_empty().then_some(set))
+}
+
+/// A set or an exact dict, whose keys CPython reads directly.
+fn as_table(heap: &Heap, value: Value) -> Result<Option<Value>> {
+    if let View::Dict(_) = heap.view(&value)? { Ok(Some(value)) } else { as_set(heap, value) }
 }
 
 /// Adds an iterable's items for as long as that does not need the program. Gives the iterables that are left.
 fn add_natively(machine: &mut Machine, set: Value, iterable: Value) -> Result<Vec<Value>> {
-    if let Some(other) = as_set(&machine.heap, iterable)? {
-        if !machine.have_custom_keys(set, other)? {
-            apply(&mut machine.heap, Operation::Union, set, other)?;
-        } else if machine.heap.dict(set)?.is_empty() {
-            let copy = copy_of_table(&machine.heap, other)?;
-            machine.heap.grow(copy.size_bytes())?;
-            *machine.heap.dict_mut(set)? = copy;
-        } else {
+    if let Some(other) = as_table(&machine.heap, iterable)? {
+        if machine.have_custom_keys(set, other)? && !is_copy(&machine.heap, set, other)? {
             return Ok(vec![other]);
         }
-        return Ok(Vec::new());
+        return apply(&mut machine.heap, Operation::Union, set, other).map(|()| Vec::new());
     }
     let Some(iterator) = native_iterator(machine, iterable)? else { return Ok(vec![iterable]) };
     while let Some(item) = next_native(&mut machine.heap, iterator)? {
@@ -185,11 +257,13 @@ fn add_natively(machine: &mut Machine, set: Value, iterable: Value) -> Result<Ve
     Ok(Vec::new())
 }
 
-fn new_like(heap: &mut Heap, model: Value, members: Dict) -> Result<Value> {
-    match heap.view(&model)? {
-        View::FrozenSet(_) => heap.allocate(Object::FrozenSet(members)),
-        _ => heap.allocate(Object::Set(members)),
-    }
+/// Whether adding one table to a set comes down to copying it.
+fn is_copy(heap: &Heap, set: Value, other: Value) -> Result<bool> {
+    Ok(heap.dict(set)?.is_unused() && !matches!(heap.view(&other)?, View::Dict(_)))
+}
+
+fn copy_as_set(heap: &mut Heap, set: Value) -> Result<Value> {
+    heap.allocate(Object::Set(copy_of_table(heap, set)?))
 }
 
 /// May ask.
@@ -202,93 +276,156 @@ fn combined(
     if machine.have_custom_keys(left, right)? {
         return machine.ask("_combine_sets", &[operation.symbol(), left, right]);
     }
-    let heap = &mut machine.heap;
-    let members = match operation {
-        Operation::Intersection => common_members(heap, left, right)?,
-        Operation::Difference => members_outside(heap, left, right)?,
-        Operation::Union | Operation::SymmetricDifference => {
-            let result = new_like(heap, left, copy_of_table(heap, left)?)?;
-            return apply(heap, operation, result, right).map(|()| result);
-        }
-    };
-    new_like(heap, left, members)
+    let result = combine(&mut machine.heap, operation, left, right)?;
+    like(&mut machine.heap, left, result)
 }
 
-fn apply(heap: &mut Heap, operation: Operation, target: Value, other: Value) -> Result<()> {
-    if operation == Operation::Intersection {
-        *heap.dict_mut(target)? = common_members(heap, target, other)?;
-        return Ok(());
+/// A new set, from two tables without custom keys. The right one is a dict only for a difference.
+fn combine(heap: &mut Heap, operation: Operation, left: Value, right: Value) -> Result<Value> {
+    let sizes = (heap.dict(left)?.len(), heap.dict(right)?.len());
+    let (copied, applied) = match operation {
+        Operation::Union | Operation::Intersection if left == right => {
+            return copy_as_set(heap, left);
+        }
+        // In time proportional to the smaller set, whose `1` or `1.0` is the one kept.
+        Operation::Intersection if sizes.0 < sizes.1 => return filtered(heap, left, right, true),
+        Operation::Intersection => return filtered(heap, right, left, true),
+        Operation::Difference if sizes.0 / 4 <= sizes.1 => {
+            return filtered(heap, left, right, false);
+        }
+        Operation::Union | Operation::Difference => (left, right),
+        Operation::SymmetricDifference => (right, left),
+    };
+    let result = copy_as_set(heap, copied)?;
+    apply(heap, operation, result, applied).map(|()| result)
+}
+
+/// A new set of the members of `source` that are in `other`; or, without `inside`, that are not.
+fn filtered(heap: &mut Heap, source: Value, other: Value, inside: bool) -> Result<Value> {
+    let (members, other) = (heap.dict(source)?, heap.dict(other)?);
+    charge_for_walking(heap, members)?;
+    let mut kept = Vec::new();
+    for position in members.positions() {
+        if heap.find(other, members.entries()[position].0)?.is_some() == inside {
+            kept.push(position);
+        }
     }
-    // A copy, because the two may be the same set.
-    let members = heap.dict(other)?;
-    heap.charge(members.entries().len() * FUEL_PER_MEMBER)?;
-    heap.check_keys_unchanged(members)?;
-    for member in members.keys().collect::<Vec<_>>() {
+    if kept.is_empty() || !heap.starts_slots(members, kept[0])? {
+        return heap.allocate(Object::Set(members.select(kept.iter().copied())));
+    }
+    let kept: Vec<_> = kept.iter().map(|position| members.entries()[*position].0).collect();
+    let result = new_set(heap)?;
+    kept.into_iter().try_for_each(|member| heap.insert(result, member, Value::NONE).map(drop))?;
+    Ok(result)
+}
+
+fn charge_for_walking(heap: &Heap, table: &Dict) -> Result<()> {
+    heap.charge(table.len() * FUEL_PER_MEMBER + table.entries().len() / HOLES_PER_FUEL)?;
+    heap.check_keys_unchanged(table)
+}
+
+/// Moves the members of a new set into another.
+fn take_members(heap: &mut Heap, target: Value, new: Value) -> Result<()> {
+    let members = std::mem::take(heap.dict_mut(new)?);
+    heap.replace_members(target, members)
+}
+
+/// Changes a set by a table. Neither has custom keys, unless this [`is_copy`].
+fn apply(heap: &mut Heap, operation: Operation, target: Value, other: Value) -> Result<()> {
+    match operation {
+        Operation::Intersection => {
+            let common = combine(heap, operation, target, other)?;
+            return take_members(heap, target, common);
+        }
+        Operation::Union if target == other => return Ok(()),
+        _ if target == other => return heap.replace_members(target, Dict::default()),
+        Operation::Union if is_copy(heap, target, other)? => {
+            return heap.replace_members(target, copy_of_table(heap, other)?);
+        }
+        Operation::Union => heap.make_room(target, other)?,
+        _ => {}
+    }
+    let (mut walked, is_difference) = (other, operation == Operation::Difference);
+    if is_difference && heap.dict(other)?.len() / 8 > heap.dict(target)?.len() {
+        walked = target;
+    }
+    charge_for_walking(heap, heap.dict(walked)?)?;
+    for member in heap.dict(walked)?.keys().collect::<Vec<_>>() {
+        if walked == target && heap.find(heap.dict(other)?, member)?.is_none() {
+            continue;
+        }
         let was_removed = operation != Operation::Union && heap.remove(target, member)?.is_some();
-        if operation != Operation::Difference && !was_removed {
+        if !is_difference && !was_removed {
             heap.insert(target, member, Value::NONE)?;
         }
     }
-    Ok(())
+    if is_difference { heap.drop_dummies(target) } else { Ok(()) }
 }
 
-/// In time proportional to the smaller set, whose `1` or `1.0` is the one kept, as in CPython.
-fn common_members(heap: &Heap, left: Value, right: Value) -> Result<Dict> {
-    let (left, right) = (heap.dict(left)?, heap.dict(right)?);
-    let walks_left = left.len() < right.len();
-    let (smaller, larger) = if walks_left { (left, right) } else { (right, left) };
-    heap.charge(smaller.entries().len() * FUEL_PER_MEMBER)?;
-    heap.check_keys_unchanged(smaller)?;
-    let mut common = Vec::new();
-    for own in smaller.positions() {
-        if let Some(position) = heap.find(larger, smaller.entries()[own].0)? {
-            common.push((position, own));
+/// A new set of an iterable's items that are in a set, unless that needs the program.
+fn common_items(machine: &mut Machine, set: Value, iterable: Value) -> Result<Option<Value>> {
+    let Some(iterator) = fresh_iterator(machine, iterable)? else { return Ok(None) };
+    let heap = &mut machine.heap;
+    let common = new_set(heap)?;
+    while let Some(item) = next_native(heap, iterator)? {
+        match heap.find(heap.dict(set)?, item) {
+            Err(error) if error.is_custom_key() => return Ok(None),
+            Ok(None) => continue,
+            found => found.and_then(|_| heap.insert(common, item, Value::NONE))?,
+        };
+        if heap.dict(common)?.len() >= heap.dict(set)?.len() {
+            break;
         }
     }
-    if !walks_left {
-        common.sort_unstable();
-    }
-    Ok(smaller.select(common.iter().map(|(_, own)| *own)))
+    Ok(Some(common))
 }
 
-fn members_outside(heap: &Heap, left: Value, right: Value) -> Result<Dict> {
-    let (left, right) = (heap.dict(left)?, heap.dict(right)?);
-    heap.charge(left.entries().len() * FUEL_PER_MEMBER)?;
-    heap.check_keys_unchanged(left)?;
-    let mut outside = Vec::new();
-    for position in left.positions() {
-        if heap.find(right, left.entries()[position].0)?.is_none() {
-            outside.push(position);
+/// Applies an operation with one iterable. Gives the iterables that are left for the prelude.
+fn apply_natively(
+    machine: &mut Machine,
+    operation: Operation,
+    target: Value,
+    other: Value,
+) -> Result<Vec<Value>> {
+    let table = match operation {
+        Operation::Union => return add_natively(machine, target, other),
+        Operation::Intersection if as_set(&machine.heap, other)?.is_none() => {
+            let Some(common) = common_items(machine, target, other)? else {
+                return Ok(vec![other]);
+            };
+            return take_members(&mut machine.heap, target, common).map(|()| Vec::new());
         }
+        _ => as_table(&machine.heap, other)?
+            .map_or_else(|| operand(machine, other), |it| Ok(Some(it)))?,
+    };
+    match table {
+        Some(table) if !machine.have_custom_keys(target, table)? => {
+            apply(&mut machine.heap, operation, target, table).map(|()| Vec::new())
+        }
+        _ => Ok(vec![other]),
     }
-    Ok(left.select(outside.iter().copied()))
 }
 
-/// Applies an operation with each iterable in turn, and gives `result`. May delegate.
+/// Applies an operation with each iterable in turn. Gives `None` if there is no model, and otherwise the
+/// target, which must be new, in the model's class. May delegate.
 fn apply_all(
     machine: &mut Machine,
     operation: Operation,
     target: Value,
     others: &[Value],
-    result: Value,
+    model: Option<Value>,
 ) -> Result<Value> {
     for (done, other) in others.iter().enumerate() {
-        let mut left_over = if operation == Operation::Union {
-            add_natively(machine, target, *other)?
-        } else if let Some(other) = operand(machine, *other)?
-            && !machine.have_custom_keys(target, other)?
-        {
-            apply(&mut machine.heap, operation, target, other).map(|()| Vec::new())?
-        } else {
-            vec![*other]
-        };
+        let mut left_over = apply_natively(machine, operation, target, *other)?;
         if !left_over.is_empty() {
             left_over.extend(&others[done + 1..]);
             let rest = machine.heap.new_tuple(left_over)?;
-            return machine.delegate(operation.twin(), &[target, rest, result]);
+            let model = model.unwrap_or(Value::NONE);
+            return machine
+                .delegate("_apply_all_to_set", &[operation.symbol(), target, rest, model]);
         }
     }
-    Ok(result)
+    model.map_or(Ok(Value::NONE), |model| like(&mut machine.heap, model, target))
 }
 
 fn receiver_and_others(args: Args<'_>, operation: Operation) -> Result<(Value, &[Value])> {
@@ -302,25 +439,37 @@ fn receiver_and_others(args: Args<'_>, operation: Operation) -> Result<(Value, &
 
 fn updating_method(machine: &mut Machine, args: Args<'_>, operation: Operation) -> Result<Value> {
     let (set, others) = receiver_and_others(args, operation)?;
-    apply_all(machine, operation, set, others, Value::NONE)
+    apply_all(machine, operation, set, others, None)
 }
 
 fn copying_method(machine: &mut Machine, args: Args<'_>, operation: Operation) -> Result<Value> {
     let (set, others) = receiver_and_others(args, operation)?;
-    let heap = &mut machine.heap;
-    if let [other] = others
-        && let Some(other) = as_set(heap, *other)?
-    {
-        return combined(machine, operation, set, other);
-    }
-    if let View::Set(_) = heap.view(&set)? {
-        let result = heap.allocate(Object::Set(copy_of_table(heap, set)?))?;
-        return apply_all(machine, operation, result, others, result);
-    }
-    // The twins change their target, which a frozenset does not allow.
-    let name = heap.new_str(args.name.trim_start_matches("frozenset."))?;
-    let others = heap.new_tuple(others)?;
-    machine.delegate("_frozenset_method", &[name, set, others])
+    let first = match (operation, others.first()) {
+        (Operation::Union, _) | (_, None) => None,
+        (Operation::Difference, Some(first)) => as_table(&machine.heap, *first)?,
+        (Operation::Intersection, Some(first)) => as_set(&machine.heap, *first)?,
+        (Operation::SymmetricDifference, Some(first)) => {
+            let result = machine.ask("_set_of_any", &[*first])?;
+            return apply_all(machine, operation, result, &[set], Some(set));
+        }
+    };
+    let (result, others) = match first {
+        Some(first) if machine.have_custom_keys(set, first)? => {
+            let others = machine.heap.new_tuple(others)?;
+            return machine.delegate("_combine_all_sets", &[operation.symbol(), set, others]);
+        }
+        Some(first) => (combine(&mut machine.heap, operation, set, first)?, &others[1..]),
+        None if operation == Operation::Intersection && !others.is_empty() => {
+            match common_items(machine, set, others[0])? {
+                Some(common) => (common, &others[1..]),
+                None => (copy_as_set(&mut machine.heap, set)?, others),
+            }
+        }
+        None => (copy_as_set(&mut machine.heap, set)?, others),
+    };
+    let is_needed = |other: &Value| operation != Operation::Union || *other != set;
+    let others: Vec<_> = others.iter().copied().filter(is_needed).collect();
+    apply_all(machine, operation, result, &others, Some(set))
 }
 
 fn union(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
@@ -344,6 +493,12 @@ fn update(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 }
 
 fn intersection_update(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    if let [set, others @ ..] = args.any_number()?
+        && others.len() > 1
+    {
+        let others = machine.heap.new_tuple(others)?;
+        return machine.delegate("_intersect_with_all", &[*set, others]);
+    }
     updating_method(machine, args, Operation::Intersection)
 }
 
@@ -357,38 +512,34 @@ fn symmetric_difference_update(machine: &mut Machine, args: Args<'_>) -> Result<
 
 fn set(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let ([], [iterable]) = args.bind([], [""])?;
-    let set = machine.heap.allocate(Object::Set(Dict::default()))?;
+    let set = new_set(&mut machine.heap)?;
     let Some(iterable) = iterable else { return Ok(set) };
     match add_natively(machine, set, iterable)?[..] {
         [] => Ok(set),
-        [all] => machine.delegate("_set_of", &[all]),
+        [all] if as_table(&machine.heap, all)?.is_none() => machine.delegate("_set_of", &[all]),
         ref left_over => {
             let rest = machine.heap.new_tuple(left_over)?;
-            machine.delegate("_set_update", &[set, rest, set])
+            machine.delegate("_apply_all_to_set", &[Operation::Union.symbol(), set, rest, set])
         }
     }
 }
 
 fn frozenset(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let ([], [iterable]) = args.bind([], [""])?;
-    let set = machine.heap.allocate(Object::FrozenSet(Dict::default()))?;
-    let left_over = match iterable {
-        Some(same) if matches!(machine.heap.view(&same)?, View::FrozenSet(_)) => return Ok(same),
-        Some(iterable) => add_natively(machine, set, iterable)?,
-        None => Vec::new(),
-    };
-    if left_over.is_empty() {
-        return Ok(set);
+    if let Some(same) = iterable
+        && matches!(machine.heap.view(&same)?, View::FrozenSet(_))
+    {
+        return Ok(same);
     }
-    let members = machine.heap.allocate(Object::Set(copy_of_table(&machine.heap, set)?))?;
-    let rest = machine.heap.new_tuple(left_over)?;
-    machine.delegate("_frozenset_update", &[members, rest])
+    let model = machine.heap.allocate(Object::FrozenSet(Dict::default()))?;
+    let set = new_set(&mut machine.heap)?;
+    apply_all(machine, Operation::Union, set, iterable.as_slice(), Some(model))
 }
 
 fn initialize(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let ([set], [iterable]) = args.bind([""], [""])?;
-    *machine.heap.dict_mut(set)? = Dict::default();
-    apply_all(machine, Operation::Union, set, iterable.as_slice(), Value::NONE)
+    machine.heap.replace_members(set, Dict::default())?;
+    apply_all(machine, Operation::Union, set, iterable.as_slice(), None)
 }
 
 fn add(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
@@ -399,8 +550,10 @@ fn add(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 
 fn copy(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [set] = args.exactly()?;
-    let members = copy_of_table(&machine.heap, set)?;
-    new_like(&mut machine.heap, set, members)
+    match machine.heap.view(&set)? {
+        View::FrozenSet(_) => Ok(set),
+        _ => copy_as_set(&mut machine.heap, set),
+    }
 }
 
 fn discard(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
@@ -416,23 +569,22 @@ fn remove(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     machine.remove_key(set, member)?.map(|_| Value::NONE).ok_or_else(|| key_error(item))
 }
 
-/// Takes the oldest member. That leaves a run of holes at the front, so the first of them notes
-/// how long the run is, which keeps emptying a set linear. The note is only a hint: an image may
-/// drop it, so skipping is free of charge.
+/// Takes the oldest member, or in a slotted set the next one from where the last was taken.
 fn pop(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [set] = args.exactly()?;
-    let entries = machine.heap.dict(set)?.entries();
-    let hint = entries.first().filter(|(key, _)| key.is_unbound()).and_then(|hole| hole.1.as_int());
-    let mut candidates = hint.unwrap_or(0) as usize..entries.len();
-    let Some(position) = candidates.find(|position| !entries[*position].0.is_unbound()) else {
+    let members = machine.heap.dict(set)?;
+    if members.is_empty() {
         return Err(raise(Type::KeyError, "pop from an empty set"));
-    };
+    }
+    let entries = members.entries();
+    let start = (members.start() + members.finger() as usize) % entries.len();
+    let positions = (start..entries.len()).chain(0..start);
+    let skipped = positions.take_while(|position| entries[*position].0.is_unbound()).count();
+    machine.heap.charge(skipped / HOLES_PER_FUEL)?;
+    let position = (start + skipped) % entries.len();
     let member = entries[position].0;
     machine.heap.remove_at(set, position)?;
-    let members = machine.heap.dict_mut(set)?;
-    if members.entries().first().is_some_and(|(key, _)| key.is_unbound()) {
-        members.set_value_at(0, Value::count(position));
-    }
+    machine.heap.dict_mut(set)?.set_finger(position as u32 + 1);
     Ok(member)
 }
 

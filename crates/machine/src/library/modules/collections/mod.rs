@@ -13,7 +13,7 @@ const FUEL_PER_ITEM: usize = 4;
 
 pub const NATIVES: &[Native] = &[
     Native::function("collections.tally", tally),
-    Native::function("collections.stored_key", stored_key),
+    Native::function("collections.move_to_end", move_to_end),
 ];
 
 /// `tally(counter, items)` counts a list or a tuple for as long as that needs no help from the
@@ -46,9 +46,16 @@ fn tally(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     Ok(Value::count(counted))
 }
 
-/// `stored_key(dict, key)`: the dict's own key that equals this one.
-fn stored_key(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
-    let [dict, key] = args.exactly()?;
+/// `move_to_end(dict, key, last)`
+fn move_to_end(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [dict, key, last] = args.exactly()?;
+    if !matches!(machine.heap.view(&dict)?, View::Dict(_)) {
+        return Err(args.error("needs a dict"));
+    }
     let position = machine.find_key(dict, key)?.ok_or_else(|| key_error(key))?;
-    Ok(machine.heap.dict(dict)?.entries()[position].0)
+    match last {
+        Value::TRUE => machine.heap.move_to_back(dict, position)?,
+        _ => machine.heap.move_to_front(dict, position)?,
+    }
+    Ok(Value::NONE)
 }

@@ -1,6 +1,6 @@
 # `OrderedDict`. Every dict keeps its order, so this adds only what a dict lacks or prints otherwise.
 
-_stored_key = _native("collections.stored_key")
+_move_to_end = _native("collections.move_to_end")
 
 _ABSENT = object()
 
@@ -88,17 +88,7 @@ class OrderedDict(dict):
         return key, entries.pop(key)
 
     def move_to_end(self, key, last=True):
-        entries = _plain(self)
-        # The stored key may differ from an equal one that was given, as 1 does from 1.0.
-        key = _stored_key(entries, key)
-        value = entries.pop(key)
-        if last:
-            entries[key] = value
-        else:
-            rest = entries.copy()
-            entries.clear()
-            entries[key] = value
-            entries.update(rest)
+        _move_to_end(_plain(self), key, bool(last))
 
     def keys(self):
         return _Keys(dict.keys(self))

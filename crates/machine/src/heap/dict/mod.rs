@@ -9,12 +9,17 @@
 //! The snapshot of a *custom key*, which the program's `__hash__` hashes, is the number that it gave. So
 //! saving, restoring and copying a table never call the program.
 //!
+//! A set of numbers is not in insertion order: see [`slots`].
+//!
 //! Comparing keys needs the heap, so the operations that do are the heap's.
+
+mod slots;
 
 use std::sync::OnceLock;
 
 use hashbrown::HashTable;
 
+pub use self::slots::DUMMY;
 use super::key::{hash_str, is_simple};
 use super::{Demand, ENTRY_BYTES, Heap, OBJECT_BYTES, Object, VALUE_BYTES, View};
 use crate::error::{Cause, Result, unsupported};
@@ -28,6 +33,7 @@ const NEW_KEY_FUEL: usize = 2;
 #[derive(Clone, Debug, Default)]
 pub struct Dict {
     /// A removed entry leaves a hole, with an unbound key, so that iterators keep their place.
+    /// Unless the table is slotted, the value of a hole at the very start says how many holes are there.
     entries: Vec<(Value, Value)>,
     holes: u32,
     /// Whether some key may equal a value with other bits, as `1.0` equals `1`.
@@ -43,6 +49,8 @@ struct Extra {
     snapshots: Vec<Value>,
     /// How many of the snapshots are integers.
     custom_keys: usize,
+    /// Only for a slotted set.
+    slots: Option<slots::Slots>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -70,6 +78,23 @@ impl Dict {
             has_complex_keys |= !key.is_unbound() && !is_simple(*key);
         }
         Dict { entries, holes, has_complex_keys, extra: OnceLock::new() }
+    }
+
+    /// The position of the first entry that is not a hole, unless the table is slotted. This is what lets
+    /// a table serve as a queue.
+    #[inline]
+    pub fn start(&self) -> usize {
+        let first = self.entries.first().filter(|(key, _)| key.is_unbound());
+        first.and_then(|(_, holes)| holes.as_int()).map_or(0, |holes| holes as usize)
+    }
+
+    /// Brings [`Dict::start`] up to date, given that there are only holes before `from`.
+    #[inline]
+    pub fn find_start(&mut self, from: usize) {
+        let holes = self.entries[from..].iter().take_while(|(key, _)| key.is_unbound()).count();
+        if from + holes > 0 {
+            self.entries[0].1 = Value::count(from + holes);
+        }
     }
 
     /// Returns `None` unless there is one for each entry, and `None` for each hole.
@@ -217,8 +242,15 @@ impl Dict {
             let found = index.find_entry(widen(hash), |each| each.position as usize == position);
             found.map(|entry| entry.remove()).ok();
         }
+        let is_first = position == self.start();
         let (_, value) =
             std::mem::replace(&mut self.entries[position], (Value::UNBOUND, Value::NONE));
+        if let Some(slots) = self.extra.get_mut().and_then(|extra| extra.slots.as_mut()) {
+            slots.dummies += 1;
+            self.entries[position] = DUMMY;
+        } else if is_first {
+            self.find_start(position);
+        }
         self.holes += 1;
         if let Some(snapshot) = self.snapshot_at(position) {
             let extra = self.extra_mut();
@@ -236,6 +268,7 @@ impl Dict {
         }
         if let Some(extra) = self.extra.get_mut() {
             extra.snapshots.truncate(self.entries.len());
+            extra.slots = None;
         }
     }
 }
@@ -261,6 +294,9 @@ impl Heap {
 
     #[inline(never)]
     fn find_bits_by_index(&self, dict: &Dict, key: Value) -> Option<usize> {
+        if let Some(found) = dict.find_by_slot(key) {
+            return found;
+        }
         let hash = self.hash_key(key).ok()?;
         let index = dict.index().or_else(|| self.build_index(dict).ok())?;
         let is_key =
@@ -342,7 +378,13 @@ impl Heap {
         [key, value, hashed]: [Value; 3],
         snapshot: Option<Value>,
     ) -> Result<()> {
-        let dict = self.dict(table)?;
+        let mut dict = self.dict(table)?;
+        if value.is_none() && (dict.entries.is_empty() || dict.slots().is_some()) {
+            if self.add_to_slot(table, [key, hashed], snapshot)? {
+                return Ok(());
+            }
+            dict = self.dict(table)?;
+        }
         if dict.is_due_for_compaction() {
             self.charge_for_index(dict)?;
         }
@@ -453,10 +495,56 @@ impl Heap {
         let is_dict = matches!(self.view(&table)?, View::Dict(_));
         let dict = self.dict_mut(table)?;
         let value = dict.remove_at(position, hash);
-        if !is_dict {
+        if !is_dict && dict.slots().is_none() {
             dict.drop_trailing_holes();
         }
         Ok(value)
+    }
+
+    /// Makes an entry of a dict the last.
+    pub fn move_to_back(&mut self, table: Value, position: usize) -> Result<()> {
+        let dict = self.dict(table)?;
+        let (key, snapshot) = (dict.entries[position].0, dict.snapshot_at(position));
+        let hashed = snapshot.filter(|it| is_simple(*it)).unwrap_or(key);
+        let value = self.remove_at(table, position)?;
+        self.add_entry(table, [key, value, hashed], snapshot)
+    }
+
+    /// Makes an entry of a dict the first. Where there is no hole to move it to, it leaves room for more.
+    pub fn move_to_front(&mut self, table: Value, mut position: usize) -> Result<()> {
+        let dict = self.dict(table)?;
+        if dict.start() == 0 {
+            self.charge(dict.entries.len())?;
+            self.charge_for_index(dict)?;
+            let room = dict.len() / 2 + 1;
+            position = room + dict.positions().take_while(|at| *at < position).count();
+            let mut spread = dict.select(dict.positions());
+            spread
+                .entries
+                .splice(..0, std::iter::repeat_n((Value::UNBOUND, Value::count(room)), room));
+            spread.holes = room as u32;
+            if !spread.snapshots().is_empty() {
+                spread.extra_mut().snapshots.splice(..0, std::iter::repeat_n(Value::NONE, room));
+            }
+            self.grow(spread.size_bytes())?;
+            *self.dict_mut(table)? = spread;
+        }
+        let dict = self.dict(table)?;
+        let hash = dict.index().map(|_| self.hash_at(dict, position)).transpose()?;
+        let dict = self.dict_mut(table)?;
+        let front = dict.start() - 1;
+        dict.entries[0].1 = Value::count(front);
+        dict.entries.swap(front, position);
+        if !dict.snapshots().is_empty() {
+            dict.extra_mut().snapshots.swap(front, position);
+        }
+        if let (Some(index), Some(hash)) = (dict.index_mut(), hash)
+            && let Some(indexed) =
+                index.find_mut(widen(hash), |it| it.position as usize == position)
+        {
+            indexed.position = front as u32;
+        }
+        Ok(())
     }
 
     /// For an operation that looks one table's keys up in another. CPython would use their old hashes.
