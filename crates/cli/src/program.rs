@@ -1,11 +1,55 @@
 //! Builds a program, for the commands that start agents.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use waypoint_compiler::{BuildError, Sources};
 use waypoint_machine::{Budget, Module, Program};
 
 use crate::error::Error;
+
+/// Where a program's imports are looked for, after its own directory.
+#[derive(clap::Args)]
+pub struct ImportPaths {
+    /// Also import from this directory, before the active virtual environment. May be repeated
+    #[arg(long = "import-path", value_name = "DIR")]
+    directories: Vec<PathBuf>,
+}
+
+impl ImportPaths {
+    pub fn sources(&self, file: &Path) -> Result<Sources, Error> {
+        if let Some(missing) = self.directories.iter().find(|directory| !directory.is_dir()) {
+            return Err(Error::Input(format!(
+                "--import-path {} is not a directory",
+                missing.display()
+            )));
+        }
+        let environment = std::env::var_os("VIRTUAL_ENV").filter(|root| !root.is_empty());
+        let installed = environment.map(|root| installed_in(Path::new(&root))).unwrap_or_default();
+        Ok(Sources::at(file).with_import_paths(self.directories.iter().cloned().chain(installed)))
+    }
+}
+
+/// A virtual environment's `site-packages`, and the directories that its `.pth` files add.
+fn installed_in(environment: &Path) -> Vec<PathBuf> {
+    let entries = |directory: &Path| {
+        let mut paths = Vec::from_iter(
+            directory.read_dir().into_iter().flatten().flatten().map(|it| it.path()),
+        );
+        paths.sort();
+        paths
+    };
+    let mut directories = Vec::new();
+    for packages in entries(&environment.join("lib")).iter().map(|it| it.join("site-packages")) {
+        directories.push(packages.clone());
+        for file in entries(&packages).iter().filter(|it| it.extension() == Some("pth".as_ref())) {
+            let lines = std::fs::read_to_string(file).unwrap_or_default();
+            directories
+                .extend(lines.lines().filter(|it| !it.is_empty()).map(|it| packages.join(it)));
+        }
+    }
+    directories.retain(|directory| directory.is_dir());
+    directories
+}
 
 pub struct Built {
     pub modules: Vec<Module>,
@@ -14,11 +58,11 @@ pub struct Built {
 
 /// Gives `print` what the top levels printed, even if one of them failed.
 pub fn build(
-    file: &Path,
+    sources: &Sources,
     budget: Budget,
     print: impl FnOnce(&str) -> Result<(), Error>,
 ) -> Result<Built, Error> {
-    let built = waypoint_compiler::build(&Sources::at(file), budget);
+    let built = waypoint_compiler::build(sources, budget);
     if let Ok(waypoint_compiler::Built { output, .. }) | Err(BuildError::Failed { output, .. }) =
         &built
     {

@@ -1,24 +1,48 @@
-//! Builds a program: runs the top level of each of its modules once, and freezes what it leaves.
+//! Builds a program: runs its top levels in one machine, in Python's order, and freezes what they leave.
 //!
-//! A module is built after those that it imports, and sees the changes that earlier top levels have
-//! made to them. That is not the order in which Python runs top levels. The order of their output is
-//! put right afterwards, and `order` refuses a program in which anything else could differ. A failure
-//! is put right too: an empty module stands in for a sibling that failed, and the build fails where
-//! the output first imports it.
+//! The machine asks for each module when an `import` first reaches it. So a module ships only if it was
+//! imported, or if a function might import it.
+//!
+//! The modules that only functions name are imported *early*, after the main module's top level, so that
+//! no agent has to run their top levels. If one fails there, or changes the state of the program's other
+//! modules, the build starts again without running it. Its code ships, and its top level runs in each
+//! agent that reaches the `import`, just as it would in Python.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeSet, VecDeque};
 use std::path::PathBuf;
-use std::sync::{Mutex, PoisonError};
+use std::rc::Rc;
+use std::sync::LazyLock;
 
-use waypoint_machine::bytecode::Unit;
-use waypoint_machine::{Budget, Failure, Machine, Module, ModuleError, Output, Stop};
+use waypoint_machine::bytecode::{Origin, Unit};
+use waypoint_machine::{
+    Answer, Budget, Failure, MODULES_MAX, Machine, Module, ModuleError, Output, Stop,
+};
 
-use crate::load::load;
-use crate::unit::Compiled;
-use crate::{Diagnostics, Sources, order};
+use crate::imports::Import;
+use crate::load::{COMPILED_PRELUDE, Loader, with_deep_stack};
+use crate::unit::{Compiled, package_of, parent_of};
+use crate::{Diagnostics, Sources, standard};
 
-/// The library is the same for every program, so a process builds each of its modules once.
-static LIBRARY: Mutex<BTreeMap<String, Module>> = Mutex::new(BTreeMap::new());
+/// What each module of the library adds to the budget, so that a program's small one cannot break it.
+const LIBRARY_BUDGET: Budget = Budget { fuel: 5_000_000, memory_bytes: 1 << 20 };
+/// After so many attempts, none of the program's own modules is imported early.
+const ATTEMPTS_MAX: usize = 8;
+/// The library's functions import these in too many places to tell whether the program will get there.
+const ALWAYS_IMPORTED_EARLY: [&str; 3] = ["warnings", "linecache", "copyreg"];
+/// A module that mentions one of these may compute the names that it imports.
+const COMPUTED_IMPORTS: [&str; 2] = ["__import__", "import_module"];
+
+static PRELUDE: LazyLock<Vec<Module>> = LazyLock::new(|| {
+    let build = || -> Result<_, BuildError> {
+        let mut machine =
+            Machine::top_level(&[], COMPILED_PRELUDE.unit.clone(), Budget::default())?;
+        match machine.run() {
+            Stop::Built => Ok(machine.freeze()?),
+            stop => Err(BuildError::Failed { output: String::new(), failure: failure(stop) }),
+        }
+    };
+    build().unwrap_or_else(|error| panic!("the prelude does not build: {error}"))
+});
 
 pub struct Built {
     /// In the order that `Program::link` wants: the prelude first and the main module last.
@@ -40,193 +64,257 @@ pub enum BuildError {
     /// The machine refused a module's code, or could not freeze its values.
     #[error(transparent)]
     Module(#[from] ModuleError),
+    #[error("the program needs more than {} modules", MODULES_MAX / 2)]
+    TooManyModules,
     #[error("cannot start the compiler's thread: {0}")]
     Thread(std::io::Error),
 }
 
-/// Compiles one file that imports only the library, and runs nothing.
+/// Compiles one file, and runs nothing.
 pub fn compile(file: &str, source: &str) -> Result<Unit, BuildError> {
-    Ok(load(&Sources::single(file, source))?.main.unit)
-}
-
-/// Compiles every file of a program, and runs nothing.
-pub fn check(sources: &Sources) -> Result<(), BuildError> {
-    load(sources).map(drop)
+    with_deep_stack(|| Ok(Loader::new(&Sources::single(file, source))?.main.unit.clone()))
 }
 
 pub fn build(sources: &Sources, budget: Budget) -> Result<Built, BuildError> {
-    build_with(sources, budget, run)
+    with_deep_stack(|| {
+        let mut loader = Loader::new(sources)?;
+        let builder = Builder::finished(&mut loader, budget)?;
+        Ok(Built { modules: builder.freeze()?, output: builder.output })
+    })
 }
 
-/// Like [`build`], but `drive` runs the main module's top level to its end. It may replace the
-/// machine with a restored one, if it first moves the old one's output to the vector.
-pub fn build_with(
-    sources: &Sources,
-    budget: Budget,
-    drive: impl FnOnce(&mut Machine, &mut Vec<Output>) -> Stop,
-) -> Result<Built, BuildError> {
-    let loaded = load(sources)?;
-    let prelude = library(&loaded.prelude, &[])?;
-    let mut builder =
-        Builder { prelude, built: BTreeMap::new(), in_order: Vec::new(), unheard: Vec::new() };
-    for compiled in dependencies(&loaded.main) {
-        builder.add(compiled, budget)?;
-    }
-    let mut modules = builder.modules_before(&loaded.main);
-    let (main, mut printed) = builder.top_level(&loaded.main, budget, drive)?;
-    // A file that only a function imports has run all the same.
-    if main.is_ok() {
-        printed.extend(builder.unheard.iter().rev().map(|each| Output::Import(each.name.clone())));
-    }
-    let mut output = String::new();
-    let built: Vec<Module> = modules.iter().chain(&main).cloned().collect();
-    if let Err(failure) = order::check(&loaded.main, &built) {
-        return Err(BuildError::Failed { output, failure });
-    }
-    match builder.splice(printed, &mut output).and(main) {
-        Ok(main) => modules.push(main),
-        Err(failure) => return Err(BuildError::Failed { output, failure }),
-    }
-    Ok(Built { modules, output })
+/// The same program, in which only the library's top levels have run. With `Machine::for_top_level`, a
+/// test can then run the program's own one instruction at a time.
+pub fn build_library_only(sources: &Sources, budget: Budget) -> Result<Vec<Module>, BuildError> {
+    with_deep_stack(|| {
+        let mut loader = Loader::new(sources)?;
+        let whole = Builder::finished(&mut loader, budget)?;
+        let mut builder = Builder::new(&loader, budget)?;
+        for compiled in &whole.added[1..] {
+            builder.add(compiled.clone())?;
+        }
+        for unit in whole.added.iter().map(|it| &it.unit).filter(|it| it.origin != Origin::Program)
+        {
+            builder
+                .call(&mut loader, "_import", &[&unit.name])?
+                .map_err(|it| builder.failed(it))?;
+        }
+        builder.freeze()
+    })
 }
 
-fn run(machine: &mut Machine, _: &mut Vec<Output>) -> Stop {
-    machine.run()
-}
+/// How a run of the machine ended.
+type Outcome = Result<(), Box<Failure>>;
 
+/// One attempt at a build.
 struct Builder {
-    prelude: Module,
-    built: BTreeMap<String, Module>,
-    /// The same modules, in the order in which they were built.
-    in_order: Vec<Module>,
-    /// The output of each sibling that no import has yet claimed.
-    unheard: Vec<Sibling>,
+    machine: Machine,
+    /// The modules that the machine has, with the main one first.
+    added: Vec<Rc<Compiled>>,
+    output: String,
 }
-
-struct Sibling {
-    name: String,
-    printed: Vec<Output>,
-    failure: Option<Box<Failure>>,
-}
-
-/// How a top level ended.
-type Outcome<T> = Result<T, Box<Failure>>;
 
 impl Builder {
-    fn add(&mut self, compiled: &Compiled, budget: Budget) -> Result<(), BuildError> {
-        let name = compiled.unit.name.clone();
-        let module = if compiled.unit.is_library {
-            library(compiled, &self.modules_before(compiled))?
-        } else {
-            let (module, printed) = self.top_level(compiled, budget, run)?;
-            let failure = module.as_ref().err().cloned();
-            self.unheard.push(Sibling { name: name.clone(), printed, failure });
-            module.or_else(|_| self.stand_in(&name))?
-        };
-        self.in_order.push(module.clone());
-        self.built.insert(name, module);
+    fn new(loader: &Loader, budget: Budget) -> Result<Builder, BuildError> {
+        let machine = Machine::top_level(&PRELUDE, loader.main.unit.clone(), budget)?;
+        Ok(Builder { machine, added: vec![loader.main.clone()], output: String::new() })
+    }
+
+    fn finished(loader: &mut Loader, budget: Budget) -> Result<Builder, BuildError> {
+        let mut left_to_agents = BTreeSet::new();
+        loop {
+            let mut builder = Builder::new(loader, budget)?;
+            builder.run(loader)?.map_err(|failure| builder.failed(failure))?;
+            match builder.import_early(loader, &left_to_agents)? {
+                Some(module) => left_to_agents.insert(module),
+                None => return builder.note_installed(loader).map(|()| builder),
+            };
+        }
+    }
+
+    fn freeze(&self) -> Result<Vec<Module>, BuildError> {
+        Ok([PRELUDE.clone(), self.machine.freeze()?].concat())
+    }
+
+    fn failed(&self, failure: Box<Failure>) -> BuildError {
+        BuildError::Failed { output: self.output.clone(), failure }
+    }
+
+    fn run(&mut self, loader: &mut Loader) -> Result<Outcome, BuildError> {
+        loop {
+            let stop = self.machine.run();
+            self.output.extend(self.machine.take_output().into_iter().map(|Output::Text(it)| it));
+            match stop {
+                Stop::Built => return Ok(Ok(())),
+                Stop::Import(module) => loader.load(&module)?.map_or(Ok(()), |it| self.add(it))?,
+                stop => return Ok(Err(failure(stop))),
+            }
+            self.machine.resume(Answer::Done);
+        }
+    }
+
+    fn call(
+        &mut self,
+        loader: &mut Loader,
+        function: &str,
+        arguments: &[&str],
+    ) -> Result<Outcome, BuildError> {
+        self.machine.call_prelude(function, arguments)?;
+        self.run(loader)
+    }
+
+    fn add(&mut self, compiled: Rc<Compiled>) -> Result<(), BuildError> {
+        if self.added.len() == MODULES_MAX / 2 {
+            return Err(BuildError::TooManyModules);
+        }
+        if compiled.unit.origin != Origin::Program {
+            self.machine.extend_budget(LIBRARY_BUDGET);
+        }
+        self.machine.add_module(compiled.unit.clone())?;
+        self.added.push(compiled);
         Ok(())
     }
 
-    /// A module of the library is the same in every program, so it sees only what it imports.
-    fn modules_before(&self, compiled: &Compiled) -> Vec<Module> {
-        if !compiled.unit.is_library {
-            return std::iter::once(&self.prelude).chain(&self.in_order).cloned().collect();
-        }
-        let imported = dependencies(compiled).into_iter().map(|each| &self.built[&each.unit.name]);
-        std::iter::once(&self.prelude).chain(imported).cloned().collect()
+    fn has(&self, module: &str) -> bool {
+        module == "builtins" || self.added.iter().any(|it| it.unit.name == module)
     }
 
-    fn top_level(
+    fn own_modules(&self) -> impl Iterator<Item = &Compiled> {
+        self.added.iter().map(|it| &**it).filter(|it| it.unit.origin == Origin::Program)
+    }
+
+    /// Adds every module that an agent could go on to import. Returns the name of one that must not run
+    /// early, if it finds one, and then this attempt is spoiled.
+    fn import_early(
         &mut self,
-        compiled: &Compiled,
-        budget: Budget,
-        drive: impl FnOnce(&mut Machine, &mut Vec<Output>) -> Stop,
-    ) -> Result<(Outcome<Module>, Vec<Output>), BuildError> {
-        let earlier = self.modules_before(compiled);
-        let mut machine = Machine::top_level(&earlier, compiled.unit.clone(), budget)?;
-        let mut printed = Vec::new();
-        let stop = drive(&mut machine, &mut printed);
-        printed.extend(machine.take_output());
-        match failure(stop) {
-            None => Ok((Ok(machine.freeze()?), printed)),
-            Some(failure) => Ok((Err(failure), printed)),
-        }
-    }
-
-    /// An empty module of this name.
-    fn stand_in(&self, name: &str) -> Result<Module, BuildError> {
-        let unit = compile(&format!("{name}.py"), "")?;
-        let prelude = std::slice::from_ref(&self.prelude);
-        let mut machine = Machine::top_level(prelude, unit, Budget::default())?;
-        machine.run();
-        Ok(machine.freeze()?)
-    }
-
-    /// Puts each sibling's output where it was first imported, up to the first that failed.
-    fn splice(&mut self, printed: Vec<Output>, text: &mut String) -> Outcome<()> {
-        for output in printed {
-            match output {
-                Output::Text(piece) => text.push_str(&piece),
-                Output::Import(module) => {
-                    if let Some(at) = self.unheard.iter().position(|each| each.name == module) {
-                        let sibling = self.unheard.remove(at);
-                        self.splice(sibling.printed, text)?;
-                        if let Some(failure) = sibling.failure {
-                            return Err(failure);
-                        }
-                    }
+        loader: &mut Loader,
+        left_to_agents: &BTreeSet<String>,
+    ) -> Result<Option<String>, BuildError> {
+        let mut seen = BTreeSet::new();
+        loop {
+            let mut wanted = self.wanted(loader);
+            wanted.retain(|(module, _)| seen.insert(module.clone()));
+            if wanted.is_empty() {
+                return Ok(None);
+            }
+            for (module, is_named) in wanted {
+                let is_library = standard::owns(&module);
+                let may_run = is_library || is_named && left_to_agents.len() < ATTEMPTS_MAX;
+                if !loader.is_installed(&module) && !module.contains('.') {
+                    // This notes that it is absent.
+                    self.call(loader, "_import_early", &[&module])?
+                        .map_err(|it| self.failed(it))?;
+                } else if !may_run || left_to_agents.contains(&module) {
+                    self.add_without_running(loader, &module)?;
+                } else if !self.run_early(loader, &module, is_library)? {
+                    return Ok(Some(module));
                 }
             }
         }
+    }
+
+    /// Returns whether that did no harm.
+    fn run_early(
+        &mut self,
+        loader: &mut Loader,
+        module: &str,
+        is_library: bool,
+    ) -> Result<bool, BuildError> {
+        let others = self.own_modules().map(|it| it.unit.name.clone());
+        let others = Vec::from_iter(others.filter(|it| !is_library && self.machine.has_run(it)));
+        let fingerprint =
+            |machine: &Machine| (!is_library).then(|| machine.fingerprint_of_state(&others));
+        let before = fingerprint(&self.machine);
+        match self.call(loader, "_import_early", &[module]) {
+            Ok(outcome) => Ok(outcome.is_ok() && fingerprint(&self.machine) == before),
+            Err(BuildError::Compile(_) | BuildError::Read { .. }) => Ok(false),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Adds a module's code, and that of the packages around it.
+    fn add_without_running(&mut self, loader: &mut Loader, module: &str) -> Result<(), BuildError> {
+        let names = std::iter::successors(Some(module), |it| Some(parent_of(it)));
+        for name in names.take_while(|name| !name.is_empty()) {
+            match loader.load(name) {
+                Ok(Some(compiled)) if !self.has(name) => self.add(compiled)?,
+                Err(error) if loader.is_own(name) => return Err(error),
+                // A package may hold a file for another version of Python. Importing it is `Unsupported`.
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// The modules that the program might import and has not run, each with whether a statement names it.
+    fn wanted(&self, loader: &Loader) -> VecDeque<(String, bool)> {
+        let mentioned: BTreeSet<&str> = self.own_modules().flat_map(Compiled::words).collect();
+        let (mut wanted, mut packages) = (VecDeque::new(), BTreeSet::new());
+        for compiled in &self.added {
+            let has_run = self.machine.has_run(&compiled.unit.name);
+            let can_be_reached = |import: &&Import| match &import.function {
+                None => !has_run,
+                Some(_) if compiled.unit.origin == Origin::Program => true,
+                Some(_) if ALWAYS_IMPORTED_EARLY.contains(&&*import.module) => true,
+                Some(function) => {
+                    mentioned.contains(&**function) && !matches!(&**function, "main" | "test")
+                }
+            };
+            let imports = compiled.imports.iter().filter(can_be_reached);
+            let imports = imports.filter(|it| !self.machine.has_run(&it.module));
+            let imports =
+                imports.filter(|it| !it.may_be_attribute || loader.is_installed(&it.module));
+            wanted.extend(imports.map(|it| (it.module.clone(), has_run)));
+            if computes_imports(compiled) {
+                packages.insert(package_of(&compiled.unit.name));
+            }
+        }
+        // A package that computes the names that it imports can need any of its modules.
+        let mut inside: Vec<String> = packages.into_iter().map(str::to_owned).collect();
+        while let Some(package) = inside.pop().filter(|_| wanted.len() < MODULES_MAX) {
+            let children = loader
+                .children(&package)
+                .into_iter()
+                .filter(|it| !matches!(&**it, "test" | "tests"));
+            let children = Vec::from_iter(children.map(|child| format!("{package}.{child}")));
+            wanted.extend(children.iter().map(|module| (module.clone(), false)));
+            inside.extend(children);
+        }
+        wanted
+    }
+
+    /// Lets an agent tell a module that is not installed from one that did not ship.
+    fn note_installed(&mut self, loader: &mut Loader) -> Result<(), BuildError> {
+        let packages = self.added.iter().filter(|it| it.defines.contains("__path__"));
+        let mut packages = Vec::from_iter(packages.map(|it| it.unit.name.clone()));
+        packages.extend(self.own_modules().any(computes_imports).then(String::new));
+        for package in packages {
+            let mut missing = loader.children(&package);
+            missing.retain(|child| !self.has(format!("{package}.{child}").trim_start_matches('.')));
+            let arguments =
+                Vec::from_iter(std::iter::once(&package).chain(&missing).map(String::as_str));
+            self.machine.extend_budget(LIBRARY_BUDGET);
+            self.call(loader, "_note_installed", &arguments)?.map_err(|it| self.failed(it))?;
+        }
         Ok(())
     }
 }
 
-/// The library runs on a budget of its own, so that a program's small one cannot break it.
-fn library(compiled: &Compiled, earlier: &[Module]) -> Result<Module, BuildError> {
-    let mut cache = LIBRARY.lock().unwrap_or_else(PoisonError::into_inner);
-    if let Some(module) = cache.get(&compiled.unit.name) {
-        return Ok(module.clone());
-    }
-    let mut machine = Machine::top_level(earlier, compiled.unit.clone(), Budget::default())?;
-    if let Some(failure) = failure(machine.run()) {
-        return Err(BuildError::Failed { output: String::new(), failure });
-    }
-    let module = machine.freeze()?;
-    cache.insert(compiled.unit.name.clone(), module.clone());
-    Ok(module)
+fn computes_imports(compiled: &Compiled) -> bool {
+    compiled.unit.origin == Origin::Program
+        && compiled.words().any(|it| COMPUTED_IMPORTS.contains(&it))
 }
 
-fn failure(stop: Stop) -> Option<Box<Failure>> {
-    match stop {
-        Stop::Built => None,
-        Stop::Failed(failure) => Some(failure),
-        _ => {
-            let message = "the top level stopped before its end";
-            let traceback = format!("RuntimeError: {message}\n");
-            Some(Box::new(Failure {
-                kind: "RuntimeError".into(),
-                message: message.into(),
-                traceback,
-                is_exception: true,
-                ..Failure::default()
-            }))
-        }
-    }
-}
-
-/// All that a module imports, directly or not, each after its own imports.
-pub(crate) fn dependencies(compiled: &Compiled) -> Vec<&Compiled> {
-    fn visit<'a>(compiled: &'a Compiled, order: &mut Vec<&'a Compiled>) {
-        for import in &compiled.imports {
-            if !order.iter().any(|earlier| earlier.unit.name == import.unit.name) {
-                visit(import, order);
-                order.push(import);
-            }
-        }
-    }
-    let mut order = Vec::new();
-    visit(compiled, &mut order);
-    order
+fn failure(stop: Stop) -> Box<Failure> {
+    let Stop::Failed(failure) = stop else {
+        let message = "the top level stopped before its end";
+        return Box::new(Failure {
+            kind: "RuntimeError".into(),
+            message: message.into(),
+            traceback: format!("RuntimeError: {message}\n"),
+            is_exception: true,
+            ..Failure::default()
+        });
+    };
+    failure
 }

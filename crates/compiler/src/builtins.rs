@@ -14,7 +14,7 @@ const CPYTHON: &str = "\
     ResourceWarning RuntimeError RuntimeWarning StopAsyncIteration StopIteration SyntaxError \
     SyntaxWarning SystemError SystemExit TabError TimeoutError TypeError UnboundLocalError \
     UnicodeDecodeError UnicodeEncodeError UnicodeError UnicodeTranslateError UnicodeWarning \
-    UserWarning ValueError Warning ZeroDivisionError __annotations__ __build_class__ \
+    UserWarning ValueError Warning ZeroDivisionError __build_class__ \
     __builtins__ __cached__ __file__ __import__ __loader__ __package__ __spec__ abs aiter all \
     anext any ascii bin bool breakpoint bytearray bytes callable chr classmethod compile complex \
     copyright credits delattr dict dir divmod enumerate eval exec exit filter float format \
@@ -23,17 +23,23 @@ const CPYTHON: &str = "\
     range repr reversed round set setattr slice sorted staticmethod str sum super tuple type \
     vars zip";
 
+/// The prelude defines these, so that a program can mention them. Calling one is `Unsupported`.
+pub fn is_refused(name: &str) -> bool {
+    "open input breakpoint help eval exec compile locals aiter anext"
+        .split(' ')
+        .any(|it| it == name)
+}
+
 /// If CPython has this builtin, what to do without it.
 pub fn remedy_for_missing(name: &str) -> Option<&'static str> {
     CPYTHON.split(' ').any(|builtin| builtin == name).then_some(match name {
-        "eval" | "exec" | "compile" | "__import__" => {
+        "eval" | "exec" | "compile" => {
             "all of a program's code is fixed when it is built: write a function, or use `json.loads`"
         }
-        "open" | "input" | "__file__" => {
+        "open" | "input" => {
             "an agent cannot reach its host: pass data as arguments, or keep it in a table"
         }
-        "globals" | "locals" => "keep the values in a dict of your own",
-        "exit" | "quit" => "return from `main`",
+        "locals" => "keep the values in a dict of your own",
         _ => "the language reference lists the builtins that there are",
     })
 }

@@ -31,13 +31,15 @@ pub struct Diagnostic {
     pub kind: Kind,
     pub message: String,
     pub remedy: Option<String>,
+    /// It is only a problem if the program reaches it.
+    pub is_warning: bool,
     /// From 1.
     pub line: u32,
     /// Bytes of the source.
     pub span: Range<usize>,
 }
 
-/// All the errors of one file, in the order of the source. They display with their source lines.
+/// All the errors or all the warnings of one file, in the order of the source. They display with their source lines.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Diagnostics {
     pub file: String,
@@ -59,7 +61,8 @@ impl Diagnostics {
             .path(&self.file)
             .annotation(AnnotationKind::Primary.span(error.span.clone()));
         let remedy = error.remedy.iter().map(|remedy| Level::HELP.message(remedy));
-        renderer.render(&[Level::ERROR.primary_title(title).element(snippet).elements(remedy)])
+        let level = if error.is_warning { Level::WARNING } else { Level::ERROR };
+        renderer.render(&[level.primary_title(title).element(snippet).elements(remedy)])
     }
 }
 
@@ -77,13 +80,14 @@ pub(crate) struct Reporter<'a> {
     pub source: &'a str,
     line_starts: Vec<usize>,
     errors: Vec<Diagnostic>,
+    warnings: Vec<Diagnostic>,
 }
 
 impl<'a> Reporter<'a> {
     pub fn new(file: &'a str, source: &'a str) -> Reporter<'a> {
         let after_newlines = source.match_indices('\n').map(|(at, _)| at + 1);
         let line_starts = std::iter::once(0).chain(after_newlines).collect();
-        Reporter { file, source, line_starts, errors: Vec::new() }
+        Reporter { file, source, line_starts, errors: Vec::new(), warnings: Vec::new() }
     }
 
     pub fn line(&self, offset: TextSize) -> u32 {
@@ -98,6 +102,19 @@ impl<'a> Reporter<'a> {
         self.report(Kind::Unsupported, at, construct.into(), remedy);
     }
 
+    /// For a construct that stops the program only if it is reached.
+    pub fn warn(&mut self, at: impl Ranged, construct: impl Into<String>, remedy: &str) {
+        std::mem::swap(&mut self.errors, &mut self.warnings);
+        self.unsupported(at, construct, remedy);
+        std::mem::swap(&mut self.errors, &mut self.warnings);
+    }
+
+    pub fn take_warnings(&mut self) -> Diagnostics {
+        self.errors = std::mem::take(&mut self.warnings);
+        self.errors.iter_mut().for_each(|warning| warning.is_warning = true);
+        self.take()
+    }
+
     fn report(&mut self, kind: Kind, at: impl Ranged, message: String, remedy: &str) {
         let start = self.source.floor_char_boundary(at.start().to_usize());
         let end = self.source.floor_char_boundary(at.end().to_usize());
@@ -110,7 +127,14 @@ impl<'a> Reporter<'a> {
         }
         let remedy = (!remedy.is_empty()).then(|| remedy.to_owned());
         let line = self.line(at.start());
-        self.errors.push(Diagnostic { kind, message, remedy, line, span: start..end });
+        self.errors.push(Diagnostic {
+            kind,
+            message,
+            remedy,
+            is_warning: false,
+            line,
+            span: start..end,
+        });
     }
 
     /// Fails with the errors so far, if there are any.

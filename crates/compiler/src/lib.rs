@@ -4,26 +4,29 @@
 //! One file goes through four passes, which [`unit`] strings together:
 //!
 //! 1. [`parse`] turns text into Ruff's syntax tree, as Python 3.11 reads it, and bounds its depth.
-//! 2. [`subset`] rejects what is Python but not the agent language.
+//! 2. [`subset`] finds what is Python but not the agent language.
 //! 3. [`scope`] decides which variable each name means, and lays out every frame.
 //! 4. [`generate`] writes the bytecode.
 //!
 //! Each pass after the first reports what it finds and goes on, so a user sees all of a file's
-//! errors at once. [`load`] follows the imports, and [`build`](mod@build) runs the top levels.
+//! errors at once. [`load`] finds a module by its name, and [`build`](mod@build) runs the top levels.
 
 mod build;
 mod builtins;
+mod check;
 mod diagnostic;
 mod generate;
+mod imports;
 mod load;
 mod markers;
-mod order;
 mod parse;
 mod scope;
 mod sources;
+mod standard;
 mod subset;
 mod unit;
 
-pub use build::{BuildError, Built, build, build_with, check, compile};
+pub use build::{BuildError, Built, build, build_library_only, compile};
+pub use check::check;
 pub use diagnostic::{Diagnostic, Diagnostics, Kind};
 pub use sources::Sources;

@@ -1,132 +1,145 @@
-//! Follows a program's imports, and compiles each file that they reach.
+//! Finds a module by its name, and compiles it.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex, PoisonError};
+use std::rc::Rc;
+use std::sync::LazyLock;
 
-use waypoint_machine::{PRELUDE, library_source};
+use waypoint_machine::PRELUDE;
+use waypoint_machine::bytecode::Origin;
 
-use crate::unit::{self, Compiled, File, ImportError, PRELUDE_NAME};
-use crate::{BuildError, Sources};
+use crate::diagnostic::Reporter;
+use crate::sources::{Located, Location};
+use crate::unit::{self, Compiled, File, package_of};
+use crate::{BuildError, Sources, standard};
 
 /// Enough to walk and to free the deepest tree that a file can hold. It is only address space
 /// until it is touched.
 const STACK_BYTES: usize = 256 << 20;
-/// How many files of its own a program may have.
-const SIBLINGS_MAX: usize = 256;
 
-/// The library is the same for every program, so a process compiles each of its modules once.
-static LIBRARY: Mutex<BTreeMap<String, Arc<Compiled>>> = Mutex::new(BTreeMap::new());
+/// The prelude is the same for every program, so a process compiles it once.
+pub static COMPILED_PRELUDE: LazyLock<Compiled> = LazyLock::new(|| {
+    let (module, origin) = ("builtins", Origin::Library);
+    let (name, source, is_package, prelude) = ("builtins.py", PRELUDE, false, None);
+    let file = File { module, own_name: module, name, source, origin, is_package, prelude };
+    unit::compile(&file).unwrap_or_else(|error| panic!("the prelude does not compile: {error}"))
+});
 
-pub struct Loaded {
-    pub prelude: Arc<Compiled>,
-    pub main: Compiled,
-}
-
-pub fn load(sources: &Sources) -> Result<Loaded, BuildError> {
+/// Every use of a [`Loader`] needs this.
+pub fn with_deep_stack<T: Send>(
+    work: impl FnOnce() -> Result<T, BuildError> + Send,
+) -> Result<T, BuildError> {
     std::thread::scope(|scope| {
         let thread = std::thread::Builder::new().name("compiler".into()).stack_size(STACK_BYTES);
-        let handle = thread.spawn_scoped(scope, || load_here(sources));
-        handle.map_err(BuildError::Thread)?.join().unwrap_or_else(|panic| {
-            std::panic::resume_unwind(panic);
-        })
+        let handle = thread.spawn_scoped(scope, work).map_err(BuildError::Thread)?;
+        handle.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
     })
 }
 
-fn load_here(sources: &Sources) -> Result<Loaded, BuildError> {
-    let prelude = library(PRELUDE_NAME, PRELUDE, None)?;
-    let file = sources.main();
-    let stem = file.rsplit_once('.').map_or(file, |(stem, _)| stem);
-    let mut loader = Loader { sources, prelude: &prelude, open: Vec::new(), done: BTreeMap::new() };
-    let main = loader.compile(stem, file)?;
-    Ok(Loaded { prelude, main })
+pub struct Loader<'a> {
+    pub sources: &'a Sources,
+    pub main: Rc<Compiled>,
+    compiled: BTreeMap<String, Rc<Compiled>>,
 }
 
-fn library(
-    module: &str,
-    source: &str,
-    prelude: Option<&Compiled>,
-) -> Result<Arc<Compiled>, BuildError> {
-    let cache = || LIBRARY.lock().unwrap_or_else(PoisonError::into_inner);
-    if let Some(compiled) = cache().get(module) {
-        return Ok(compiled.clone());
-    }
-    let name = format!("{module}.py");
-    let file = File { module, name: &name, source, is_library: true, prelude };
-    let compiled = unit::compile(&file, &mut |name| {
-        let source = library_source(name).ok_or_else(|| unknown(name))?;
-        library(name, source, prelude).map_err(ImportError::Broken)
-    })?;
-    Ok(cache().entry(module.to_owned()).or_insert(Arc::new(compiled)).clone())
-}
-
-struct Loader<'a> {
-    sources: &'a Sources,
-    prelude: &'a Compiled,
-    /// The chain of imports that is being followed, from the main module.
-    open: Vec<String>,
-    done: BTreeMap<String, Arc<Compiled>>,
-}
-
-impl Loader<'_> {
-    fn compile(&mut self, module: &str, name: &str) -> Result<Compiled, BuildError> {
-        let source = self.sources.read(name)?;
-        let prelude = Some(self.prelude);
-        let file = File { module, name, source: &source, is_library: false, prelude };
-        self.open.push(module.to_owned());
-        let compiled = unit::compile(&file, &mut |name| self.import(name));
-        self.open.pop();
-        compiled
+impl<'a> Loader<'a> {
+    pub fn new(sources: &'a Sources) -> Result<Loader<'a>, BuildError> {
+        let at = sources.main();
+        let own_name = at.path.rsplit_once('.').map_or(&*at.path, |(stem, _)| stem);
+        // A program named `random.py` can still import the standard module.
+        let module =
+            if standard::owns(own_name) || own_name.contains('.') { "__main__" } else { own_name };
+        let source = sources.read(&at)?;
+        let main = Rc::new(unit::compile(&File { own_name, ..file(module, &at.path, &source) })?);
+        let loader = Loader { sources, main, compiled: BTreeMap::new() };
+        loader.refuse_hidden_modules(&loader.main)?;
+        Ok(loader)
     }
 
-    fn import(&mut self, module: &str) -> Result<Arc<Compiled>, ImportError> {
-        let file = format!("{module}.py");
-        let is_sibling = !module.contains('.') && module != PRELUDE_NAME && self.sources.has(&file);
-        // A leading underscore keeps a module of the library for the library.
-        match library_source(module).filter(|_| !module.starts_with('_')) {
-            // CPython would import the file, and the library's own imports would then get it too.
-            Some(_) if is_sibling && file != self.sources.main() => Err(ImportError::Unsupported {
-                construct: format!("the file `{file}`, which hides a module of the library"),
-                remedy: "rename the file",
-            }),
-            Some(source) => {
-                library(module, source, Some(self.prelude)).map_err(ImportError::Broken)
+    /// `None` if it is not installed.
+    pub fn load(&mut self, module: &str) -> Result<Option<Rc<Compiled>>, BuildError> {
+        if module == self.main.unit.name {
+            return Ok(Some(self.main.clone()));
+        }
+        if !self.compiled.contains_key(module)
+            && let Some(compiled) = self.compile(module)?
+        {
+            self.refuse_hidden_modules(&compiled)?;
+            self.compiled.insert(module.to_owned(), Rc::new(compiled));
+        }
+        Ok(self.compiled.get(module).cloned())
+    }
+
+    pub fn is_installed(&self, module: &str) -> bool {
+        match standard::owns(module) {
+            true => standard::find(module).is_some(),
+            false => self.sources.locate(module).is_some(),
+        }
+    }
+
+    /// Whether the module is in the program's own directory.
+    pub fn is_own(&self, module: &str) -> bool {
+        let located = self.sources.locate(module).filter(|_| !standard::owns(module));
+        matches!(located, Some(Located::File(at) | Located::Package(at)) if at.is_own())
+    }
+
+    /// The last parts of the names of the modules in a package, or with an empty name, of those in none.
+    pub fn children(&self, package: &str) -> Vec<String> {
+        [standard::children(package), self.sources.children(package)].concat()
+    }
+
+    fn compile(&self, module: &str) -> Result<Option<Compiled>, BuildError> {
+        let directory = module.replace('.', "/");
+        let generated = |source: &str, origin, is_package| {
+            let name = directory.clone() + if is_package { "/__init__.py" } else { ".py" };
+            unit::compile(&File { origin, is_package, ..file(module, &name, source) })
+        };
+        let from_file = |at: Location, is_package| {
+            let source = self.sources.read(&at)?;
+            unit::compile(&File { is_package, ..file(module, &at.path, &source) })
+        };
+        if standard::owns(module) {
+            let bundled = standard::find(module);
+            return bundled.map(|it| generated(&it.source, it.origin, it.is_package)).transpose();
+        }
+        Ok(Some(match self.sources.locate(module) {
+            None => return Ok(None),
+            Some(Located::File(at)) => from_file(at, false)?,
+            Some(Located::Package(at)) => from_file(at.join("__init__.py"), true)?,
+            Some(Located::Namespace(_)) => generated("", Origin::Program, true)?,
+            Some(Located::Extension) if self.is_optional(module) => return Ok(None),
+            Some(Located::Extension) => {
+                generated("_unsupported(f'the C extension `{__name__}`')", Origin::Library, false)?
             }
-            None if is_sibling => self.sibling(module, &file),
-            None => Err(unknown(module)),
-        }
+        }))
     }
 
-    fn sibling(&mut self, module: &str, file: &str) -> Result<Arc<Compiled>, ImportError> {
-        if let Some(compiled) = self.done.get(module) {
-            return Ok(compiled.clone());
+    /// Whether a module's own package imports it in a `try`, as it does an accelerator that it can do without.
+    fn is_optional(&self, module: &str) -> bool {
+        let same_package =
+            self.compiled.values().filter(|it| package_of(&it.unit.name) == package_of(module));
+        same_package.flat_map(|it| &it.imports).any(|it| it.module == module && it.is_guarded)
+    }
+
+    /// CPython would import the program's file, and the standard library's own imports would then get it too.
+    fn refuse_hidden_modules(&self, compiled: &Compiled) -> Result<(), BuildError> {
+        let mut reporter = Reporter::new(&compiled.unit.file, &compiled.unit.source);
+        for import in compiled.imports.iter().filter(|_| compiled.unit.origin == Origin::Program) {
+            let top = package_of(&import.module);
+            if !import.may_be_attribute
+                && standard::is_in_cpython(top)
+                && let Some(Located::File(at) | Located::Package(at)) = self.sources.locate(top)
+                && at.is_own()
+                && at.path != self.sources.main().path
+            {
+                let construct = format!("`{}`, which hides a standard module", at.path);
+                reporter.unsupported(import.at, construct, "rename it");
+            }
         }
-        if let Some(start) = self.open.iter().position(|open| open == module) {
-            let cycle = self.open[start..].join(" -> ");
-            return Err(ImportError::Unsupported {
-                construct: format!("a circular import, {cycle} -> {module}"),
-                remedy: "move what they share into a file that imports none of them",
-            });
-        }
-        if self.open.len() + self.done.len() >= SIBLINGS_MAX {
-            return Err(ImportError::Unsupported {
-                construct: format!("a program of more than {SIBLINGS_MAX} files"),
-                remedy: "merge some of them",
-            });
-        }
-        let compiled = Arc::new(self.compile(module, file).map_err(ImportError::Broken)?);
-        self.done.insert(module.to_owned(), compiled.clone());
-        Ok(compiled)
+        Ok(reporter.verdict()?)
     }
 }
 
-fn unknown(module: &str) -> ImportError {
-    let remedy = match module {
-        "time" | "datetime" => "use `now()` and `sleep(seconds)`, from `waypoint`",
-        "random" | "secrets" | "uuid" => "use `random()` and `randbytes(n)`, from `waypoint`",
-        _ => {
-            "a program can import the files in its own directory, `waypoint`, and modules that \
-             only compute, such as `math`, `json`, `collections` and `dataclasses`"
-        }
-    };
-    ImportError::Unsupported { construct: format!("the module `{module}`"), remedy }
+fn file<'a>(module: &'a str, name: &'a str, source: &'a str) -> File<'a> {
+    let (origin, prelude) = (Origin::Program, Some(&COMPILED_PRELUDE.defines));
+    File { module, own_name: module, name, source, origin, is_package: false, prelude }
 }

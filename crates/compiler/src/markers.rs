@@ -62,7 +62,7 @@ impl StatementVisitor<'_> for Aliases<'_, '_> {
 /// Whether the file has `from __future__ import annotations`, so that none of its annotations is evaluated.
 pub fn postpones_annotations(body: &[Stmt]) -> bool {
     let is_future = |import: &&ruff_python_ast::StmtImportFrom| {
-        import.level == 0 && import.module.as_deref() == Some(crate::unit::FUTURE)
+        import.level == 0 && import.module.as_deref() == Some("__future__")
     };
     let imports = body.iter().filter_map(Stmt::as_import_from_stmt).filter(is_future);
     imports.flat_map(|import| &import.names).any(|alias| alias.name.as_str() == "annotations")

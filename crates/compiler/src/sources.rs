@@ -1,5 +1,5 @@
-//! Where a program's files come from. Only their names and contents reach the compiler, never their
-//! directory, so the same source gives the same hash wherever it lies.
+//! Where a program's files come from. Only their paths within a directory and their contents reach the
+//! compiler, never the directory, so the same source gives the same hash wherever it lies.
 
 use std::collections::BTreeMap;
 use std::io::{self, Read};
@@ -10,17 +10,48 @@ use crate::BuildError;
 /// Bounds how deeply a file can nest, and so the stack that its syntax tree needs.
 pub(crate) const FILE_BYTES_MAX: usize = 256 << 10;
 
-/// A main file, and the siblings that it may import.
+/// A main file, and the places in which its imports are looked for.
 #[derive(Clone, Debug)]
 pub struct Sources {
     main: String,
-    files: Files,
+    /// The first is the program's own.
+    roots: Vec<Root>,
 }
 
 #[derive(Clone, Debug)]
-enum Files {
+enum Root {
     Directory(PathBuf),
     Memory(BTreeMap<String, String>),
+}
+
+/// A file or directory: which root it is in, and its path from there.
+#[derive(Clone, Debug)]
+pub(crate) struct Location {
+    root: usize,
+    pub path: String,
+}
+
+/// What the name of a module leads to.
+pub(crate) enum Located {
+    File(Location),
+    /// Its directory, which has an `__init__.py`.
+    Package(Location),
+    /// Its directories, which have none.
+    Namespace(Vec<Location>),
+    /// It is written in C.
+    Extension,
+}
+
+impl Location {
+    pub fn join(&self, name: &str) -> Location {
+        let path = if self.path.is_empty() { name.into() } else { format!("{}/{name}", self.path) };
+        Location { root: self.root, path }
+    }
+
+    /// Whether it is in the program's own directory.
+    pub fn is_own(&self) -> bool {
+        self.root == 0
+    }
 }
 
 impl Sources {
@@ -28,13 +59,13 @@ impl Sources {
     pub fn at(path: impl AsRef<Path>) -> Sources {
         let path = path.as_ref();
         let main = path.file_name().unwrap_or(path.as_os_str()).to_string_lossy().into_owned();
-        let directory = path.parent().unwrap_or(Path::new("")).to_owned();
-        Sources { main, files: Files::Directory(directory) }
+        let directory = path.parent().filter(|it| *it != Path::new("")).unwrap_or(Path::new("."));
+        Sources { main, roots: vec![Root::Directory(directory.to_owned())] }
     }
 
-    /// Sources by file name, such as `audit.py`, of which `main` is one.
+    /// Sources by path, such as `audit.py` or `rules/rates.py`, of which `main` is one.
     pub fn in_memory(main: &str, files: impl IntoIterator<Item = (String, String)>) -> Sources {
-        Sources { main: main.to_owned(), files: Files::Memory(files.into_iter().collect()) }
+        Sources { main: main.to_owned(), roots: vec![Root::Memory(files.into_iter().collect())] }
     }
 
     /// A program of one file.
@@ -42,35 +73,140 @@ impl Sources {
         Sources::in_memory(file, [(file.to_owned(), source.to_owned())])
     }
 
-    pub(crate) fn main(&self) -> &str {
-        &self.main
+    /// Also looks for imports in these directories, in order, after the program's own.
+    pub fn with_import_paths(mut self, paths: impl IntoIterator<Item = PathBuf>) -> Sources {
+        self.roots.extend(paths.into_iter().map(Root::Directory));
+        self
     }
 
-    pub(crate) fn has(&self, file: &str) -> bool {
-        match &self.files {
-            Files::Directory(directory) => directory.join(file).is_file(),
-            Files::Memory(files) => files.contains_key(file),
+    pub(crate) fn main(&self) -> Location {
+        Location { root: 0, path: self.main.clone() }
+    }
+
+    /// Finds a module as CPython does, except that source is preferred to a compiled extension.
+    pub(crate) fn locate(&self, module: &str) -> Option<Located> {
+        let mut parts = module.split('.');
+        let last = parts.next_back()?;
+        let directories = parts.fold(self.top(), |directories, part| {
+            self.locate_in(&directories, part).map_or(Vec::new(), Located::into_directories)
+        });
+        self.locate_in(&directories, last)
+    }
+
+    fn top(&self) -> Vec<Location> {
+        (0..self.roots.len()).map(|root| Location { root, path: String::new() }).collect()
+    }
+
+    fn locate_in(&self, directories: &[Location], name: &str) -> Option<Located> {
+        if name.is_empty() || name.contains(['/', '\\']) {
+            return None;
+        }
+        let mut portions = Vec::new();
+        for directory in directories {
+            let (inner, file) = (directory.join(name), directory.join(&format!("{name}.py")));
+            if self.is_file(&inner.join("__init__.py")) {
+                return Some(Located::Package(inner));
+            }
+            if self.is_file(&file) {
+                return Some(Located::File(file));
+            }
+            let is_extension = |it: &String| it.ends_with(".so") && stem(it) == name;
+            if self.list(directory).iter().any(is_extension) {
+                return Some(Located::Extension);
+            }
+            portions.extend(Some(inner).filter(|inner| !self.list(inner).is_empty()));
+        }
+        (!portions.is_empty()).then_some(Located::Namespace(portions))
+    }
+
+    /// The last parts of the names of the modules in a package, or with an empty name, of those in none.
+    pub(crate) fn children(&self, package: &str) -> Vec<String> {
+        let directories = match package {
+            "" => self.top(),
+            _ => self.locate(package).map_or(Vec::new(), Located::into_directories),
+        };
+        let mut names = Vec::new();
+        for directory in directories {
+            let is_module = |it: &String| {
+                it.ends_with(".py")
+                    || it.ends_with(".so")
+                    || !it.contains('.') && !self.is_file(&directory.join(it))
+            };
+            names.extend(
+                self.list(&directory).into_iter().filter(is_module).map(|it| stem(&it).to_owned()),
+            );
+        }
+        names.retain(|name| !matches!(name.as_str(), "__init__" | "__main__" | "__pycache__"));
+        names.sort();
+        names.dedup();
+        names
+    }
+
+    pub(crate) fn is_file(&self, at: &Location) -> bool {
+        match &self.roots[at.root] {
+            Root::Directory(root) => root.join(&at.path).is_file(),
+            Root::Memory(files) => files.contains_key(&at.path),
         }
     }
 
-    pub(crate) fn read(&self, file: &str) -> Result<String, BuildError> {
-        let (path, read) = match &self.files {
-            Files::Directory(directory) => (directory.join(file), read(&directory.join(file))),
-            Files::Memory(files) => {
-                (file.into(), files.get(file).cloned().ok_or(io::ErrorKind::NotFound.into()))
+    /// The names in a directory, in order. There are none if it is not one.
+    pub(crate) fn list(&self, directory: &Location) -> Vec<String> {
+        let mut names: Vec<String> = match &self.roots[directory.root] {
+            Root::Directory(root) => {
+                let entries = root.join(&directory.path).read_dir().into_iter().flatten().flatten();
+                entries.filter_map(|entry| entry.file_name().into_string().ok()).collect()
+            }
+            Root::Memory(files) => {
+                let prefix = directory.join("").path;
+                let inside = files.keys().filter_map(|path| path.strip_prefix(&prefix));
+                inside.filter_map(|path| path.split('/').next()).map(str::to_owned).collect()
             }
         };
-        read.map_err(|error| BuildError::Read { path, error })
+        names.sort();
+        names.dedup();
+        names
+    }
+
+    /// Reads no more than it takes for the compiler to see that a file is too large.
+    pub(crate) fn read(&self, file: &Location) -> Result<String, BuildError> {
+        let bytes = self.read_bytes(file, FILE_BYTES_MAX + 1)?;
+        if bytes.len() > FILE_BYTES_MAX {
+            return Ok(String::from_utf8_lossy(&bytes).into_owned());
+        }
+        let error = io::Error::new(io::ErrorKind::InvalidData, "it is not UTF-8 text");
+        String::from_utf8(bytes).map_err(|_| self.unreadable(file, error))
+    }
+
+    pub(crate) fn read_bytes(&self, file: &Location, limit: usize) -> Result<Vec<u8>, BuildError> {
+        let mut bytes = Vec::new();
+        let read = match &self.roots[file.root] {
+            Root::Directory(root) => std::fs::File::open(root.join(&file.path))
+                .and_then(|file| file.take(limit as u64).read_to_end(&mut bytes)),
+            Root::Memory(files) => (files.get(&file.path).ok_or(io::ErrorKind::NotFound.into()))
+                .and_then(|text| text.as_bytes().take(limit as u64).read_to_end(&mut bytes)),
+        };
+        read.map(|_| bytes).map_err(|error| self.unreadable(file, error))
+    }
+
+    fn unreadable(&self, file: &Location, error: io::Error) -> BuildError {
+        let path = match &self.roots[file.root] {
+            Root::Directory(root) if root != Path::new(".") => root.join(&file.path),
+            _ => file.path.clone().into(),
+        };
+        BuildError::Read { path, error }
     }
 }
 
-/// Reads no more than it takes for the compiler to see that a file is too large.
-fn read(path: &Path) -> io::Result<String> {
-    let mut bytes = Vec::new();
-    std::fs::File::open(path)?.take(FILE_BYTES_MAX as u64 + 1).read_to_end(&mut bytes)?;
-    if bytes.len() > FILE_BYTES_MAX {
-        return Ok(String::from_utf8_lossy(&bytes).into_owned());
+impl Located {
+    pub fn into_directories(self) -> Vec<Location> {
+        match self {
+            Located::Package(directory) => vec![directory],
+            Located::Namespace(directories) => directories,
+            Located::File(_) | Located::Extension => Vec::new(),
+        }
     }
-    String::from_utf8(bytes)
-        .map_err(|_| io::Error::new(io::ErrorKind::InvalidData, "it is not UTF-8 text"))
+}
+
+fn stem(file: &str) -> &str {
+    file.split('.').next().unwrap_or(file)
 }

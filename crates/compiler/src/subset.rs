@@ -1,4 +1,9 @@
-//! Rejects the constructs that are Python but not the agent language, where syntax alone shows it.
+//! Finds the constructs that are Python but not the agent language, where syntax alone shows it.
+//!
+//! Code that never runs is not an error. So most of them are warnings, and the statement that holds one
+//! stops the program when it is reached.
+
+use std::collections::HashMap;
 
 use ruff_python_ast::visitor::{self, Visitor};
 use ruff_python_ast::{self as ast, Expr, Stmt};
@@ -9,9 +14,13 @@ use crate::diagnostic::Reporter;
 const INSTEAD_OF_ASYNC: &str =
     "write plain code: any call may wait, and `spawn` runs work beside it";
 
-pub fn check(body: &[Stmt], reporter: &mut Reporter) {
-    let postpones_annotations = crate::markers::postpones_annotations(body);
-    Subset { reporter, postpones_annotations, is_in_class: false }.visit_body(body);
+/// The statements that cannot run, each with the construct that is to blame.
+pub type Gaps = HashMap<TextRange, &'static str>;
+
+pub fn check(body: &[Stmt], reporter: &mut Reporter) -> Gaps {
+    let mut subset = Subset { reporter, gaps: Gaps::new(), statement: TextRange::default() };
+    subset.visit_body(body);
+    subset.gaps
 }
 
 /// What to do instead of defining a special attribute that the machine would never use.
@@ -21,12 +30,17 @@ pub fn forbidden_in_class(name: &str) -> Option<&'static str> {
 
 struct Subset<'r, 'a> {
     reporter: &'r mut Reporter<'a>,
-    postpones_annotations: bool,
-    /// Whether the statements being visited belong to a class body itself.
-    is_in_class: bool,
+    gaps: Gaps,
+    /// The innermost statement that is being visited.
+    statement: TextRange,
 }
 
 impl Subset<'_, '_> {
+    fn gap(&mut self, at: impl Ranged, construct: &'static str, remedy: &str) {
+        self.reporter.warn(at, construct, remedy);
+        self.gaps.entry(self.statement).or_insert(construct);
+    }
+
     /// The parser turns an escaped surrogate into U+FFFD, so only the source can tell.
     fn text(&mut self, value: &str, at: TextRange) {
         if !value.contains(char::REPLACEMENT_CHARACTER) {
@@ -39,16 +53,21 @@ impl Subset<'_, '_> {
         };
         if self.reporter.source[at].split('\\').skip(1).any(is_surrogate) {
             let remedy = "write the whole character, as `\\U0001F600`";
-            self.reporter.unsupported(at, "a lone surrogate in a string", remedy);
+            self.gap(at, "a lone surrogate in a string", remedy);
         }
     }
 }
 
 impl<'t> Visitor<'t> for Subset<'_, '_> {
     fn visit_stmt(&mut self, statement: &'t Stmt) {
+        let outer = std::mem::replace(&mut self.statement, statement.range());
         match statement {
+            // Its body is never compiled.
             Stmt::FunctionDef(function) if function.is_async => {
-                self.reporter.unsupported(&function.name, "`async def`", INSTEAD_OF_ASYNC);
+                self.reporter.warn(&function.name, "`async def`", INSTEAD_OF_ASYNC);
+                self.visit_parameters(&function.parameters);
+                self.statement = outer;
+                return;
             }
             Stmt::For(ast::StmtFor { is_async: true, .. }) => {
                 self.reporter.unsupported(statement, "`async for`", INSTEAD_OF_ASYNC);
@@ -58,18 +77,17 @@ impl<'t> Visitor<'t> for Subset<'_, '_> {
             }
             Stmt::Try(ast::StmtTry { is_star: true, handlers, .. }) => {
                 let at = handlers.first().map_or(statement.range(), Ranged::range);
-                self.reporter.unsupported(at, "`except*`", "use a plain `except`");
-            }
-            Stmt::AnnAssign(assign) if self.is_in_class && !self.postpones_annotations => {
-                self.visit_expr(&assign.annotation);
+                self.gap(at, "`except*`", "use a plain `except`");
             }
             _ => {}
         }
-        let outer = self.is_in_class;
-        self.is_in_class =
-            statement.is_class_def_stmt() || (outer && !statement.is_function_def_stmt());
-        visitor::walk_stmt(self, statement);
-        self.is_in_class = outer;
+        if !statement
+            .as_expr_stmt()
+            .is_some_and(|docstring| docstring.value.is_string_literal_expr())
+        {
+            visitor::walk_stmt(self, statement);
+        }
+        self.statement = outer;
     }
 
     fn visit_expr(&mut self, expression: &'t Expr) {
@@ -78,8 +96,6 @@ impl<'t> Visitor<'t> for Subset<'_, '_> {
         }
         visitor::walk_expr(self, expression);
     }
-
-    fn visit_annotation(&mut self, _checked_above_if_evaluated: &'t Expr) {}
 
     fn visit_comprehension(&mut self, clause: &'t ast::Comprehension) {
         if clause.is_async {

@@ -1,7 +1,7 @@
 //! Programs of several files.
 
 use waypoint_compiler::{BuildError, Built, Sources, build};
-use waypoint_machine::Budget;
+use waypoint_machine::{Budget, Ending, Machine, Program, Stop};
 
 fn built(files: &[(&str, &str)]) -> Result<Built, BuildError> {
     let owned = files.iter().map(|(name, source)| (name.to_string(), source.to_string()));
@@ -51,9 +51,15 @@ fn a_failure_keeps_what_was_printed() {
 }
 
 #[test]
-fn a_cycle_is_named() {
-    let error = built(&[("a.py", "import b"), ("b.py", "import a")]).err().unwrap();
-    assert!(error.to_string().contains("Unsupported: a circular import, a -> b -> a"));
+fn imports_may_be_circular() {
+    let program = built(&[
+        ("main.py", "import a\nprint(a.b.a is a, a.Mine().other().__module__)"),
+        ("a.py", "EARLY = [1]\nimport b\nclass Mine:\n other = b.Other"),
+        ("b.py", "import a\nprint(a.EARLY, hasattr(a, 'Mine'))\nclass Other: items = a.EARLY"),
+    ]);
+    let program = program.unwrap();
+    assert_eq!(program.output, "[1] False\nTrue b\n");
+    Program::link(&program.modules).unwrap();
 }
 
 #[test]
@@ -73,7 +79,6 @@ fn what_would_differ_from_cpython_is_unsupported() {
     for (main, construct) in [
         ("from typing import ClassVar as Shared", "another name for `ClassVar`"),
         ("import dataclasses\nSeed = dataclasses.InitVar[int]", "another name for `InitVar`"),
-        ("TYPE_CHECKING = True\nif TYPE_CHECKING:\n import socket", "`TYPE_CHECKING` that is true"),
         ("import functools\nfunctools.singledispatch", "`functools.singledispatch`"),
         ("[*range(70), None].sort()", "64 or more items"),
         ("{range(10**20)}", "a range beyond 64 bits as a key"),
@@ -81,7 +86,9 @@ fn what_would_differ_from_cpython_is_unsupported() {
         ("class A:\n def __eq__(s, o): a.clear()\na = [A()]\na == [1]", "changing an operand"),
         ("import collections\ndir(collections.deque)", "the library's class"),
         ("type(iter(range(10**20)))", "the class of this"),
-        ("def f(): pass\nf.__name__ = 'g'\nvars(f)", "a function with a new `__name__`"),
+        ("import uses_len\nuses_len.len = 1", "adding the global `uses_len.len`"),
+        ("import socket\nsocket.socket()", "`socket.socket`, which needs the host"),
+        ("async def f(): pass\nf().send(None)", "running an `async def`"),
         ("StopIteration(1).args = ()", "an exception that has fields"),
         ("import json\njson.dumps = None", "changing `json.dumps`"),
         (
@@ -89,15 +96,25 @@ fn what_would_differ_from_cpython_is_unsupported() {
             "changing `pop` of a class or function",
         ),
         ("import json\njson.dumps.calls = 0", "changing `calls` of a class or function"),
-        ("import empty\nempty.limit = 1", "adding the global `empty.limit`"),
     ] {
-        let error = built(&[("main.py", main), ("empty.py", "")]).err().expect(main).to_string();
+        let error =
+            built(&[("main.py", main), ("uses_len.py", "len")]).err().expect(main).to_string();
         assert!(error.contains("Unsupported") && error.contains(construct), "{error}");
     }
 }
 
+/// What `main` returns, or the report of its failure.
+fn result_of(program: &Built) -> String {
+    let program = Program::link(&program.modules).unwrap().into();
+    match Machine::launch(program, "[]", b"it", Budget::default()).unwrap().run() {
+        Stop::Ended(Ending::Json(result)) => result,
+        Stop::Failed(failure) => failure.traceback,
+        stop => panic!("{stop:?}"),
+    }
+}
+
 #[test]
-fn state_that_could_depend_on_the_order_of_top_levels_is_unsupported() {
+fn top_levels_run_in_pythons_order() {
     let build = |main| {
         built(&[
             ("main.py", main),
@@ -106,27 +123,66 @@ fn state_that_could_depend_on_the_order_of_top_levels_is_unsupported() {
             ("counts.py", "import shared\nshared.count += 1"),
             ("reads.py", "import shared\nprint(shared.ITEMS, shared.count)"),
             ("wraps.py", "import adds"),
-            ("unrelated.py", ""),
         ])
     };
-    for (main, reason) in [
-        ("import shared\nprint(shared.ITEMS)\nimport adds", "it is imported after other code"),
-        ("def never():\n import wraps", "it is imported after other code"),
-        ("import shared\nshared.count = 5\nimport reads", "`reads` is imported after other code"),
-        ("from shared import count\nimport counts", "imported earlier with `from`"),
-        ("from shared import *\nimport counts", "imported earlier with `from`"),
-    ] {
-        let error = build(main).err().expect(main).to_string();
-        assert!(error.contains("Unsupported") && error.contains(reason), "{error}");
-    }
     for (main, output) in [
-        ("'A docstring.'\nVERSION = 1\nimport wraps, counts, reads", "[1] 1\n"),
+        ("import shared\nprint(shared.ITEMS)\nimport adds", "[]\n"),
+        ("import shared\nshared.count = 5\nimport reads", "[] 5\n"),
+        ("from shared import count\nimport counts\nprint(count)", "0\n"),
+        ("from shared import *\nimport counts\nprint(count)", "0\n"),
+        ("import wraps, counts, reads", "[1] 1\n"),
         ("import reads, adds, counts", "[] 0\n"),
         ("import adds\nprint(0)\nimport reads", "0\n[1] 0\n"),
         ("import counts\nfrom shared import count\nprint(count)", "1\n"),
-        ("import shared\nshared.count = 5\nimport unrelated", ""),
     ] {
         assert_eq!(build(main).expect(main).output, output);
+    }
+    let late = "import shared\ndef main():\n before = [*shared.ITEMS]\n import wraps\n return before, shared.ITEMS";
+    assert_eq!(result_of(&build(late).unwrap()), "[[],[1]]");
+}
+
+#[test]
+fn a_module_that_only_a_function_imports_runs_at_the_build_unless_it_fails() {
+    let main =
+        "def main():\n from pkg import a\n try: import broken\n except KeyError: return a.b.X";
+    let program = built(&[
+        ("main.py", main),
+        ("pkg/__init__.py", ""),
+        ("pkg/a.py", "print('a')\nfrom . import b"),
+        ("pkg/b.py", "X = 7"),
+        ("pkg/unused.py", ""),
+        ("broken.py", "print('broken')\nraise KeyError"),
+    ]);
+    let program = program.unwrap();
+    assert_eq!((program.output.as_str(), result_of(&program).as_str()), ("a\n", "7"));
+    assert!(program.modules.iter().all(|module| module.name() != "pkg.unused"));
+}
+
+#[test]
+fn a_module_that_is_installed_and_did_not_ship_is_unsupported() {
+    let result = |name: &str| {
+        let main = format!(
+            "import pkg, plugins\ndef main():\n try: return __import__({name:?}, fromlist='X').X\n \
+             except ImportError as error: return error.name"
+        );
+        result_of(
+            &built(&[
+                ("main.py", &main),
+                ("other.py", ""),
+                ("pkg/__init__.py", ""),
+                ("pkg/a.py", ""),
+                ("plugins/__init__.py", "def load(name): return __import__('plugins.' + name)"),
+                ("plugins/a.py", "X = 1"),
+            ])
+            .unwrap(),
+        )
+    };
+    assert_eq!(result("plugins.a"), "1");
+    for absent in ["missing", "pkg.missing", "plugins.missing"] {
+        assert_eq!(result(absent), format!("{absent:?}"));
+    }
+    for installed in ["other", "pkg.a", "socket"] {
+        assert!(result(installed).contains("did not ship"), "{installed}");
     }
 }
 

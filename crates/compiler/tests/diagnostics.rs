@@ -1,12 +1,13 @@
-//! Each program in `diagnostics/` is wrong, and the snapshot beside it is what its author is told.
+//! Each program in `diagnostics/` has errors or warnings, and the snapshot beside it is what its author is told.
 
 use waypoint_compiler::{BuildError, Sources, check};
 
 #[test]
 fn errors_show_their_line_and_a_remedy() {
     insta::glob!("diagnostics/*.py", |path| {
-        let Err(BuildError::Compile(diagnostics)) = check(&Sources::at(path)) else {
-            panic!("{} should not compile", path.display());
+        let diagnostics = match check(&Sources::at(path)) {
+            Err(BuildError::Compile(errors)) => errors,
+            warnings => warnings.unwrap().remove(0),
         };
         let name = path.file_stem().unwrap().to_str().unwrap();
         let mut settings = insta::Settings::new();

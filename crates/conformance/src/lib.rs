@@ -7,9 +7,10 @@
 //! - `tests/hostile/` feeds the compiler and the machine input that is meant to break them.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use waypoint_compiler::{BuildError, Sources};
-use waypoint_machine::{Budget, Machine, Output, Stop};
+use waypoint_machine::{Answer, Budget, Machine, Output, Program, Stop};
 
 /// A path from the root of the repository.
 pub fn repository_path(path: &str) -> PathBuf {
@@ -58,20 +59,35 @@ impl Mode {
 
     /// Builds the program, and gives what its top level printed.
     pub fn run(self, sources: &Sources) -> Result<String, BuildError> {
-        let budget = Budget::default();
-        let built = waypoint_compiler::build_with(sources, budget, |machine, output| {
-            self.drive(machine, output)
-        });
-        Ok(built?.output)
+        if self == Mode::Plain {
+            return Ok(waypoint_compiler::build(sources, Budget::default())?.output);
+        }
+        let (mut machine, mut printed) = (start_top_level(sources)?, Vec::new());
+        let stop = self.drive(&mut machine, &mut printed);
+        let output = printed.into_iter().chain(machine.take_output());
+        let output = output.map(|Output::Text(text)| text).collect();
+        match stop {
+            Stop::Failed(failure) => Err(BuildError::Failed { output, failure }),
+            _ => Ok(output),
+        }
     }
 
     /// Runs a machine to its next stop. The output of any machine that it replaces goes to `output`.
     pub fn drive(self, machine: &mut Machine, output: &mut Vec<Output>) -> Stop {
-        match self {
-            Mode::Plain => machine.run(),
-            Mode::Restored => run_restoring(machine, output),
+        loop {
+            match if self == Mode::Plain { machine.run() } else { run_restoring(machine, output) } {
+                // The machine has every module that is installed.
+                Stop::Import(_) => machine.resume(Answer::Done),
+                stop => return stop,
+            }
         }
     }
+}
+
+/// A machine about to run the program's own top levels. Those of the library have run.
+pub fn start_top_level(sources: &Sources) -> Result<Machine, BuildError> {
+    let modules = waypoint_compiler::build_library_only(sources, Budget::default())?;
+    Ok(Machine::for_top_level(Arc::new(Program::link(&modules)?), Budget::default()))
 }
 
 fn run_restoring(machine: &mut Machine, output: &mut Vec<Output>) -> Stop {

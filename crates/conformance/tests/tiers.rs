@@ -2,7 +2,7 @@
 //! all that `step` uses: the same stop, output, fuel and image, wherever the fuel runs out.
 
 use waypoint_compiler::Sources;
-use waypoint_conformance::{corpus, programs_in, repository_path};
+use waypoint_conformance::{corpus, programs_in, repository_path, start_top_level};
 use waypoint_machine::{Budget, Machine, Stop};
 
 /// The last is enough for most programs to end, and for the benchmarks to collect garbage.
@@ -13,14 +13,9 @@ fn both_tiers_leave_the_same_state() {
     let benchmarks = programs_in(&repository_path("benches/interpreter"));
     let mut differences = Vec::new();
     for program in corpus().into_iter().chain(benchmarks) {
-        let budget = Budget::default();
-        // Only the start of the top level is wanted, so the build is abandoned there.
-        _ = waypoint_compiler::build_with(&Sources::at(&program), budget, |start, _| {
-            let difference = FUELS.into_iter().find_map(|fuel| difference(start, fuel));
-            differences.extend(difference.map(|what| format!("{}: {what}", program.display())));
-            start.refuel(0);
-            start.run()
-        });
+        let mut start = start_top_level(&Sources::at(&program)).expect("the program builds");
+        let difference = FUELS.into_iter().find_map(|fuel| difference(&mut start, fuel));
+        differences.extend(difference.map(|what| format!("{}: {what}", program.display())));
     }
     assert!(differences.is_empty(), "{}", differences.join("\n"));
 }

@@ -43,9 +43,6 @@ pub struct Machine {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Output {
     Text(String),
-    /// The top level that is being built imported this module here. If it is the first to, this is
-    /// where that module's own output belongs.
-    Import(String),
 }
 
 /// Why [`Machine::run`] returned.
@@ -55,6 +52,9 @@ pub enum Stop {
     Paused,
     /// The top level has run to its end.
     Built,
+    /// A top level imports a module that the program lacks. Give it to [`Machine::add_module`] if it is
+    /// installed, and in any case resume with [`Answer::Done`].
+    Import(String),
     /// The innermost boundary needs the host. Call [`Machine::resume`] with the answer.
     Request(Request),
     /// The innermost boundary has ended. If it has a caller, [`Answer::Ended`] lets that go on.
@@ -81,18 +81,6 @@ impl Machine {
         }
     }
 
-    /// A machine about to run the top level of the program's last module, which has no globals yet.
-    pub(crate) fn for_top_level(program: Arc<Program>, budget: Budget) -> Machine {
-        let routine = program.modules.last().expect("a program has a module").top_level;
-        let locals = program.routine(routine).code.locals.len();
-        let mut machine = Machine::new(program, budget);
-        machine.stack.push(Value::NONE);
-        machine.stack.resize(1 + locals, Value::UNBOUND);
-        let role = crate::stack::Role::Boundary;
-        machine.frames.push(Frame { routine, pc: 0, base: 1, answers: 0, role });
-        machine
-    }
-
     pub fn take_output(&mut self) -> Vec<Output> {
         std::mem::take(&mut self.output)
     }
@@ -102,7 +90,7 @@ impl Machine {
         misbehave_if_asked(text);
         match self.output.last_mut() {
             Some(Output::Text(earlier)) => earlier.push_str(text),
-            _ => self.output.push(Output::Text(text.to_owned())),
+            None => self.output.push(Output::Text(text.to_owned())),
         }
     }
 }

@@ -1,18 +1,19 @@
 //! A linked program: the code and frozen values of all its modules, ready to run and shared by all
 //! its agents.
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use foldhash::HashMap;
 
-use crate::bytecode::{Code, Constant, Op, Unit, verify};
+use crate::bytecode::{Code, Constant, Op, Origin, Unit, verify};
 use crate::heap::{Complex, Id, Object, Region};
 use crate::interpreter::{Fused, fuse, plain_arity};
-use crate::library;
+use crate::library::{self, is_public};
 use crate::module::Provenance;
 use crate::value::Value;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ModuleId(pub u32);
 
 impl ModuleId {
@@ -24,11 +25,15 @@ pub struct RoutineId(pub u32);
 
 #[derive(Default)]
 pub struct Program {
-    /// Each comes after those that it imports. The first is the prelude, and the last is the main.
+    /// The first is the prelude.
     pub(crate) modules: Vec<LinkedModule>,
+    modules_by_name: HashMap<String, ModuleId>,
+    pub(crate) main: ModuleId,
     pub(crate) routines: Vec<Routine>,
     pub(crate) globals: Vec<Value>,
     pub(crate) global_names: Vec<String>,
+    /// For each global, the builtin of its name, if there is one. An unbound global falls back on it.
+    pub(crate) fallbacks: Vec<Value>,
     pub(crate) objects: Vec<Object>,
     /// The ids that frozen objects were given while their top levels ran.
     pub(crate) ids: HashMap<Id, u64>,
@@ -53,8 +58,11 @@ pub struct LinkedModule {
     pub name: String,
     pub file: String,
     pub source: String,
-    pub is_library: bool,
+    pub origin: Origin,
+    pub shadows_builtins: bool,
     /// Indices into the program's globals.
+    pub slots: Range<u32>,
+    /// The same by name.
     pub globals: HashMap<String, u32>,
     pub top_level: RoutineId,
 }
@@ -95,7 +103,11 @@ impl Program {
     }
 
     pub(crate) fn main_module(&self) -> ModuleId {
-        ModuleId(self.modules.len().saturating_sub(1) as u32)
+        self.main
+    }
+
+    pub(crate) fn module_named(&self, name: &str) -> Option<ModuleId> {
+        self.modules_by_name.get(name).copied()
     }
 
     /// A bound global of a module that has been built.
@@ -107,13 +119,13 @@ impl Program {
     /// The module that has a global slot, and the global's name. The slot must exist.
     pub(crate) fn owner_of_global(&self, slot: u32) -> (ModuleId, &str) {
         let name = &self.global_names[slot as usize];
-        let owner = self.modules.iter().position(|module| module.globals.get(name) == Some(&slot));
-        (owner.map_or(self.main_module(), |owner| ModuleId(owner as u32)), name)
+        let owner = self.modules.partition_point(|module| module.slots.end <= slot);
+        (ModuleId(owner as u32), name)
     }
 
     /// The name and text of each of its own files, the main one first.
     pub fn sources(&self) -> impl Iterator<Item = (&str, &str)> {
-        let own = self.modules.iter().rev().filter(|module| !module.is_library);
+        let own = self.modules.iter().rev().filter(|module| module.origin == Origin::Program);
         own.map(|module| (module.file.as_str(), module.source.as_str()))
     }
 
@@ -129,7 +141,7 @@ impl Program {
 
     /// The same, if a program may name it.
     pub(crate) fn public_builtin(&self, name: &str) -> Option<Value> {
-        let from_prelude = self.global(ModuleId::PRELUDE, name).filter(|_| !name.starts_with('_'));
+        let from_prelude = self.global(ModuleId::PRELUDE, name).filter(|_| is_public(name));
         from_prelude.or_else(|| library::builtin(name).filter(|_| library::is_builtin(name, false)))
     }
 
@@ -139,15 +151,12 @@ impl Program {
         self.routine(id).is_builtin
     }
 
-    /// Adds a unit's code, whose imports must have been added already. It adds no globals' values.
+    /// Adds a unit's code. It adds no globals' values.
     pub(crate) fn add_unit(&mut self, unit: Unit) -> Result<ModuleId, String> {
         let depths = verify(&unit).map_err(|error| error.to_string())?;
         let module = ModuleId(self.modules.len() as u32);
         let first_global = self.global_names.len() as u32;
         let first_routine = self.routines.len() as u32;
-        let find = |name: &String| self.modules.iter().position(|each| each.name == *name);
-        let imports: Option<Vec<usize>> = unit.imports.iter().map(find).collect();
-        let imports = imports.ok_or("a module that it imports is missing")?;
         for (mut code, depths) in unit.codes.into_iter().zip(depths) {
             for op in &mut code.ops {
                 match op {
@@ -155,7 +164,6 @@ impl Program {
                         *slot += first_global;
                     }
                     Op::MakeFunction(routine) => *routine += first_routine,
-                    Op::Import(import) => *import = imports[*import as usize] as u32,
                     _ => {}
                 }
             }
@@ -165,7 +173,7 @@ impl Program {
             let is_builtin = match module {
                 ModuleId::PRELUDE => !code.qualified_name.contains(['_', '.', '<']),
                 _ => {
-                    unit.is_library
+                    unit.origin == Origin::Library
                         && crate::library::is_builtin_in_cpython(&unit.name, &code.qualified_name)
                 }
             };
@@ -179,15 +187,21 @@ impl Program {
                 is_builtin,
             });
         }
+        self.modules_by_name.insert(unit.name.clone(), module);
         self.modules.push(LinkedModule {
             name: unit.name,
             file: unit.file,
             source: unit.source,
-            is_library: unit.is_library,
+            origin: unit.origin,
+            shadows_builtins: unit.shadows_builtins,
+            slots: first_global..first_global + unit.globals.len() as u32,
             globals: unit.globals.iter().cloned().zip(first_global..).collect(),
             top_level: RoutineId(first_routine),
         });
-        self.global_names.extend(unit.globals);
+        for name in unit.globals {
+            self.fallbacks.push(self.public_builtin(&name).unwrap_or(Value::UNBOUND));
+            self.global_names.push(name);
+        }
         Ok(module)
     }
 

@@ -21,6 +21,8 @@ pub struct Launch {
     #[arg(long)]
     batch: String,
     #[command(flatten)]
+    imports: program::ImportPaths,
+    #[command(flatten)]
     budget: BudgetOptions,
 }
 
@@ -41,10 +43,14 @@ impl Launch {
     }
 
     async fn build_and_send(&self, client: &Client) -> Result<(), Error> {
-        let built = program::build(&self.file, self.budget.top_level_budget(), |printed| {
-            printed.lines().for_each(output::note);
-            Ok(())
-        })?;
+        let built = program::build(
+            &self.imports.sources(&self.file)?,
+            self.budget.top_level_budget(),
+            |printed| {
+                printed.lines().for_each(output::note);
+                Ok(())
+            },
+        )?;
         if !built.has_main {
             return Err(program::lacks_main(&self.file));
         }

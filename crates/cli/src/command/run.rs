@@ -47,6 +47,8 @@ pub struct Run {
     #[arg(long)]
     memory: bool,
     #[command(flatten)]
+    imports: program::ImportPaths,
+    #[command(flatten)]
     budget: BudgetOptions,
 }
 
@@ -84,8 +86,11 @@ impl Printer {
 impl Run {
     pub fn run(self, named: &ClusterOption) -> Result<(), Error> {
         let printer = Printer::default();
-        let built =
-            program::build(&self.file, self.budget.top_level_budget(), |text| printer.print(text))?;
+        let built = program::build(
+            &self.imports.sources(&self.file)?,
+            self.budget.top_level_budget(),
+            |text| printer.print(text),
+        )?;
         if !built.has_main {
             return self.end_without_main(&printer);
         }

@@ -1,7 +1,7 @@
 //! Calls, in the cheapest of the machine's four forms that fits.
 
 use ruff_python_ast::{self as ast, Arguments, Expr, Keyword};
-use waypoint_machine::bytecode::{Constant, Op};
+use waypoint_machine::bytecode::{Constant, Op, Origin};
 
 use super::Generator;
 use super::display::fits_on_stack;
@@ -18,7 +18,7 @@ impl<'a> Generator<'a, '_> {
                 self.at(&method.attr, |this| this.emit(Op::CallMethod(args.len() as u32)));
             }
             (Expr::Name(name), [Expr::StringLiteral(native)])
-                if self.file.is_library && name.id == "_native" =>
+                if self.file.origin == Origin::Library && name.id == "_native" =>
             {
                 self.push(Constant::Builtin(native.value.to_string()));
             }

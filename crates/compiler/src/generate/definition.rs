@@ -26,9 +26,15 @@ impl<'a> Generator<'a, '_> {
             let (scope, doc) = (this.scopes.of(def), docstring(&def.body));
             this.defaults(&def.parameters);
             this.make_function(scope, shape(&def.parameters), doc, |this| {
+                if def.is_async {
+                    let is_generator = this.scope().is_generator;
+                    this.builtin(if is_generator { "_AsyncGenerator" } else { "_Coroutine" });
+                    return this.emit_all([Op::Call(0), Op::Return]);
+                }
                 this.body(&def.body);
                 this.return_none();
             });
+            this.annotate_function(def);
         });
     }
 
@@ -62,19 +68,11 @@ impl<'a> Generator<'a, '_> {
 
     /// It fills the namespace, and returns the cell that its methods will find the class in.
     fn class_body(&mut self, body: &'a [Stmt]) {
-        self.push_str(self.file.module);
+        self.load_global("__name__");
         self.store("__module__");
         self.push_str(&self.scope().qualified_name);
         self.store("__qualname__");
-        if self.scope().has_annotations {
-            if self.scope().evaluates_annotations {
-                self.emit(Op::BuildDict(0));
-            } else {
-                self.builtin("_Annotations");
-                self.emit(Op::Call(0));
-            }
-            self.store("__annotations__");
-        }
+        self.begin_annotations();
         if let Some(doc) = docstring(body) {
             self.push(Constant::Str(doc));
             self.store("__doc__");
@@ -153,7 +151,7 @@ impl<'a> Generator<'a, '_> {
         frame.has_positional_parameter = parameters.positional > 0;
         let outer = std::mem::replace(&mut self.frame, frame);
         self.make_cells();
-        if self.scope().is_generator {
+        if self.scope().is_generator && !self.scope().is_async {
             self.emit_all([Op::MakeGenerator, Op::Pop]);
         }
         body(self);

@@ -5,6 +5,7 @@
 //! an agent can still reach when it moves is therefore just what its source says. Rare constructs
 //! are not ops, but calls of helpers in the prelude, whose names start with an underscore.
 
+mod annotation;
 mod assembler;
 mod block;
 mod call;
@@ -24,11 +25,12 @@ use std::collections::HashMap;
 
 use ruff_python_ast::Stmt;
 use ruff_text_size::Ranged;
-use waypoint_machine::bytecode::{Code, Constant, Op, Unit};
+use waypoint_machine::bytecode::{Code, Constant, OTHER_GLOBALS, Op, Origin, Unit};
 
 use crate::diagnostic::Reporter;
 use crate::scope::{self, Scope, ScopeId, Scopes, Variable};
-use crate::unit::{File, Imports};
+use crate::subset::Gaps;
+use crate::unit::File;
 use assembler::{Assembler, Label};
 use block::Block;
 
@@ -39,21 +41,23 @@ pub fn unit<'a>(
     body: &'a [Stmt],
     file: &'a File,
     scopes: &'a Scopes,
-    imports: &'a Imports,
+    gaps: &'a Gaps,
     reporter: &mut Reporter<'a>,
 ) -> Unit {
     let unit = Unit {
         name: file.module.to_owned(),
         file: file.name.to_owned(),
-        source: reporter.source.to_owned(),
-        is_library: file.is_library,
+        source: if file.origin == Origin::Program { reporter.source } else { "" }.to_owned(),
+        origin: file.origin,
+        shadows_builtins: scopes.shadows_builtins,
         codes: vec![Code::default()],
         ..Unit::default()
     };
     let mut generator = Generator {
         file,
         scopes,
-        imports,
+        gaps,
+        postpones_annotations: crate::markers::postpones_annotations(body),
         reporter,
         unit,
         global_slots: HashMap::new(),
@@ -64,14 +68,16 @@ pub fn unit<'a>(
     };
     generator.top_level(body);
     generator.unit.codes[0] = generator.frame.finish(scopes);
+    generator.unit.globals.push(OTHER_GLOBALS.to_owned());
     generator.unit
 }
 
 struct Generator<'a, 'r> {
     file: &'a File<'a>,
     scopes: &'a Scopes,
-    imports: &'a Imports,
+    gaps: &'a Gaps,
     reporter: &'r mut Reporter<'a>,
+    postpones_annotations: bool,
     unit: Unit,
     global_slots: HashMap<String, u32>,
     /// A function in a `finally` block is compiled once, however often the block is.
@@ -113,12 +119,29 @@ impl Frame<'_> {
 
 impl<'a> Generator<'a, '_> {
     fn top_level(&mut self, body: &'a [Stmt]) {
-        self.push_str(self.file.module);
+        self.push_str(self.file.own_name);
         self.store("__name__");
         self.push(definition::docstring(body).map_or(Constant::None, Constant::Str));
         self.store("__doc__");
+        self.push_str(self.file.package());
+        self.store("__package__");
+        self.push_str(self.file.name);
+        self.store("__file__");
+        if self.file.is_package {
+            self.push_str(&self.file.module.replace('.', "/"));
+            self.emit(Op::BuildList(1));
+            self.store("__path__");
+        }
+        self.begin_annotations();
         self.body(body);
         self.return_none();
+    }
+
+    /// An expression that stops the program.
+    fn unsupported(&mut self, construct: &str) {
+        self.builtin("_unsupported");
+        self.push_str(construct);
+        self.emit(Op::Call(1));
     }
 
     fn scope(&self) -> &'a Scope {

@@ -1,8 +1,8 @@
 //! Loading, storing and deleting names, wherever they live.
 
 use ruff_python_ast::ExprName;
-use waypoint_machine::bytecode::{Constant, Op};
-use waypoint_machine::is_builtin;
+use waypoint_machine::bytecode::{Constant, Op, Origin};
+use waypoint_machine::{is_builtin, is_public};
 
 use super::Generator;
 use crate::builtins;
@@ -29,10 +29,10 @@ impl Generator<'_, '_> {
         match home {
             Home::Variable(variable) => self.variable(&variable, Op::LoadLocal, Op::LoadCell),
             Home::Namespace => self.load_global(&name),
-            Home::Global => {
-                self.refuse_missing_builtin(node);
-                self.load_global(&name);
+            Home::Global if self.is_missing_builtin(node) => {
+                self.unsupported(&format!("the builtin `{name}`"))
             }
+            Home::Global => self.load_global(&name),
         }
         if let Some(done) = done {
             self.bind(done);
@@ -115,10 +115,13 @@ impl Generator<'_, '_> {
         self.emit_all([Op::LoadLocal(NAMESPACE), Op::Contains(false)]);
     }
 
-    fn load_global(&mut self, name: &str) {
+    pub fn load_global(&mut self, name: &str) {
         if name == "__debug__" {
             self.push(Constant::Bool(true));
-        } else if !self.defines(name) && self.is_builtin(name) {
+        } else if !self.defines(name)
+            && self.is_builtin(name)
+            && !(self.scopes.shadows_builtins && is_public(name) && self.file.prelude.is_some())
+        {
             self.push(Constant::Builtin(name.to_owned()));
         } else {
             self.global(name, Op::LoadGlobal);
@@ -138,18 +141,19 @@ impl Generator<'_, '_> {
     }
 
     fn is_builtin(&self, name: &str) -> bool {
-        let is_visible = self.file.is_library || !name.starts_with('_');
-        let in_prelude = self.file.prelude.is_some_and(|prelude| prelude.defines.contains(name));
-        (is_visible && in_prelude) || is_builtin(name, self.file.is_library)
+        let in_library = self.file.origin == Origin::Library;
+        let in_prelude = self.file.prelude.is_some_and(|prelude| prelude.contains(name));
+        (in_prelude && (in_library || is_public(name))) || is_builtin(name, in_library)
     }
 
-    fn refuse_missing_builtin(&mut self, node: &ExprName) {
+    /// Whether CPython has this builtin and we do not. It also warns of one that cannot be called.
+    fn is_missing_builtin(&mut self, node: &ExprName) -> bool {
         let name = node.id.as_str();
-        if self.file.is_library || self.defines(name) || self.is_builtin(name) {
-            return;
+        if self.defines(name) || self.is_builtin(name) && !builtins::is_refused(name) {
+            return false;
         }
-        if let Some(remedy) = builtins::remedy_for_missing(name) {
-            self.reporter.unsupported(node, format!("the builtin `{name}`"), remedy);
-        }
+        let Some(remedy) = builtins::remedy_for_missing(name) else { return false };
+        self.reporter.warn(node, format!("the builtin `{name}`"), remedy);
+        !self.is_builtin(name)
     }
 }

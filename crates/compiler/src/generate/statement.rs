@@ -1,7 +1,8 @@
 //! Statements. Each leaves the operands as it found them.
 
 use ruff_python_ast::{self as ast, Expr, Stmt};
-use waypoint_machine::bytecode::Op;
+use ruff_text_size::Ranged;
+use waypoint_machine::bytecode::{Op, Origin};
 
 use super::block::{BlockKind, Loop};
 use super::{Generator, OPS_MAX};
@@ -27,7 +28,14 @@ impl<'a> Generator<'a, '_> {
     }
 
     fn statement(&mut self, statement: &'a Stmt) {
+        if let Some(construct) = self.gaps.get(&statement.range()) {
+            self.unsupported(construct);
+            return self.emit(Op::Pop);
+        }
         match statement {
+            // Nothing is ever finalized, and the standard library's finalizers only close what was left open.
+            Stmt::FunctionDef(def)
+                if def.name.as_str() == "__del__" && self.file.origin == Origin::Standard => {}
             Stmt::Expr(expression) => self.discard(&expression.value),
             Stmt::Assign(assign) => self.assignment(assign),
             Stmt::AugAssign(assign) => self.augmented_assignment(assign),
@@ -56,7 +64,7 @@ impl<'a> Generator<'a, '_> {
 
     fn discard(&mut self, expression: &'a Expr) {
         if let Expr::Call(call) = expression
-            && !self.file.is_library
+            && self.file.origin == Origin::Program
             && self.scopes.expression_holds(self.frame.scope, &call.func) == Holds::Go
         {
             let remedy = "a refused `go` leaves the agent where it was: \
@@ -72,10 +80,7 @@ impl<'a> Generator<'a, '_> {
     fn if_statement(&mut self, choice: &'a ast::StmtIf) {
         let (mut next, done) = (self.label(), self.label());
         self.branch(&choice.test, false, next);
-        match crate::unit::is_for_type_checkers(choice) {
-            true => self.body_for_type_checkers(&choice.body),
-            false => self.body(&choice.body),
-        }
+        self.body(&choice.body);
         for clause in &choice.elif_else_clauses {
             self.jump(Op::Jump, done);
             self.bind(next);

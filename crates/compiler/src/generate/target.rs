@@ -7,7 +7,6 @@ use waypoint_machine::bytecode::Op;
 use super::Generator;
 use super::display::fits_on_stack;
 use super::expression::binary_op;
-use crate::scope::ScopeKind;
 
 impl<'a> Generator<'a, '_> {
     pub fn assignment(&mut self, assign: &'a ast::StmtAssign) {
@@ -110,23 +109,7 @@ impl<'a> Generator<'a, '_> {
             }
             (None, _) => {}
         }
-        if self.scope().kind != ScopeKind::Class {
-            return;
-        }
-        match &*assign.annotation {
-            annotation if self.scope().evaluates_annotations => self.expression(annotation),
-            // A dataclass needs to know its fields, even if their annotations are postponed.
-            Expr::StringLiteral(quoted) => self.push_str(quoted.value.to_str()),
-            annotation => self.push_str(&self.reporter.source[annotation.range()]),
-        }
-        match &*assign.target {
-            Expr::Name(name) if assign.simple => {
-                self.namespace_item("__annotations__", Op::GetItem);
-                self.push_str(&self.scope().mangle(&name.id));
-                self.emit(Op::SetItem);
-            }
-            _ => self.emit(Op::Pop),
-        }
+        self.annotate_variable(assign);
     }
 
     pub fn delete_target(&mut self, target: &'a Expr) {

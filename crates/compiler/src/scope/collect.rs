@@ -4,24 +4,27 @@ use ruff_python_ast::visitor::{self, Visitor};
 use ruff_python_ast::{self as ast, Expr, ExprContext, Pattern, Stmt};
 use ruff_text_size::{Ranged, TextRange};
 
+use waypoint_machine::bytecode::Origin;
+
 use super::{CLASS_CELL, Holds, MODULE, Scope, ScopeId, ScopeKind, Scopes};
 use crate::diagnostic::Reporter;
 use crate::subset;
-use crate::unit::{FUTURE, File, Imports, package_of};
+use crate::unit::{File, package_of};
 
-pub fn collect(body: &[Stmt], file: &File, imports: &Imports, reporter: &mut Reporter) -> Scopes {
+pub fn collect(body: &[Stmt], file: &File, reporter: &mut Reporter) -> Scopes {
     let scopes = Scopes::default();
     let mut collector = Collector {
         scopes,
         current: MODULE,
-        is_library: file.is_library,
+        origin: file.origin,
         postpones_annotations: crate::markers::postpones_annotations(body),
-        imports,
         reporter,
     };
     collector.open(ScopeKind::Module, "<module>");
-    collector.bind("__name__", TextRange::default());
-    collector.bind("__doc__", TextRange::default());
+    let path = file.is_package.then_some("__path__");
+    for name in ["__name__", "__doc__", "__package__", "__file__"].into_iter().chain(path) {
+        collector.bind(name, TextRange::default());
+    }
     collector.visit_body(body);
     collector.scopes
 }
@@ -29,9 +32,8 @@ pub fn collect(body: &[Stmt], file: &File, imports: &Imports, reporter: &mut Rep
 struct Collector<'r, 'a> {
     scopes: Scopes,
     current: ScopeId,
-    is_library: bool,
+    origin: Origin,
     postpones_annotations: bool,
-    imports: &'r Imports,
     reporter: &'r mut Reporter<'a>,
 }
 
@@ -67,8 +69,8 @@ impl Collector<'_, '_> {
             name: name.to_owned(),
             qualified_name,
             is_generator: kind == ScopeKind::GeneratorExpression,
+            is_async: false,
             has_annotations: false,
-            evaluates_annotations: kind == ScopeKind::Class && !self.postpones_annotations,
             bound: Default::default(),
             variables: Vec::new(),
             cells: Default::default(),
@@ -101,10 +103,10 @@ impl Collector<'_, '_> {
             return;
         }
         if scope.kind == ScopeKind::Class
-            && !self.is_library
+            && self.origin == Origin::Program
             && let Some(remedy) = subset::forbidden_in_class(&name)
         {
-            self.reporter.unsupported(at, format!("defining `{name}`"), remedy);
+            self.reporter.warn(at, format!("defining `{name}`"), remedy);
         }
         match scope.bound.get_mut(&name) {
             Some(earlier) if *earlier == holds => {}
@@ -130,6 +132,7 @@ impl Collector<'_, '_> {
     }
 
     fn note_use(&mut self, name: &str) {
+        self.scopes.shadows_builtins |= name == "globals";
         let scope = self.scope();
         if name == "super" && scope.kind != ScopeKind::Class {
             scope.used.insert(CLASS_CELL.to_owned());
@@ -264,7 +267,8 @@ impl Collector<'_, '_> {
             let message = format!("annotated name '{}' can't be global", name.id);
             self.reporter.syntax_error(name, message, "annotate it at the top level");
         }
-        if scope.kind == ScopeKind::Class {
+        let is_kept = matches!(scope.kind, ScopeKind::Class | ScopeKind::Module);
+        if is_kept {
             scope.has_annotations = true;
             self.bind("__annotations__", assign.range());
         }
@@ -272,7 +276,7 @@ impl Collector<'_, '_> {
             self.visit_expr(&assign.target);
         }
         assign.value.iter().for_each(|value| self.visit_expr(value));
-        if self.scopes[self.current].evaluates_annotations {
+        if is_kept && !self.postpones_annotations {
             self.visit_expr(&assign.annotation);
         }
     }
@@ -298,8 +302,9 @@ impl Collector<'_, '_> {
             let remedy = "import the names that you need";
             self.reporter.syntax_error(alias, "import * only allowed at module level", remedy);
         }
-        for name in self.imports.get(module).iter().flat_map(|each| &each.exports).flatten() {
-            self.bind_in(self.current, name, alias.range(), holds(name));
+        self.scopes.shadows_builtins = true;
+        if module == "waypoint" {
+            self.bind_in(self.current, "go", alias.range(), Holds::Go);
         }
     }
 
@@ -321,7 +326,14 @@ impl<'t> Visitor<'t> for Collector<'_, '_> {
         match statement {
             Stmt::FunctionDef(def) => {
                 def.decorator_list.iter().for_each(|each| self.visit_decorator(each));
-                let body = |this: &mut Self| this.visit_body(&def.body);
+                if !self.postpones_annotations {
+                    let annotations = def.parameters.iter().filter_map(|each| each.annotation());
+                    annotations.chain(def.returns.as_deref()).for_each(|it| self.visit_expr(it));
+                }
+                let body = |this: &mut Self| {
+                    this.scope().is_async = def.is_async;
+                    this.visit_body(&def.body);
+                };
                 self.function(def.range(), def.name.as_str(), Some(&def.parameters), body);
                 self.bind_identifier(&def.name);
             }
@@ -350,9 +362,7 @@ impl<'t> Visitor<'t> for Collector<'_, '_> {
             Stmt::Import(import) => import.names.iter().for_each(|alias| self.import(alias)),
             Stmt::ImportFrom(import) => {
                 let module = import.module.as_ref().map_or("", ast::Identifier::as_str);
-                if module != FUTURE {
-                    import.names.iter().for_each(|alias| self.import_from(module, alias));
-                }
+                import.names.iter().for_each(|alias| self.import_from(module, alias));
             }
             _ => visitor::walk_stmt(self, statement),
         }

@@ -19,7 +19,7 @@ use ruff_python_ast::{Expr, Identifier, Pattern, Stmt};
 use ruff_text_size::{Ranged, TextRange};
 
 use crate::diagnostic::Reporter;
-use crate::unit::{File, Imports};
+use crate::unit::File;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ScopeId(usize);
@@ -61,9 +61,8 @@ pub struct Scope {
     pub name: String,
     pub qualified_name: String,
     pub is_generator: bool,
+    pub is_async: bool,
     pub has_annotations: bool,
-    /// Only a class body does, and not after `from __future__ import annotations`.
-    pub evaluates_annotations: bool,
     /// A module's are its globals, and a class's are the keys of its namespace.
     pub bound: BTreeMap<String, Holds>,
     /// Those of its variables that have slots, parameters first.
@@ -82,10 +81,6 @@ pub struct Scope {
 }
 
 impl Scope {
-    pub fn uses_name(&self, name: &str) -> bool {
-        self.used.contains(name)
-    }
-
     /// Inside `class C`, the name `__x` means `_C__x`.
     pub fn mangle<'n>(&self, name: &'n str) -> Cow<'n, str> {
         let class = self.class_name.as_deref().unwrap_or("").trim_start_matches('_');
@@ -107,12 +102,14 @@ pub enum Home {
 
 #[derive(Default)]
 pub struct Scopes {
+    /// Whether the file may get globals that it does not name, by `import *` or through `globals()`.
+    pub shadows_builtins: bool,
     all: Vec<Scope>,
     by_node: HashMap<TextRange, ScopeId>,
 }
 
-pub fn analyse(body: &[Stmt], file: &File, imports: &Imports, reporter: &mut Reporter) -> Scopes {
-    let mut scopes = collect::collect(body, file, imports, reporter);
+pub fn analyse(body: &[Stmt], file: &File, reporter: &mut Reporter) -> Scopes {
+    let mut scopes = collect::collect(body, file, reporter);
     for id in (0..scopes.all.len()).map(ScopeId) {
         for (name, at) in &scopes[id].nonlocal {
             if !matches!(scopes.home(id, name), Home::Variable(_)) {

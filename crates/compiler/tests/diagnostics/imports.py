@@ -1,7 +1,8 @@
 import os.path
-from . import sibling
-from functools import reduce, singledispatch
+import socket
+import not_installed
 
-
-def late():
-    from math import *
+try:
+    import optional
+except ImportError:
+    pass

@@ -15,3 +15,7 @@ except:
     pass
 except ValueError:
     pass
+
+
+def everything():
+    from math import *

@@ -3,7 +3,8 @@ count = 0
 
 def bump():
     count = 0
-    return open(count), "\ud800"
+    open(count)
+    return "\ud800"
 
 
 async def fetch():

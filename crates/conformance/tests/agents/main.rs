@@ -92,7 +92,7 @@ ValueError: 7 is too many
 #[test]
 fn what_differs_from_cpython_cannot_be_caught() {
     let top_level = "from __future__ import annotations
-import copy, dataclasses, json, typing
+import dataclasses, json
 class Plain:
     count: int
 class Heir(Plain):
@@ -100,12 +100,6 @@ class Heir(Plain):
 @dataclasses.dataclass(unsafe_hash=True)
 class Record:
     count: int
-class Row(typing.NamedTuple):
-    count: int
-class Fields(typing.TypedDict):
-    count: int
-class MoreFields(Fields):
-    name: str
 def changed():
     members = {Record(1)}
     next(iter(members)).count = 2
@@ -113,22 +107,7 @@ def changed():
 ";
     for expression in [
         "setattr(json, 'dumps', None)",
-        "Plain.__annotations__['count']",
-        "Plain().__annotations__.get('count')",
-        "vars(Plain)['__annotations__'].values()",
         "Heir.__annotations__",
-        "Record.__annotations__.items()",
-        "Row.__annotations__ == {'count': int}",
-        "str(Fields.__annotations__)",
-        "f'{MoreFields.__annotations__}'",
-        "dict(Plain.__annotations__)",
-        "{**Plain.__annotations__}",
-        "{} | Plain.__annotations__",
-        "{'count': int} == Plain.__annotations__",
-        "[Plain.__annotations__] == [{'count': int}]",
-        "(lambda **hints: hints)(**Plain.__annotations__)",
-        "json.dumps(Plain.__annotations__)",
-        "copy.deepcopy(Plain.__annotations__)",
         "changed() | changed()",
         "changed() == changed()",
     ] {

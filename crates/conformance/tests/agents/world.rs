@@ -121,7 +121,7 @@ impl World {
         let mut output = Vec::new();
         let stop = self.mode.drive(machine, &mut output);
         for piece in output.into_iter().chain(machine.take_output()) {
-            let Output::Text(text) = piece else { panic!("only a top level reports imports") };
+            let Output::Text(text) = piece;
             self.output += &text;
         }
         let me = machine.handles().pop().unwrap();
@@ -133,7 +133,9 @@ impl World {
                 self.failures.push(*failure);
                 Answer::Error(Problem::AgentFailed, "it failed".to_owned())
             }
-            Stop::Paused | Stop::Built => panic!("an agent stopped with {stop:?}"),
+            Stop::Paused | Stop::Built | Stop::Import(_) => {
+                panic!("an agent stopped with {stop:?}")
+            }
         };
         self.outcomes.insert(me, outcome);
         machine.resume(Answer::Ended);

@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use fastrand::Rng;
-use waypoint_compiler::{Sources, build, build_with};
-use waypoint_conformance::repository_path;
+use waypoint_compiler::{Sources, build};
+use waypoint_conformance::{repository_path, start_top_level};
 use waypoint_machine::bytecode::Unit;
 use waypoint_machine::{Budget, Machine, Module, Stop};
 
@@ -26,7 +26,7 @@ fn a_mutated_module_is_refused_or_runs() {
         if !matches!(machine.run(), Stop::Built) {
             continue;
         }
-        let Ok(original) = machine.freeze() else { continue };
+        let Some(original) = machine.freeze().ok().and_then(|mut it| it.pop()) else { continue };
         let user = user_of(&sample.unit);
         for mutant in 0..MODULE_MUTANTS {
             let bytes = mutate(&mut rng, original.bytes());
@@ -47,11 +47,8 @@ fn a_mutated_module_is_refused_or_runs() {
 
 /// A module that imports another, and uses each of its globals.
 fn user_of(unit: &Unit) -> Unit {
-    let names = format!("NAMES = {:?}\n", unit.globals);
-    let mut user = compile(&(names + include_str!("cases/module_user.py")));
-    // A file that is compiled alone can import only the library.
-    user.imports = vec![unit.name.clone()];
-    user
+    let start = format!("import {} as module\nNAMES = {:?}\n", unit.name, unit.globals);
+    compile(&(start + include_str!("cases/module_user.py")))
 }
 
 #[test]
@@ -89,12 +86,9 @@ fn a_mutated_image_with_module_state_is_refused_or_runs() {
     let mut guard = Guard::new(SMALL_BUDGET);
     let mut restored = 0;
     for (case, mut rng) in seeded_cases(ORIGINALS / 10) {
-        let mut saved = None;
-        _ = build_with(&changer(), Budget::default(), |machine, _| {
-            saved = Some((machine.program().clone(), image_at_random_moment(&mut rng, machine)));
-            machine.run()
-        });
-        let (program, original) = saved.unwrap();
+        let mut machine = start_top_level(&changer()).unwrap();
+        let (program, original) =
+            (machine.program().clone(), image_at_random_moment(&mut rng, &mut machine));
         for mutant in 0..IMAGE_MUTANTS {
             let image = reseal(mutate(&mut rng, &original));
             guard.case(&format!("image {case}.{mutant}"), || {
@@ -125,7 +119,6 @@ fn a_mutated_module_that_changes_another_is_refused_or_runs() {
         let bytes = [code, &mutate(&mut rng, values)].concat();
         guard.case(&format!("module {case}"), || {
             let Ok(module) = Module::from_bytes(bytes.into()) else { return Ok(()) };
-            module.changes();
             let modules = [earlier.as_slice(), &[module]].concat();
             if let Ok(machine) = Machine::top_level(&modules, user.clone(), SMALL_BUDGET) {
                 linked += 1;

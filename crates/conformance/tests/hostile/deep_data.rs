@@ -28,7 +28,7 @@ fn survives(make: &str) {
             stop => return Err(format!("{stop:?} in {}", printed(&mut machine))),
         }
         let module = machine.freeze().unwrap();
-        Program::link(&[LIBRARY.as_slice(), &[module]].concat()).unwrap();
+        Program::link(&[LIBRARY.as_slice(), &module].concat()).unwrap();
         Ok(())
     });
     guard.finish();

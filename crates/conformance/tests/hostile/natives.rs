@@ -123,6 +123,6 @@ fn caller(callees: &[String], zoo: &[Animal]) -> Arc<Program> {
     let mut machine = start(unit, Budget::default());
     let stop = machine.run();
     assert!(matches!(stop, Stop::Built), "{stop:?}");
-    let modules = [LIBRARY.as_slice(), &[machine.freeze().unwrap()]].concat();
+    let modules = [LIBRARY.as_slice(), &machine.freeze().unwrap()].concat();
     Arc::new(Program::link(&modules).unwrap())
 }

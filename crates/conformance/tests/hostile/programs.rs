@@ -13,9 +13,7 @@ pub const SMALL_BUDGET: Budget = Budget { fuel: 100_000, memory_bytes: 4 << 20 }
 pub static LIBRARY: LazyLock<Vec<Module>> = LazyLock::new(|| {
     let source = "import collections, dataclasses, hashlib, json, math, typing, waypoint";
     let built = waypoint_compiler::build(&Sources::single("all.py", source), Budget::default());
-    let mut modules = built.unwrap_or_else(|error| panic!("{error}")).modules;
-    modules.pop();
-    modules
+    built.unwrap_or_else(|error| panic!("{error}")).modules
 });
 
 pub struct Sample {
@@ -24,14 +22,14 @@ pub struct Sample {
     pub unit: Unit,
 }
 
-/// The programs of the corpus that import nothing else.
+/// The programs of the corpus that import nothing else at first.
 pub static SAMPLES: LazyLock<Vec<Sample>> = LazyLock::new(|| {
     let load = |path: std::path::PathBuf| {
         let name = path.file_name()?.to_string_lossy().into_owned();
         let source = std::fs::read_to_string(&path).ok()?;
         let unit = waypoint_compiler::compile("sample.py", &source).ok()?;
-        let is_built = |import: &String| LIBRARY.iter().any(|module| module.name() == import);
-        unit.imports.iter().all(is_built).then_some(Sample { name, source, unit })
+        let stop = Machine::top_level(&LIBRARY, unit.clone(), SMALL_BUDGET).ok()?.run();
+        (!matches!(stop, Stop::Import(_))).then_some(Sample { name, source, unit })
     };
     waypoint_conformance::corpus().into_iter().filter_map(load).collect()
 });
@@ -62,11 +60,7 @@ pub fn exercise(mut machine: Machine) {
 }
 
 pub fn printed(machine: &mut Machine) -> String {
-    let text = |output| match output {
-        Output::Text(text) => Some(text),
-        Output::Import(_) => None,
-    };
-    machine.take_output().into_iter().filter_map(text).collect()
+    machine.take_output().into_iter().map(|Output::Text(text)| text).collect()
 }
 
 /// The cases of a file that has one on each line.

@@ -48,9 +48,13 @@ const ADVICE: &[(&str, &str, &str)] = &[
     ),
     (
         "Unsupported",
-        "adding the global",
-        "only a name that the module's own file mentions can be assigned from outside: \
-         give it a first value in that file",
+        "did not ship with the program",
+        "a module ships if an `import` statement names it: add one at the top of your file",
+    ),
+    (
+        "Unsupported",
+        "which needs the host",
+        "an agent cannot reach its host: pass data as arguments, or keep it in a table",
     ),
     (
         "RuntimeError",

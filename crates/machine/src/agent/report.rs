@@ -5,6 +5,7 @@ use std::fmt::Write;
 use serde::{Deserialize, Serialize};
 
 use super::{MemoryReport, SavedState};
+use crate::bytecode::Origin;
 use crate::error::{Cause, Interrupt, Resource, Result, fault};
 use crate::heap::{Position, View, count_as_spent};
 use crate::library::{Args, text};
@@ -209,7 +210,7 @@ impl Machine {
     }
 
     pub(super) fn is_visible(&self, position: Position) -> bool {
-        !self.heap.program().module_of(position.routine).is_library
+        self.heap.program().module_of(position.routine).origin == Origin::Program
     }
 
     fn report_frames(&self, mut frames: Vec<(Position, &[Value])>) -> Vec<FrameReport> {

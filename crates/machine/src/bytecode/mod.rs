@@ -13,21 +13,36 @@ pub use verify::{Depths, Flaw, VerifyError, verify};
 /// One compiled source file whose top level has not run yet.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Unit {
-    /// The value of `__name__`.
+    /// The name by which it is imported.
     pub name: String,
-    /// The file's name, without a directory, as tracebacks show it.
+    /// The file's path from the directory in which it was found, as tracebacks show it.
     pub file: String,
+    /// Empty unless its origin is [`Origin::Program`].
     pub source: String,
-    /// Part of Waypoint's own library. Tracebacks leave its frames out, and an attribute that it
-    /// lacks is `Unsupported` rather than an `AttributeError`.
-    pub is_library: bool,
-    /// The names of the modules that [`Op::Import`] refers to.
-    pub imports: Vec<String>,
+    pub origin: Origin,
+    /// Whether its code looks for a global before it takes any name for a builtin, as it must if it has
+    /// `import *`.
+    pub shadows_builtins: bool,
     /// The names of the slots that [`Op::LoadGlobal`] refers to.
     pub globals: Vec<String>,
     /// The first is the top level.
     pub codes: Vec<Code>,
 }
+
+/// Who wrote a module. Tracebacks show only the program's frames.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Origin {
+    /// One of the program's own files, or of a package that it imports.
+    #[default]
+    Program,
+    /// CPython's own source of a standard module.
+    Standard,
+    /// Waypoint's own library. An attribute that it lacks is `Unsupported` rather than an `AttributeError`.
+    Library,
+}
+
+/// The name of the global slot that holds a dict of the globals that have no slot of their own.
+pub const OTHER_GLOBALS: &str = ".others";
 
 /// The body of a function, a class or a module.
 ///

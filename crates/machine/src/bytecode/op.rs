@@ -50,8 +50,6 @@ instruction_set! {
     StoreGlobal(slot: u32) [1 => 0]
     /// Raises `NameError` if it is unbound.
     DeleteGlobal(slot: u32) [0 => 0]
-    /// Pushes a module, by its index among the unit's imports.
-    Import(import: u32) [0 => 1]
 
     Pop [1 => 0]
     /// Pushes the operand at `depth` again. The top is at depth 0.

@@ -48,9 +48,9 @@ fn id_from_digest(range: u64, seed: u64, bytes: &[u8]) -> u64 {
     range * RANGE_SIZE + XxHash3_64::oneshot_with_seed(seed, bytes) % RANGE_SIZE
 }
 
-/// Where the counter starts for a top level.
-fn first_id_of_module(name: &str) -> u64 {
-    id_from_digest(TOP_LEVEL_RANGE, 0, name.as_bytes()) / ID_STEP * ID_STEP
+/// Where the counter starts for a build, by how many modules were built before it.
+fn first_id_of_build(built: u32) -> u64 {
+    id_from_digest(TOP_LEVEL_RANGE, built.into(), &[]) / ID_STEP * ID_STEP
 }
 
 impl Heap {
@@ -78,8 +78,8 @@ impl Heap {
             return identity;
         }
         let mut identities = self.identities.borrow_mut();
-        let last_id = match (identities.last_id, self.program.unbuilt_module()) {
-            (0, Some(module)) => first_id_of_module(&module.name),
+        let last_id = match (identities.last_id, self.program.first_unbuilt()) {
+            (0, Some(built)) => first_id_of_build(built),
             (last_id, _) => last_id.max(FIRST_ID),
         };
         let new = Identity::with_id(last_id.saturating_add(ID_STEP));

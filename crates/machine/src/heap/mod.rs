@@ -156,6 +156,16 @@ impl Heap {
         &self.program
     }
 
+    /// Only a build has its program to itself.
+    pub fn program_mut(&mut self) -> Option<&mut Program> {
+        Arc::get_mut(&mut self.program)
+    }
+
+    pub fn raise_limit(&mut self, more_bytes: usize) {
+        self.limit_bytes = self.limit_bytes.saturating_add(more_bytes);
+        self.ceiling_bytes = collect::ceiling_bytes(self.threshold_bytes, self.limit_bytes);
+    }
+
     /// How many addresses the young region has, and how many the restored one.
     pub fn slot_counts(&self) -> [usize; 2] {
         [self.young.len(), self.restored.arena().count()]

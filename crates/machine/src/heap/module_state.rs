@@ -56,6 +56,12 @@ impl Program {
         self.globals.get(slot).copied().unwrap_or(Value::UNBOUND)
     }
 
+    #[cold]
+    #[inline(never)]
+    fn fallback(&self, slot: u32) -> Option<Value> {
+        self.fallbacks.get(slot as usize).copied().filter(|value| !value.is_unbound())
+    }
+
     /// Whether this is a frozen object of a kind that can change. Constants never are, so what the
     /// verifier has found out about them stays true.
     pub(crate) fn is_changeable(&self, id: Id) -> bool {
@@ -79,6 +85,13 @@ impl Heap {
         }
     }
 
+    /// The same, or else the builtin of its name.
+    #[inline(always)]
+    pub fn global_or_builtin(&self, slot: u32) -> Option<Value> {
+        let value = self.global(slot);
+        if value.is_unbound() { self.program.fallback(slot) } else { Some(value) }
+    }
+
     /// The same for a change, if the agent already has its own globals.
     #[inline(always)]
     pub fn peek_global_mut(&mut self, slot: u32) -> Option<&mut Value> {
@@ -88,8 +101,10 @@ impl Heap {
     /// Copying the globals is free of charge, because it is repeated after every restore.
     pub fn global_mut(&mut self, slot: u32) -> Result<&mut Value> {
         let globals = &mut self.module_state.globals;
-        if globals.is_empty() {
-            globals.extend_from_slice(&self.program.globals);
+        // In a build, the program grows.
+        if globals.len() < self.program.global_names.len() {
+            globals
+                .extend_from_slice(self.program.globals.get(globals.len()..).unwrap_or_default());
             globals.resize(self.program.global_names.len(), Value::UNBOUND);
         }
         globals.get_mut(slot as usize).ok_or_else(|| fault("there is no such global"))

@@ -132,7 +132,8 @@ impl Machine {
             });
             written.extend(copied.filter_map(|id| numbered((id, &self.heap.known_identity(*id)?))));
         }
-        let last_id = if is_message { 0 } else { identities.last_id };
+        // Neither a message nor a module hands on the counter.
+        let last_id = if is_message || encoder.share.is_some() { 0 } else { identities.last_id };
         if written.is_empty() && last_id == 0 {
             return;
         }

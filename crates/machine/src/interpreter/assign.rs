@@ -1,11 +1,11 @@
 //! Setting and deleting attributes: by a hook, by a descriptor, in a `__dict__`, or in what is the
 //! object's own structure. Throughout, a value of `None` means deleting.
 
+use super::members::FUNCTION_FIELDS;
 use crate::error::{Interrupt, Result, raise, type_error, unsupported};
 use crate::heap::{Class, Instance, Object, View};
 use crate::library::{Args, Native};
 use crate::machine::Machine;
-use crate::program::ModuleId;
 use crate::types::Type;
 use crate::value::Value;
 
@@ -63,7 +63,10 @@ impl Machine {
                 return self.rename_class(object, text == "__name__", value);
             }
             View::Other(Object::Class(_)) => object,
-            View::Other(Object::Function(_)) => self.function_attributes(object)?,
+            View::Other(Object::Function(_)) if FUNCTION_FIELDS.contains(&text) => {
+                self.function_fields(object)?
+            }
+            View::Other(Object::Function(_)) => self.function_dict(object, "__dict__")?,
             View::Module(module) => return self.change_global(module, name, value),
             View::Type(class) => {
                 return Err(type_error(format!(
@@ -77,23 +80,6 @@ impl Machine {
             _ => return Err(self.no_attribute(object, name)),
         };
         self.change_entry(object, table, name, value)
-    }
-
-    /// `module.name = value`. A module has a slot only for the globals that its own code names.
-    fn change_global(&mut self, id: ModuleId, name: Value, value: Option<Value>) -> Result<()> {
-        let (module, text) = (self.heap.program().module(id), self.heap.str(&name)?);
-        if module.is_library {
-            return Err(unsupported(format!("changing `{}.{text}`", module.name)));
-        }
-        let slot = module.globals.get(text).copied();
-        if value.is_none() && slot.is_none_or(|slot| self.heap.global(slot).is_unbound()) {
-            return Err(self.no_attribute(Value::module(id), name));
-        }
-        let Some(slot) = slot else {
-            return Err(unsupported(format!("adding the global `{}.{text}`", module.name)));
-        };
-        *self.heap.global_mut(slot)? = value.unwrap_or(Value::UNBOUND);
-        Ok(())
     }
 
     fn change_in_instance(
@@ -160,7 +146,7 @@ impl Machine {
         Ok(Some((function, arguments)))
     }
 
-    fn change_entry(
+    pub(super) fn change_entry(
         &mut self,
         object: Value,
         table: Value,
@@ -212,7 +198,7 @@ impl Machine {
             // CPython would refuse some of these changes, and would honour others in code that is
             // native here.
             (View::Other(Object::Class(_) | Object::Function(_)), _)
-                if !self.is_in_library() && self.heap.program().is_from_library(object) =>
+                if !self.is_in_library() && self.is_from_library(object) =>
             {
                 Err(unsupported(format!("changing `{name}` of a class or function of the library")))
             }

@@ -92,6 +92,7 @@ impl Machine {
         match self.heap.view(&object)? {
             View::Instance(&instance) => self.instance_attribute(object, instance, key, name),
             View::Type(_) | View::Other(Object::Class(_)) => self.attribute_of_class(object, name),
+            View::Module(module) => self.module_attribute(module, name),
             View::Other(&Object::Super { class, receiver }) => {
                 self.super_attribute(class, receiver, name)
             }

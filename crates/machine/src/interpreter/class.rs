@@ -61,6 +61,7 @@ pub const NATIVES: &[Native] = &[
     Native::function("issubclass", issubclass),
     Native::function("callable", callable),
     Native::function("_cpython_members", super::members::cpython_members),
+    Native::function("_annotate", super::members::annotate),
     // These three are `type`, `issubclass` and `__mro__`, where no metaclass has a say.
     Native::function("_class_of", |machine, args| machine.heap.class_of(args.exactly::<1>()?[0])),
     Native::function("_inherits", |machine, args| {
@@ -221,8 +222,7 @@ impl Machine {
         let is_outside =
             |frame: &&Frame| program.routine(frame.routine).module != ModuleId::PRELUDE;
         let frame = self.frames.iter().rev().take(PRELUDE_FRAMES_MAX).find(is_outside);
-        let name = program.module_of(frame.copied().unwrap_or(self.frame()).routine).name.clone();
-        self.heap.new_str(name)
+        self.module_of_routine(frame.copied().unwrap_or(self.frame()).routine)
     }
 }
 

@@ -207,21 +207,3 @@ class _MappingProxy:
 
 _MappingProxy.__name__ = _MappingProxy.__qualname__ = "mappingproxy"
 
-
-
-
-class _Annotations(dict):
-    """A class's `__annotations__` after `from __future__ import annotations`. The values are their source text,
-    which CPython would normalise, so a program may see only the names. The library reads them with `_plain`."""
-
-    __stand_in__ = True
-
-    # With its own `__iter__`, a dict is copied through `__getitem__`.
-    def __iter__(self):
-        return iter(_plain(self))
-
-    def __getitem__(self, *_, **__):
-        _unsupported("reading an annotation after `from __future__ import annotations`")
-
-    get = values = items = copy = pop = popitem = setdefault = __getitem__
-    __repr__ = __eq__ = __ne__ = __or__ = __ror__ = __getitem__

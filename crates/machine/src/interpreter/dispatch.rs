@@ -9,8 +9,8 @@ use super::{Flow, Resumption};
 use crate::bytecode::{Code, Op};
 use crate::error::{Interrupt, Result, fault, raise, value_error};
 use crate::heap::{Dict, Function, Object};
-use crate::machine::{Machine, Output};
-use crate::program::{ModuleId, Routine, RoutineId};
+use crate::machine::Machine;
+use crate::program::{Routine, RoutineId};
 use crate::types::Type;
 use crate::value::Value;
 
@@ -59,7 +59,6 @@ impl Machine {
                 }
                 return self.finish(pops, []);
             }
-            Op::Import(module) => self.import(ModuleId(module))?,
 
             Op::Pop => return self.finish(pops, []),
             Op::Copy(depth) => return self.finish(0, [self.peek(depth as usize)]),
@@ -188,24 +187,8 @@ impl Machine {
     }
 
     fn load_global(&self, slot: u32) -> Result<Value> {
-        let value = self.heap.global(slot);
-        if !value.is_unbound() {
-            return Ok(value);
-        }
-        let program = self.heap.program();
-        let name = &program.global_names[slot as usize];
-        program.public_builtin(name).ok_or_else(|| name_error(name))
-    }
-
-    fn import(&mut self, module: ModuleId) -> Result<Value> {
-        let imported = self.heap.program().module(module);
-        if self.at_top_level() && !imported.is_library {
-            let import = Output::Import(imported.name.clone());
-            if !self.output.contains(&import) {
-                self.output.push(import);
-            }
-        }
-        Ok(Value::module(module))
+        let name = || &self.heap.program().global_names[slot as usize];
+        self.heap.global_or_builtin(slot).ok_or_else(|| name_error(name()))
     }
 
     fn build_set(&mut self, count: usize) -> Result<Value> {

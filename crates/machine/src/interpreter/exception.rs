@@ -2,7 +2,7 @@
 
 use super::price::EXCEPTION_FUEL;
 use crate::error::{Result, type_error, unsupported};
-use crate::heap::{Exception, Object};
+use crate::heap::{Exception, Object, VALUE_BYTES};
 use crate::library::{Args, Native};
 use crate::machine::Machine;
 use crate::types::Type;
@@ -27,6 +27,9 @@ pub const NATIVES: &[Native] = &[
     Native::getter("StopIteration.value", first_argument),
     Native::getter("SystemExit.code", exit_code),
     Native::getter("SyntaxError.msg", first_argument),
+    Native::getter("ImportError.msg", first_argument),
+    Native::getter("ImportError.name", |_, _| Ok(Value::NONE)),
+    Native::getter("ImportError.path", |_, _| Ok(Value::NONE)),
     Native::getter("OSError.filename", |_, _| Ok(Value::NONE)),
     Native::getter("OSError.filename2", |_, _| Ok(Value::NONE)),
     Native::getter("OSError.errno", |machine, args| os_error_field(machine, args, 0)),
@@ -103,11 +106,14 @@ impl Machine {
         Ok(true)
     }
 
-    /// A program's traceback objects are opaque tokens, so only clearing has an effect.
     fn set_traceback(&mut self, exception: Value, traceback: Value) -> Result<()> {
         match self.heap.builtin_type_of(traceback)? {
             Type::None => self.exception_mut(exception)?.traceback.clear(),
-            Type::Traceback => {}
+            Type::Traceback => {
+                let positions = self.positions_in(traceback)?.to_vec();
+                self.heap.grow(positions.len() * VALUE_BYTES)?;
+                self.exception_mut(exception)?.traceback = positions;
+            }
             _ => return Err(type_error("__traceback__ must be a traceback or None")),
         }
         Ok(())
@@ -175,10 +181,7 @@ fn with_traceback(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 }
 
 fn traceback(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
-    if payload(machine, args)?.traceback.is_empty() {
-        return Ok(Value::NONE);
-    }
-    machine.heap.new_instance(Value::builtin_type(Type::Traceback), Value::UNBOUND)
+    machine.new_traceback(payload(machine, args)?.traceback.clone())
 }
 
 fn first_argument(machine: &mut Machine, args: Args<'_>) -> Result<Value> {

@@ -5,14 +5,25 @@
 
 use super::attribute::Found;
 use super::price::MEMBER_SEARCH_FUEL;
-use crate::cpython::{self, cpython_module_lacks, exists_in_cpython};
+use crate::cpython::{self, exists_in_cpython};
 use crate::error::{Result, unsupported};
 use crate::heap::{Class, Function, Object, View};
 use crate::library::{self, Args, NativeId, NativeKind};
 use crate::machine::Machine;
-use crate::program::ModuleId;
 use crate::types::Type;
 use crate::value::Value;
+
+/// A function's `attributes` hold these once they are assigned, and its `__dict__` under that name.
+pub(super) const FUNCTION_FIELDS: [&str; 5] =
+    ["__name__", "__qualname__", "__doc__", "__module__", "__annotations__"];
+
+/// `_annotate(function, annotations)` returns the function.
+pub(super) fn annotate(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [function, annotations] = args.exactly()?;
+    let fields = machine.function_fields(function)?;
+    machine.heap.insert(fields, const { Value::name("__annotations__") }, annotations)?;
+    Ok(function)
+}
 
 /// `_cpython_members(class)`: the names that a built-in class has and its base has not.
 pub(super) fn cpython_members(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
@@ -94,7 +105,7 @@ impl Machine {
         })
     }
 
-    /// An attribute of a function, a method, a module or a descriptor that is not in its class.
+    /// An attribute of a function, a method or a descriptor that is not in its class.
     pub(super) fn intrinsic_attribute(
         &mut self,
         object: Value,
@@ -104,7 +115,6 @@ impl Machine {
             (View::Other(Object::Function(function)), _) => {
                 return self.function_attribute(object, &function.as_ref().clone(), name);
             }
-            (View::Module(module), _) => return self.module_attribute(module, name),
             (View::Native(native), "__name__") => self.heap.new_str(native.get().short_name())?,
             (View::Other(Object::Method { receiver, .. }), "__self__") => *receiver,
             (View::Other(Object::Method { function, .. }), "__func__") => *function,
@@ -116,10 +126,11 @@ impl Machine {
                 let is_function = matches!(self.heap.object(inner)?, Some(Object::Function(_)));
                 match name {
                     "__func__" | "__wrapped__" => inner,
-                    "__name__" | "__qualname__" | "__module__" | "__doc__" if is_function => {
+                    "__name__" | "__qualname__" | "__module__" | "__doc__" | "__annotations__"
+                        if is_function =>
+                    {
                         return self.intrinsic_attribute(inner, name);
                     }
-                    "__annotations__" => return Err(unsupported("a function's annotations")),
                     _ => return Ok(None),
                 }
             }
@@ -137,28 +148,49 @@ impl Machine {
         function: &Function,
         name: &str,
     ) -> Result<Option<Value>> {
-        if !function.attributes.is_none()
-            && let Some(value) = self.heap.lookup_str(self.heap.dict(function.attributes)?, name)?
-        {
-            return Ok(Some(value));
+        if !function.attributes.is_none() {
+            let fields = self.heap.dict(function.attributes)?;
+            let found = match (
+                self.heap.lookup_str(fields, name)?,
+                self.heap.lookup_str(fields, "__dict__")?,
+            ) {
+                (None, Some(own)) => self.heap.lookup_str(self.heap.dict(own)?, name)?,
+                (found, _) => found,
+            };
+            if found.is_some() {
+                return Ok(found);
+            }
         }
         let program = self.heap.program();
         let routine = program.routine(function.routine);
         let text = match name {
             "__name__" => Some(routine.code.name.clone()),
             "__qualname__" => Some(routine.code.qualified_name.clone()),
-            "__module__" => Some(program.module(routine.module).name.clone()),
+            "__module__" => return self.module_of_routine(function.routine).map(Some),
             "__doc__" => routine.code.doc.clone(),
             "__defaults__" => return Ok(Some(function.defaults)),
             "__kwdefaults__" => return Ok(Some(function.keyword_defaults)),
-            "__dict__" => return self.function_dict(object).map(Some),
+            "__dict__" | "__annotations__" => return self.function_dict(object, name).map(Some),
+            "__code__" => return self.ask("_code_of", &[object]).map(Some),
+            "__globals__" => {
+                return self.ask("_globals_of", &[Value::module(routine.module)]).map(Some);
+            }
             _ => return Ok(None),
         };
         text.map_or(Ok(Value::NONE), |text| self.heap.new_str(text)).map(Some)
     }
 
-    /// A function's `__dict__`, which is made when it is first needed.
-    pub(super) fn function_attributes(&mut self, function: Value) -> Result<Value> {
+    /// A function's `__dict__` or `__annotations__`, which is made when it is first needed.
+    pub(super) fn function_dict(&mut self, function: Value, name: &str) -> Result<Value> {
+        let (fields, name) = (self.function_fields(function)?, self.heap.new_str(name)?);
+        if let Some(dict) = self.heap.lookup(self.heap.dict(fields)?, name)? {
+            return Ok(dict);
+        }
+        let dict = self.heap.new_dict()?;
+        self.heap.insert(fields, name, dict).map(|_| dict)
+    }
+
+    pub(super) fn function_fields(&mut self, function: Value) -> Result<Value> {
         if let Some(Object::Function(function)) = self.heap.object(function)?
             && !function.attributes.is_none()
         {
@@ -169,20 +201,6 @@ impl Machine {
             function.attributes = attributes;
         }
         Ok(attributes)
-    }
-
-    fn module_attribute(&self, module: ModuleId, name: &str) -> Result<Option<Value>> {
-        let module = self.heap.program().module(module);
-        let value = module.globals.get(name).map(|slot| self.heap.global(*slot));
-        let value = value.filter(|value| !value.is_unbound());
-        if value.is_none()
-            && module.is_library
-            && name != "__class__"
-            && !cpython_module_lacks(&module.name, name)
-        {
-            return Err(unsupported(format!("`{}.{name}`", module.name)));
-        }
-        Ok(value)
     }
 
     /// The stand-ins for `collections.abc` have other bases than CPython's classes, so only the

@@ -14,9 +14,11 @@ mod descriptor;
 mod dispatch;
 mod exception;
 mod fast;
+mod frames;
 mod generator;
 mod inheritance;
 mod members;
+mod modules;
 mod operator;
 mod parameters;
 mod price;
@@ -45,8 +47,10 @@ pub const NATIVES: &[&[Native]] = &[
     class::NATIVES,
     descriptor::NATIVES,
     exception::NATIVES,
+    frames::NATIVES,
     generator::NATIVES,
     inheritance::NATIVES,
+    modules::NATIVES,
     slots::OBJECT_NATIVES,
     slots::NATIVES,
     slots::INT,

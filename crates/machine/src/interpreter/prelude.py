@@ -1,5 +1,14 @@
 """The parts of the interpreter that call the program, and so are written in its language."""
 
+# Every build changes some of these, and the heap is quickest if what has changed comes first.
+_modules = {}  # This is `sys.modules`.
+_absent_modules = set()  # The names that the build looked for and did not find.
+_failed_modules = set()
+_imported_early = {}  # Its keys are modules that are not among their packages' globals.
+_finished_modules = set()  # During an early import, the names that had been imported before it.
+_installed_modules = {}  # What was installed in some packages, or under "" in none.
+_finders = []  # This is `sys.meta_path`.
+
 
 # Calls
 
@@ -70,12 +79,6 @@ def _merge_keywords(merged, mapping):
     return merged
 
 
-def _import_name(module, name):
-    if not hasattr(module, name):
-        raise ImportError(f"cannot import name '{name}' from '{module.__name__}'")
-    return getattr(module, name)
-
-
 def _in_place_within(instance, name, other):
     result = _special(_plain(instance), name)(other)
     return result if result is NotImplemented else instance
@@ -123,7 +126,10 @@ def dir(*value):
     [value] = value
     if _native("records.defines")(value, "__dir__"):
         return sorted(_special(value, "__dir__")())
-    if type(value).__name__ in ("module", "method", "super"):
+    if _class_of(value) is _class_of(_main_module()):
+        listing = _module_global(value, "__dir__")
+        return sorted(_module_names(value) if listing is _EXHAUSTED else listing())
+    if type(value).__name__ in ("method", "super"):
         _unsupported(f"`dir` of a {type(value).__name__}")
     cls = value if isinstance(value, type) else type(value)
     names = _defined_names(cls)

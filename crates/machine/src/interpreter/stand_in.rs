@@ -3,19 +3,41 @@
 //! Such an object does its job, but its class or its identity would give it away. The library may
 //! look at those, and for a program it is `Unsupported`.
 
+use crate::bytecode::Origin;
 use crate::error::{Result, unsupported};
-use crate::heap::{Heap, Object};
+use crate::heap::{Heap, Object, Region};
 use crate::machine::Machine;
+use crate::program::ModuleId;
 use crate::types::Type;
 use crate::value::Value;
-
-/// These are kept among a function's attributes once they are assigned, and in CPython are not.
-const FUNCTION_FIELDS: [&str; 4] = ["__name__", "__qualname__", "__doc__", "__module__"];
 
 impl Machine {
     pub(super) fn is_in_library(&self) -> bool {
         let (program, routine) = (self.heap.program(), self.frame().routine);
-        program.is_builtin_routine(routine) || program.module_of(routine).is_library
+        program.is_builtin_routine(routine) || program.module_of(routine).origin == Origin::Library
+    }
+
+    /// Whether this is a class or function that a global of our own library holds.
+    pub(super) fn is_from_library(&self, value: Value) -> bool {
+        let program = self.heap.program();
+        let (module, name) = match self.heap.peek(value) {
+            Some(Object::Function(function)) => {
+                let routine = program.routine(function.routine);
+                (Some(routine.module), routine.code.name.as_str())
+            }
+            Some(Object::Class(class)) => {
+                let module = self.heap.lookup_str(&class.attributes, "__module__").ok().flatten();
+                let module = module.and_then(|it| program.module_named(self.heap.str(&it).ok()?));
+                (module, self.heap.str(&class.name).unwrap_or_default())
+            }
+            _ => return false,
+        };
+        module.is_some_and(|module| {
+            module == ModuleId::PRELUDE
+                && value.as_object().is_some_and(|it| it.region() == Region::Frozen)
+                || program.module(module).origin == Origin::Library
+                    && self.global_by_name(module, name).is_ok_and(|it| it == Some(value))
+        })
     }
 
     /// `type(value)`.
@@ -32,18 +54,6 @@ impl Machine {
             return Err(unsupported(format!("the class of this '{}'", heap.type_name(value))));
         }
         heap.class_of(value)
-    }
-
-    pub(super) fn function_dict(&mut self, function: Value) -> Result<Value> {
-        let attributes = self.function_attributes(function)?;
-        for name in FUNCTION_FIELDS {
-            if self.heap.lookup_str(self.heap.dict(attributes)?, name)?.is_some() {
-                return Err(unsupported(format!(
-                    "the `__dict__` of a function with a new `{name}`"
-                )));
-            }
-        }
-        Ok(attributes)
     }
 }
 

@@ -5,7 +5,7 @@
 
 use super::Flow;
 use super::price::{FRAMES_PER_FUEL, HANDLERS_PER_FUEL};
-use crate::bytecode::{Handling, Op};
+use crate::bytecode::{Handling, Op, Origin};
 use crate::error::{Result, fault, raise, type_error};
 use crate::heap::{Exception, Object, Position, VALUE_BYTES};
 use crate::machine::Machine;
@@ -181,7 +181,7 @@ impl Machine {
     fn extend_traceback(&mut self, exception: Value) -> Result<()> {
         let Frame { routine, pc, .. } = self.frame();
         let program = self.heap.program();
-        if !program.module_of(routine).is_library {
+        if program.module_of(routine).origin == Origin::Program {
             self.heap.grow(VALUE_BYTES)?;
             self.exception_mut(exception)?.traceback.push(Position { routine, pc });
         }
@@ -189,13 +189,13 @@ impl Machine {
     }
 
     /// What the frames from `first` up are handling. The library's own handlers do not count.
-    fn handled_exception(&self, first: usize) -> Result<Option<Value>> {
+    pub(super) fn handled_exception(&self, first: usize) -> Result<Option<Value>> {
         let program = self.heap.program();
         self.heap.charge((self.frames.len() - first) / FRAMES_PER_FUEL)?;
         for (depth, frame) in self.frames[first..].iter().rev().enumerate() {
             let routine = program.routine(frame.routine);
             let covers = |each: &&Handling| (each.start..each.end).contains(&frame.pc);
-            let is_hidden = program.module(routine.module).is_library
+            let is_hidden = program.module(routine.module).origin == Origin::Library
                 && !(depth == 0 && self.current_op() == Op::RaiseHandled);
             // While `yield from` passes a thrown exception on, its own generator is not yet running.
             let is_passing_on =

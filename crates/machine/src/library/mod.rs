@@ -30,6 +30,8 @@ pub const PRELUDE: &str = concat!(
     include_str!("container/sort.py"),
     include_str!("modules/prelude.py"),
     include_str!("pattern.py"),
+    include_str!("../interpreter/imports.py"),
+    include_str!("../interpreter/frames.py"),
 );
 
 /// Every table of natives.
@@ -67,4 +69,9 @@ pub(crate) fn is_builtin_in_cpython(module: &str, function: &str) -> bool {
 /// The name of every native, the private ones too, so that a fuzzer misses none.
 pub fn native_names() -> impl Iterator<Item = &'static str> {
     NativeId::all().map(|native| native.get().name)
+}
+
+/// Whether a program may use this global of the prelude.
+pub fn is_public(name: &str) -> bool {
+    !name.starts_with('_') || name == "__import__"
 }

@@ -1,20 +1,26 @@
 //! Linking: checking modules, and numbering their code and values across one program.
+//!
+//! Modules may refer to each other in cycles. So the linker adds all the code, then gives every object
+//! its address, and only then decodes the objects. The prelude goes through all that first, because the
+//! other modules' constants name its values.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use foldhash::HashMap;
 
 use super::{
-    Change, Contents, ExternalObject, Manifest, Member, Module, ModuleError, ModuleHash, Owner,
-    ProgramHash, malformed, read_all,
+    Change, Contents, ExternalObject, Manifest, Member, Module, ModuleError, Owner, ProgramHash,
+    Values, malformed, read_all,
 };
 use crate::bytecode::Unit;
-use crate::heap::{Id, Object, Region};
+use crate::heap::{Id, Object};
 use crate::image::{Arena, Context, Externals, Locals, Names, read_identities};
-use crate::machine::{Budget, Machine};
-use crate::program::{LinkedModule, ModuleId, Program};
+use crate::program::{ModuleId, Program};
 use crate::value::Value;
 
-/// A bound on the time that is spent finding modules by name.
-const MODULES_MAX: usize = 4096;
+/// A bound on the length of a manifest.
+pub const MODULES_MAX: usize = 4096;
 
 /// No byte of a module's arena decodes to more than this, so a module cannot claim a huge size.
 const SIZE_PER_ARENA_BYTE_MAX: usize = 64;
@@ -22,22 +28,26 @@ const SIZE_PER_ARENA_BYTE_MAX: usize = 64;
 /// Which module each part of a program came from.
 #[derive(Default)]
 pub struct Provenance {
-    hash: ProgramHash,
-    manifest: Manifest,
+    pub(super) hash: ProgramHash,
+    pub(super) manifest: Manifest,
     /// For each module, the indices of the frozen objects that it owns, in rising order.
     pub(super) owned_objects: Vec<Vec<u32>>,
-    /// The last module, if its top level has yet to run.
-    pub(super) unbuilt: Option<Unbuilt>,
+    /// By global slot: the index of the object that its module froze there, if the module owns it.
+    pub(super) named: HashMap<u32, u32>,
+    /// The modules that are being built, each with its unit as it was before linking renumbered its ops.
+    pub(super) unbuilt: BTreeMap<u32, Vec<u8>>,
 }
 
-pub(super) struct Unbuilt {
-    /// Encoded before linking renumbered its ops.
-    pub unit: Vec<u8>,
-    pub dependencies: Vec<u32>,
+/// A module's values, which have their addresses and have yet to be decoded.
+struct Pending<'a> {
+    module: u32,
+    values: Values<'a>,
+    arena: Arena,
+    indices: Range<usize>,
 }
 
 impl Program {
-    /// Each module must come after those that it depends on.
+    /// The prelude must come first, and the main module last.
     pub fn link(modules: &[Module]) -> Result<Program, ModuleError> {
         if modules.is_empty() {
             return Err(malformed("a program needs a module"));
@@ -53,198 +63,201 @@ impl Program {
         &self.provenance.manifest
     }
 
-    /// Whether this is an object that the top level of a library module made.
-    pub(crate) fn is_from_library(&self, value: Value) -> bool {
-        let Some(id) = value.as_object().filter(|id| id.region() == Region::Frozen) else {
-            return false;
-        };
-        let owner = self.owner_of_object(id.index() as u32);
-        owner.is_some_and(|(module, _)| self.modules[module as usize].is_library)
-    }
-
     /// The module that owns a frozen object, and the object's position in it.
     pub(crate) fn owner_of_object(&self, index: u32) -> Option<(u32, u32)> {
         let mut owned = (0..).zip(&self.provenance.owned_objects);
         owned.find_map(|(module, owned)| Some((module, owned.binary_search(&index).ok()? as u32)))
     }
 
-    /// The module whose top level has yet to run.
-    pub(crate) fn unbuilt_module(&self) -> Option<&LinkedModule> {
-        self.modules.last().filter(|_| self.provenance.unbuilt.is_some())
+    /// The first of the modules whose top levels are being run.
+    pub(crate) fn first_unbuilt(&self) -> Option<u32> {
+        self.provenance.unbuilt.keys().next().copied()
     }
 
-    fn link_any(modules: &[Module]) -> Result<Program, ModuleError> {
+    pub(super) fn link_any(modules: &[Module]) -> Result<Program, ModuleError> {
         if modules.len() > MODULES_MAX {
             return Err(malformed("the program has too many modules"));
         }
         let mut program = Program::default();
-        for module in modules {
-            program.add_module(module)?;
-        }
+        let (prelude, rest) = modules.split_at(modules.len().min(1));
+        program.add_modules(prelude)?;
+        program.add_modules(rest)?;
+        program.main = ModuleId(program.modules.len().saturating_sub(1) as u32);
+        program.provenance.manifest.modules = modules.iter().map(Module::hash).collect();
         program.provenance.hash = program.manifest().hash();
         Ok(program)
     }
 
-    fn add_module(&mut self, module: &Module) -> Result<(), ModuleError> {
-        let contents = Contents::read(module.bytes())?;
-        let unit: Unit = read_all(contents.unit)?;
-        let dependencies = self.find_dependencies(&contents)?;
-        if unit.name != contents.name || !dependencies.starts_with(&self.required_by(&unit)?) {
-            return Err(malformed("its name or its dependencies do not match its code"));
-        }
-        self.add_code(unit, module.hash())?;
-        let externals = self.resolve(&contents, &dependencies)?;
-        let first_object = Id::frozen(self.objects.len());
-        let arena = Arena::open(module.bytes().slice_ref(contents.arena))?;
-        let values = self.add_values(&arena, &externals)?;
-        let impossible = || malformed("it changes something that cannot be changed");
-        if values.len() != contents.changes.len() {
-            return Err(impossible());
-        }
-        for (change, value) in contents.changes.iter().zip(values) {
-            match *change {
-                Change::Global { owner: Owner::Dependency(position), name } => {
-                    let owner = dependencies.get(position as usize).ok_or_else(impossible)?;
-                    let slot = self.modules[*owner as usize].globals.get(name);
-                    self.globals[*slot.ok_or_else(impossible)? as usize] = value;
-                }
-                Change::Object { owner: Owner::Dependency(_), object } => {
-                    let changed = externals.objects.list().get(object as usize);
-                    let changed = Id::frozen(*changed.ok_or_else(impossible)? as usize);
-                    let copy = value.as_object().filter(|copy| *copy >= first_object);
-                    let copy =
-                        copy.filter(|_| self.is_changeable(changed)).ok_or_else(impossible)?;
-                    // Nothing refers to the copy itself.
-                    self.objects[changed.index()] =
-                        std::mem::replace(&mut self.objects[copy.index()], Object::Moved);
-                }
-                _ => return Err(impossible()),
+    fn add_modules(&mut self, modules: &[Module]) -> Result<(), ModuleError> {
+        let first = self.modules.len();
+        let mut all_values = Vec::new();
+        for module in modules {
+            let contents = Contents::read(module.bytes())?;
+            if let Some(unit) = contents.unit {
+                self.add_code(read_all(unit)?)?;
+            }
+            // Values come with their code, or straight after it.
+            if self.modules.last().is_none_or(|last| last.name != contents.name) {
+                return Err(malformed("its name does not match its code"));
+            }
+            all_values.extend(contents.values.map(|values| (module, values)));
+            if !(first + all_values.len()..=first + all_values.len() + 1)
+                .contains(&self.modules.len())
+            {
+                return Err(malformed("it does not have one set of values"));
             }
         }
-        Ok(())
-    }
-
-    fn find_dependencies(&self, contents: &Contents) -> Result<Vec<u32>, ModuleError> {
-        let find = |name: &&str| {
-            let found = self.modules.iter().position(|module| module.name == *name);
-            found.map(|index| index as u32).ok_or_else(|| ModuleError::MissingDependency {
-                name: contents.name.to_owned(),
-                missing: (*name).to_owned(),
-            })
-        };
-        contents.dependencies.iter().map(find).collect()
-    }
-
-    /// The modules on which a unit's code depends: the prelude, then those that it imports.
-    fn required_by(&self, unit: &Unit) -> Result<Vec<u32>, ModuleError> {
-        let mut required = Names::default();
-        if !self.modules.is_empty() {
-            required.position(0);
+        if first + all_values.len() != self.modules.len() {
+            return Err(malformed("its values are missing"));
         }
-        for name in &unit.imports {
-            let found = self.modules.iter().position(|module| module.name == *name);
-            let missing = || malformed(format!("it imports `{name}`, which has not been built"));
-            required.position(found.ok_or_else(missing)? as u32);
+        self.globals.resize(self.global_names.len(), Value::UNBOUND);
+        let mut pending = Vec::new();
+        for (id, (module, values)) in (first as u32..).zip(all_values) {
+            let arena = Arena::open(module.bytes().slice_ref(values.arena))?;
+            pending.push(self.reserve(id, values, arena)?);
         }
-        Ok(required.list().to_vec())
+        pending.into_iter().try_for_each(|each| self.add_values(each))
     }
 
-    fn add_code(&mut self, unit: Unit, hash: ModuleHash) -> Result<(), ModuleError> {
-        if self.modules.iter().any(|module| module.name == unit.name) {
+    pub(super) fn add_code(&mut self, unit: Unit) -> Result<ModuleId, ModuleError> {
+        if self.module_named(&unit.name).is_some() {
             return Err(ModuleError::Duplicate(unit.name));
         }
         let first_object = self.objects.len();
-        self.add_unit(unit).map_err(ModuleError::Malformed)?;
+        let module = self.add_unit(unit).map_err(ModuleError::Malformed)?;
         let constants = first_object..self.objects.len();
         let owned = constants.filter(|index| self.interned_text(Id::frozen(*index)).is_none());
         self.provenance.owned_objects.push(owned.map(|index| index as u32).collect());
-        self.provenance.manifest.modules.push(hash);
+        Ok(module)
+    }
+
+    /// Gives a module's objects their addresses.
+    fn reserve<'a>(
+        &mut self,
+        module: u32,
+        values: Values<'a>,
+        arena: Arena,
+    ) -> Result<Pending<'a>, ModuleError> {
+        let indices = self.objects.len()..self.objects.len() + arena.count();
+        if arena.size_bytes() > room_bytes(&arena) || indices.end > Id::INDEX_MAX {
+            return Err(malformed("its values are too large"));
+        }
+        self.objects.resize(indices.end, Object::Moved);
+        let owned = &mut self.provenance.owned_objects[module as usize];
+        owned.extend(indices.clone().map(|index| index as u32));
+        for (slot, position) in &values.named {
+            let slot = self.modules[module as usize].slots.clone().nth(*slot as usize);
+            let (slot, index) = slot.zip(owned.get(*position as usize)).ok_or_else(missing)?;
+            self.provenance.named.insert(slot, *index);
+        }
+        Ok(Pending { module, values, arena, indices })
+    }
+
+    fn add_values(&mut self, pending: Pending) -> Result<(), ModuleError> {
+        let Pending { module, values, arena, indices } = pending;
+        let dependencies = self.find_dependencies(module, &values)?;
+        let externals = self.resolve(module, &values, &dependencies)?;
+        let locals = Locals::From(Id::frozen(indices.start));
+        let context = Context { program: self, locals, externals: Some(&externals) };
+        let mut objects = Vec::with_capacity(arena.count());
+        arena.decode_all(context, |object| objects.push(object))?;
+        let mut roots = arena.roots(context, room_bytes(&arena));
+        let (globals, changed) = (roots.sequence()?, roots.sequence()?);
+        let identities = read_identities(&mut roots)?.of_objects;
+        roots.input.finish()?;
+        self.ids.extend(identities.into_iter().map(|(object, identity)| (object, identity.id)));
+        let slots = self.modules[module as usize].slots.clone();
+        if globals.len() != slots.len() || changed.len() != values.changes.len() {
+            return Err(malformed("it does not have a value for each global and each change"));
+        }
+        self.globals[slots.start as usize..slots.end as usize].copy_from_slice(&globals);
+        self.objects[indices.clone()].iter_mut().zip(objects).for_each(|(at, it)| *at = it);
+        for (change, value) in values.changes.iter().zip(changed) {
+            self.apply(change, value, &dependencies, &externals, &indices)
+                .ok_or_else(|| malformed("it changes something that cannot be changed"))?;
+        }
         Ok(())
     }
 
-    /// The program's numbers for what the last module's values refer to.
+    /// `own` has the indices of the objects of the module that makes the change.
+    fn apply(
+        &mut self,
+        change: &Change,
+        value: Value,
+        dependencies: &[u32],
+        externals: &Externals,
+        own: &Range<usize>,
+    ) -> Option<()> {
+        match *change {
+            Change::Global { owner: Owner::Dependency(position), name } => {
+                let owner = *dependencies.get(position as usize)?;
+                self.globals[*self.modules[owner as usize].globals.get(name)? as usize] = value;
+            }
+            Change::Global { owner: Owner::Itself, .. } => return None,
+            Change::Object(position) => {
+                let changed =
+                    Id::frozen(*externals.objects.list().get(position as usize)? as usize);
+                let copy = value.as_object().filter(|copy| own.contains(&copy.index()));
+                let copy = copy.filter(|_| self.is_changeable(changed))?;
+                // Nothing refers to the copy itself.
+                self.objects[changed.index()] =
+                    std::mem::replace(&mut self.objects[copy.index()], Object::Moved);
+            }
+        }
+        Some(())
+    }
+
+    fn find_dependencies(&self, module: u32, values: &Values) -> Result<Vec<u32>, ModuleError> {
+        let find = |name: &&str| {
+            self.module_named(name).map(|it| it.0).ok_or_else(|| ModuleError::MissingDependency {
+                name: self.modules[module as usize].name.clone(),
+                missing: (*name).to_owned(),
+            })
+        };
+        values.dependencies.iter().map(find).collect()
+    }
+
+    /// The program's numbers for what a module's values refer to.
     fn resolve(
         &mut self,
-        contents: &Contents,
+        itself: u32,
+        values: &Values,
         dependencies: &[u32],
     ) -> Result<Externals, ModuleError> {
-        let itself = self.modules.len() as u32 - 1;
         let module = |owner: Owner| match owner {
             Owner::Itself => Some(itself),
             Owner::Dependency(position) => dependencies.get(position as usize).copied(),
         };
-        let objects = names(&contents.objects, |object| match *object {
+        let objects = names(&values.objects, |object| match *object {
             ExternalObject::Interned(text) => Some(self.intern(text).as_object()?.index() as u32),
             ExternalObject::Global { owner, name } => {
-                Some(self.global(ModuleId(module(owner)?), name)?.as_object()?.index() as u32)
+                let slot = self.modules[module(owner)? as usize].globals.get(name)?;
+                self.provenance.named.get(slot).copied()
             }
             ExternalObject::Owned(Member { owner, position }) => {
                 let owned = &self.provenance.owned_objects[module(owner)? as usize];
                 owned.get(position as usize).copied()
             }
         })?;
-        let routines = names(&contents.routines, |member| {
+        let routines = names(&values.routines, |member| {
             let owner = module(member.owner)?;
             let routine = self.modules[owner as usize].top_level.0.checked_add(member.position)?;
             (self.routines.get(routine as usize)?.module.0 == owner).then_some(routine)
         })?;
-        let modules = names(&contents.modules, |owner| module(*owner))?;
+        let modules = names(&values.modules, |owner| module(*owner))?;
         Ok(Externals { objects, routines, modules })
     }
+}
 
-    /// Adds the last module's frozen objects and globals. Returns the values of its changes.
-    fn add_values(
-        &mut self,
-        arena: &Arena,
-        externals: &Externals,
-    ) -> Result<Vec<Value>, ModuleError> {
-        let room_bytes = arena.encoded_bytes().saturating_mul(SIZE_PER_ARENA_BYTE_MAX);
-        let indices = self.objects.len()..self.objects.len() + arena.count();
-        if arena.size_bytes() > room_bytes || indices.end > Id::INDEX_MAX {
-            return Err(malformed("its values are too large"));
-        }
-        let locals = Locals::From(Id::frozen(indices.start));
-        let context = Context { program: self, locals, externals: Some(externals) };
-        let mut objects = Vec::with_capacity(arena.count());
-        arena.decode_all(context, |object| objects.push(object))?;
-        let mut roots = arena.roots(context, room_bytes);
-        let (globals, changes) = (roots.sequence()?, roots.sequence()?);
-        let identities = read_identities(&mut roots)?.of_objects;
-        roots.input.finish()?;
-        self.ids.extend(identities.into_iter().map(|(object, identity)| (object, identity.id)));
-        if self.globals.len() + globals.len() != self.global_names.len() {
-            return Err(malformed("it does not have a value for each global"));
-        }
-        self.globals.extend(globals);
-        self.objects.extend(objects);
-        if let Some(owned) = self.provenance.owned_objects.last_mut() {
-            owned.extend(indices.map(|index| index as u32));
-        }
-        Ok(changes)
-    }
+fn room_bytes(arena: &Arena) -> usize {
+    arena.encoded_bytes().saturating_mul(SIZE_PER_ARENA_BYTE_MAX)
+}
+
+fn missing() -> ModuleError {
+    malformed("it refers to something that is missing")
 }
 
 fn names<T>(listed: &[T], resolve: impl FnMut(&T) -> Option<u32>) -> Result<Names, ModuleError> {
     let numbers: Option<Vec<u32>> = listed.iter().map(resolve).collect();
-    numbers.map(Names::from_list).ok_or_else(|| malformed("it refers to something that is missing"))
-}
-
-impl Machine {
-    /// A machine about to run a unit's top level. `earlier` has the prelude and all that the unit
-    /// imports, in an order that links; it is empty for the prelude itself.
-    pub fn top_level(
-        earlier: &[Module],
-        unit: Unit,
-        budget: Budget,
-    ) -> Result<Machine, ModuleError> {
-        let mut program = Program::link_any(earlier)?;
-        let dependencies = program.required_by(&unit)?;
-        let encoded = postcard::to_stdvec(&unit).map_err(malformed)?;
-        // The module has no hash yet, but an image of its top level must still name this program.
-        let stand_in = ModuleHash(blake3::derive_key("waypoint unbuilt module 1", &encoded));
-        program.add_code(unit, stand_in)?;
-        program.provenance.hash = program.manifest().hash();
-        program.provenance.unbuilt = Some(Unbuilt { unit: encoded, dependencies });
-        Ok(Machine::for_top_level(Arc::new(program), budget))
-    }
+    numbers.map(Names::from_list).ok_or_else(missing)
 }

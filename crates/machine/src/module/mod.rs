@@ -1,18 +1,22 @@
 //! Modules: code and frozen values as immutable bytes, named by their hash.
 //!
-//! A module holds its unit, the values that its top level left, and the names of the modules that it
-//! depends on. It names an object in those by the global that holds it, or else by its position, and
-//! never by a number of the whole program. So an edit to a module changes the bytes of an importer
-//! only if it changes what the importer's top level leaves, and a release ships little else.
+//! A module holds its unit, the values that it owns, and the names of the modules that those refer to.
+//! It names an object in another module by the global that holds it, or else by its position, and never by
+//! a number of the whole program. So an edit to a module changes the bytes of an importer only if it
+//! changes what the importer's top level leaves, and a release ships little else.
 //!
-//! A top level may also change the globals and objects of the modules before it, as it does when it
-//! adds to a registry. The module holds their new contents, and linking puts those in place.
+//! A standard module comes as two of these: its code, which is the same in every program, and its values.
+//!
+//! The prelude is built first, by itself. What the other top levels change in it, such as `sys.modules`,
+//! is held by the main module, and linking puts that in place.
 //!
 //! Which version of a dependency is meant is for the manifest to say. A build runs every top level
 //! against the very modules that it lists, so equal bytes are never a stale copy.
 //!
-//! `freeze` makes a module of a top level that has run, and `link` makes a program of modules.
+//! `build` is the machine that runs the top levels, `freeze` makes modules of what they left, and `link`
+//! makes a program of modules.
 
+mod build;
 mod freeze;
 mod link;
 
@@ -21,13 +25,14 @@ use std::fmt;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+pub use link::MODULES_MAX;
 pub(crate) use link::Provenance;
 
 use crate::error::Interrupt;
 use crate::image::ImageError;
 
 /// Its last byte is the version, which changes with the bytecode and with the encoding of objects.
-const MAGIC: &[u8; 4] = b"WPM\x04";
+const MAGIC: &[u8; 4] = b"WPM\x05";
 
 /// The BLAKE3 hash of a module's bytes.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -37,7 +42,7 @@ pub struct ModuleHash(pub [u8; 32]);
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ProgramHash(pub [u8; 32]);
 
-/// A program's modules, each after those that it depends on: first the prelude, last the main one.
+/// A program's modules: first the prelude, and last the main one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Manifest {
     pub modules: Vec<ModuleHash>,
@@ -48,8 +53,8 @@ pub enum ModuleError {
     /// The bytes do not begin as a module of this version does.
     #[error("these bytes are not a module that this build can read")]
     NotAModule,
-    /// It was built against a module that does not come before it.
-    #[error("the module `{name}` needs the module `{missing}`, which does not come before it")]
+    /// It was built against a module that the program lacks.
+    #[error("the module `{name}` needs the module `{missing}`, which is missing")]
     MissingDependency { name: String, missing: String },
     /// Imports are by name, so a program cannot have two modules of one name.
     #[error("two modules are named `{0}`")]
@@ -74,14 +79,22 @@ pub struct Module {
 #[derive(Serialize, Deserialize)]
 struct Contents<'a> {
     name: &'a str,
-    /// The prelude, the modules that it imports, and any others that its values refer to.
+    unit: Option<&'a [u8]>,
+    #[serde(borrow)]
+    values: Option<Values<'a>>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Values<'a> {
+    /// The other modules that its values refer to.
     dependencies: Vec<&'a str>,
-    unit: &'a [u8],
+    /// For each of its globals that holds an object of its own: the global's and the object's position.
+    named: Vec<(u32, u32)>,
     /// What the arena's numbers for frozen objects, routines and modules stand for.
     objects: Vec<ExternalObject<'a>>,
     routines: Vec<Member>,
     modules: Vec<Owner>,
-    /// What its top level changed in earlier modules.
+    /// What the build changed in the modules that were linked before it began.
     changes: Vec<Change<'a>>,
     /// Its roots are the module's globals, and then a value for each change.
     arena: &'a [u8],
@@ -94,18 +107,7 @@ enum Change<'a> {
         name: &'a str,
     },
     /// The object is a position in `objects`. Its new contents are an object of the arena.
-    Object {
-        owner: Owner,
-        object: u32,
-    },
-}
-
-/// Something of an earlier module that a top level has changed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct ModuleChange<'a> {
-    pub module: &'a str,
-    /// The global that it assigned or deleted, or `None` if it changed an object.
-    pub global: Option<&'a str>,
+    Object(u32),
 }
 
 /// The module itself, or one of its dependencies by position.
@@ -159,20 +161,6 @@ impl Module {
 
     pub fn name(&self) -> &str {
         &self.name
-    }
-
-    /// What its top level changed in the modules before it.
-    pub fn changes(&self) -> Vec<ModuleChange<'_>> {
-        let Ok(contents) = Contents::read(&self.bytes) else { return Vec::new() };
-        let changes = contents.changes.iter().filter_map(|change| {
-            let (owner, global) = match *change {
-                Change::Global { owner, name } => (owner, Some(name)),
-                Change::Object { owner, .. } => (owner, None),
-            };
-            let Owner::Dependency(position) = owner else { return None };
-            Some(ModuleChange { module: contents.dependencies.get(position as usize)?, global })
-        });
-        changes.collect()
     }
 }
 

@@ -142,7 +142,7 @@ impl Run<'_> {
                 Stop::Ended(Ending::Json(value)) => self.end(End::Json(value))?,
                 Stop::Ended(Ending::Parcel(value)) => self.end(End::Parcel(value))?,
                 Stop::Failed(failure) => self.fail(*failure)?,
-                Stop::Paused | Stop::Built => {
+                Stop::Paused | Stop::Built | Stop::Import(_) => {
                     return Err(dropped("MachineFault", "an agent stopped for no reason"));
                 }
             };
@@ -186,10 +186,8 @@ impl Run<'_> {
     }
 
     fn post_output(&mut self) {
-        for output in self.machine.take_output() {
-            if let Output::Text(text) = output {
-                self.post(Post::Output(text));
-            }
+        for Output::Text(text) in self.machine.take_output() {
+            self.post(Post::Output(text));
         }
     }
 

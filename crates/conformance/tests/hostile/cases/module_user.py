@@ -1,4 +1,4 @@
-import math as module  # The test points this import at the mutated module.
+# The test defines `module` and `NAMES`.
 
 for name in NAMES:
     for use in (repr, list, lambda x: x == x, lambda x: x(), lambda x: x(1), lambda x: {x}, vars):

@@ -104,7 +104,7 @@ fn require_index<T>(index: u32, items: &[T], what: &'static str) -> Result<(), F
 fn check_unit(unit: &Unit) -> Result<(), Flaw> {
     require(unit.codes.len() <= ITEMS_MAX, Flaw::TooMany("functions"))?;
     require(unit.globals.len() <= ITEMS_MAX, Flaw::TooMany("globals"))?;
-    require(unit.imports.len() <= TABLE_MAX, Flaw::TooMany("imports"))?;
+
     let top_level = unit.codes.first().ok_or(Flaw::Missing("top level"))?;
     let takes_nothing = parameter_slots(top_level) == 0 && top_level.captures.is_empty();
     require(takes_nothing && generator_start(top_level).is_none(), Flaw::TopLevelIsFunction)
@@ -158,7 +158,7 @@ fn check_op(op: Op, code: &Code, unit: &Unit, last_captures: &[Option<u32>]) -> 
         LoadGlobal(slot) | StoreGlobal(slot) | DeleteGlobal(slot) => {
             require_index(slot, &unit.globals, "global")
         }
-        Import(import) => require_index(import, &unit.imports, "import"),
+
         GetAttr(name) | SetAttr(name) | DeleteAttr(name) | LoadMethod(name) => {
             let name = code.constants.get(name as usize).ok_or(Flaw::Missing("constant"))?;
             require(matches!(name, Constant::Str(_)), Flaw::NameIsNotString)

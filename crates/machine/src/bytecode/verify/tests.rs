@@ -38,7 +38,6 @@ fn each_flaw_in_the_ops_is_named() {
         (&[Const(2), Return], Flaw::Missing("constant")),
         (&[LoadCell(1), Return], Flaw::Missing("slot")),
         (&[LoadGlobal(0), Return], Flaw::Missing("global")),
-        (&[Import(0), Return], Flaw::Missing("import")),
         (&[Jump(1)], Flaw::Missing("target")),
         (&[Const(0), Const(0), MakeFunction(1), Return], Flaw::Missing("function")),
         (&[Const(0), GetAttr(0), Return], Flaw::NameIsNotString),

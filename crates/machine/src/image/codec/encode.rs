@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 
+use foldhash::HashMap;
 use smallvec::SmallVec;
 
 use super::externals::stable_id;
@@ -29,6 +30,8 @@ pub struct Encoder<'a> {
     pub numbering: Numbering,
     /// Only for a module.
     pub externals: Option<Externals>,
+    /// Only for a module: the modules that some objects belong to already, and which module this is.
+    pub share: Option<(&'a HashMap<Id, u32>, u32)>,
     /// Every generator that was written.
     pub generators: Vec<(Id, GeneratorState)>,
     /// Only for a message: see [`Heap::is_sent_by_value`].
@@ -54,6 +57,7 @@ impl<'a> Encoder<'a> {
             output: Writer { bytes: Vec::with_capacity(SMALL_BUFFER_BYTES) },
             numbering: Numbering::default(),
             externals: None,
+            share: None,
             generators: Vec::new(),
             copies_frozen_data: false,
             heap,
@@ -243,8 +247,11 @@ impl<'a> Encoder<'a> {
                 let number = self.external(|all| &mut all.modules, module.0);
                 self.tagged(tag::MODULE, number);
             }
-            Unpacked::Object(frozen) => {
-                let number = self.external(|all| &mut all.objects, frozen.index() as u32);
+            Unpacked::Object(id) => {
+                let number = match &mut self.externals {
+                    Some(externals) => externals.objects.position(id.to_bits()),
+                    None => id.index() as u32,
+                };
                 self.tagged(tag::FROZEN, number);
             }
             Unpacked::Int(_) | Unpacked::ShortStr(_) => unreachable!("`value` writes these"),
@@ -324,6 +331,14 @@ impl<'a> Encoder<'a> {
     #[inline]
     pub(super) fn local_id(&self, value: Value) -> Option<Id> {
         let is_copied = |id: Id| self.copies_frozen_data && self.heap.is_sent_by_value(id);
-        value.as_object().filter(|id| id.region() != Region::Frozen || is_copied(*id))
+        let is_others = |id| self.share.is_some_and(|it| belongs_to_other(it, id));
+        let is_local =
+            |id: Id| if id.region() == Region::Frozen { is_copied(id) } else { !is_others(id) };
+        value.as_object().filter(|id| is_local(*id))
     }
+}
+
+#[cold]
+fn belongs_to_other((owners, module): (&HashMap<Id, u32>, u32), id: Id) -> bool {
+    owners.get(&id).is_some_and(|owner| *owner != module)
 }

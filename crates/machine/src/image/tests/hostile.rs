@@ -61,8 +61,8 @@ fn a_forged_parcel_causes_no_panic() {
 
 /// A machine that has changed every frozen object that can change.
 fn machine_with_copies() -> Machine {
-    let prelude = with_everything(machine()).freeze().unwrap();
-    let mut machine = Machine::top_level(&[prelude], unit("user", &[]), budget(1 << 30)).unwrap();
+    let prelude = with_everything(machine()).freeze().unwrap().remove(0);
+    let mut machine = Machine::top_level(&[prelude], unit("user"), budget(1 << 30)).unwrap();
     for index in 0..machine.program().objects.len() {
         _ = machine.heap.get_mut(Id::frozen(index));
     }
@@ -114,7 +114,7 @@ fn frames_must_have_the_slots_that_their_instructions_expect() {
 
 #[test]
 fn an_image_needs_its_own_program() {
-    let (machine, other) = (machine(), Machine::top_level(&[], unit("other", &[]), budget(1000)));
+    let (machine, other) = (machine(), Machine::top_level(&[], unit("other"), budget(1000)));
     let result = restore(&other.unwrap(), machine.save().unwrap());
     assert_eq!(result.err(), Some(ImageError::OtherProgram(machine.program().hash())));
 }

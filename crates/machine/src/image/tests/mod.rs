@@ -30,7 +30,7 @@ const YIELD_PC: u32 = 3;
 const CONSTANT: &str = "a constant that is too long to be short";
 
 /// One global, a routine that calls, and a generator. Each routine has one local.
-fn unit(name: &str, imports: &[&str]) -> Unit {
+fn unit(name: &str) -> Unit {
     let code = |ops: Vec<Op>| Code {
         locals: vec!["x".into()],
         constants: vec![Constant::Str(CONSTANT.into()), Constant::Bytes(name.into())],
@@ -40,7 +40,6 @@ fn unit(name: &str, imports: &[&str]) -> Unit {
     };
     Unit {
         name: name.into(),
-        imports: imports.iter().map(|name| name.to_string()).collect(),
         globals: vec!["state".into()],
         codes: vec![
             code(vec![Op::Const(0), Op::Call(0), Op::Return]),
@@ -55,7 +54,7 @@ fn budget(memory_bytes: u64) -> Budget {
 }
 
 fn machine_with(memory_bytes: u64) -> Machine {
-    Machine::top_level(&[], unit("main", &[]), budget(memory_bytes)).unwrap()
+    Machine::top_level(&[], unit("main"), budget(memory_bytes)).unwrap()
 }
 
 fn machine() -> Machine {

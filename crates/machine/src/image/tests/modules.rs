@@ -9,12 +9,12 @@ fn top_level(earlier: &[&Module], unit: Unit) -> Machine {
 }
 
 fn prelude() -> Module {
-    with_everything(top_level(&[], unit("prelude", &[]))).freeze().unwrap()
+    with_everything(top_level(&[], unit("prelude"))).freeze().unwrap().remove(0)
 }
 
 /// Its global holds a bit of everything that a module can refer to.
 fn build(earlier: &[&Module], name: &str, imports: &[&str]) -> Module {
-    let mut unit = unit(name, imports);
+    let mut unit = unit(name);
     unit.codes[0].constants.push(Constant::Str("a constant that the prelude lacks".into()));
     let mut machine = top_level(earlier, unit);
     let program = Arc::clone(machine.program());
@@ -33,8 +33,8 @@ fn build(earlier: &[&Module], name: &str, imports: &[&str]) -> Module {
         }
     }
     set_state(&mut machine, items);
-    let module = machine.freeze().unwrap();
-    assert_eq!(hop(&machine).freeze().unwrap().hash(), module.hash());
+    let module = machine.freeze().unwrap().remove(0);
+    assert_eq!(hop(&machine).freeze().unwrap().remove(0).hash(), module.hash());
     module
 }
 
@@ -64,20 +64,19 @@ fn a_module_does_not_depend_on_its_neighbours() {
 }
 
 #[test]
-fn a_module_links_only_after_the_modules_that_it_depends_on() {
+fn a_module_links_only_with_the_modules_that_it_depends_on() {
     let prelude = prelude();
     let library = build(&[&prelude], "lib", &[]);
     let main = build(&[&prelude, &library], "main", &["lib"]);
     let result = Program::link(&[prelude.clone(), main.clone()]);
     assert!(matches!(result, Err(ModuleError::MissingDependency { .. })));
-    let too_late = Program::link(&[prelude.clone(), main.clone(), library.clone()]);
-    assert!(matches!(too_late, Err(ModuleError::MissingDependency { .. })));
+    assert!(Program::link(&[prelude.clone(), main.clone(), library.clone()]).is_ok());
 
     // A dependency that links is still another program, so it cannot pass for the one asked for.
     let edited = build(&[&prelude], "lib", &["prelude"]);
     let hash = |lib| Program::link(&[prelude.clone(), lib, main.clone()]).unwrap().hash();
     assert_ne!(hash(library), hash(edited));
-    let emptied = top_level(&[&prelude], unit("lib", &[])).freeze().unwrap();
+    let emptied = top_level(&[&prelude], unit("lib")).freeze().unwrap().remove(0);
     assert!(matches!(Program::link(&[prelude, emptied, main]), Err(ModuleError::Malformed(_))));
 }
 

@@ -112,7 +112,7 @@ impl Dash<'_> {
                 *self.slots.get_mut(slot as usize)? = self.peek(0)?;
                 self.pass(Span { pops: 1, ops: 1 })
             }
-            Global(slot) => self.push(LOAD, bound(around.heap.global(slot))?),
+            Global(slot) => self.push(LOAD, around.heap.global_or_builtin(slot)?),
             Pop => self.pass(Span { pops: 1, ops: 1 }),
             Copy(depth) => self.push(LOAD, self.peek(depth as usize)?),
             Swap(depth) => {

@@ -44,8 +44,7 @@ class partial:
 
 def update_wrapper(wrapper, wrapped, assigned=WRAPPER_ASSIGNMENTS, updated=WRAPPER_UPDATES):
     for name in assigned:
-        # A function keeps no annotations.
-        if name != "__annotations__" and hasattr(wrapped, name):
+        if hasattr(wrapped, name):
             setattr(wrapper, name, getattr(wrapped, name))
     for name in updated:
         if name != "__dict__" or isinstance(wrapped, type):

@@ -3,6 +3,7 @@
 
 use smallvec::{SmallVec, smallvec};
 
+use crate::bytecode::Origin;
 use crate::error::{Result, fault, type_error};
 use crate::heap::{Heap, Instance, Object};
 use crate::library::{Args, Native};
@@ -162,7 +163,8 @@ fn namespace(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
         Some(Object::Class(class)) => class.attributes.clone(),
         Some(Object::Instance(instance)) => heap.dict(instance.attributes)?.clone(),
         Some(Object::Function(function)) if !function.attributes.is_none() => {
-            heap.dict(function.attributes)?.clone()
+            let own = heap.lookup_str(heap.dict(function.attributes)?, "__dict__")?;
+            own.map(|own| heap.dict(own).cloned()).transpose()?.unwrap_or_default()
         }
         _ => Default::default(),
     };
@@ -184,9 +186,11 @@ fn calling_module(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [] = args.exactly()?;
     machine.heap.charge_bytes(machine.frames.len())?;
     let program = machine.heap.program();
-    let mut modules = machine.frames.iter().map(|frame| program.module_of(frame.routine));
-    let name = modules.rfind(|module| !module.is_library).map(|module| module.name.clone());
-    machine.heap.new_str(name.unwrap_or_default())
+    let mut modules = machine.frames.iter().map(|frame| program.routine(frame.routine).module);
+    match modules.rfind(|module| program.module(*module).origin != Origin::Library) {
+        Some(module) => machine.name_of_module(module),
+        None => machine.name_of_module(program.routine(machine.frame().routine).module),
+    }
 }
 
 /// `defines(value, name)`: whether the value's class has this attribute from other than a built-in.

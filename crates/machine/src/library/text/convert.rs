@@ -224,7 +224,7 @@ fn print_text(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 
 /// The collector does not see output, so all that the host has yet to take is checked here.
 fn write(machine: &mut Machine, text: &str) -> Result<Value> {
-    let length = |output: &Output| if let Output::Text(text) = output { text.len() } else { 0 };
+    let length = |Output::Text(text): &Output| text.len();
     let waiting_bytes: usize = machine.output.iter().map(length).sum();
     machine.heap.charge(machine.output.len())?;
     machine.heap.reserve(waiting_bytes + text.len())?;

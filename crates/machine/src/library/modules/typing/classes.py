@@ -85,7 +85,7 @@ class NamedTuple:
 
 
 def _as_hints(annotations, module=None):
-    return annotations if type(annotations) is _Annotations else {name: _hint(it, module) for name, it in annotations.items()}
+    return {name: _hint(it, module) for name, it in annotations.items()}
 
 
 def _refuse_typed_dict_check(value):
@@ -96,8 +96,6 @@ def _typed_dict(name, qualified_name, annotations, required, total):
     def __build_subclass__(name, qualified_name, namespace, total=True):
         own = namespace.get("__annotations__", {})
         merged = _plain(annotations) | _plain(own)
-        if _Annotations in (type(annotations), type(own)):
-            merged = _Annotations(merged)
         return _typed_dict(name, qualified_name, merged, required | _required(own, total), total)
 
     made = type(name, (dict,), {

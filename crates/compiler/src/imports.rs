@@ -1,0 +1,94 @@
+//! Lists the modules that a file's `import` statements name, wherever they stand.
+
+use ruff_python_ast::statement_visitor::{self, StatementVisitor};
+use ruff_python_ast::{Stmt, StmtImportFrom};
+use ruff_text_size::{Ranged, TextRange};
+
+use crate::markers::last_name;
+
+#[derive(Clone, Debug)]
+pub struct Import {
+    /// Its absolute name.
+    pub module: String,
+    pub at: TextRange,
+    /// It is the `a.b` of `from a import b`, which need not be a module.
+    pub may_be_attribute: bool,
+    /// The outermost function around it, or for a special method, its class.
+    pub function: Option<String>,
+    /// It is in the body of a `try`.
+    pub is_guarded: bool,
+}
+
+/// `package` is the one that relative imports start from.
+pub fn list(body: &[Stmt], package: &str) -> Vec<Import> {
+    let mut finder =
+        Finder { package, found: Vec::new(), class: None, function: None, is_guarded: false };
+    finder.visit_body(body);
+    finder.found
+}
+
+/// The absolute name of the module after `from`, or `None` if there are too many dots.
+pub fn absolute_name(import: &StmtImportFrom, package: &str) -> Option<String> {
+    let name = import.module.as_deref();
+    if import.level == 0 {
+        return name.map(str::to_owned);
+    }
+    let base = package.rsplitn(import.level as usize, '.').nth(import.level as usize - 1);
+    let base = base.filter(|base| !base.is_empty())?;
+    Some(name.map_or(base.to_owned(), |name| format!("{base}.{name}")))
+}
+
+struct Finder<'t> {
+    package: &'t str,
+    found: Vec<Import>,
+    class: Option<&'t str>,
+    function: Option<&'t str>,
+    is_guarded: bool,
+}
+
+impl Finder<'_> {
+    fn add(&mut self, module: String, at: impl Ranged, may_be_attribute: bool) {
+        let (function, is_guarded) = (self.function.map(str::to_owned), self.is_guarded);
+        self.found.push(Import { module, at: at.range(), may_be_attribute, function, is_guarded });
+    }
+}
+
+impl<'t> StatementVisitor<'t> for Finder<'t> {
+    fn visit_stmt(&mut self, statement: &'t Stmt) {
+        let outer = (self.class, self.function, self.is_guarded);
+        match statement {
+            Stmt::Import(import) => {
+                import
+                    .names
+                    .iter()
+                    .for_each(|alias| self.add(alias.name.to_string(), alias, false));
+            }
+            Stmt::ImportFrom(import) => {
+                let Some(module) = absolute_name(import, self.package) else { return };
+                self.add(
+                    module.clone(),
+                    import.module.as_ref().map_or(import.range, Ranged::range),
+                    false,
+                );
+                import
+                    .names
+                    .iter()
+                    .for_each(|it| self.add(format!("{module}.{}", it.name), it, true));
+            }
+            Stmt::If(choice) if last_name(&choice.test) == Some("TYPE_CHECKING") => {
+                return choice.elif_else_clauses.iter().for_each(|it| self.visit_body(&it.body));
+            }
+            Stmt::ClassDef(class) => self.class = Some(&class.name),
+            Stmt::FunctionDef(def) if def.is_async => return,
+            Stmt::FunctionDef(def) => {
+                let class = self.class.filter(|_| def.name.starts_with("__"));
+                self.function = self.function.or(class).or(Some(&def.name));
+                self.is_guarded = false;
+            }
+            Stmt::Try(attempt) => self.is_guarded |= !attempt.handlers.is_empty(),
+            _ => {}
+        }
+        statement_visitor::walk_stmt(self, statement);
+        (self.class, self.function, self.is_guarded) = outer;
+    }
+}

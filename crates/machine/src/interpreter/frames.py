@@ -1,0 +1,79 @@
+
+
+# Frames and code, as far as `logging`, `warnings`, `traceback` and `inspect.signature` need them.
+
+
+def _lacking(self, name):
+    if name.startswith(("f_", "co_")) or name in ("replace", "clear"):
+        _unsupported(f"`{name}` of a {type(self).__name__} object")
+    raise AttributeError(f"{type(self).__name__!r} object has no attribute {name!r}")
+
+
+class _Code:
+    __module__ = "builtins"
+    __getattr__ = _lacking
+
+    def __init__(self, frame):
+        _, self.co_filename, self.co_name, _ = frame
+
+    def __eq__(self, other):
+        _unsupported("comparing code objects")
+
+
+def _code_of(function):
+    frame, names, *numbers = _describe_code(function)
+    code = _Code(frame)
+    code.co_varnames = _ParameterNames(names)
+    code.co_argcount, code.co_posonlyargcount, code.co_kwonlyargcount, code.co_flags = numbers
+    return code
+
+
+class _ParameterNames:
+    """Stands for `co_varnames`. CPython lists the other local variables after the parameters, and we do not."""
+
+    __stand_in__ = True
+
+    def __init__(self, names):
+        self._names = names
+
+    def __getitem__(self, key):
+        last = key.stop if type(key) is slice else key + 1 or -1
+        if last is None or not 0 <= last <= len(self._names):
+            self.__iter__()
+        return self._names[key]
+
+    def __iter__(self, *_):
+        _unsupported("listing a function's local variables")
+
+    __len__ = __contains__ = __repr__ = __eq__ = __iter__
+
+
+class _Frame:
+    """A snapshot, so its line does not advance."""
+
+    __module__ = "builtins"
+    __getattr__ = _lacking
+
+    def __init__(self, frames, index):
+        self._frames, self._index = frames, index
+        self.f_lineno = frames[index][3]
+
+    f_code = property(lambda self: _Code(self._frames[self._index]))
+    f_globals = property(lambda self: _Globals(self._frames[self._index][0]))
+
+    @property
+    def f_back(self):
+        if self._index < 0:
+            _unsupported("`f_back` of a frame in a traceback")
+        return _Frame(self._frames, self._index - 1) if self._index else None
+
+    def clear(self):
+        pass
+
+
+def _frame_of_traceback(frame):
+    return _Frame([frame], -1)
+
+
+_Code.__name__ = _Code.__qualname__ = "code"
+_Frame.__name__ = _Frame.__qualname__ = "frame"

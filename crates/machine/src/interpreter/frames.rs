@@ -1,0 +1,140 @@
+//! What a program can see of its own frames, tracebacks and code. `frames.py` dresses it as CPython's objects.
+//!
+//! A frame is described by a tuple, which is a snapshot: its module, its file, its code's name and its line.
+
+use crate::bytecode::Origin;
+use crate::error::Result;
+use crate::heap::{Exception, Object, Position};
+use crate::library::{Args, Native};
+use crate::machine::Machine;
+use crate::program::ModuleId;
+use crate::types::Type;
+use crate::value::Value;
+
+pub const NATIVES: &[Native] = &[
+    Native::function("_calling_module", calling_module),
+    Native::function("_frames", frames),
+    Native::function("_handled_exception", |machine, _| {
+        Ok(machine.handled_exception(machine.innermost_boundary())?.unwrap_or(Value::NONE))
+    }),
+    Native::function("_source_of", source_of),
+    Native::function("_describe_code", describe_code),
+    Native::getter("traceback.tb_lasti", |_, _| Ok(Value::int(-1))),
+    Native::getter("traceback.tb_lineno", |machine, args| {
+        Ok(machine.line_at(outermost(machine, args)?))
+    }),
+    Native::getter("traceback.tb_frame", |machine, args| {
+        let frame = machine.describe_position(outermost(machine, args)?)?;
+        machine.delegate("_frame_of_traceback", &[frame])
+    }),
+    Native::getter("traceback.tb_next", |machine, args| {
+        let mut positions = machine.positions_in(args.exactly::<1>()?[0])?.to_vec();
+        positions.pop();
+        machine.new_traceback(positions)
+    }),
+];
+
+/// A traceback keeps its positions under this name, in an [`Exception`] that holds nothing else.
+const POSITIONS: &str = "<positions>";
+
+impl Machine {
+    /// A traceback object, or `None` if there are no positions. The innermost is first.
+    pub(super) fn new_traceback(&mut self, traceback: Vec<Position>) -> Result<Value> {
+        if traceback.is_empty() {
+            return Ok(Value::NONE);
+        }
+        let (arguments, cause, context) = (Value::NONE, Value::NONE, Value::NONE);
+        let holder = Exception { arguments, cause, context, suppress_context: false, traceback };
+        let holder = self.heap.allocate(Object::Exception(Box::new(holder)))?;
+        let object =
+            self.heap.new_instance(Value::builtin_type(Type::Traceback), Value::UNBOUND)?;
+        let attributes = self.heap.instance(object)?.map_or(Value::NONE, |it| it.attributes);
+        self.heap.insert(attributes, const { Value::name(POSITIONS) }, holder)?;
+        Ok(object)
+    }
+
+    pub(super) fn positions_in(&self, traceback: Value) -> Result<&[Position]> {
+        let attributes = self.heap.instance(traceback)?.map_or(Value::NONE, |it| it.attributes);
+        let holder = self.heap.lookup_str(self.heap.dict(attributes)?, POSITIONS)?;
+        match self.heap.object(holder.unwrap_or(Value::NONE))? {
+            Some(Object::Exception(holder)) => Ok(&holder.traceback),
+            _ => Err(self.heap.expected("traceback", traceback)),
+        }
+    }
+
+    fn line_at(&self, position: Position) -> Value {
+        let lines = &self.program().routine(position.routine).code.lines;
+        Value::int(lines.get(position.pc as usize).copied().unwrap_or(0).into())
+    }
+
+    fn describe_position(&mut self, position: Position) -> Result<Value> {
+        let program = self.program().clone();
+        let routine = program.routine(position.routine);
+        let file = self.heap.new_str(program.module(routine.module).file.as_str())?;
+        let name = self.heap.new_str(routine.code.name.as_str())?;
+        self.heap.new_tuple([Value::module(routine.module), file, name, self.line_at(position)])
+    }
+}
+
+fn outermost(machine: &Machine, args: Args<'_>) -> Result<Position> {
+    let positions = machine.positions_in(args.exactly::<1>()?[0])?;
+    positions.last().copied().ok_or_else(|| args.error("needs a traceback"))
+}
+
+/// `_calling_module()`: the module whose code has called the prelude.
+fn calling_module(machine: &mut Machine, _: Args<'_>) -> Result<Value> {
+    for frame in machine.frames.iter().rev() {
+        machine.heap.charge(1)?;
+        let module = machine.program().routine(frame.routine).module;
+        if module != ModuleId::PRELUDE {
+            return Ok(Value::module(module));
+        }
+    }
+    Ok(Value::module(ModuleId::PRELUDE))
+}
+
+/// `_frames()`: the frames inside the innermost boundary, outermost first. Those of our own library are left
+/// out, as those of C functions are in CPython.
+fn frames(machine: &mut Machine, _: Args<'_>) -> Result<Value> {
+    machine.heap.charge(machine.frames.len())?;
+    let frames = machine.frames[machine.innermost_boundary()..].iter().map(|it| it.position());
+    let is_shown =
+        |it: &Position| machine.program().module_of(it.routine).origin != Origin::Library;
+    let positions: Vec<Position> = frames.filter(is_shown).collect();
+    let described = positions.into_iter().map(|position| machine.describe_position(position));
+    let described = described.collect::<Result<_>>()?;
+    machine.heap.new_list(described)
+}
+
+/// `_source_of(file)`: the text of one of the program's files, or an empty string.
+fn source_of(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let ([file], program) = (args.exactly()?, machine.program().clone());
+    machine.heap.charge(program.modules.len())?;
+    let file = machine.heap.str(&file)?;
+    let module = program.modules.iter().find(|module| module.file == file);
+    machine.heap.new_str(module.map_or("", |module| &module.source))
+}
+
+/// `_describe_code(function)`: its first line as a frame, the names of its parameters, how many of them are
+/// positional, positional-only and keyword-only, and CPython's `co_flags`.
+fn describe_code(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let Some(Object::Function(function)) = machine.heap.object(args.exactly::<1>()?[0])? else {
+        return Err(args.error("needs a function"));
+    };
+    let (routine, program) = (function.routine, machine.program().clone());
+    let code = &program.routine(routine).code;
+    machine.heap.charge(code.ops.len())?;
+    let shape = code.parameters;
+    let (star, stars) = (u32::from(shape.has_star_args), u32::from(shape.has_star_keywords));
+    let is_generator = u32::from(code.ops.contains(&crate::bytecode::Op::MakeGenerator));
+    let flags = 0x3 | star << 2 | stars << 3 | is_generator << 5;
+    let names =
+        code.locals.iter().take((shape.positional + shape.keyword_only + star + stars) as usize);
+    let names: Vec<Value> =
+        names.map(|it| machine.heap.new_str(it.as_str())).collect::<Result<_>>()?;
+    let mut parts = vec![machine.describe_position(Position { routine, pc: 0 })?];
+    parts.push(machine.heap.new_tuple(names)?);
+    let numbers = [shape.positional, shape.positional_only, shape.keyword_only, flags];
+    parts.extend(numbers.map(|number| Value::int(number.into())));
+    machine.heap.new_tuple(parts)
+}

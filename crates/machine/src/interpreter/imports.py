@@ -1,0 +1,331 @@
+
+
+# `import`. A build runs the top levels that it reaches, and an agent runs any that the build left.
+
+
+def _import(name):
+    module = _modules.get(name)
+    return _load(name) if module is None else module
+
+
+def _load(name):
+    if name in _modules:
+        raise _import_error(ModuleNotFoundError, f"import of {name} halted; None in sys.modules", name)
+    package_name, _, last = name.rpartition(".")
+    package = path = None
+    if package_name:
+        package = _modules.get(package_name) or _load(package_name)
+        if name in _modules:
+            return _import(name)
+        if (path := getattr(package, "__path__", None)) is None:
+            raise _import_error(ModuleNotFoundError, f"No module named {name!r}; {package_name!r} is not a package", name)
+    module = _find_module(name)
+    if module is None and _is_building():
+        _request_module(name)
+        if (module := _find_module(name)) is None:
+            _absent_modules.add(name)
+    if module is None:
+        module = _load_by_finders(name, path)
+    elif module is _main_module() or name == "builtins":
+        return module
+    else:
+        module = _run_top_level(name, module)
+    if package is not None:
+        if package_name in _finished_modules and _class_of(module) is _class_of(_main_module()):
+            _imported_early[module] = None
+        else:
+            setattr(package, last, module)
+    return module
+
+
+def _run_top_level(name, module):
+    if _has_started(module) and name not in _failed_modules:
+        _unsupported(f"importing `{name}` again after it was removed from `sys.modules`")
+    _modules[name] = module
+    try:
+        _top_level(module)()
+    except BaseException as error:
+        _modules.pop(name, None)
+        _failed_modules.add(name)
+        if _is_standard(module):
+            # CPython could have imported it, so the program must not catch this.
+            _unsupported(f"the module `{name}`, whose import raised {error!r},")
+        raise
+    # It moves to the end, as in CPython. A module may also have put something else in its place.
+    module = _modules[name] = _modules.pop(name)
+    return module
+
+
+def _load_by_finders(name, path):
+    """Asks the finders that the program has added to `sys.meta_path`."""
+    for finder in _finders:
+        if (spec := finder.find_spec(name, path, None)) is not None:
+            if (module := spec.loader.create_module(spec)) is None:
+                _unsupported("a loader that does not create its module")
+            _modules[name] = module
+            spec.loader.exec_module(module)
+            return _modules[name]
+    package_name, _, last = name.rpartition(".")
+    # Nothing can be found in a package without a path.
+    installed = () if path == [] else _installed_modules.get(package_name)
+    if name not in _absent_modules and (installed is None or last in installed):
+        _unsupported(f"importing `{name}`, which did not ship with the program,")
+    raise _import_error(ModuleNotFoundError, f"No module named {name!r}", name)
+
+
+def _import_error(cls, message, name):
+    error = cls(message)
+    error.name = name
+    return error
+
+
+def _import_submodule(package, name):
+    """Imports `package.name` if there is such a module."""
+    if _class_of(package) is _class_of(_main_module()):
+        if _module_global(package, "__path__") is _EXHAUSTED or _module_global(package, name) is not _EXHAUSTED:
+            return
+        if not _is_standard(package) and hasattr(package, name):
+            return
+    elif not hasattr(package, "__path__") or hasattr(package, name):
+        return
+    name = f"{package.__name__}.{name}"
+    try:
+        _import(name)
+    except ModuleNotFoundError as error:
+        if error.name != name or name in _modules:
+            raise
+
+
+def _import_name(module, name):
+    """`from module import name`"""
+    _import_submodule(module, name)
+    if (value := getattr(module, name, _EXHAUSTED)) is _EXHAUSTED:
+        # In a circular import, a module is not yet an attribute of its package.
+        if (value := _modules.get(f"{module.__name__}.{name}")) is None:
+            raise _import_error(ImportError, f"cannot import name '{name}' from '{module.__name__}'", module.__name__)
+    return value
+
+
+def _import_all(module):
+    """`from module import *`"""
+    importer = _calling_module()
+    is_ours = _class_of(module) is _class_of(importer)
+    names = _module_global(module, "__all__") if is_ours and _is_standard(module) else getattr(module, "__all__", _EXHAUSTED)
+    if names is _EXHAUSTED:
+        names = [name for name in module.__dict__ if not name.startswith("_")]
+    for name in names:
+        _import_submodule(module, name)
+        setattr(importer, name, getattr(module, name))
+
+
+def _absolute_name(name, package, level):
+    if not package:
+        raise ImportError("attempted relative import with no known parent package")
+    parts = package.rsplit(".", level - 1)
+    if len(parts) < level:
+        raise ImportError("attempted relative import beyond top-level package")
+    return f"{parts[0]}.{name}" if name else parts[0]
+
+
+def __import__(name, globals=None, locals=None, fromlist=(), level=0):
+    if not isinstance(name, str):
+        raise TypeError("module name must be a string")
+    if level < 0 or not (name or level):
+        raise ValueError("level must be >= 0" if level else "Empty module name")
+    absolute = _absolute_name(name, globals.get("__package__"), level) if level else name
+    module = _import(absolute)
+    for each in fromlist or ():
+        for inner in getattr(module, "__all__", ()) if each == "*" else (each,):
+            _import_submodule(module, inner)
+    if fromlist or not name:
+        return module
+    return _import(absolute[:len(absolute) - len(name) + len(name.partition(".")[0])])
+
+
+# The builder calls the next two after the main module's top level.
+
+
+def _import_early(name):
+    """Imports a module that a function names, so that no agent has to run its top level."""
+    _finished_modules.update(_modules)
+    try:
+        _import(name)
+    except ModuleNotFoundError as error:
+        if not f"{name}.".startswith(f"{error.name}."):
+            raise
+    _finished_modules.clear()
+
+
+def _note_installed(package_name, /, *names):
+    _installed_modules[package_name] = names
+
+
+def _globals_of(module):
+    return _Globals(module)
+
+
+def globals():
+    return _Globals(_calling_module())
+
+
+class _Globals:
+    """A module's `__dict__`. Its globals are really in slots, so this passes for a dict without being one."""
+
+    __stand_in__ = True
+    __slots__ = ("_module",)
+    __class__ = dict
+    __hash__ = None
+
+    def __init__(self, module):
+        self._module = module
+
+    def get(self, name, default=None, /):
+        value = _module_global(self._module, name) if isinstance(name, str) else _EXHAUSTED
+        return default if value is _EXHAUSTED else value
+
+    def __contains__(self, name):
+        return self.get(name, _EXHAUSTED) is not _EXHAUSTED
+
+    def __getitem__(self, name):
+        if name not in self:
+            raise KeyError(name)
+        return self.get(name)
+
+    def __setitem__(self, name, value):
+        if not isinstance(name, str):
+            _unsupported("a global whose name is not a string")
+        setattr(self._module, name, value)
+
+    def __delitem__(self, name):
+        self.pop(name)
+
+    def pop(self, name, /, *default):
+        if default and name not in self:
+            return default[0]
+        value = self[name]
+        delattr(self._module, name)
+        return value
+
+    def setdefault(self, name, default=None, /):
+        if name not in self:
+            self[name] = default
+        return self[name]
+
+    def update(self, /, *others, **named):
+        for name, value in dict(*others, **named).items():
+            self[name] = value
+
+    def copy(self):
+        return {name: _module_global(self._module, name) for name in _module_names(self._module)}
+
+    def __getattr__(self, name):
+        if name in ("clear", "popitem"):
+            _unsupported(f"`{name}` of a module's `__dict__`")
+        return getattr(self.copy(), name)
+
+    def __iter__(self):
+        return iter(_module_names(self._module))
+
+    def __len__(self):
+        return len(_module_names(self._module))
+
+    def __eq__(self, other):
+        return self.copy() == (other.copy() if type(other) is _Globals else other)
+
+    def __or__(self, other):
+        return self.copy() | other
+
+    def __ror__(self, other):
+        return other | self.copy()
+
+    def __repr__(self):
+        return repr(self.copy())
+
+
+# What a program may mention, and cannot use.
+
+
+class _Unavailable(type):
+    """The class of the names in a module that needs the host. Each is a class, so that a program can
+    inherit from it, catch it and use it in an annotation. Any other use is `Unsupported`."""
+
+    def __call__(cls, /, *args, **keywords):
+        first = [each for each in _mro(cls) if _class_defines(each, "_what")][0]
+        _unsupported(first._what)
+
+    def __getattr__(cls, name):
+        if name.startswith("__"):
+            raise AttributeError(name)
+        cls()
+
+    def __or__(cls, other):
+        return _union(cls, other) if other is None or isinstance(other, type) and type(other) is not _Unavailable else cls()
+
+    def __getitem__(cls, key):
+        return _generic_alias(cls, key)
+
+    def __eq__(cls, other):
+        return cls is other if isinstance(other, type) or other is None else cls()
+
+    __hash__ = object.__hash__
+    __repr__ = __bool__ = __len__ = __iter__ = __contains__ = __index__ = __float__ = __enter__ = __exit__ = __call__
+    __setitem__ = __delitem__ = __lt__ = __le__ = __gt__ = __ge__ = __neg__ = __invert__ = __call__
+    __add__ = __radd__ = __sub__ = __rsub__ = __mul__ = __rmul__ = __and__ = __rand__ = __truediv__ = __call__
+
+
+def _stub_getattr(module_name):
+    """A `__getattr__` for a module, which gives a stand-in for each name that the module lacks."""
+    made = {}
+
+    def __getattr__(name):
+        if name.startswith("__"):
+            raise AttributeError(f"module {module_name!r} has no attribute {name!r}")
+        if name not in made:
+            is_error = name.lower().endswith(("error", "exception", "timeout", "expired", "warning"))
+            what = f"`{module_name}.{name}`, which needs the host,"
+            made[name] = _Unavailable(name, (Exception,) * is_error, {"_what": what, "__module__": module_name})
+        return made[name]
+
+    return __getattr__
+
+
+def _refusal(name):
+    def refuse(*args, **keywords):
+        _unsupported(f"the builtin `{name}`")
+
+    refuse.__name__ = refuse.__qualname__ = name
+    return staticmethod(refuse)
+
+
+open, input, breakpoint, help, eval, exec, compile, locals, aiter, anext = [
+    _refusal(_name) for _name in "open input breakpoint help eval exec compile locals aiter anext".split()]
+
+
+def exit(code=None):
+    raise SystemExit(code)
+
+
+quit = exit
+
+
+class _Coroutine:
+    """What calling an `async def` gives. Its body never runs."""
+
+    __module__ = "builtins"
+
+    def close(self):
+        pass
+
+    def send(self, /, *_):
+        _unsupported("running an `async def`")
+
+    throw = __await__ = send
+
+
+class _AsyncGenerator:
+    __module__ = "builtins"
+    __aiter__ = __anext__ = asend = athrow = aclose = _Coroutine.send
+
+
+_Coroutine.__name__ = _Coroutine.__qualname__ = "coroutine"
+_AsyncGenerator.__name__ = _AsyncGenerator.__qualname__ = "async_generator"

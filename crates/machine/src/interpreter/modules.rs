@@ -1,0 +1,206 @@
+//! Modules as objects, and the natives behind `import`. The rest is in `imports.py`.
+//!
+//! A module has a slot for each global that its own code names. Any others, which `import *` or another
+//! module gave it, are in a dict in the slot [`OTHER_GLOBALS`].
+
+use super::attribute::Found;
+use crate::bytecode::{Constant, OTHER_GLOBALS, Origin};
+use crate::cpython::cpython_module_lacks;
+use crate::error::{Cause, Result, unsupported};
+use crate::heap::{Function, Object};
+use crate::library::{Args, Native};
+use crate::machine::{Machine, Stop};
+use crate::program::{ModuleId, RoutineId};
+use crate::value::{Unpacked, Value};
+
+pub const NATIVES: &[Native] = &[
+    Native::function("_find_module", |machine, args| {
+        let [name] = args.exactly()?;
+        let name = machine.heap.str(&name)?;
+        machine.heap.charge_bytes(name.len())?;
+        Ok(machine.program().module_named(name).map_or(Value::NONE, Value::module))
+    }),
+    Native::function("_main_module", |machine, _| {
+        Ok(Value::module(machine.program().main_module()))
+    }),
+    Native::function("_is_building", |machine, _| Ok(Value::bool(machine.at_top_level()))),
+    Native::function("_request_module", |machine, args| {
+        let [name] = args.exactly()?;
+        if !machine.at_top_level() {
+            return Err(args.error("is only for a build"));
+        }
+        Err(Cause::Stop(Stop::Import(machine.heap.str(&name)?.to_owned())).into())
+    }),
+    Native::function("_has_started", |machine, args| {
+        Ok(Value::bool(machine.has_started(module(args, args.exactly::<1>()?[0])?)))
+    }),
+    Native::function("_is_standard", |machine, args| {
+        let module = module(args, args.exactly::<1>()?[0])?;
+        Ok(Value::bool(machine.program().module(module).origin != Origin::Program))
+    }),
+    Native::function("_top_level", top_level),
+    Native::function("_module_global", |machine, args| {
+        let [owner, name] = args.exactly()?;
+        let found = machine.global_by_name(module(args, owner)?, machine.heap.str(&name)?)?;
+        Ok(found.unwrap_or(Value::EXHAUSTED))
+    }),
+    Native::function("_module_names", module_names),
+];
+
+/// CPython gives these to every module.
+const LOADER_ATTRIBUTES: [&str; 4] = ["__spec__", "__loader__", "__cached__", "__builtins__"];
+
+impl Machine {
+    /// A top level begins by setting `__name__`.
+    pub(crate) fn has_started(&self, module: ModuleId) -> bool {
+        matches!(self.global_by_name(module, "__name__"), Ok(Some(_)))
+    }
+
+    pub(super) fn global_by_name(&self, module: ModuleId, name: &str) -> Result<Option<Value>> {
+        let linked = self.program().module(module);
+        self.heap.charge_bytes(name.len())?;
+        match (linked.globals.get(name), self.other_globals(module)) {
+            _ if name == OTHER_GLOBALS => Ok(None),
+            (Some(slot), _) => Ok(Some(self.heap.global(*slot)).filter(|it| !it.is_unbound())),
+            (None, Some(others)) => self.heap.lookup_str(self.heap.dict(others)?, name),
+            (None, None) => Ok(None),
+        }
+    }
+
+    fn other_globals(&self, module: ModuleId) -> Option<Value> {
+        let slot = self.program().module(module).globals.get(OTHER_GLOBALS)?;
+        Some(self.heap.global(*slot)).filter(|it| !it.is_unbound())
+    }
+
+    /// The `__name__` of a module, which its own code may have changed.
+    pub(crate) fn name_of_module(&mut self, module: ModuleId) -> Result<Value> {
+        match self.global_by_name(module, "__name__")? {
+            Some(name) => Ok(name),
+            None => self.heap.new_str(self.program().module(module).name.clone()),
+        }
+    }
+
+    pub(super) fn module_attribute(&mut self, id: ModuleId, name: &str) -> Result<Found> {
+        let object = Value::module(id);
+        let found = match id {
+            ModuleId::PRELUDE if !name.starts_with("__") => self.program().public_builtin(name),
+            _ => self.global_by_name(id, name)?,
+        };
+        if let Some(value) = found {
+            return Ok(Found::Value(value));
+        }
+        if name == "__dict__" {
+            return Ok(Found::Computed {
+                function: self.helper("_Globals")?,
+                arguments: vec![object],
+            });
+        }
+        if name == "__class__" {
+            return self.builtin_attribute(object, name);
+        }
+        let module = self.program().module(id);
+        // A module that was imported early for a function is not among its package's globals.
+        if let Some(inner) = self.program().module_named(&format!("{}.{name}", module.name))
+            && let Some(early) = self.program().global(ModuleId::PRELUDE, "_imported_early")
+            && self.heap.lookup(self.heap.dict(early)?, Value::module(inner))?.is_some()
+        {
+            return Ok(Found::Value(Value::module(inner)));
+        }
+        if let Some(function) = self.global_by_name(id, "__getattr__")? {
+            return Ok(Found::Computed { function, arguments: vec![self.heap.new_str(name)?] });
+        }
+        let may_be_a_gap = module.origin == Origin::Library
+            && name != "__path__"
+            && !cpython_module_lacks(&module.name, name);
+        if may_be_a_gap || LOADER_ATTRIBUTES.contains(&name) {
+            return Err(unsupported(format!("`{}.{name}`", module.name)));
+        }
+        self.builtin_attribute(object, name)
+    }
+
+    /// `module.name = value`, or with `None`, `del module.name`.
+    pub(super) fn change_global(
+        &mut self,
+        id: ModuleId,
+        name: Value,
+        value: Option<Value>,
+    ) -> Result<()> {
+        let (module, text) = (self.heap.program().module(id), self.heap.str(&name)?);
+        // Programs redirect `sys.stdout`. In the rest of our own library, native code would ignore a change.
+        let is_open =
+            module.origin != Origin::Library || module.name == "sys" || self.is_in_library();
+        if !is_open || matches!(text, OTHER_GLOBALS | "__class__" | "__dict__") {
+            return Err(unsupported(format!("changing `{}.{text}`", module.name)));
+        }
+        if value.is_none() && self.global_by_name(id, text)?.is_none() {
+            return Err(self.no_attribute(Value::module(id), name));
+        }
+        if let Some(&slot) = module.globals.get(text) {
+            *self.heap.global_mut(slot)? = value.unwrap_or(Value::UNBOUND);
+            return Ok(());
+        }
+        let slot = module.globals.get(OTHER_GLOBALS).copied();
+        let Some(slot) = slot.filter(|_| !self.binds_builtin(id, text)) else {
+            return Err(unsupported(format!("adding the global `{}.{text}`", module.name)));
+        };
+        let others = self.other_globals(id).map_or_else(|| self.heap.new_dict(), Ok)?;
+        if self.heap.global(slot) != others {
+            *self.heap.global_mut(slot)? = others;
+        }
+        self.change_entry(Value::module(id), others, name, value)
+    }
+
+    /// Whether the compiler took this name for a builtin in the module, whose code would then ignore a global.
+    fn binds_builtin(&self, id: ModuleId, name: &str) -> bool {
+        let program = self.program();
+        if program.public_builtin(name).is_none() || program.module(id).shadows_builtins {
+            return false;
+        }
+        let routines = program.routines[program.module(id).top_level.0 as usize..].iter();
+        let codes =
+            routines.take_while(|routine| routine.module == id).map(|routine| &routine.code);
+        let mut constants = codes.flat_map(|code| &code.constants);
+        constants.any(|it| {
+            self.heap.charge(1).is_err() || matches!(it, Constant::Builtin(it) if it == name)
+        })
+    }
+
+    pub(super) fn module_of_routine(&mut self, routine: RoutineId) -> Result<Value> {
+        self.name_of_module(self.program().routine(routine).module)
+    }
+}
+
+fn module(args: Args<'_>, value: Value) -> Result<ModuleId> {
+    match value.unpack() {
+        Unpacked::Module(module) => Ok(module),
+        _ => Err(args.error("needs a module")),
+    }
+}
+
+/// `_top_level(module)`: a function that runs the module's top level.
+fn top_level(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let routine = machine.program().module(module(args, args.exactly::<1>()?[0])?).top_level;
+    if !machine.program().routine(routine).code.captures.is_empty() {
+        return Err(args.error("needs a module"));
+    }
+    let (defaults, keyword_defaults, attributes) = (Value::NONE, Value::NONE, Value::NONE);
+    let function = Function { routine, defaults, keyword_defaults, cells: [].into(), attributes };
+    machine.heap.allocate(Object::Function(Box::new(function)))
+}
+
+/// `_module_names(module)`: a list of the names of its bound globals.
+fn module_names(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let id = module(args, args.exactly::<1>()?[0])?;
+    let (program, mut names) = (machine.program().clone(), Vec::new());
+    machine.heap.charge(program.module(id).slots.len())?;
+    for slot in program.module(id).slots.clone() {
+        let name = program.global_names[slot as usize].as_str();
+        if name != OTHER_GLOBALS && !machine.heap.global(slot).is_unbound() {
+            names.push(machine.heap.new_str(name)?);
+        }
+    }
+    if let Some(others) = machine.other_globals(id) {
+        names.extend(machine.heap.dict(others)?.keys());
+    }
+    machine.heap.new_list(names)
+}
