@@ -112,14 +112,13 @@ impl Client {
                 }
                 Removal::WouldLose { lose, down } => {
                     let (message, remedy) = explain_loss(node, &lose, &down);
-                    if held_up_since.is_none() {
-                        self.allow_next_report();
-                    }
+                    let is_news = held_up_since.is_none();
                     let since = *held_up_since.get_or_insert_with(Instant::now);
                     if was_down && since.elapsed() > LOSS_TIMEOUT && self.are_presumed_dead(&down) {
                         return Err(Problem { code: Code::Unavailable, message, remedy }.into());
                     }
-                    self.report_waiting(&format!("a node to return, because {message}: {remedy}"));
+                    let what = format!("a node to return, because {message}: {remedy}");
+                    if is_news { self.force_report(&what) } else { self.report_waiting(&what) }
                 }
             }
             sleep(POLL_INTERVAL).await;

@@ -141,14 +141,15 @@ impl Reporter {
         Reporter { hook, reported_at: Mutex::new(None) }
     }
 
-    /// Limits the rate of reports, because hundreds of homes can be delayed at once.
-    fn take_turn(&self) -> bool {
+    /// Limits the rate of reports, because hundreds of homes can be delayed at once. A forced report is
+    /// made in any case, and counts towards the limit.
+    fn report(&self, what: &str, is_forced: bool) {
         let mut reported_at = self.reported_at.lock().unwrap_or_else(PoisonError::into_inner);
-        let is_due = reported_at.is_none_or(|at| at.elapsed() >= REPORT_INTERVAL);
-        if is_due {
+        if is_forced || reported_at.is_none_or(|at| at.elapsed() >= REPORT_INTERVAL) {
             *reported_at = Some(Instant::now());
+            drop(reported_at);
+            (self.hook)(&format!("waiting for {what}"));
         }
-        is_due
     }
 }
 
@@ -159,17 +160,13 @@ pub fn time_to_store(request: &Request) -> Duration {
 
 impl Client {
     pub(crate) fn report_waiting(&self, what: &str) {
-        if let Some(reporter) = self.reporter.as_ref().filter(|reporter| reporter.take_turn()) {
-            (reporter.hook)(&format!("waiting for {what}"));
-        }
+        self.reporter.iter().for_each(|reporter| reporter.report(what, false));
     }
 
-    /// Lets the next report pass the rate limit. Otherwise, regular reports of retries could take
-    /// every turn and hide one that the user must act on.
-    pub(crate) fn allow_next_report(&self) {
-        if let Some(reporter) = &self.reporter {
-            *reporter.reported_at.lock().unwrap_or_else(PoisonError::into_inner) = None;
-        }
+    /// For a report that the user must act on. Regular reports of retries could otherwise hide it, by
+    /// using up the rate limit.
+    pub(crate) fn force_report(&self, what: &str) {
+        self.reporter.iter().for_each(|reporter| reporter.report(what, true));
     }
 
     /// Retries until it has an answer, or an error that no retry would fix.
@@ -196,5 +193,24 @@ impl Client {
     /// Like `call`, but discards the answer.
     pub(crate) async fn tell(&self, mut route: Route, request: Request) -> Result<()> {
         self.call::<serde::de::IgnoredAny>(&mut route, &request).await.map(drop)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_forced_report_passes_the_rate_limit_and_delays_the_next_regular_one() {
+        let (sender, reports) = std::sync::mpsc::channel();
+        let reporter = Reporter::new(Box::new(move |text| sender.send(text.to_owned()).unwrap()));
+        for (what, is_forced) in
+            [("a", false), ("b", true), ("c", false), ("d", false), ("e", false)]
+        {
+            reporter.report(what, is_forced);
+            sleep(REPORT_INTERVAL * 2 / 3).await;
+        }
+        let made: Vec<String> = reports.try_iter().collect();
+        assert_eq!(made, ["waiting for a", "waiting for b", "waiting for d"]);
     }
 }
