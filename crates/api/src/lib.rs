@@ -38,7 +38,9 @@ pub use problem::{Code, Problem, Refusal};
 pub use retire::{Retire, Retirement};
 pub use status::{Capacity, Condition, NodeStatus, PlaceStatus, Status, Totals, Usage};
 pub use table::{Answer, Answers, Once, Operation, Row, Session, Transaction};
-pub use token::{Grant, ListedToken, Spread, Tokens, full_batch_name, owner_of_batch};
+pub use token::{
+    DEFAULT_CEILINGS, Grant, ListedToken, Spread, Tokens, full_batch_name, owner_of_batch,
+};
 pub use trace::{Happening, Note, Site, Trace, Tracing};
 
 /// Names the cluster that a request is meant for. Optional.

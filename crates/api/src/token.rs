@@ -9,6 +9,15 @@ const OWNER_BYTES_MAX: usize = 32;
 /// Each hop of an owner's agents carries the names.
 const TABLES_MAX: usize = 32;
 
+/// The default ceilings allow a step of some seconds, and an agent that fits in an ordinary host's
+/// memory.
+pub const DEFAULT_CEILINGS: waypoint_place::Limits = waypoint_place::Limits {
+    fuel: 1_500_000_000,
+    memory_bytes: 1 << 30,
+    children: 1_000_000,
+    mailbox: 1_000_000,
+};
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Grant {

@@ -1,25 +1,36 @@
-//! The options that set an agent's budget, shared by the commands that start agents.
+//! The options that set an agent's budget, and the same options as ceilings on an owner's budgets.
 
 use bytesize::ByteSize;
 use waypoint_client::api;
 use waypoint_machine::Budget;
+use waypoint_place::Limits;
 use waypoint_server::agent_bytes_max;
 
+pub type BudgetOptions = LimitOptions<false>;
+pub type Ceilings = LimitOptions<true>;
+
 #[derive(clap::Args)]
-#[command(next_help_heading = "Budget")]
-pub struct BudgetOptions {
-    /// Fuel for each step, at about one unit an instruction [default: 150000000]
-    #[arg(long, value_name = "UNITS")]
+#[command(next_help_heading = match ARE_CEILINGS {
+    true => "Ceilings on the budgets of the token's launches",
+    false => "Budget",
+})]
+pub struct LimitOptions<const ARE_CEILINGS: bool> {
+    #[arg(long, value_name = "UNITS", visible_aliases = ARE_CEILINGS.then_some("max-fuel"),
+        help = help("Fuel for each step, at about one unit an instruction", Self::defaults().fuel))]
     fuel: Option<u64>,
-    /// Memory for each agent, such as 64MiB [default: 256MiB]
-    #[arg(long, value_name = "SIZE")]
+    #[arg(long, value_name = "SIZE", help = help(
+        "Memory for each agent, such as 64MiB", format!("{}MiB", Self::defaults().memory_bytes >> 20)))]
     max_memory: Option<ByteSize>,
-    /// How many children each agent may have [default: 100000]
-    #[arg(long, value_name = "COUNT")]
+    #[arg(long, value_name = "COUNT",
+        help = help("How many children each agent may have", Self::defaults().children))]
     max_children: Option<u64>,
-    /// How many unreceived messages each agent may have [default: 100000]
-    #[arg(long, value_name = "COUNT")]
+    #[arg(long, value_name = "COUNT",
+        help = help("How many unreceived messages each agent may have", Self::defaults().mailbox))]
     max_mailbox: Option<u64>,
+}
+
+fn help(meaning: &str, default: impl std::fmt::Display) -> String {
+    format!("{meaning} [default: {default}]")
 }
 
 impl BudgetOptions {
@@ -34,6 +45,12 @@ impl BudgetOptions {
                 .unwrap_or(0)
                 .clamp(least.memory_bytes, agent_bytes_max()),
         }
+    }
+}
+
+impl<const ARE_CEILINGS: bool> LimitOptions<ARE_CEILINGS> {
+    fn defaults() -> Limits {
+        if ARE_CEILINGS { api::DEFAULT_CEILINGS } else { Limits::default() }
     }
 
     /// The cluster fills in the defaults, since an owner's ceiling may be lower than they are.

@@ -2,10 +2,10 @@
 
 use std::path::PathBuf;
 
-use bytesize::ByteSize;
 use waypoint_client::Client;
-use waypoint_client::api::{Grant, Limits};
+use waypoint_client::api::Grant;
 
+use crate::budget::Ceilings;
 use crate::connection::ClusterOption;
 use crate::error::Error;
 use crate::output;
@@ -35,34 +35,11 @@ pub enum Token {
     },
 }
 
-#[derive(clap::Args)]
-#[command(next_help_heading = "Ceilings on the budgets of the token's launches")]
-pub struct Ceilings {
-    /// The most fuel for each step [default: 1500000000]
-    #[arg(long, visible_alias = "max-fuel", value_name = "UNITS")]
-    fuel: Option<u64>,
-    /// The most memory for each agent [default: 1GiB]
-    #[arg(long, value_name = "SIZE")]
-    max_memory: Option<ByteSize>,
-    /// The most children for each agent [default: 1000000]
-    #[arg(long, value_name = "COUNT")]
-    max_children: Option<u64>,
-    /// The most unreceived messages for each agent [default: 1000000]
-    #[arg(long, value_name = "COUNT")]
-    max_mailbox: Option<u64>,
-}
-
 impl Token {
     pub fn run(self, named: &ClusterOption) -> Result<(), Error> {
         named.with_client(async |client| match self {
             Token::Create { owner, tables, out, ceilings } => {
-                let ceilings = Limits {
-                    fuel: ceilings.fuel,
-                    memory_bytes: ceilings.max_memory.map(|size| size.as_u64()),
-                    children: ceilings.max_children,
-                    mailbox: ceilings.max_mailbox,
-                };
-                create(&client, Grant { owner, tables, ceilings }, out).await
+                create(&client, Grant { owner, tables, ceilings: ceilings.limits() }, out).await
             }
             Token::List => {
                 let tokens = client.tokens().await?;

@@ -1,13 +1,8 @@
 //! The budget of a launch, and the ceilings that the operator sets on an owner's.
 
-use waypoint_api::{self as api, Code, Problem};
+use waypoint_api::{self as api, Code, DEFAULT_CEILINGS, Problem};
 use waypoint_node::Owner;
 use waypoint_place::Limits;
-
-/// The default ceilings allow a step of some seconds, and an agent that fits in an ordinary host's
-/// memory.
-const DEFAULT_CEILINGS: Limits =
-    Limits { fuel: 1_500_000_000, memory_bytes: 1 << 30, children: 1_000_000, mailbox: 1_000_000 };
 
 /// Returns a launch's budget, or an error if it exceeds the owner's ceilings. A limit that was not
 /// given has its default, or the ceiling if that is lower. The operator has no ceilings.
