@@ -6,7 +6,7 @@
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Frame, Memory, Outcome, Path, Report};
+use super::{Cause, Frame, Memory, Outcome, Path, Report};
 
 /// Batches that have not been forgotten, by name.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -159,36 +159,6 @@ pub struct Wait {
     pub refusals: u64,
     /// All of this in a few words, such as "in doubt towards depot-3 for 4m 10s".
     pub text: String,
-}
-
-/// What an agent waits for. The earlier in this list, the more likely that it needs an operator.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum Cause {
-    /// The verdict on its hop.
-    InDoubt,
-    /// Its launch's home, to take what it has sent or to answer.
-    Home,
-    /// It has ended, and its home has yet to hear of that.
-    Reporting,
-    /// A table at another place.
-    Table,
-    /// Room at a place that has refused it as full.
-    Refused,
-    /// Its launch waits to be let in at its first place.
-    NotStarted,
-    /// Nothing: it is taking a step, or is in line for one.
-    Running,
-    /// The reply to a call through a `ref`.
-    Reply,
-    /// The end of another agent.
-    Join,
-    Message,
-    Timer,
-    /// An agent that runs inside it, by `agent(f)`, to leave or end.
-    Inner,
-    /// It is a server with nothing to do.
-    Call,
 }
 
 /// The waits that have lasted longer than `older_than` seconds.

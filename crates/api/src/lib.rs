@@ -21,8 +21,8 @@ use std::borrow::Borrow;
 
 pub use cursors::Cursors;
 pub use inspect::{
-    Agent, BatchProgress, Batches, Cause, FailedChild, FailedLaunch, Failures, Inspection,
-    LaunchStatus, SourceFile, Stuck, Wait, WaitGroup, Waiting, describe_seconds,
+    Agent, BatchProgress, Batches, FailedChild, FailedLaunch, Failures, Inspection, LaunchStatus,
+    SourceFile, Stuck, Wait, WaitGroup, Waiting, describe_seconds,
 };
 pub use json::Json;
 pub use launch::{Launch, Launches, Limits, SourceFiles, Upload, Uploaded, Verdict};
@@ -41,7 +41,8 @@ pub use table::{Answer, Answers, Once, Operation, Row, Session, Transaction};
 pub use token::{
     DEFAULT_CEILINGS, Grant, ListedToken, Spread, Tokens, full_batch_name, owner_of_batch,
 };
-pub use trace::{Happening, Note, Site, Trace, Tracing};
+pub use trace::{Happening, Note, Site, Trace};
+pub use waypoint_place::{Cause, Tracing};
 
 /// Names the cluster that a request is meant for. Optional.
 pub const CLUSTER_HEADER: &str = "waypoint-cluster";

@@ -5,19 +5,6 @@ use utoipa::ToSchema;
 
 use super::Memory;
 
-/// What a launch is to tell whoever follows it. No program can see a difference, but each step
-/// of a traced one sends a letter to its home.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum Tracing {
-    #[default]
-    Off,
-    /// Its hops, refusals and waits.
-    Path,
-    /// Those, and the wait at which an agent held the most memory.
-    Memory,
-}
-
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Trace {
     /// The number of the first note here. If it is more than was asked for, those between are gone.
@@ -80,10 +67,4 @@ pub enum Happening {
     Measured {
         memory: Memory,
     },
-}
-
-impl Tracing {
-    pub fn is_off(&self) -> bool {
-        *self == Tracing::Off
-    }
 }

@@ -9,19 +9,30 @@
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 use waypoint_machine::{Holder, MemoryReport, RefusalReason, Site};
 
 use crate::ids::{AgentId, PlaceId};
 
 const ENTRIES_KEPT_MAX: usize = 1024;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// What a launch is to tell whoever follows it. No program can see a difference, but each step
+/// of a traced one sends a letter to its home.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
 pub enum Tracing {
     #[default]
     Off,
+    /// Its hops, refusals and waits.
     Path,
-    /// The path, and a memory report at every wait, of which the home keeps the largest.
+    /// Those, and the wait at which an agent held the most memory.
     Memory,
+}
+
+impl Tracing {
+    pub fn is_off(&self) -> bool {
+        *self == Tracing::Off
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

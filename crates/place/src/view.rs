@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 use waypoint_machine::{FrameReport, MemoryReport, ProgramHash, SavedState};
 
 use crate::ids::{AgentId, LaunchKey, Name, PlaceId, ResidentId, Sequence, Timestamp};
@@ -140,22 +141,33 @@ pub struct Waited {
     pub refusals: u64,
 }
 
-/// What an agent waits for. The API's type of the same name describes each variant. Earlier variants
-/// are more likely to need an operator's attention.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// What an agent waits for. The earlier in this list, the more likely that it needs an operator.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
 pub enum Cause {
+    /// The verdict on its hop.
     InDoubt,
+    /// Its launch's home, to take what it has sent or to answer.
     Home,
+    /// It has ended, and its home has yet to hear of that.
     Reporting,
+    /// A table at another place.
     Table,
+    /// Room at a place that has refused it as full.
     Refused,
+    /// Its launch waits to be let in at its first place.
     NotStarted,
+    /// Nothing: it is taking a step, or is in line for one.
     Running,
+    /// The reply to a call through a `ref`.
     Reply,
+    /// The end of another agent.
     Join,
     Message,
     Timer,
+    /// An agent that runs inside it, by `agent(f)`, to leave or end.
     Inner,
+    /// It is a server with nothing to do.
     Call,
 }
 

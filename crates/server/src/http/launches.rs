@@ -91,7 +91,7 @@ fn prepare(call: &Call, batch: Name, request: Launches) -> Result<Vec<Distinct>,
     check_count("launches", request.launches.len())?;
     let program = programs::parse_name(call, &request.program)?;
     let limits = budgets::of_launch(request.limits, call.caller.owner())?;
-    let tracing = trace::tracing(request.trace);
+    let tracing = request.trace;
     let tables = call.caller.owner().and_then(|owner| owner.tables.as_ref());
     let mut distinct: Vec<Distinct> = Vec::with_capacity(request.launches.len());
     let mut by_id: HashMap<Name, usize> = HashMap::with_capacity(request.launches.len());

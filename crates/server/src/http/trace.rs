@@ -1,17 +1,9 @@
 //! Converts a trace from the form that its home stores to the form that the API shows.
 
 use waypoint_api as api;
-use waypoint_place::{AgentId, Directory, Entry, Happening, Trace, Tracing};
+use waypoint_place::{AgentId, Directory, Entry, Happening, Trace};
 
 use super::outcomes::memory;
-
-pub fn tracing(given: api::Tracing) -> Tracing {
-    match given {
-        api::Tracing::Off => Tracing::Off,
-        api::Tracing::Path => Tracing::Path,
-        api::Tracing::Memory => Tracing::Memory,
-    }
-}
 
 pub fn publish(directory: &Directory, trace: Trace) -> api::Trace {
     api::Trace {

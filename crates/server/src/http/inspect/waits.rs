@@ -22,7 +22,7 @@ pub fn publish(directory: &Directory, wait: Waited) -> api::Wait {
         text += &format!(", {} tries", wait.refusals);
     }
     api::Wait {
-        cause: cause(wait.cause),
+        cause: wait.cause,
         towards: towards.map(str::to_owned),
         seconds,
         since: seconds.map(|seconds| wall_clock().seconds_since_1970() - seconds),
@@ -49,23 +49,5 @@ pub fn title(cause: Cause, towards: Option<&str>) -> String {
         Cause::Timer => "asleep".to_owned(),
         Cause::Inner => "waiting for the agent inside it to leave or end".to_owned(),
         Cause::Call => "waiting for a call".to_owned(),
-    }
-}
-
-fn cause(cause: Cause) -> api::Cause {
-    match cause {
-        Cause::InDoubt => api::Cause::InDoubt,
-        Cause::Home => api::Cause::Home,
-        Cause::Reporting => api::Cause::Reporting,
-        Cause::Table => api::Cause::Table,
-        Cause::Refused => api::Cause::Refused,
-        Cause::NotStarted => api::Cause::NotStarted,
-        Cause::Running => api::Cause::Running,
-        Cause::Reply => api::Cause::Reply,
-        Cause::Join => api::Cause::Join,
-        Cause::Message => api::Cause::Message,
-        Cause::Timer => api::Cause::Timer,
-        Cause::Inner => api::Cause::Inner,
-        Cause::Call => api::Cause::Call,
     }
 }
