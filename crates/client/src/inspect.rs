@@ -36,10 +36,7 @@ impl Client {
 
     /// Lists a launch's agents, or only the agent whose id is given.
     pub async fn inspect(&self, batch: &str, id: &str, agent: Option<&str>) -> Result<Inspection> {
-        check_name("a batch's name", batch)?;
-        check_name("a launch's id", id)?;
-        let request = get(&["batches", batch, "launches", id, "agents"], "agent", agent);
-        self.look(&request, |it: &Inspection| &it.unreachable).await
+        self.look(&get_agents(batch, id, agent)?, |it: &Inspection| &it.unreachable).await
     }
 
     /// Like `inspect`, but includes the whole last durable state of each agent that has failed.
@@ -49,11 +46,9 @@ impl Client {
         id: &str,
         agent: Option<&str>,
     ) -> Result<Inspection> {
-        check_name("a batch's name", batch)?;
-        check_name("a launch's id", id)?;
-        let mut request = get(&["batches", batch, "launches", id, "agents"], "agent", agent);
+        let mut request = get_agents(batch, id, agent)?;
         request.path += if agent.is_some() { "&full=true" } else { "?full=true" };
-        self.call_unless_down_by(Route::anywhere().for_a_slow_answer(), &request).await
+        self.call_unless_down(Route::anywhere().for_a_slow_answer(), &request).await
     }
 
     pub async fn stuck(&self, older_than_seconds: Option<f64>) -> Result<Stuck> {
@@ -68,19 +63,15 @@ impl Client {
         request: &Request,
         unreachable: fn(&T) -> &Vec<String>,
     ) -> Result<T> {
-        let first: T = self.call_unless_down(request).await?;
+        let first: T = self.call_unless_down(Route::anywhere(), request).await?;
         if 2 * unreachable(&first).len() <= self.directory().living().count() {
             return Ok(first);
         }
-        let second: T = self.call_unless_down(request).await?;
+        let second: T = self.call_unless_down(Route::anywhere(), request).await?;
         Ok(if unreachable(&second).len() <= unreachable(&first).len() { second } else { first })
     }
 
-    async fn call_unless_down<T: DeserializeOwned>(&self, request: &Request) -> Result<T> {
-        self.call_unless_down_by(Route::anywhere(), request).await
-    }
-
-    async fn call_unless_down_by<T: DeserializeOwned>(
+    async fn call_unless_down<T: DeserializeOwned>(
         &self,
         mut route: Route,
         request: &Request,
@@ -90,6 +81,12 @@ impl Client {
             () = self.until_all_are_silent() => Err(Error::NoNodeAnswers),
         }
     }
+}
+
+fn get_agents(batch: &str, id: &str, agent: Option<&str>) -> Result<Request> {
+    check_name("a batch's name", batch)?;
+    check_name("a launch's id", id)?;
+    Ok(get(&["batches", batch, "launches", id, "agents"], "agent", agent))
 }
 
 fn get(segments: &[&str], name: &str, value: Option<impl ToString>) -> Request {

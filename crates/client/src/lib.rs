@@ -34,7 +34,7 @@ mod table;
 mod token;
 
 use std::path::Path;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
 use api::Problem;
 pub use error::{Error, Result};
@@ -42,6 +42,7 @@ pub use launch::Acknowledged;
 pub use lease::HeldLease;
 pub use members::Removed;
 use nodes::Nodes;
+use parking_lot::Mutex;
 pub use program::Program;
 use route::Reporter;
 use table::Sessions;

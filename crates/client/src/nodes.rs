@@ -7,7 +7,7 @@
 
 use std::collections::HashMap;
 use std::error::Error as StdError;
-use std::sync::{Arc, Mutex, PoisonError, RwLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -19,6 +19,7 @@ use hyper_rustls::{HttpsConnector, HttpsConnectorBuilder};
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::client::legacy::{self, Client as Http};
 use hyper_util::rt::{TokioExecutor, TokioTimer};
+use parking_lot::{Mutex, RwLock};
 use tokio::time::{Instant, sleep, timeout};
 use waypoint_config::{Cluster, Token};
 use waypoint_map::{ClusterMap, Membership, NodeId, PROTOCOL_VERSION};
@@ -79,7 +80,7 @@ impl Nodes {
 
     /// Nodes and places keep their ids, so one from an older map cache is good in a newer one.
     pub fn map_cache(&self) -> Arc<MapCache> {
-        self.map_cache.read().unwrap_or_else(PoisonError::into_inner).clone()
+        self.map_cache.read().clone()
     }
 
     pub async fn ask_for_map(&self, node: NodeId) -> Option<ClusterMap> {
@@ -103,7 +104,7 @@ impl Nodes {
 
     /// Replaces the cached map if the fetched one is newer.
     pub fn adopt(&self, fetched: MapCache) {
-        let mut map_cache = self.map_cache.write().unwrap_or_else(PoisonError::into_inner);
+        let mut map_cache = self.map_cache.write();
         if fetched.map.version > map_cache.map.version
             && fetched.map.nodes.len() >= map_cache.origins.len()
         {
@@ -245,7 +246,7 @@ impl Nodes {
     }
 
     fn with_health<T>(&self, node: NodeId, look: impl FnOnce(&mut Health) -> T) -> T {
-        look(self.health.lock().unwrap_or_else(PoisonError::into_inner).entry(node).or_default())
+        look(self.health.lock().entry(node).or_default())
     }
 }
 

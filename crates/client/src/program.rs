@@ -3,7 +3,7 @@
 //! keeps the bytes, and uploads them again when a node lacks them.
 
 use std::collections::HashMap;
-use std::sync::{Arc, PoisonError};
+use std::sync::Arc;
 use std::time::Duration;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -26,7 +26,7 @@ struct Inner {
     upload: Request,
     /// Whether each node has the program. A node's flag is locked during an upload, so that
     /// concurrent requests share that upload.
-    is_at: std::sync::Mutex<HashMap<NodeId, Arc<Mutex<bool>>>>,
+    is_at: parking_lot::Mutex<HashMap<NodeId, Arc<Mutex<bool>>>>,
 }
 
 impl Client {
@@ -78,6 +78,6 @@ impl Program {
     }
 
     fn is_at(&self, node: NodeId) -> Arc<Mutex<bool>> {
-        self.0.is_at.lock().unwrap_or_else(PoisonError::into_inner).entry(node).or_default().clone()
+        self.0.is_at.lock().entry(node).or_default().clone()
     }
 }

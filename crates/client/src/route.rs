@@ -1,9 +1,9 @@
 //! The retry policy: which node to try next, how long to pause first, and how to tell the user what
 //! a call is waiting for.
 
-use std::sync::{Mutex, PoisonError};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 use waypoint_map::NodeId;
@@ -144,7 +144,7 @@ impl Reporter {
     /// Limits the rate of reports, because hundreds of homes can be delayed at once. A forced report is
     /// made in any case, and counts towards the limit.
     fn report(&self, what: &str, is_forced: bool) {
-        let mut reported_at = self.reported_at.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut reported_at = self.reported_at.lock();
         if is_forced || reported_at.is_none_or(|at| at.elapsed() >= REPORT_INTERVAL) {
             *reported_at = Some(Instant::now());
             drop(reported_at);

@@ -4,7 +4,6 @@
 use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::future::ready;
 use std::pin::pin;
-use std::sync::{MutexGuard, PoisonError};
 use std::time::Duration;
 
 use futures_util::stream::{self, BoxStream, FuturesUnordered, Stream, StreamExt, TryStreamExt};
@@ -74,7 +73,7 @@ impl Client {
         let Answers { answers } = self.call(&mut route, &request).await?;
         if let Some(once) = once {
             let next = Once { number: once.number + 1, ..once };
-            self.idle_sessions().0.entry(id).or_default().push((next, Instant::now()));
+            self.sessions.lock().0.entry(id).or_default().push((next, Instant::now()));
         }
         Ok(answers)
     }
@@ -182,7 +181,7 @@ impl Client {
     }
 
     async fn take_session(&self, place: PlaceId, route: &mut Route) -> Result<Once> {
-        let idle = self.idle_sessions().0.get_mut(&place).and_then(Vec::pop);
+        let idle = self.sessions.lock().0.get_mut(&place).and_then(Vec::pop);
         if let Some((once, _)) = idle.filter(|(_, since)| since.elapsed() < SESSION_IDLE_MAX) {
             return Ok(once);
         }
@@ -191,10 +190,6 @@ impl Client {
         let Session { session, seal } =
             self.call(route, &Request::new(Method::POST, &path)).await?;
         Ok(Once { session, seal, number: 1 })
-    }
-
-    fn idle_sessions(&self) -> MutexGuard<'_, Sessions> {
-        self.sessions.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
