@@ -85,7 +85,7 @@ pub struct LossRecovery {
     pub lost: Vec<PlaceId>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeEntry {
     pub name: String,
     /// Nodes with the same host fail together, so a place's replicas avoid sharing one.

@@ -24,6 +24,8 @@ mod raft;
 mod receive;
 mod slots;
 mod tenure;
+#[cfg(test)]
+mod tests;
 mod transfer;
 mod view;
 
@@ -164,7 +166,10 @@ impl Replica {
 
         // Commits are applied first, because they can give the place more to do in its turn.
         self.handle_ready(view);
-        let turn = self.take_turn(view);
+        self.take_turn(view);
+        let tick = self.advance_lazy_follower(view);
+        self.handle_ready(view);
+        let turn = self.end_turn(view);
         let followers = self.advance_followers(view);
 
         let applied = self.raft.applied();
@@ -175,7 +180,7 @@ impl Replica {
         self.outbox.return_unused_permits();
 
         let more = self.raft.has_ready().then_some(view.now);
-        let deadlines = [recovery, election, transfer, turn, followers, checkpoint, more];
+        let deadlines = [recovery, election, transfer, tick, turn, followers, checkpoint, more];
         Summary {
             deadline: deadlines.into_iter().flatten().min(),
             leading_term: self.leading_term(),
@@ -307,41 +312,41 @@ impl Replica {
         }
     }
 
-    /// Runs the place if this replica leads it, and returns when it must run again.
-    fn take_turn(&mut self, view: &View) -> Option<Moment> {
-        // Raft would drop a proposal during a transfer, and the place must never have one dropped.
-        let may_propose = self.raft.transferee().is_none();
-        if may_propose {
-            self.tenure.as_mut()?.take_turn(
-                view,
-                &mut self.raft,
-                &mut self.outbox,
-                &mut self.place,
-            );
-            self.handle_ready(view);
+    /// Runs the place if this replica leads it. Raft would drop a proposal during a transfer, and the
+    /// place must never have one dropped.
+    fn take_turn(&mut self, view: &View) {
+        if let Some(tenure) = self.tenure.as_mut().filter(|_| self.raft.transferee().is_none()) {
+            tenure.take_turn(view, &mut self.raft, &mut self.outbox, &mut self.place);
         }
-        let tenure = self.tenure.as_mut()?;
-        tenure.send_outputs(&mut self.outbox, &mut self.place);
-        tenure.deadline(view.now, &self.place).filter(|_| may_propose)
     }
 
-    fn advance_followers(&mut self, view: &View) -> Option<Moment> {
-        let Replica { raft, outbox, place, lazy_follower, .. } = self;
-        raft.update_held_by_all();
+    /// Passes on the place's outputs, and returns when it needs its next turn.
+    fn end_turn(&mut self, view: &View) -> Option<Moment> {
+        let tenure = self.tenure.as_mut()?;
+        tenure.send_outputs(&mut self.outbox, &mut self.place);
+        tenure.deadline(view.now, &self.place).filter(|_| self.raft.transferee().is_none())
+    }
+
+    fn advance_lazy_follower(&mut self, view: &View) -> Option<Moment> {
+        self.raft.update_held_by_all();
         let is_settled = self.tenure.is_some()
-            && raft.transferee().is_none()
+            && self.raft.transferee().is_none()
             && self.slots.assignment.arrival.is_none();
         let pair = match &self.followers[..] {
             [a, b] if is_settled => Some([a.node, b.node]),
             _ => None,
         };
-        let tick = lazy_follower.advance(view, raft, outbox, place, pair);
+        self.lazy_follower.advance(view, &mut self.raft, &mut self.outbox, &self.place, pair)
+    }
+
+    fn advance_followers(&mut self, view: &View) -> Option<Moment> {
+        let Replica { raft, outbox, place, lazy_follower, .. } = self;
         let heartbeats = self.followers.iter_mut().filter_map(|follower| {
             follower.observe(view, raft, outbox).then_some(())?;
             follower.advance_snapshot(raft, outbox, place);
             follower.advance_heartbeat(view, raft, outbox, lazy_follower)
         });
-        heartbeats.chain(tick).min()
+        heartbeats.min()
     }
 
     fn follower(&mut self, node: NodeId) -> Option<&mut Follower> {

@@ -1,0 +1,339 @@
+//! A group of replicas with nothing around them but disks and a network, which a test controls.
+//!
+//! Messages and syncs take no time. Everything that the replicas say, write and become is recorded in a
+//! transcript, in which `2.5` is the log position with term 2 and index 5.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Write as _;
+use std::mem::take;
+use std::sync::Arc;
+use std::time::Duration;
+
+use expect_test::Expect;
+use waypoint_map::{ClusterMap, Incarnation, NodeEntry, NodeId, Position};
+use waypoint_place::{Command, Moment, PlaceId};
+
+use crate::disk::{Entry, Stored, Write};
+use crate::interface::RequestId;
+use crate::job::{Done, Job};
+use crate::packet::{Call, Item, RaftMessage};
+use crate::peers::NodeState;
+use crate::replica::{Input, Output, Replica, Summary, View};
+use crate::settings::Settings;
+use crate::topology::Topology;
+
+pub const PLACE: PlaceId = PlaceId(0);
+
+pub struct Group {
+    now: Moment,
+    settings: Arc<Settings>,
+    pub map: ClusterMap,
+    hosts: BTreeMap<NodeId, Host>,
+    /// Links that lose everything, in both directions. Each end counts the other as dead.
+    cuts: BTreeSet<(NodeId, NodeId)>,
+    starts: u8,
+    calls: u64,
+    transcript: String,
+}
+
+#[derive(Default)]
+struct Host {
+    disk: Stored,
+    process: Option<Process>,
+}
+
+struct Process {
+    replica: Replica,
+    incarnation: Incarnation,
+    summary: Summary,
+    inputs: Vec<Input>,
+    is_disk_stalled: bool,
+    /// Writes that are not synced, and the outputs that wait for them, in order.
+    unsynced: Vec<Output>,
+}
+
+impl Group {
+    /// A place on the nodes 0, 1 and 2 of four. None of them is running.
+    pub fn new() -> Group {
+        let node = |number| NodeEntry { name: format!("n{number}"), ..Default::default() };
+        let mut map = ClusterMap::new((0..4).map(node).collect(), 1, 100);
+        map.places[0].replicas = (0..3).map(NodeId).collect();
+        Group {
+            now: Moment::default(),
+            settings: Arc::default(),
+            hosts: map.node_ids().map(|id| (id, Host::default())).collect(),
+            map,
+            cuts: BTreeSet::new(),
+            starts: 0,
+            calls: 0,
+            transcript: String::new(),
+        }
+    }
+
+    /// A group that node 0 has led for a while, with an empty transcript. Node 2 is its lazy follower.
+    pub fn led_by_first() -> Group {
+        let mut group = Group::new();
+        (0..3).for_each(|node| group.start(node));
+        group.run_for(4000);
+        group.skip();
+        group
+    }
+
+    pub fn start(&mut self, node: u32) {
+        let id = NodeId(node);
+        self.starts += 1;
+        let (incarnation, seed) = (Incarnation([self.starts; 8]), [self.starts; 32]);
+        let stored = self.hosts[&id].disk.groups.get(&PLACE.into()).cloned().unwrap_or_default();
+        let state = Replica::stored_state(&self.map, PLACE.into(), &stored).unwrap();
+        let view = View { incarnation, ..self.view(id) };
+        self.host(node).process = Some(Process {
+            replica: Replica::open(&view, PLACE.into(), &stored, state, seed).unwrap(),
+            incarnation,
+            summary: Summary::default(),
+            inputs: Vec::new(),
+            is_disk_stalled: false,
+            unsynced: Vec::new(),
+        });
+        for peer in self.running().into_iter().filter(|peer| *peer != id) {
+            self.give(peer.0, Input::PeerRestarted(id));
+            self.give(peer.0, Input::PeerRevived(id));
+        }
+    }
+
+    /// Cuts the node's power, so that it also loses its unsynced writes.
+    pub fn kill(&mut self, node: u32) {
+        self.host(node).process = None;
+    }
+
+    pub fn disk(&mut self, node: u32) -> &mut Stored {
+        &mut self.host(node).disk
+    }
+
+    pub fn stall_disk(&mut self, node: u32, is_stalled: bool) {
+        self.process(NodeId(node)).is_disk_stalled = is_stalled;
+    }
+
+    pub fn cut(&mut self, a: u32, b: u32) {
+        self.cuts.extend([(NodeId(a), NodeId(b)), (NodeId(b), NodeId(a))]);
+    }
+
+    pub fn heal(&mut self) {
+        for (node, peer) in take(&mut self.cuts) {
+            self.give(node.0, Input::PeerRevived(peer));
+        }
+    }
+
+    pub fn give(&mut self, node: u32, input: Input) {
+        if let Some(process) = &mut self.host(node).process {
+            process.inputs.push(input);
+        }
+    }
+
+    /// Sends the node a command that needs a record, as a client at that node would.
+    pub fn write(&mut self, node: u32) {
+        self.calls += 1;
+        let call = Call { incarnation: Incarnation::default(), id: RequestId(self.calls) };
+        let command = Command::CreateTable(format!("table-{}", self.calls).into());
+        self.give(node, Input::Command { from: NodeId(node), call, at: PLACE, command });
+    }
+
+    /// Calls a method of the node's replica, as its node would.
+    pub fn update<T>(&mut self, node: u32, call: impl FnOnce(&mut Replica, &View) -> T) -> T {
+        let view = self.view(NodeId(node));
+        call(&mut self.process(NodeId(node)).replica, &view)
+    }
+
+    /// Runs the replicas until this many milliseconds have passed.
+    pub fn run_for(&mut self, milliseconds: u64) {
+        let end = self.now + Duration::from_millis(milliseconds);
+        loop {
+            while self.running().into_iter().fold(false, |busy, id| self.run(id) | busy) {}
+            let processes = self.hosts.values().filter_map(|host| host.process.as_ref());
+            match processes.filter_map(|it| it.summary.deadline).min().filter(|due| *due <= end) {
+                Some(due) => self.now = self.now.max(due),
+                None => return self.now = end,
+            }
+        }
+    }
+
+    /// Checks what has happened since the last check. To update a test's text after a deliberate
+    /// change, run it with `UPDATE_EXPECT=1`, and read the difference.
+    pub fn expect(&mut self, expected: Expect) {
+        expected.assert_eq(&take(&mut self.transcript));
+    }
+
+    pub fn skip(&mut self) {
+        self.transcript.clear();
+    }
+
+    fn host(&mut self, node: u32) -> &mut Host {
+        self.hosts.get_mut(&NodeId(node)).unwrap()
+    }
+
+    fn process(&mut self, id: NodeId) -> &mut Process {
+        self.host(id.0).process.as_mut().expect("the node is running")
+    }
+
+    fn running(&self) -> Vec<NodeId> {
+        self.hosts.iter().filter(|(_, host)| host.process.is_some()).map(|(id, _)| *id).collect()
+    }
+
+    fn view(&self, me: NodeId) -> View {
+        let state_of = |id: NodeId, host: &Host| {
+            let incarnation = host.process.as_ref().map(|process| process.incarnation);
+            let is_alive = id == me || (incarnation.is_some() && !self.cuts.contains(&(me, id)));
+            let alive_since = is_alive.then_some(Moment::default());
+            NodeState { incarnation, alive_since, ..NodeState::default() }
+        };
+        let nodes: Vec<_> =
+            self.hosts.iter().map(|(id, host)| (*id, state_of(*id, host))).collect();
+        View {
+            me,
+            incarnation: nodes[me.0 as usize].1.incarnation.unwrap_or_default(),
+            now: self.now,
+            wall_clock: Default::default(),
+            settings: self.settings.clone(),
+            topology: Arc::new(Topology::new(Arc::new(self.map.clone()), BTreeSet::new())),
+            map_freshness: Default::default(),
+            backstop: &(),
+            programs: Default::default(),
+            programs_coming: Vec::new(),
+            hints: Default::default(),
+            nodes,
+            lags: Default::default(),
+            usual_acknowledgement: Duration::ZERO,
+            pressure: Default::default(),
+        }
+    }
+
+    /// Runs one replica once, and returns whether it had any input or output.
+    fn run(&mut self, id: NodeId) -> bool {
+        let view = self.view(id);
+        let process = self.process(id);
+        let inputs = take(&mut process.inputs);
+        let had_inputs = !inputs.is_empty();
+        inputs.into_iter().for_each(|input| process.replica.handle(&view, input));
+        let now = process.replica.advance(&view);
+        let before = std::mem::replace(&mut process.summary, now);
+        let mut outputs = take(&mut process.unsynced);
+        let held = if process.is_disk_stalled { outputs.len() } else { 0 };
+        outputs.extend(std::iter::from_fn(|| process.replica.poll_output()));
+        let is_busy = had_inputs || outputs.len() > held;
+        if now.has_caught_up && !before.has_caught_up {
+            self.note(id, "has recovered");
+        }
+        match (before.leading_term, now.leading_term) {
+            (before, Some(term)) if before != Some(term) => {
+                self.note(id, &format!("leads term {term}"))
+            }
+            (Some(_), None) => self.note(id, "steps down"),
+            _ => {}
+        }
+        outputs.into_iter().for_each(|output| self.carry_out(id, output));
+        is_busy
+    }
+
+    fn carry_out(&mut self, id: NodeId, output: Output) {
+        let process = self.process(id);
+        let must_wait = match output {
+            Output::Write(_) | Output::WriteInBackground(_) => process.is_disk_stalled,
+            Output::SendOnceSynced(..) | Output::AwaitSync(_) => !process.unsynced.is_empty(),
+            _ => false,
+        };
+        if must_wait {
+            return process.unsynced.push(output);
+        }
+        match output {
+            Output::Send(to, item) | Output::SendOnceSynced(to, item) => self.send(id, to, item),
+            Output::SendSnapshot(to, item) => {
+                self.send(id, to, item);
+                self.give(to.0, Input::WantReceipt { from: id, number: 0 });
+            }
+            Output::Write(write) | Output::WriteInBackground(write) => {
+                self.note(id, &format!("syncs {}", describe_write(&write)));
+                self.disk(id.0).apply(write);
+            }
+            Output::AwaitSync(number) => self.give(id.0, Input::Synced(number)),
+            Output::WantPermit(permit) => self.give(id.0, Input::Permit(permit)),
+            Output::Job(work) => match Job(work).run().0 {
+                Done::Encoded { purpose, snapshot, .. } => {
+                    self.give(id.0, Input::Encoded(purpose, snapshot));
+                }
+                Done::Decoded { origin, decoded, .. } => {
+                    self.give(id.0, Input::Decoded(origin, decoded));
+                }
+                _ => panic!("these tests run no agents"),
+            },
+            _ => {}
+        }
+    }
+
+    fn send(&mut self, from: NodeId, to: NodeId, item: Item) {
+        let (text, input) = match item {
+            Item::Raft { term, message, clock, .. } => {
+                (describe_message(term, &message), Input::Raft { from, term, message, clock })
+            }
+            Item::Question { epoch, nonce, .. } => {
+                ("recovery question".to_owned(), Input::Question { from, epoch, nonce })
+            }
+            Item::Answer { epoch, answer, .. } => {
+                let text = format!("term {}, log ends at {}", answer.term, at(answer.position));
+                (text, Input::Answer { from, epoch, answer })
+            }
+            Item::Receipt(_) => ("receipt".to_owned(), Input::SnapshotSettled(from)),
+            Item::Reply { call, .. } => {
+                return self.note(from, &format!("confirms write {}", call.id.0));
+            }
+            _ => return,
+        };
+        let is_lost = self.cuts.contains(&(from, to)) || self.hosts[&to].process.is_none();
+        self.note(from, &format!("-> {to}: {text}{}", if is_lost { " (lost)" } else { "" }));
+        if !is_lost {
+            self.give(to.0, input);
+        }
+    }
+
+    fn note(&mut self, id: NodeId, text: &str) {
+        writeln!(self.transcript, "{} ms: {id} {text}", self.now.0 / 1000).unwrap();
+    }
+}
+
+fn at(position: Position) -> String {
+    format!("{}.{}", position.term, position.index)
+}
+
+fn list(entries: &[Entry]) -> String {
+    let positions = entries.iter().map(|it| at(Position { term: it.term, index: it.index }));
+    format!("[{}]", positions.collect::<Vec<_>>().join(" "))
+}
+
+fn describe_write(write: &Write) -> String {
+    match write {
+        Write::Entries { entries, .. } => list(entries),
+        Write::HardState { term, vote: Some(vote), .. } => format!("term {term}, vote for {vote}"),
+        Write::HardState { term, .. } => format!("term {term}"),
+        Write::Checkpoint { term, index, .. } => format!("a checkpoint at {term}.{index}"),
+        other => format!("{other:?}"),
+    }
+}
+
+fn describe_message(term: u64, message: &RaftMessage) -> String {
+    let vote = |is_pre_vote: &bool| if *is_pre_vote { "pre-vote" } else { "vote" };
+    match message {
+        RaftMessage::Append { after, entries, commit, .. } => {
+            format!("append {} after {}, commit {commit}", list(entries), at(*after))
+        }
+        RaftMessage::Appended { index, .. } => format!("has {index}"),
+        RaftMessage::NotAppended { index, .. } => format!("lacks {index}"),
+        RaftMessage::Heartbeat { commit, .. } => format!("heartbeat, commit {commit}"),
+        RaftMessage::HeartbeatHeard { .. } => "heard".to_owned(),
+        RaftMessage::Snapshot(snapshot) => format!("snapshot at {}", at(snapshot.position)),
+        RaftMessage::WantVote { is_pre_vote, last } => {
+            format!("wants {} in term {term}, log ends at {}", vote(is_pre_vote), at(*last))
+        }
+        RaftMessage::Vote { is_pre_vote, is_granted } => {
+            format!("{} {}", if *is_granted { "grants" } else { "refuses" }, vote(is_pre_vote))
+        }
+        RaftMessage::TimeoutNow => "campaign now".to_owned(),
+    }
+}
