@@ -78,9 +78,8 @@ fn miscounted() -> MalformedPacket {
 
 /// Visits the byte strings that are often large. All others stay in the head.
 fn visit_strings(packet: &mut Packet, mut visit: impl FnMut(&mut Bytes)) {
-    let relayed = packet.relayed.iter_mut().map(|relayed| &mut relayed.item);
-    let detoured = packet.detoured.iter_mut().map(|detoured| &mut detoured.item);
-    for item in packet.items.iter_mut().chain(relayed).chain(detoured) {
+    let routed = packet.routed.iter_mut().map(|routed| &mut routed.item);
+    for item in packet.items.iter_mut().chain(routed) {
         match item {
             Item::Raft { message: RaftMessage::Append { entries, .. }, .. } => {
                 entries.iter_mut().for_each(|entry| visit(&mut entry.data));
@@ -116,15 +115,15 @@ mod tests {
     fn modules(lengths: &[usize]) -> Packet {
         let module = |length: &usize| Item::Module(vec![*length as u8; *length].into());
         let items = lengths.iter().map(module).collect();
-        let (removed, relayed, detoured) = Default::default();
+        let (removed, timestamps, routed) = Default::default();
         Packet {
             envelope: None,
             map_version: 1,
             directory_version: 0,
             removed,
             items,
-            relayed,
-            detoured,
+            timestamps,
+            routed,
         }
     }
 

@@ -18,14 +18,11 @@
 //! | `replica` | everything about one replica: elections, replication, snapshots, checkpoints |
 //! | `scheduler` | which replicas run, and on which thread |
 //! | `recovery` | when a replica whose disk may have lost data can take part again |
-//! | `peers` | which neighbours are alive, and what goes in which packet |
-//! | `mesh` | how a large cluster's nodes reach each other through relays |
-//! | `detour` | how a node is reached when the network has failed in part |
+//! | `net` | which neighbours are alive, which node leads each place, and how items get there |
 //! | `replica_sender` | when a snapshot or a moving replica is sent, and whether it was lost |
 //! | `writer` | what waits for the disk |
 //! | `disk_watch` | whether the disk has hung |
 //! | `code` | which programs the node holds, and how it gets those that it lacks |
-//! | `router` | which node leads each place |
 //! | `balance` | which leaderships a busy node transfers to other nodes |
 //! | `coordinator` | which commands carry out retirements and loss recovery |
 //! | `requests` | how clients' commands are retried across failovers |
@@ -37,7 +34,6 @@
 mod balance;
 mod code;
 mod coordinator;
-mod detour;
 mod disk;
 mod disk_watch;
 mod encoded;
@@ -45,19 +41,16 @@ mod freshness;
 mod interface;
 mod job;
 mod lag;
-mod mesh;
 mod metrics;
+mod net;
 mod node;
 mod outputs;
-mod packer;
 mod packet;
-mod peers;
 mod random;
 pub mod recovery;
 mod replica;
 mod replica_sender;
 mod requests;
-mod router;
 mod schedule;
 mod scheduler;
 mod settings;

@@ -6,14 +6,15 @@ use waypoint_machine::{Manifest, ModuleHash, ProgramHash};
 use waypoint_place::{Body, Command, Hint, Message, Moment, PlaceId, Reply, Timestamp};
 
 use crate::balance::LoadReport;
-use crate::detour::Detoured;
 use crate::disk::{Entry, GroupId, StoredGroup};
 use crate::interface::{RequestId, Status};
 pub use crate::map::{Incarnation, PROTOCOL_VERSION};
 use crate::map::{NodeId, Report};
-use crate::mesh::Relayed;
 use crate::metrics::NodeMetrics;
 use crate::recovery::{Answer, Position};
+
+/// A guess at the encoded size of an item or an entry, without its payload.
+const HEADER_BYTES: usize = 24;
 
 /// One of the three channels between two nodes. A lane delivers packets in order but may lose some, and
 /// there is no order between lanes.
@@ -41,9 +42,71 @@ pub struct Packet {
     pub(crate) directory_version: u64,
     /// Nodes that have been removed, though that map does not say so yet.
     pub(crate) removed: Vec<NodeId>,
+    /// Present only with routed items.
+    pub(crate) timestamps: Option<Timestamps>,
     pub(crate) items: Vec<Item>,
-    pub(crate) relayed: Vec<Relayed>,
-    pub(crate) detoured: Vec<Detoured>,
+    pub(crate) routed: Vec<Routed>,
+}
+
+/// Lets each end of a link measure its round trip.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Timestamps {
+    pub sent_at: Moment,
+    /// The last `sent_at` from the receiver, plus the time that has passed since it arrived.
+    pub echo: Option<Moment>,
+}
+
+/// An item whose first sender and final receiver may differ from those of the packet.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Routed {
+    pub path: Path,
+    /// The version of the first sender's cluster map.
+    pub map_version: u64,
+    pub item: Item,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Path {
+    pub from: NodeId,
+    pub via: [Option<NodeId>; 2],
+    pub to: NodeId,
+    /// Whether the usual path is broken, so that even large answers should return along this one.
+    pub is_detour: bool,
+}
+
+impl Path {
+    pub fn direct(from: NodeId, to: NodeId) -> Path {
+        Path { from, via: [None; 2], to, is_detour: false }
+    }
+
+    pub fn via(self, via: [Option<NodeId>; 2]) -> Path {
+        Path { via, ..self }
+    }
+
+    pub fn reversed(self) -> Path {
+        let mut back = self.via.into_iter().rev().flatten();
+        Path { from: self.to, via: [back.next(), back.next()], to: self.from, ..self }
+    }
+
+    pub fn nodes(self) -> impl Iterator<Item = NodeId> {
+        [Some(self.from), self.via[0], self.via[1], Some(self.to)].into_iter().flatten()
+    }
+
+    /// The first node that only forwards the item.
+    pub fn relay(self) -> Option<NodeId> {
+        self.via[0].or(self.via[1])
+    }
+
+    pub fn after(self, node: NodeId) -> Option<NodeId> {
+        self.nodes().skip_while(|it| *it != node).nth(1)
+    }
+
+    /// Whether the path leads from one node straight to the other. A path that has a node twice has no
+    /// links, so that items cannot loop.
+    pub fn has_link(self, from: NodeId, to: NodeId) -> bool {
+        let is_new = |(index, node)| !self.nodes().take(index).any(|earlier| earlier == node);
+        self.after(from) == Some(to) && self.nodes().enumerate().all(is_new)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -159,20 +222,17 @@ pub enum Item {
     },
     Metrics(Call, Box<NodeMetrics>),
 
-    /// Measures the round trip to a relay, which returns the sender's timestamp in `Checked`.
-    Check(Moment),
-    Checked(Moment),
     /// A relay cannot reach this node, so items that it was given for the node may have been lost.
     CannotReach(NodeId),
 
-    /// Tests a route to a node that has not answered. See `detour/inquiry.rs`.
+    /// Tests a path. `lane` is the lane whose usual path this is, if any. See `net/overlay/search.rs`.
     PathPing {
         sent_at: Moment,
-        lane: Lane,
+        lane: Option<Lane>,
     },
     PathPong {
         sent_at: Moment,
-        lane: Lane,
+        lane: Option<Lane>,
     },
 }
 
@@ -255,8 +315,7 @@ impl Packet {
             _ => true,
         };
         self.items.retain(keeps);
-        self.relayed.retain(|relayed| keeps(&relayed.item));
-        self.detoured.retain(|detoured| keeps(&detoured.item));
+        self.routed.retain(|routed| keeps(&routed.item));
     }
 
     /// Whether the packet is a ping: it has an envelope and no items.
@@ -266,12 +325,11 @@ impl Packet {
 
     /// How many of its items the sender only passes on.
     pub fn forwarded_count(&self, sender: NodeId) -> usize {
-        let detoured = self.detoured.iter().filter(|it| it.path.first() != Some(&sender));
-        self.relayed.iter().filter(|relayed| relayed.from != sender).count() + detoured.count()
+        self.routed.iter().filter(|routed| routed.path.from != sender).count()
     }
 
     pub fn item_count(&self) -> usize {
-        self.items.len() + self.relayed.len() + self.detoured.len()
+        self.items.len() + self.routed.len()
     }
 
     /// Appends the encoded packet to the buffer.
@@ -300,6 +358,22 @@ fn encoded_size(value: &impl Serialize) -> usize {
 impl Item {
     pub fn size_bytes(&self) -> usize {
         encoded_size(self)
+    }
+
+    /// Roughly its encoded size. This is much quicker than `size_bytes` for the items of a hop.
+    pub fn estimated_bytes(&self) -> usize {
+        match self {
+            Item::Raft { message: RaftMessage::Append { entries, .. }, .. } => {
+                let entries = entries.iter().map(|entry| HEADER_BYTES + entry.data.len());
+                HEADER_BYTES + entries.sum::<usize>()
+            }
+            Item::Place { message: Message { body: Body::Offer { cargo, .. }, .. }, .. } => {
+                HEADER_BYTES + cargo.size_bytes()
+            }
+            Item::Raft { message: RaftMessage::Snapshot(snapshot), .. } => snapshot.data.len(),
+            Item::Raft { .. } | Item::Place { .. } => HEADER_BYTES,
+            _ => self.size_bytes(),
+        }
     }
 
     pub fn is_raft(&self) -> bool {
@@ -334,10 +408,6 @@ impl Item {
             Item::Command { .. } | Item::Reply { .. } | Item::Module(_) => by_size(size_bytes),
             // Metrics include a page of history, which must not delay a ping.
             Item::Metrics(..) | Item::Hint(_) => Lane::Normal,
-            Item::PathPing { lane, .. } => *lane,
-            // A bulk lane that works in one direction is useful, so a bulk ping's answer uses the
-            // control lane.
-            Item::PathPong { lane: Lane::Normal, .. } => Lane::Normal,
             _ => Lane::Control,
         }
     }

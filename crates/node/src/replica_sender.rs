@@ -14,8 +14,8 @@ use waypoint_place::Moment;
 
 use crate::disk::{GroupId, WriteNumber};
 use crate::map::NodeId;
+use crate::net::Peers;
 use crate::packet::Item;
-use crate::peers::Peers;
 use crate::settings::Settings;
 use crate::writer::Writer;
 

@@ -8,9 +8,8 @@ use waypoint_place::{Command, Moment, PlaceId};
 
 use crate::interface::RequestId;
 use crate::map::NodeId;
+use crate::net::{Peers, Router};
 use crate::packet::{Call, Item};
-use crate::peers::Peers;
-use crate::router::Router;
 use crate::schedule::{Timers, backoff};
 use crate::settings::Settings;
 
@@ -96,7 +95,7 @@ impl Requests {
         if let Some(to) = to {
             peers.send(to, item);
             if is_retry {
-                peers.detours.suspect(to);
+                peers.suspect(to);
             }
         }
         // The pause doubles only once. After a longer one, the router would stop searching for the

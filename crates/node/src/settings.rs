@@ -63,9 +63,6 @@ pub struct Settings {
     pub relays_to_neighbours: bool,
     /// A node that is sent more than this gets a direct connection instead of a relay.
     pub relayed_bytes_per_second_max: usize,
-    /// How long a verdict that is not urgent may wait to share a packet, at its sender and again at its
-    /// relay.
-    pub verdict_wait: Duration,
 
     /// How often the lazy follower is sent the entries whose elision is finished.
     pub lazy_follower_tick: Duration,
@@ -163,7 +160,6 @@ impl Default for Settings {
             unrelayed_nodes_max: 48,
             relays_to_neighbours: false,
             relayed_bytes_per_second_max: 1 << 20,
-            verdict_wait: Duration::from_millis(25),
             lazy_follower_tick: Duration::from_millis(150),
             partner_timeout_min: Duration::from_millis(8),
             retained_bytes_max: 256 << 20,

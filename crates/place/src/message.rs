@@ -40,17 +40,13 @@ pub enum Body {
     Verdict { verdict: Verdict, advice: Advice },
 }
 
-/// What the destination reports about itself along with a verdict. The source uses it to pace launches
-/// and to measure the time of hops.
+/// What the destination reports about itself along with a verdict. The source uses it to pace launches.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Advice {
     /// The destination is at least half full.
     pub is_crowded: bool,
     /// The destination is slow, and fewer launches would not make it faster.
     pub is_impaired: bool,
-    /// How long the verdict was delayed so that it could share a packet. No agent waited for that
-    /// delay.
-    pub held_micros: u32,
 }
 
 /// What a handoff delivers. The variants are boxed, or they would set the size of every item in a

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use waypoint_node::{NodeId, Request, Response};
+use waypoint_node::{Edit, NodeId, Request, Response};
 use waypoint_place::{Command, PlaceId};
 
 use crate::check::{Checked, require};
@@ -101,6 +101,19 @@ fn a_third_of_six_hundred_nodes_gone_costs_no_more_for_each_place_than_one_place
         let items = count_items(sim);
         sim.sleep(5 * SECOND).await;
         require!(count_items(sim) == items, "the search goes on");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_node_that_can_reach_the_metadata_group_only_through_relays_can_edit_the_map() {
+    const EDITOR: NodeId = NodeId(36);
+    run_on(64, async |sim| {
+        let cuts = sim.map().metadata_replicas.clone().into_iter();
+        sim.world().network.cuts.extend(cuts.flat_map(|node| [(node, EDITOR), (EDITOR, node)]));
+        let edit = Request::EditMap(Edit::AddTable("stock".into()));
+        let response = sim.ask(EDITOR, edit, 3 * SECOND).await;
+        require!(matches!(response, Some(Response::Map(_))), "the edit ended with {response:?}");
         Ok(())
     });
 }

@@ -199,7 +199,6 @@ impl Scenario {
             settings.unrelayed_nodes_max = 0;
             settings.relays_to_neighbours = random.percent(80);
             settings.relayed_bytes_per_second_max = random.scale(4096..=1 << 24) as usize;
-            settings.verdict_wait = random.millis(0..=100);
         }
     }
 

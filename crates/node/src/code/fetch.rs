@@ -14,9 +14,9 @@ use super::Code;
 use crate::disk::GroupId;
 use crate::job::Work;
 use crate::map::NodeId;
+use crate::net::Peers;
 use crate::outputs::Outputs;
 use crate::packet::Item;
-use crate::peers::Peers;
 use crate::schedule::{Timers, backoff};
 use crate::writer::Writer;
 
@@ -193,7 +193,7 @@ impl Code {
             };
             fetch.retries = fetch.retries.wrapping_add(1);
             self.pursue(now, peers, hash, source);
-            peers.detours.suspect(source);
+            peers.suspect(source);
         }
     }
 

@@ -21,8 +21,8 @@ use crate::disk::{BlobKey, Write};
 use crate::interface::{RequestId, Response};
 use crate::job::{Linked, Work};
 use crate::map::NodeId;
+use crate::net::Peers;
 use crate::outputs::Outputs;
-use crate::peers::Peers;
 use crate::settings::Settings;
 use crate::writer::Writer;
 

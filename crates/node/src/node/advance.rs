@@ -33,7 +33,6 @@ impl Node {
     fn flush(&mut self) {
         let now = self.now.moment;
         self.code.link_fetched(&mut self.outputs);
-        self.detours().tend_detours();
         self.replica_sender.forget(&self.topology.removed);
         self.replica_sender.advance(now, &self.settings, &self.writer, &mut self.peers);
         self.outputs.for_host.extend(self.writer.flush());

@@ -134,7 +134,6 @@ impl Node {
             if node == self.me {
                 self.outputs.push(Output::Removed);
             }
-            self.peers.detours.handle_removal(node);
             self.fail_requests_to(node);
             self.handle_death(node);
         }

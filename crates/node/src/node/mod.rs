@@ -33,7 +33,6 @@ use self::stop::Stopping;
 use crate::balance::Balancer;
 use crate::code::Code;
 use crate::coordinator::Coordinator;
-use crate::detour::Detouring;
 use crate::disk::{BlobKey, GroupId, Room, Stored, Write, WriteNumber};
 use crate::disk_watch::DiskWatch;
 use crate::freshness::Freshness;
@@ -41,16 +40,14 @@ use crate::interface::{Counters, Now, Output, Request, RequestId, Response, Star
 use crate::job::{Done, JobDone};
 use crate::lag::{Lags, Promptness};
 use crate::map::{ClusterMap, Edit, NodeId};
-use crate::mesh::Grid;
 use crate::metrics::History;
+use crate::net::{Peers, Router};
 use crate::outputs::Outputs;
 use crate::packet::{Call, Incarnation, Item};
-use crate::peers::Peers;
 use crate::random::Random;
 use crate::replica::Input;
 use crate::replica_sender::ReplicaSender;
 use crate::requests::{RequestBody, Requests, Target};
-use crate::router::Router;
 use crate::scheduler::Scheduler;
 use crate::settings::Settings;
 use crate::topology::Topology;
@@ -144,7 +141,13 @@ impl Node {
             salvage: Salvage::recover(stored.blobs.get(&BlobKey::Salvage)),
             code: Code::recover(settings.clone(), stored.blobs, now.moment, &mut writer),
             hints: Hints::default(),
-            peers: Peers::new(me, incarnation, (*settings).clone(), now.moment),
+            peers: Peers::new(
+                me,
+                incarnation,
+                (*settings).clone(),
+                topology.map.clone(),
+                now.moment,
+            ),
             router: Router::new(settings.search_interval),
             requests: Requests::default(),
             replica_sender: ReplicaSender::default(),
@@ -188,26 +191,10 @@ impl Node {
 
     /// Updates the parts that keep their own copy of something in the topology.
     fn spread_topology(&mut self) {
-        let Topology { map, removed, unmapped_removals, .. } = &*self.topology;
+        let map = &self.topology.map;
         self.tasks.has_coordinator_work = Coordinator::has_work(map);
         self.router.adopt(map);
-        self.peers.adopt(map, unmapped_removals.clone(), &(&map.neighbours_of(self.me) - removed));
-        self.peers.mesh.adopt(Grid::new(map, removed));
-    }
-
-    fn detours(&mut self) -> Detouring<'_> {
-        Detouring {
-            me: self.me,
-            now: self.now,
-            settings: &self.settings,
-            map: &self.topology.map,
-            removed: &self.topology.removed,
-            peers: &mut self.peers,
-            router: &mut self.router,
-            random: &mut self.random,
-            outputs: &mut self.outputs,
-            counters: &mut self.counters,
-        }
+        self.peers.adopt(&self.topology);
     }
 
     /// Sets the name of the binary's release, which is used only in [`Status`].

@@ -6,8 +6,8 @@ use super::Node;
 use crate::disk::{GroupId, Room};
 use crate::interface::{Now, Response};
 use crate::map::{METADATA_GROUP, NodeId};
+use crate::net::News;
 use crate::packet::{Item, Packet};
-use crate::peers::News;
 use crate::replica::Input;
 
 impl Node {
@@ -36,8 +36,6 @@ impl Node {
         if packet.map_version <= self.topology.map.version {
             self.learn_removals(&packet.removed);
         }
-        let knows_metadata_group =
-            packet.map_version >= self.topology.map.slot_assignment(METADATA_GROUP).founded;
         let news = packet.envelope.map_or_else(News::default, |envelope| {
             self.peers.handle_envelope(now.moment, from, envelope)
         });
@@ -50,7 +48,7 @@ impl Node {
             self.post_to_replicas_with(from, Input::PeerRevived);
         }
         for item in packet.items {
-            if !knows_metadata_group && matches!(item, Item::Command { at: METADATA_GROUP, .. }) {
+            if self.is_for_an_earlier_metadata_group(packet.map_version, &item) {
                 continue;
             }
             if self.is_from_an_earlier_slot(from, packet.map_version, &item) {
@@ -59,22 +57,28 @@ impl Node {
             // A Raft message for an earlier incarnation relies on promises that this one may have
             // forgotten.
             if news.is_for_me || !item.is_raft() {
-                self.peers.detours.hear_the_usual_way(from, &item);
+                self.peers.hear_directly(now.moment, from, &item);
                 self.handle_item(from, item);
             }
         }
-        for relayed in packet.relayed {
-            self.counters.relayed += u64::from(relayed.to != self.me);
-            if let Some((sender, item)) = self.peers.mesh.receive(now.moment, from, relayed) {
-                self.peers.detours.hear_the_usual_way(sender, &item);
-                self.handle_item(sender, item);
+        if let Some(timestamps) = packet.timestamps {
+            self.peers.handle_timestamps(now.moment, from, timestamps);
+        }
+        for routed in packet.routed {
+            self.counters.relayed += u64::from(routed.path.to != self.me);
+            if let Some(routed) = self.peers.handle_routed(now.moment, from, routed)
+                && !self.is_for_an_earlier_metadata_group(routed.map_version, &routed.item)
+            {
+                self.handle_item(routed.path.from, routed.item);
             }
         }
-        for detoured in packet.detoured {
-            if let Some((sender, item)) = self.detours().handle_detoured(from, detoured) {
-                self.handle_item(sender, item);
-            }
-        }
+    }
+
+    /// Whether the item is a command from a node that does not know that the metadata group has been
+    /// founded again.
+    fn is_for_an_earlier_metadata_group(&self, map_version: u64, item: &Item) -> bool {
+        matches!(item, Item::Command { at: METADATA_GROUP, .. })
+            && map_version < self.topology.map.slot_assignment(METADATA_GROUP).founded
     }
 
     /// Whether the item is from a replica that the sender had before it left the group and came back.
@@ -100,10 +104,7 @@ impl Node {
     pub fn handle_unreachable(&mut self, now: Now, peer: NodeId) {
         self.note_input(now);
         self.fail_requests_to(peer);
-        for beyond in self.peers.mesh.handle_unreachable(now.moment, peer) {
-            self.router.handle_unreachable(now.moment, beyond);
-        }
-        match self.peers.handle_unreachable(peer) {
+        match self.peers.handle_unreachable(now.moment, peer) {
             true => self.handle_death(peer),
             false => self.router.handle_unreachable(now.moment, peer),
         }
@@ -196,14 +197,8 @@ impl Node {
             Item::Report(report) => self.handle_report(from, report),
             Item::Removed => self.learn_removals(&[self.me]),
             Item::PresumedDead(node) => self.members.note_presumed_dead(now, node),
-            Item::Check(_) | Item::Checked(_) => {}
+            Item::PathPing { .. } | Item::PathPong { .. } => {}
             Item::CannotReach(node) => self.router.handle_unreachable(now, node),
-            Item::PathPing { sent_at, lane } => {
-                self.detours().handle_path_ping(from, sent_at, lane)
-            }
-            Item::PathPong { sent_at, lane } => {
-                self.detours().handle_path_pong(from, sent_at, lane)
-            }
             Item::WantStatus(call) => {
                 let status = Box::new(self.status());
                 self.peers.send(from, Item::Status(call, status));

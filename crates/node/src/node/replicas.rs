@@ -120,7 +120,7 @@ impl Node {
                 let place = self.topology.directory.resolve(message.to);
                 if let Some(to) = self.router.route(self.now.moment, place, is_retry) {
                     if is_retry {
-                        self.peers.detours.suspect(to);
+                        self.peers.suspect(to);
                     }
                     self.peers.send(to, Item::Place { term, message });
                 }

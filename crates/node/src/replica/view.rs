@@ -10,7 +10,7 @@ use waypoint_place::{Backstop, Context, Hints, MapFreshness, Moment, Timestamp};
 
 use crate::disk::Room;
 use crate::lag::Lags;
-use crate::peers::NodeState;
+use crate::net::NodeState;
 use crate::settings::Settings;
 use crate::topology::Topology;
 

@@ -265,8 +265,7 @@ impl Leader {
                     false => self.transmitter.full.remove(&to),
                 };
                 if verdict == Verdict::Accepted {
-                    let held = Duration::from_micros(advice.held_micros.into());
-                    self.outputs.push_back(Output::Hopped(now.since(attempts.since + held)));
+                    self.outputs.push_back(Output::Hopped(now.since(attempts.since)));
                 }
                 self.admission.hear_verdict(now, was_full, advice)
             }

@@ -75,8 +75,7 @@ fn readable(line: &str) -> String {
     // Every packet has an envelope, which is mostly two random numbers.
     match (line.split_once("Packet {"), line.split_once(" items: ")) {
         (Some((before, _)), Some((_, items))) => {
-            before.to_owned()
-                + items.trim_end_matches(", detoured: [] }").trim_end_matches(", relayed: []")
+            before.to_owned() + items.trim_end_matches(", routed: [] }")
         }
         _ => line,
     }

@@ -1,4 +1,4 @@
-//! Failure detection, and the grouping of outgoing items into packets.
+//! Failure detection, and the way in for every item that the node sends.
 //!
 //! A *neighbour* is a node that shares a group with this one. Only neighbours are monitored, and one
 //! series of pings serves all the groups that two nodes share. A neighbour counts as alive if it has
@@ -10,28 +10,28 @@
 //! itself paused, the whole pause counts as one tick, so the node does not blame its neighbours for the
 //! silence.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::mem::take;
+use std::sync::Arc;
 use std::time::Duration;
 
 use waypoint_place::{Moment, Timestamp};
 
+use super::outbox::{Contents, Outbox};
+use super::overlay::Overlay;
+use super::table::NodeTable;
+use super::window::Window;
 use crate::balance::LoadReport;
-use crate::detour::Detours;
 use crate::disk::Room;
 use crate::interface::{Now, Output};
 use crate::map::{ClusterMap, NodeId};
-use crate::mesh::{Mesh, role};
-use crate::packer::Packer;
-use crate::packet::{Envelope, Incarnation, Item, Lane, Packet};
+use crate::packet::{Envelope, Incarnation, Item, Lane, Packet, Routed, Timestamps};
 use crate::settings::Settings;
+use crate::topology::Topology;
 
 /// Answers move from the control lane to the normal lane only if at most this many bytes are in flight
 /// there.
-const RIDE_FLIGHT_BYTES_MAX: u64 = 512 << 10;
-/// The most appends that may wait for room in a neighbour's window. Further ones are dropped, and Raft
-/// sends them again.
-const WAITING_APPENDS_MAX: usize = 16_384;
+const PIGGYBACK_FLIGHT_BYTES_MAX: u64 = 512 << 10;
 
 pub struct Peers {
     me: NodeId,
@@ -45,13 +45,14 @@ pub struct Peers {
     is_disk_hung: bool,
     is_stopping: bool,
     load_report: LoadReport,
-    neighbours: BTreeMap<NodeId, Neighbour>,
+    neighbours: NodeTable<Neighbour>,
+    /// The keys of `neighbours`, in order.
+    neighbour_ids: Vec<NodeId>,
     next_tick: Moment,
-    outgoing: BTreeMap<(NodeId, Lane), Vec<(Item, usize)>>,
+    outbox: Outbox,
     /// Items that the node has sent to itself.
     local: VecDeque<Item>,
-    pub mesh: Mesh,
-    pub detours: Detours,
+    overlay: Overlay,
 }
 
 #[derive(Default)]
@@ -68,18 +69,6 @@ struct Neighbour {
     is_stopping: bool,
     load_report: LoadReport,
     window: Window,
-}
-
-/// Bounds the bytes of appends on their way to one neighbour. The counts are cumulative, so any later
-/// packet makes up for one that is lost.
-#[derive(Default)]
-struct Window {
-    sent: u64,
-    /// How many of the bytes in `sent` the neighbour has received, or knows to be lost.
-    passed: u64,
-    /// The same count for the bytes that the neighbour sends to us.
-    seen: u64,
-    waiting: VecDeque<(Item, usize)>,
 }
 
 /// What the failure detector says of one node.
@@ -112,14 +101,20 @@ fn time_to_next_tick(wall_clock: Timestamp, interval: Duration) -> Duration {
 }
 
 impl Peers {
-    pub fn new(me: NodeId, incarnation: Incarnation, settings: Settings, now: Moment) -> Peers {
-        let (neighbours, outgoing) = Default::default();
+    /// Call [`Peers::adopt`] before anything else.
+    pub fn new(
+        me: NodeId,
+        incarnation: Incarnation,
+        settings: Settings,
+        map: Arc<ClusterMap>,
+        now: Moment,
+    ) -> Peers {
+        let (neighbours, neighbour_ids, outbox) = Default::default();
         let (next_tick, local) = (now + settings.ping_interval, VecDeque::new());
         Peers {
             me,
             incarnation,
-            mesh: Mesh::new(me, settings.clone()),
-            detours: Detours::default(),
+            overlay: Overlay::new(me, settings.clone(), map),
             settings,
             map_version: 0,
             directory_version: 0,
@@ -129,26 +124,32 @@ impl Peers {
             is_stopping: false,
             load_report: LoadReport::default(),
             neighbours,
+            neighbour_ids,
             next_tick,
-            outgoing,
+            outbox,
             local,
         }
     }
 
-    pub fn adopt(&mut self, map: &ClusterMap, removed: Vec<NodeId>, neighbours: &BTreeSet<NodeId>) {
+    pub fn adopt(&mut self, topology: &Topology) {
+        let Topology { map, removed, .. } = topology;
         (self.map_version, self.directory_version) = (map.version, map.directory_version);
-        self.removed = removed;
-        self.neighbours.retain(|id, _| neighbours.contains(id));
-        for id in neighbours {
-            self.neighbours.entry(*id).or_default();
-            self.greet(*id);
-        }
+        self.removed = topology.unmapped_removals.clone();
+        self.neighbours.grow_to(map.nodes.len());
+        self.outbox.grow_to(map.nodes.len());
+        self.overlay.adopt(map, removed);
+        let neighbours = &map.neighbours_of(self.me) - removed;
+        let former = self.neighbour_ids.iter().filter(|id| !neighbours.contains(id));
+        former.for_each(|id| self.neighbours.remove(*id));
+        self.neighbour_ids = neighbours.into_iter().collect();
+        self.neighbour_ids.retain(|id| self.neighbours.get_or_default(*id).is_some());
+        self.greet_neighbours();
     }
 
     /// Sends a packet even if there is nothing to put in it.
     pub fn greet(&mut self, node: NodeId) {
         if node != self.me {
-            self.outgoing.entry((node, Lane::Control)).or_default();
+            self.outbox.open(node, Lane::Control);
         }
     }
 
@@ -172,14 +173,15 @@ impl Peers {
             is_short_of_disk: neighbour.is_short_of_disk,
             is_disk_hung: neighbour.is_disk_hung,
         };
-        let neighbours = self.neighbours.iter().map(|(id, it)| (*id, state_of(it)));
+        let neighbours =
+            self.neighbours().filter_map(|id| Some((id, state_of(self.neighbours.get(id)?))));
         let mut states: Vec<_> = neighbours.chain([(self.me, own)]).collect();
         states.sort_by_key(|(id, _)| *id);
         states
     }
 
     pub fn neighbours(&self) -> impl Iterator<Item = NodeId> + '_ {
-        self.neighbours.keys().copied()
+        self.neighbour_ids.iter().copied()
     }
 
     pub fn is_alive(&self, node: NodeId) -> bool {
@@ -187,11 +189,11 @@ impl Peers {
     }
 
     pub fn hears(&self, peer: NodeId) -> bool {
-        self.neighbours.get(&peer).is_some_and(|neighbour| neighbour.hearing_ticks > 0)
+        self.neighbours.get(peer).is_some_and(|neighbour| neighbour.hearing_ticks > 0)
     }
 
     pub fn alive_since(&self, peer: NodeId) -> Option<Moment> {
-        let neighbour = self.neighbours.get(&peer)?;
+        let neighbour = self.neighbours.get(peer)?;
         (neighbour.alive_ticks > 0).then_some(neighbour.alive_since)
     }
 
@@ -205,8 +207,8 @@ impl Peers {
 
     /// The load reports of the living neighbours.
     pub fn load_reports(&self) -> BTreeMap<NodeId, LoadReport> {
-        let living = self.neighbours.iter().filter(|(_, neighbour)| neighbour.alive_ticks > 0);
-        living.map(|(id, neighbour)| (*id, neighbour.load_report)).collect()
+        let living = self.neighbours().filter(|id| self.is_alive(*id));
+        living.filter_map(|id| Some((id, self.neighbours.get(id)?.load_report))).collect()
     }
 
     pub fn announce_disk_hung(&mut self, is_hung: bool) {
@@ -215,7 +217,7 @@ impl Peers {
     }
 
     pub fn is_disk_hung(&self, node: NodeId) -> bool {
-        match self.neighbours.get(&node) {
+        match self.neighbours.get(node) {
             Some(neighbour) => neighbour.is_disk_hung,
             None => node == self.me && self.is_disk_hung,
         }
@@ -227,7 +229,7 @@ impl Peers {
     }
 
     fn greet_neighbours(&mut self) {
-        self.neighbours().collect::<Vec<_>>().into_iter().for_each(|node| self.greet(node));
+        self.neighbour_ids.iter().for_each(|node| self.outbox.open(*node, Lane::Control));
     }
 
     fn ticks_of_grace(&self) -> u32 {
@@ -238,16 +240,13 @@ impl Peers {
 
     pub fn handle_envelope(&mut self, now: Moment, from: NodeId, envelope: Envelope) -> News {
         let grace = self.ticks_of_grace();
-        let Some(neighbour) = self.neighbours.get_mut(&from) else { return News::default() };
+        let Some(neighbour) = self.neighbours.get_mut(from) else { return News::default() };
         let has_restarted = neighbour.incarnation != Some(envelope.sender);
         let is_new_to_us = has_restarted || neighbour.hearing_ticks == 0;
         if has_restarted {
-            // The count is not reset, because a late packet from an old incarnation also looks like a
-            // restart.
-            let sent = neighbour.window.sent;
-            let window = Window { sent, passed: sent, ..Window::default() };
-            let incarnation = Some(envelope.sender);
+            let (incarnation, window) = (Some(envelope.sender), neighbour.window.after_restart());
             *neighbour = Neighbour { incarnation, window, ..Neighbour::default() };
+            self.outbox.drop_raft_messages(from);
         }
         neighbour.hearing_ticks = grace;
         neighbour.load_report = envelope.load_report;
@@ -268,26 +267,37 @@ impl Peers {
             neighbour.alive_ticks = grace;
         }
         if is_for_me {
-            let window = &mut neighbour.window;
-            window.seen = window.seen.max(envelope.appends_sent);
-            window.passed = window.passed.max(envelope.appends_seen.min(window.sent));
+            neighbour.window.handle_envelope(&envelope);
         }
-        if has_restarted {
-            for lane in Lane::ALL {
-                let queue = self.outgoing.entry((from, lane));
-                queue.and_modify(|items| items.retain(|(item, _)| !item.is_raft()));
-            }
+        let bytes_max = self.settings.peer_flight_bytes_max;
+        while let Some((append, bytes)) = neighbour.window.release(bytes_max) {
+            self.outbox.push(from, Lane::Normal, append, bytes);
         }
         if is_new_to_us {
-            self.outgoing.entry((from, Lane::Control)).or_default();
+            self.outbox.open(from, Lane::Control);
         }
         News { has_restarted, has_revived, is_for_me }
     }
 
+    /// Notes an item that came in the sender's own packet, without a path.
+    pub fn hear_directly(&mut self, now: Moment, from: NodeId, item: &Item) {
+        self.overlay.hear_directly(now, from, item);
+    }
+
+    pub fn handle_timestamps(&mut self, now: Moment, from: NodeId, timestamps: Timestamps) {
+        self.overlay.relays.handle_timestamps(now, from, timestamps);
+    }
+
+    /// Forwards an item that came in a packet from `by`, or returns it if it is for this node.
+    pub fn handle_routed(&mut self, now: Moment, by: NodeId, routed: Routed) -> Option<Routed> {
+        self.overlay.receive(now, by, routed, &mut self.outbox)
+    }
+
     /// Marks the peer as dead, and returns whether it counted as alive until now.
-    pub fn handle_unreachable(&mut self, peer: NodeId) -> bool {
-        let Some(neighbour) = self.neighbours.get_mut(&peer) else { return false };
-        neighbour.window.waiting.clear();
+    pub fn handle_unreachable(&mut self, now: Moment, peer: NodeId) -> bool {
+        self.overlay.handle_unreachable(now, peer, &mut self.outbox);
+        let Some(neighbour) = self.neighbours.get_mut(peer) else { return false };
+        neighbour.window.drop_waiting();
         take(&mut neighbour.alive_ticks) > 0
     }
 
@@ -305,70 +315,65 @@ impl Peers {
         let was_paused = self.was_paused(now);
         let grace = self.ticks_of_grace();
         self.next_tick = now + time_to_next_tick(wall_clock, self.settings.ping_interval);
-        for (&id, neighbour) in &mut self.neighbours {
+        for &id in &self.neighbour_ids {
+            let Some(neighbour) = self.neighbours.get_mut(id) else { continue };
             neighbour.hearing_ticks = neighbour.hearing_ticks.saturating_sub(1);
             match neighbour.alive_ticks {
                 0 => {}
                 _ if was_paused => neighbour.alive_ticks = grace,
                 1 => {
                     neighbour.alive_ticks = 0;
-                    neighbour.window.waiting.clear();
+                    neighbour.window.drop_waiting();
                     dead.push(id);
                 }
                 _ => neighbour.alive_ticks -= 1,
             }
             if now.since(neighbour.control_sent_at) >= self.settings.ping_interval / 2 {
-                self.outgoing.entry((id, Lane::Control)).or_default();
+                self.outbox.open(id, Lane::Control);
             }
             // If the appends that fill the window were lost, only a later packet in their lane can show
             // that.
-            if !neighbour.window.waiting.is_empty() {
-                self.outgoing.entry((id, Lane::Normal)).or_default();
+            if neighbour.window.is_blocked() {
+                self.outbox.open(id, Lane::Normal);
             }
         }
         dead
     }
 
     pub fn next_deadline(&self) -> Option<Moment> {
-        let tick = (!self.neighbours.is_empty()).then_some(self.next_tick);
-        [tick, self.mesh.next_deadline(), self.detours.next_deadline()].into_iter().flatten().min()
+        let tick = (!self.neighbour_ids.is_empty()).then_some(self.next_tick);
+        tick.into_iter().chain(self.overlay.next_deadline()).min()
     }
 
     pub fn send(&mut self, to: NodeId, item: Item) {
         if to == self.me {
             return self.local.push_back(item);
         }
-        let bytes = item.size_bytes();
+        let (bytes, bytes_max) = (item.estimated_bytes(), self.settings.peer_flight_bytes_max);
         if !item.is_append() {
             let lane = item.lane(bytes, self.settings.bulk_bytes_min);
-            if let Some(item) = self.detours.divert(to, lane, self.map_version, item) {
-                self.queue(to, lane, item, bytes);
-            }
-        } else if let Some(neighbour) = self.neighbours.get_mut(&to)
+            self.overlay.send(to, lane, item, bytes, &mut self.outbox);
+        } else if let Some(neighbour) = self.neighbours.get_mut(to)
             && neighbour.alive_ticks > 0
-            && neighbour.window.waiting.len() < WAITING_APPENDS_MAX
+            && let Some(append) = neighbour.window.admit(item, bytes, bytes_max)
         {
-            neighbour.window.waiting.push_back((item, bytes));
+            self.outbox.push(to, Lane::Normal, append, bytes);
         }
     }
 
-    /// Sends the item directly or through a relay, even if a detour to the node is in use.
-    pub fn send_the_usual_way(&mut self, to: NodeId, item: Item) {
-        let bytes = item.size_bytes();
-        self.queue(to, item.lane(bytes, self.settings.bulk_bytes_min), item, bytes);
+    /// Tests the path to the node, because something that it has not answered is being sent again.
+    pub fn suspect(&mut self, node: NodeId) {
+        self.overlay.suspect(node);
     }
 
-    fn queue(&mut self, to: NodeId, lane: Lane, item: Item, bytes: usize) {
-        match lane != Lane::Bulk && self.relays_to(to) && role(&item).is_some() {
-            true => self.mesh.send(to, item, bytes),
-            false => self.outgoing.entry((to, lane)).or_default().push((item, bytes)),
-        }
+    /// Whether small items for the node usually go through a relay.
+    pub fn is_relayed(&self, node: NodeId) -> bool {
+        self.overlay.is_relayed(node)
     }
 
-    /// Whether small items for the node are routed by the mesh of relays.
-    pub fn relays_to(&self, node: NodeId) -> bool {
-        let is_far = self.settings.relays_to_neighbours || !self.neighbours.contains_key(&node);
-        is_far && self.mesh.reaches(node)
+    /// A node for which a path has failed and another is ready, so that senders should retry now.
+    pub fn pop_rerouted(&mut self) -> Option<NodeId> {
+        self.overlay.rerouted.pop()
     }
 
     pub fn pop_local(&mut self) -> Option<Item> {
@@ -379,71 +384,44 @@ impl Peers {
         self.local.len()
     }
 
-    /// Packs everything that may be sent now into packets, and returns how many packets there are.
+    /// Turns everything that may be sent now into packets, and returns how many packets there are.
     pub fn flush(&mut self, now: Moment, outputs: &mut VecDeque<Output>) -> u64 {
-        self.open_windows();
-        let has_packet = |node| self.outgoing.contains_key(&(node, Lane::Normal));
-        let mut loads = self.mesh.take_loads(now, has_packet);
-        for node in loads.keys() {
-            self.outgoing.entry((*node, Lane::Normal)).or_default();
-        }
-        self.share_rides(now);
-        let mut detoured = self.detours.take_loads();
-        for node in detoured.keys() {
-            self.outgoing.entry((*node, Lane::Normal)).or_default();
-        }
-        if self.room == Room::Full {
-            self.outgoing.clear();
-        }
-        let before = outputs.len();
-        for ((to, lane), items) in take(&mut self.outgoing) {
-            let mut packer = Packer::new(self.blank_packet(now, to, lane), |packet| {
-                outputs.push_back(Output::Send { to, lane, packet });
-            });
-            packer.add(items, |packet| &mut packet.items);
-            if lane == Lane::Normal {
-                packer.add(loads.remove(&to).unwrap_or_default(), |packet| &mut packet.relayed);
-                packer.add(detoured.remove(&to).unwrap_or_default(), |packet| &mut packet.detoured);
+        self.overlay.route(now, &mut self.outbox);
+        let is_alive = |id: &NodeId| self.neighbours.get(*id).is_some_and(|it| it.alive_ticks > 0);
+        let living = || self.neighbour_ids.iter().copied().filter(is_alive).collect();
+        self.overlay.search(now, living, &mut self.outbox);
+        outputs.extend(self.overlay.poll_report(now));
+
+        let (before, mut outbox) = (outputs.len(), take(&mut self.outbox));
+        outbox.flush(|to, packets| {
+            if self.room == Room::Full {
+                return;
             }
-            packer.finish();
-        }
+            if self.may_piggyback(now, to) {
+                packets.piggyback_answers();
+            }
+            for lane in Lane::ALL {
+                for contents in packets.take(lane) {
+                    let packet = self.seal(now, to, lane, contents);
+                    outputs.push_back(Output::Send { to, lane, packet });
+                }
+            }
+        });
+        self.outbox = outbox;
         (outputs.len() - before) as u64
     }
 
-    /// Moves acknowledgements and verdicts into the packet of appends for the same neighbour, because a
-    /// packet costs far more than the items in it. They stay in the control lane if many appends are in
-    /// flight.
-    fn share_rides(&mut self, now: Moment) {
-        for (&id, Neighbour { window, control_sent_at, .. }) in &self.neighbours {
-            let may_ride = |items: &Vec<(Item, usize)>| {
-                !items.is_empty() && items.iter().all(|(item, _)| item.is_routine_answer())
-            };
-            if window.sent - window.passed <= RIDE_FLIGHT_BYTES_MAX
-                && self.outgoing.contains_key(&(id, Lane::Normal))
-                && self.outgoing.get(&(id, Lane::Control)).is_some_and(may_ride)
-                // When a ping is due, the control lane needs its own packet anyway.
-                && now.since(*control_sent_at) < self.settings.ping_interval / 2
-                && let Some(answers) = self.outgoing.remove(&(id, Lane::Control))
-            {
-                self.outgoing.entry((id, Lane::Normal)).or_default().extend(answers);
-            }
-        }
+    /// Answers stay in the control lane if many appends are in flight, or if a ping is due, for which
+    /// that lane needs its own packet anyway.
+    fn may_piggyback(&self, now: Moment, to: NodeId) -> bool {
+        self.neighbours.get(to).is_some_and(|neighbour| {
+            neighbour.window.bytes_in_flight() <= PIGGYBACK_FLIGHT_BYTES_MAX
+                && now.since(neighbour.control_sent_at) < self.settings.ping_interval / 2
+        })
     }
 
-    fn open_windows(&mut self) {
-        let bytes_max = self.settings.peer_flight_bytes_max as u64;
-        for (&id, Neighbour { window, .. }) in &mut self.neighbours {
-            while window.sent - window.passed < bytes_max
-                && let Some((item, bytes)) = window.waiting.pop_front()
-            {
-                window.sent += bytes as u64;
-                self.outgoing.entry((id, Lane::Normal)).or_default().push((item, bytes));
-            }
-        }
-    }
-
-    fn blank_packet(&mut self, now: Moment, to: NodeId, lane: Lane) -> Packet {
-        let envelope = self.neighbours.get_mut(&to).map(|neighbour| {
+    fn seal(&mut self, now: Moment, to: NodeId, lane: Lane, contents: Contents) -> Packet {
+        let envelope = self.neighbours.get_mut(to).map(|neighbour| {
             if lane == Lane::Control {
                 neighbour.control_sent_at = now;
             }
@@ -459,9 +437,15 @@ impl Peers {
                 appends_seen: neighbour.window.seen,
             }
         });
-        let (map_version, removed) = (self.map_version, self.removed.clone());
-        let (items, relayed, detoured) = Default::default();
-        let directory_version = self.directory_version;
-        Packet { envelope, map_version, directory_version, removed, items, relayed, detoured }
+        let is_timed = lane == Lane::Normal && !contents.routed.is_empty();
+        Packet {
+            envelope,
+            map_version: self.map_version,
+            directory_version: self.directory_version,
+            removed: self.removed.clone(),
+            timestamps: is_timed.then(|| self.overlay.relays.timestamps_for(now, to)),
+            items: contents.items,
+            routed: contents.routed,
+        }
     }
 }

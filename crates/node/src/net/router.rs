@@ -10,9 +10,9 @@ use std::time::Duration;
 
 use waypoint_place::{Moment, PlaceId};
 
+use super::Peers;
 use crate::map::{ClusterMap, METADATA_GROUP, NodeId};
 use crate::packet::Item;
-use crate::peers::Peers;
 use crate::schedule::{Timers, backoff};
 
 /// A place to which nothing has been sent for this long is not searched for. It is longer than the
@@ -152,8 +152,8 @@ impl Router {
         }
     }
 
-    /// Reroutes the places that the node leads, because a new detour to it has been found.
-    pub fn handle_new_way(&mut self, now: Moment, node: NodeId) {
+    /// Reroutes the places that the node leads, because a new path to it has been found.
+    fn handle_new_path(&mut self, now: Moment, node: NodeId) {
         for (slot, route) in (0u32..).zip(&self.routes) {
             if route.leader == node && route.is_in_demand(now) {
                 self.rerouted.insert(PlaceId(slot.wrapping_sub(1)));
@@ -164,20 +164,23 @@ impl Router {
     /// Continues the searches that are due. A replica that knows no leader remembers who asked, and
     /// tells them when there is one. Asking again only makes up for lost messages, so it can back off.
     pub fn advance(&mut self, now: Moment, map: &ClusterMap, peers: &mut Peers) {
+        while let Some(node) = peers.pop_rerouted() {
+            self.handle_new_path(now, node);
+        }
         while let Some(place) = self.searches.pop_due(now) {
             let route = &mut self.routes[slot(place)];
             let Some(tries) = route.search.take().filter(|_| route.is_in_demand(now)) else {
                 continue;
             };
             route.search = Some(tries + 1);
-            let factor = if peers.mesh.reaches(route.leader) { RELAYED_SEARCH_FACTOR } else { 1 };
+            let factor = if peers.is_relayed(route.leader) { RELAYED_SEARCH_FACTOR } else { 1 };
             route.next_search_at = now + self.search_interval * factor;
             let pause = backoff(self.search_interval, tries / 4).max(self.search_interval * factor);
             self.searches.set(place, now + pause);
             for &node in map.replicas(place) {
                 peers.send(node, Item::WhoLeads(place));
                 if tries >= SEARCHES_BEFORE_SUSPICION {
-                    peers.detours.suspect(node);
+                    peers.suspect(node);
                 }
             }
         }

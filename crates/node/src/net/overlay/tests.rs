@@ -1,0 +1,303 @@
+//! Nine overlays in a square, in which n0 reaches n4 through n1 or n3. What the overlay achieves and
+//! costs in a whole cluster is tested in the simulator.
+
+use waypoint_place::PlaceId;
+
+use super::*;
+use crate::map::NodeEntry;
+
+const N0: NodeId = NodeId(0);
+const N1: NodeId = NodeId(1);
+const N3: NodeId = NodeId(3);
+const N4: NodeId = NodeId(4);
+const QUESTION: Item = Item::WhoLeads(PlaceId(4));
+const ANSWER: Item = Item::Leader { place: PlaceId(4), term: 1, leader: None, is_redirect: false };
+
+struct Square {
+    now: Moment,
+    nodes: Vec<(Overlay, Outbox)>,
+    /// The directions in which nothing passes.
+    cuts: Vec<(NodeId, NodeId)>,
+    /// Every item that has been put on a link, in order.
+    sent: Vec<Routed>,
+    /// The items that the overlays have passed to their nodes.
+    delivered: Vec<Routed>,
+}
+
+fn via(relay: NodeId) -> Path {
+    Path::direct(N0, N4).via([Some(relay), None])
+}
+
+impl Square {
+    fn new() -> Square {
+        let entry = |id| NodeEntry {
+            name: format!("n{id}"),
+            host: format!("host-{id}"),
+            peer_address: String::new(),
+            http_address: String::new(),
+            membership: Default::default(),
+            region: None,
+        };
+        let map = Arc::new(ClusterMap::new((0..9).map(entry).collect(), 9, 1));
+        let settings =
+            Settings { unrelayed_nodes_max: 0, relays_to_neighbours: true, ..Settings::default() };
+        let node = |id| {
+            let (mut overlay, mut outbox) =
+                (Overlay::new(id, settings.clone(), map.clone()), Outbox::default());
+            overlay.adopt(&map, &BTreeSet::new());
+            outbox.grow_to(9);
+            (overlay, outbox)
+        };
+        let (now, cuts, sent, delivered) = Default::default();
+        Square { now, nodes: map.node_ids().map(node).collect(), cuts, sent, delivered }
+    }
+
+    fn overlay(&mut self, node: NodeId) -> &mut Overlay {
+        &mut self.nodes[node.0 as usize].0
+    }
+
+    fn remove(&mut self, at: NodeId, node: NodeId) {
+        let map = self.overlay(at).map.clone();
+        self.overlay(at).adopt(&map, &[node].into());
+    }
+
+    fn break_connection(&mut self, at: NodeId, peer: NodeId) {
+        let (overlay, outbox) = &mut self.nodes[at.0 as usize];
+        overlay.handle_unreachable(self.now, peer, outbox);
+    }
+
+    /// Sends an item, waits for it to cross two links, and returns its path.
+    fn send(&mut self, from: NodeId, to: NodeId, lane: Lane, item: Item) -> Option<Path> {
+        self.sent.clear();
+        let (overlay, outbox) = &mut self.nodes[from.0 as usize];
+        overlay.send(to, lane, item.clone(), 10, outbox);
+        self.run(2);
+        self.sent.iter().find(|routed| routed.item == item).map(|routed| routed.path)
+    }
+
+    fn ask(&mut self) -> Path {
+        self.send(N0, N4, Lane::Normal, QUESTION).unwrap()
+    }
+
+    fn answer(&mut self) -> Path {
+        self.send(N4, N0, Lane::Control, ANSWER).unwrap()
+    }
+
+    /// A packet crosses a link in one millisecond.
+    fn run(&mut self, milliseconds: u64) {
+        for _ in 0..milliseconds {
+            let (now, mut packets) = (self.now, Vec::new());
+            for (overlay, outbox) in &mut self.nodes {
+                let living = Vec::from_iter(overlay.map.neighbours_of(overlay.me));
+                overlay.route(now, outbox);
+                overlay.search(now, || living.clone(), outbox);
+                outbox.flush(|to, lanes| {
+                    let timestamps = overlay.relays.timestamps_for(now, to);
+                    for lane in Lane::ALL {
+                        packets.extend(lanes.take(lane).map(|it| (overlay.me, to, timestamps, it)));
+                    }
+                });
+            }
+            self.now = now + Duration::from_millis(1);
+            for (from, to, timestamps, contents) in packets {
+                self.sent.extend(contents.routed.clone());
+                if !self.cuts.contains(&(from, to)) {
+                    let (overlay, outbox) = &mut self.nodes[to.0 as usize];
+                    overlay.relays.handle_timestamps(self.now, from, timestamps);
+                    let receive = |routed| overlay.receive(self.now, from, routed, outbox);
+                    self.delivered.extend(contents.routed.into_iter().filter_map(receive));
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_node_of_six_hundred_talks_to_about_fifty() {
+    let grid = Grid::of((0..600).map(|id| ((), id == 77)));
+    let mut links = vec![BTreeSet::new(); 600];
+    let nodes = || (0..600).map(NodeId).filter(|node| grid.has(*node));
+    for (a, b) in nodes().flat_map(|a| nodes().map(move |b| (a, b))) {
+        for next in grid.relays(a, b).unwrap_or([b, b]) {
+            assert!(grid.has(next));
+            links[a.0 as usize].insert(next);
+            links[next.0 as usize].insert(b);
+        }
+    }
+    assert!(links.iter().all(|peers| peers.len() <= 75));
+    assert!(links.iter().map(BTreeSet::len).sum::<usize>() <= 50 * 600);
+}
+
+#[test]
+fn a_relay_is_in_the_region_of_one_end() {
+    let region = |node: NodeId| (node.0 % 7).min(2);
+    let grid = Grid::of((0..100).map(|id| (region(NodeId(id)), false)));
+    for (a, b) in (0..100).flat_map(|a| (0..100).map(move |b| (NodeId(a), NodeId(b)))) {
+        let mut relays = grid.relays(a, b).into_iter().flatten();
+        assert!(relays.all(|relay| [region(a), region(b)].contains(&region(relay))));
+    }
+}
+
+#[test]
+fn an_answer_returns_by_the_path_of_its_question_and_leaves_nothing_to_do() {
+    let square = &mut Square::new();
+    square.break_connection(N0, N1);
+    assert_eq!(square.ask(), via(N3));
+    assert_eq!(square.answer(), via(N3).reversed());
+    assert_eq!(square.overlay(N0).next_deadline(), None);
+}
+
+#[test]
+fn a_slow_destination_is_pinged_once_and_sent_nothing_again() {
+    let square = &mut Square::new();
+    square.ask();
+    square.sent.clear();
+    square.run(3000);
+    assert_eq!(square.sent.len(), 4, "a ping and its pong each cross two links");
+    assert_eq!(square.overlay(N0).rerouted, []);
+}
+
+#[test]
+fn a_silent_link_to_or_from_a_relay_leads_to_the_other_relay_until_it_is_mended() {
+    for cut in [(N0, N1), (N1, N4), (N4, N1), (N1, N0)] {
+        let square = &mut Square::new();
+        square.cuts.push(cut);
+        assert_eq!(square.ask(), via(N1));
+        square.run(85);
+        assert_eq!(square.overlay(N0).rerouted, [N4]);
+        assert_eq!(square.ask(), via(N3));
+        square.cuts.clear();
+        square.run(6000);
+        square.ask();
+        assert_eq!(square.ask(), via(N1));
+    }
+}
+
+#[test]
+fn an_answer_to_one_question_does_not_hide_the_loss_of_another() {
+    let square = &mut Square::new();
+    square.ask();
+    square.ask();
+    square.answer();
+    square.cuts.push((N1, N0));
+    square.run(90);
+    assert_eq!(square.overlay(N0).rerouted, [N4]);
+}
+
+#[test]
+fn a_slow_relay_is_passed_over_until_it_is_quick_again() {
+    let square = &mut Square::new();
+    for (relay, ms) in [(N1, 40), (N3, 2)] {
+        square.overlay(N0).relays.note_round_trip(Moment(0), relay, Duration::from_millis(ms));
+    }
+    assert_eq!(square.ask(), via(N3));
+    square.run(1000);
+    assert_eq!([square.ask(), square.ask()], [via(N3), via(N1)]);
+}
+
+#[test]
+fn broken_relays_are_given_up_at_once() {
+    let square = &mut Square::new();
+    square.cuts.extend([(N0, N1), (N0, N3)]);
+    for relay in [N1, N3] {
+        assert_eq!(square.ask(), via(relay));
+        square.break_connection(N0, relay);
+        assert_eq!(take(&mut square.overlay(N0).rerouted), [N4]);
+    }
+    assert_eq!(square.ask(), Path::direct(N0, N4));
+}
+
+#[test]
+fn a_relay_tells_of_a_node_that_it_cannot_reach() {
+    let square = &mut Square::new();
+    square.ask();
+    square.break_connection(N1, N4);
+    square.run(1);
+    let notice = square.delivered.pop().unwrap();
+    assert_eq!((notice.path, notice.item), (Path::direct(N1, N0), Item::CannotReach(N4)));
+}
+
+#[test]
+fn a_lost_large_item_leads_to_a_detour_though_small_questions_are_being_answered() {
+    let square = &mut Square::new();
+    square.cuts.push((N0, N4));
+    square.send(N0, N4, Lane::Bulk, QUESTION);
+    square.overlay(N0).suspect(N4);
+    square.ask();
+    square.answer();
+    square.run(700);
+    assert!(square.send(N0, N4, Lane::Bulk, QUESTION).is_some_and(|path| path.is_detour));
+}
+
+fn square_with_a_detour() -> (Square, Path) {
+    let mut square = Square::new();
+    square.cuts.extend([(N0, N1), (N0, N3), (N0, N4)]);
+    square.ask();
+    square.run(700);
+    let detour = square.ask();
+    assert!(detour.is_detour);
+    (square, detour)
+}
+
+#[test]
+fn a_detour_carries_large_items_both_ways_until_the_usual_path_is_mended() {
+    let (mut square, detour) = square_with_a_detour();
+    assert_eq!(square.send(N0, N4, Lane::Bulk, QUESTION), Some(detour));
+    assert_eq!(square.send(N4, N0, Lane::Bulk, ANSWER), Some(detour.reversed()));
+    square.cuts.clear();
+    square.run(4000);
+    square.ask();
+    square.run(10);
+    assert!(!square.ask().is_detour);
+}
+
+#[test]
+fn a_detour_through_a_node_is_left_as_soon_as_that_is_removed() {
+    let (mut square, detour) = square_with_a_detour();
+    square.remove(N0, detour.relay().unwrap());
+    square.remove(N4, detour.relay().unwrap());
+    assert!(!square.ask().is_detour && !square.answer().is_detour);
+}
+
+/// Whether n2 delivers or forwards the item, when it comes in a packet from n1 and n8 is removed.
+fn is_followed(from: u32, via: [Option<u32>; 2], to: u32, item: Item) -> bool {
+    let path = Path::direct(NodeId(from), NodeId(to)).via(via.map(|node| node.map(NodeId)));
+    let mut square = Square::new();
+    square.remove(NodeId(2), NodeId(8));
+    let (overlay, outbox) = &mut square.nodes[2];
+    let routed = Routed { path, map_version: 1, item };
+    let mut is_followed = overlay.receive(Moment(0), N1, routed, outbox).is_some();
+    outbox.flush(|_, _| is_followed = true);
+    is_followed
+}
+
+#[test]
+fn a_path_is_followed_only_from_the_node_before_this_one() {
+    assert!(is_followed(1, [Some(2), None], 3, QUESTION));
+    assert!(is_followed(0, [Some(1), Some(2)], 3, QUESTION));
+    assert!(is_followed(3, [Some(0), Some(1)], 2, QUESTION));
+    for (from, via, to) in [(2, 1, 3), (1, 3, 2), (0, 2, 3), (0, 1, 3)] {
+        assert!(!is_followed(from, [Some(via), None], to, QUESTION));
+    }
+}
+
+#[test]
+fn a_circular_path_is_not_followed() {
+    assert!(!is_followed(1, [Some(2), None], 1, QUESTION));
+    assert!(!is_followed(1, [Some(2), Some(3)], 2, QUESTION));
+}
+
+#[test]
+fn nothing_is_taken_from_a_removed_or_unknown_node_or_forwarded_to_one() {
+    for stranger in [8, u32::MAX] {
+        assert!(!is_followed(stranger, [Some(1), None], 2, QUESTION));
+        assert!(!is_followed(0, [Some(stranger), Some(1)], 2, QUESTION));
+        assert!(!is_followed(1, [Some(2), None], stranger, QUESTION));
+        assert!(!is_followed(1, [Some(2), Some(stranger)], 3, QUESTION));
+    }
+}
+
+#[test]
+fn an_item_that_needs_an_envelope_is_not_taken_from_a_relay() {
+    assert!(!is_followed(0, [Some(1), None], 2, Item::Removed));
+}
