@@ -34,7 +34,8 @@ New readers should start with 13 (the place), 11 (the node), 44 (one record for 
 | [13](13-place.md) | The leader runs ahead of its commits, and one protocol carries everything between places. | In part by [80](80-launch-homes.md): a launch now waits at the place where it starts. |
 | [44](44-fused-records.md) | One record for each hop was measured against two, and won. | |
 | [23](23-mailboxes.md) | Mailboxes stay at the launch's home instead of moving with their agents. | |
-| [55](55-talk.md) | The home runs the steps of agents that only exchange messages. | |
+| [55](55-talk.md) | The home runs the steps of agents that only exchange messages. | By [89](89-letters-to-the-same-place.md). |
+| [89](89-letters-to-the-same-place.md) | An agent at its home needs no letters, and agents are no longer lent. | |
 | [24](24-revisions-and-backlogs.md) | Storing an image as a delta, backpressure on letters, long scans, and how modules name each other. | |
 | [34](34-a-places-structures.md) | A place's data structures, chosen for CPU caches that are always cold. | |
 | [35](35-large-states.md) | Holding millions of rows and results in a place. | |
@@ -99,7 +100,8 @@ New readers should start with 13 (the place), 11 (the node), 44 (one record for 
 | [37](37-the-cost-around-a-place.md) | The CPU cost of the network, the log and the allocator. | |
 | [40](40-balance.md) | Moving leaders away from busy nodes. | In part by [50](50-separate-machines.md): slow machines now get less work. |
 | [53](53-leads-and-clocks-that-keep-moving.md) | Slowing down leadership that moves back and forth, and a place's clock that runs ahead. | The part about clocks, by [72](72-a-steady-clock.md). |
-| [42](42-overload.md) | Admission control: under overload, launches wait and running agents do not. | In part by [80](80-launch-homes.md): launches wait where they start. |
+| [42](42-overload.md) | Admission control: under overload, launches wait and running agents do not. | In part by [80](80-launch-homes.md): launches wait where they start. Simplified in [88](88-one-admission-control.md). |
+| [88](88-one-admission-control.md) | One rule for admission: a gap between starts that grows with the load. | |
 | [43](43-cliffs.md) | A search for workloads that are much slower than the usual one. | Its figures for messages, by [55](55-talk.md). |
 | [46](46-six-hundred-processes.md) | Running 600 node processes on one machine. | |
 | [49](49-a-long-night.md) | Memory during and after a long batch. | Its figures for idle nodes, by [52](52-back-to-baseline.md). |

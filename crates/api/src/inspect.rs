@@ -128,7 +128,7 @@ pub struct Agent {
     /// Outermost first, as of its last wait. Empty before its first step, and for all but the first few
     /// agents of a place: ask for one by `agent`.
     pub frames: Vec<Frame>,
-    /// It has been talking at its home, which could not show it, so its frames may be out of date.
+    /// Always false. Earlier releases set it if the frames could be out of date.
     pub stale: bool,
     pub path: Path,
     /// The size of its saved state.

@@ -185,8 +185,6 @@ pub struct Counters {
     pub refusals: u64,
     pub steps: u64,
     pub long_steps: u64,
-    /// Steps that a launch's home ran on a loan, which is its copy of an agent.
-    pub steps_at_home: u64,
     pub letters: u64,
     pub launches_ended: u64,
     pub launches_failed: u64,
@@ -216,7 +214,6 @@ impl Counters {
         self.refusals += place.refusals;
         self.steps += place.steps;
         self.long_steps += place.long_steps;
-        self.steps_at_home += place.steps_at_home;
         self.letters += place.letters;
         self.launches_ended += place.launches_ended;
         self.launches_failed += place.launches_failed;

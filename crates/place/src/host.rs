@@ -91,8 +91,6 @@ pub struct Counters {
     pub steps: u64,
     /// Steps that were too long for the place's own thread.
     pub long_steps: u64,
-    /// Steps that this place took as the home of a lent machine.
-    pub steps_at_home: u64,
     pub letters: u64,
     /// Launches that have ended with this place as their home.
     pub launches_ended: u64,
@@ -106,7 +104,6 @@ impl std::ops::AddAssign for Counters {
         self.refusals += other.refusals;
         self.steps += other.steps;
         self.long_steps += other.long_steps;
-        self.steps_at_home += other.steps_at_home;
         self.letters += other.letters;
         self.launches_ended += other.launches_ended;
         self.launches_failed += other.launches_failed;

@@ -4,7 +4,6 @@
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::{ProgramHash, TableOperation};
 
@@ -32,8 +31,7 @@ pub enum Letter {
         predecessors: Vec<PlaceId>,
         cancellations: Vec<(Target, Cancellation)>,
     },
-    /// To a home: the last state of an agent that was in doubt towards a place that is now lost. A home
-    /// also files such a letter with itself, made from a loan.
+    /// To a home: the last state of an agent that was in doubt towards a place that is now lost.
     Stranded { launch: LaunchKey, agent: AgentId, report: Box<Report> },
     /// To a home: the agents that the sender has seen alive during a loss recovery.
     LiveAgents(Vec<(LaunchKey, LiveAgents)>),
@@ -46,9 +44,6 @@ pub enum Letter {
     ClosedBatches(ClosedBatches),
     /// From a retiring place to its successor.
     HandoverState(Box<HandoverState>),
-    /// A `Wakeup` for a lent machine that has taken steps at its home, with its image after the last of
-    /// them.
-    GiveBack { resident: ResidentId, image: Bytes, wakeup: Wakeup },
 }
 
 /// What a retired place leaves behind. Tables and agents are never part of it.
@@ -100,7 +95,6 @@ impl Letter {
         let contents = match self {
             Letter::Posts(letter) => letter.posts.iter().map(Post::size_bytes).sum(),
             Letter::Wakeup { wakeup, .. } => wakeup.size_bytes(),
-            Letter::GiveBack { image, wakeup, .. } => image.len() + wakeup.size_bytes(),
             Letter::TableCall { operation: TableOperation::Put { value, .. }, .. } => value.len(),
             Letter::HandoverState(handover_state) => handover_state.size_bytes(),
             Letter::Stranded { report, .. } => report.size_bytes() + report.saved_bytes(),

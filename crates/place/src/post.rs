@@ -5,13 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use waypoint_machine::ProgramHash;
 
 use crate::ids::{AgentId, LaunchKey, PlaceId, ResidentId};
 use crate::launch::Limits;
 use crate::report::Report;
 use crate::trace::Note;
-use crate::trail::Trail;
 
 /// Everything that one step has to tell the launch's home. Each item is a *post*.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -55,7 +53,6 @@ pub enum Post {
     Await {
         agent: AgentId,
         awaited: Awaited,
-        loan: Option<Box<Loan>>,
     },
     /// `unreceived` counts the messages left in its inbox.
     Ended {
@@ -69,19 +66,6 @@ pub enum Post {
     Cancelled,
     /// A trace note, which is sent only if the launch is traced.
     Note(Box<Note>),
-}
-
-/// A copy of a waiting machine, with which its home may take its next steps.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Loan {
-    pub program: ProgramHash,
-    pub image: Bytes,
-    /// Whether the home has taken any steps, so that the image at the machine's own place is out of
-    /// date.
-    pub is_ahead: bool,
-    /// The hop count and the trail are for the failure report, in case this is the only surviving copy.
-    pub hops: u64,
-    pub trail: Trail,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -129,11 +113,7 @@ impl Post {
             | Post::Await { awaited: Awaited::Reply { call: parcel, .. }, .. } => parcel.len(),
             _ => 0,
         };
-        let lent = match self {
-            Post::Await { loan: Some(loan), .. } => loan.image.len(),
-            _ => 0,
-        };
-        size_of::<Post>() + contents + lent
+        size_of::<Post>() + contents
     }
 }
 

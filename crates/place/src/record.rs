@@ -17,7 +17,6 @@ use crate::home::Verdict;
 use crate::ids::{Era, LaunchKey, Name, PlaceId, ResidentId, Sequence, SessionId, Timestamp};
 use crate::launch::{ClaimedLaunch, KnownLaunch, NewLaunch};
 use crate::letter::Letter;
-use crate::post::Post;
 use crate::resident::{Form, Resident, Wait};
 use crate::tables::Write;
 
@@ -48,15 +47,11 @@ pub enum Change {
     Remove {
         id: ResidentId,
     },
+    /// Sends a letter. If it is a step's posts and this place is their home, they are read at once.
     Mail {
         to: PlaceId,
         letter: Box<Letter>,
     },
-
-    // These two apply to the oldest of the lent machines that the last `Read` woke. See
-    // `state/loan.rs`.
-    StepAtHome(Vec<Post>),
-    GiveBack,
 
     // Channels.
     /// The verdict on an offer that came to `at`: this place, or one that it answers for.
@@ -157,7 +152,6 @@ impl Change {
             Change::Put { resident, .. } => resident.size_bytes(),
             Change::PutDelta { resident_delta, .. } => resident_delta.size_bytes(),
             Change::Mail { letter, .. } | Change::Read { letter, .. } => letter.size_bytes(),
-            Change::StepAtHome(posts) => posts.iter().map(Post::size_bytes).sum(),
             Change::Claim { launch, .. } => launch.size_bytes(),
             Change::Launch(claimed) => claimed.launch.size_bytes(),
             Change::Salvage { launches, .. } => KnownLaunch::size_bytes(launches),

@@ -96,8 +96,6 @@ pub enum Wait {
     /// The machine waits for exactly one letter from its launch's home.
     Home {
         home: PlaceId,
-        /// The home has a copy of the image, and may have taken further steps with it.
-        is_lent: bool,
     },
     /// The machine waits for exactly one letter from the place of a remote table.
     Table {

@@ -105,8 +105,6 @@ pub struct Seen {
     pub trail: Trail,
     pub wait: Waited,
     pub dump: Option<Box<AgentDump>>,
-    /// The agent's home may have a newer image than the one that is dumped here.
-    pub is_stale: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -238,7 +236,7 @@ impl Failed {
 impl Seen {
     pub(crate) fn new(agent: AgentId, place: PlaceId, wait: Waited) -> Seen {
         let (hops, trail) = Default::default();
-        Seen { agent, is_server: false, place, hops, trail, wait, dump: None, is_stale: false }
+        Seen { agent, is_server: false, place, hops, trail, wait, dump: None }
     }
 
     pub(crate) fn of(boundary: &Boundary, place: PlaceId, wait: Waited) -> Seen {

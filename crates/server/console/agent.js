@@ -93,7 +93,6 @@ function summary(launch, agent) {
       ["Home", launch.home],
     ]),
     path(agent.path, agent.wait.cause === "in_doubt" && agent.wait.towards),
-    agent.stale && h("p.attention", "Its home could not show it, so its stack may be out of date."),
   );
 }
 

@@ -1,11 +1,10 @@
-"""Castaways that talk to themselves wherever they stop, so that places are lost while they are lent."""
+"""Castaways that talk to themselves wherever they stop, so that places are lost while they talk."""
 
 from waypoint import AgentFailed, agent, here, me, random, receive, send, sleep, spawn, travel
 
 from roaming import wander
 from trail import Trail
 
-# Enough to be given back, and lent again, more than once.
 REMARKS = 40
 
 

@@ -1,7 +1,6 @@
-"""Agents that do little but talk, so that they are lent to their home and take their steps there.
+"""Agents that do little but talk.
 
-Each keeps a count that a lost, doubled or stale step would spoil. Now and then it needs its place,
-and is given back.
+Each keeps a count that a lost, doubled or stale step would spoil. Now and then it uses its place.
 """
 
 from waypoint import here, me, random, receive, ref, send, spawn, travel

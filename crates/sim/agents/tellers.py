@@ -1,8 +1,8 @@
-"""A teller numbers the requests of several callers, and all of them are lent to their home.
+"""A teller numbers the requests of several callers.
 
 The order of the requests is left to chance, so a step that was seen and then taken again gives some
-number twice, or to somebody else. Callers wake each other within one record of the home's, and talk for
-longer than it will let them.
+number twice, or to somebody else. Callers wake each other within one record of the home's,
+if they are there.
 """
 
 from waypoint import AgentFailed, here, me, receive, ref, send, spawn, travel

@@ -57,12 +57,12 @@ pub struct Features {
     /// Adds agents that pass references from one to the next.
     #[arg(long)]
     pub references: bool,
-    /// Adds agents that are lent to their homes.
+    /// Adds agents that do little but exchange messages.
     #[arg(long)]
-    pub loans: bool,
-    /// Adds launches that lend several agents at once.
+    pub conversations: bool,
+    /// Adds launches in which several agents talk to one.
     #[arg(long)]
-    pub concurrent_loans: bool,
+    pub tellers: bool,
 }
 
 impl Features {
@@ -77,8 +77,8 @@ impl Features {
         scenario.vary_later_settings(&mut Random::new(!seed));
         scenario.vary_relaying(&mut Random::new(!seed.rotate_left(32)));
         scenario.workloads.extend(self.references.then_some(workloads::REFERENCES));
-        scenario.workloads.extend(self.loans.then(|| workloads::lent(self.losses)));
-        scenario.workloads.extend(self.concurrent_loans.then_some(workloads::TELLERS));
+        scenario.workloads.extend(self.conversations.then(|| workloads::talkative(self.losses)));
+        scenario.workloads.extend(self.tellers.then_some(workloads::TELLERS));
         if self.timed {
             scenario.keep_default_settings();
         }
@@ -116,7 +116,7 @@ impl Features {
         }
         if self.inspection {
             scenario.is_watched = true;
-            scenario.workloads.push(workloads::lent(self.losses));
+            scenario.workloads.push(workloads::talkative(self.losses));
         }
         if self.overlapping_commands {
             scenario.add_overlapping_commands(random);

@@ -82,9 +82,6 @@ impl Inspect {
         if agent.hops > 0 {
             text += &format!("  Path: {}\n", report::describe_path(&agent.path));
         }
-        if agent.stale {
-            text += "  It may have gone further at its home, which could not show it.\n";
-        }
         let left_out = agent.frames.len().saturating_sub(self.at_most(FRAMES_MAX));
         if left_out > 0 {
             text += &format!("  … {} (--all shows them)\n", output::count(left_out, "outer frame"));

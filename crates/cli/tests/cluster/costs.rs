@@ -66,24 +66,24 @@ impl Meter {
     }
 }
 
+/// The sender is at its home, so only the receiver needs letters: one each way.
 #[test]
-fn a_message_takes_two_letters_however_far_its_receiver_has_come() {
+fn a_message_and_its_answer_take_two_letters_however_far_the_receiver_has_come() {
     let mut meter = Meter::start();
     for hops in [1, 50] {
         let silent = meter.cost(json!(["exchange", hops, 0, 1]));
         let talking = meter.cost(json!(["exchange", hops, 20, 1]));
-        assert_eq!(talking.letters - silent.letters, 2 * 2 * 20, "after {hops} hops");
+        assert_eq!(talking.letters - silent.letters, 2 * 20, "after {hops} hops");
     }
 }
 
-/// The receiver's first answer comes from its own place, and shows that it can be lent.
 #[test]
-fn a_message_to_an_agent_that_only_talks_takes_two_letters_with_its_answer() {
+fn messages_between_agents_at_their_home_take_no_letters() {
     let mut meter = Meter::start();
     for hops in [1, 50] {
-        let silent = meter.cost(json!(["exchange", hops, 0, 1, false]));
-        let talking = meter.cost(json!(["exchange", hops, 20, 1, false]));
-        assert_eq!(talking.letters - silent.letters, 2 * 20 + 2, "after {hops} hops");
+        let silent = meter.cost(json!(["exchange", hops, 0, 0]));
+        let talking = meter.cost(json!(["exchange", hops, 20, 0]));
+        assert_eq!(talking.letters - silent.letters, 0, "after {hops} hops");
     }
 }
 

@@ -43,7 +43,7 @@ fn streams_arrive_in_order_while_both_ends_move() {
 }
 
 #[test]
-fn agents_that_are_lent_to_their_homes_take_each_step_once() {
+fn agents_that_mostly_talk_take_each_step_once() {
     let mut cluster = Cluster::start(3, 4);
     cluster.launch(TALKERS, "talk", &launches_of(8, &json!([100])));
     let outcomes = Storm::new(300).rage(&mut cluster, "talk");

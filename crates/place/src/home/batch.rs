@@ -20,7 +20,7 @@ const CHILDREN_LISTED_PER_LAUNCH_MAX: usize = 4;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Batch {
     pub running: BTreeMap<Name, Launch>,
-    /// The programs of the batch's launches, kept until none is running. The report on a lent agent
+    /// The programs of the batch's launches, kept until none is running. The report on a lost agent
     /// needs its program.
     pub programs: BTreeSet<ProgramHash>,
     /// The programs that are kept until the batch is forgotten, because a failed agent's saved state

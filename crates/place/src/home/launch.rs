@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use waypoint_machine::ProgramHash;
 
 use super::loss_check::LossCheck;
-use super::mailbox::{Member, Woken};
+use super::mailbox::Member;
 use crate::cancellation::Cancellation;
 use crate::ids::{AgentId, Name, PlaceId, Timestamp};
 use crate::launch::{Limits, NewLaunch};
@@ -38,8 +38,6 @@ const GIST_BYTES_MAX: usize = 80;
 /// The saved states of failed children are kept up to this total, which keeps the home's own state well
 /// below what can be sent to a replica. The state of `main` is always kept.
 const SAVED_BYTES_MAX: u64 = 1 << 30;
-/// A launch with more agents than this makes no new loans, which limits the images that its home holds.
-const LENDERS_MAX: u64 = 4096;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Launch {
@@ -94,8 +92,6 @@ impl Correspondent {
 pub struct Effects {
     pub clock: Timestamp,
     pub wakeups: Vec<(Address, Wakeup)>,
-    /// The lent machines whose waits have ended. They get no entry in `wakeups`.
-    pub woken: Vec<Woken>,
     /// The timeouts to set (`true`) or to clear (`false`).
     pub alarms: Vec<(AgentId, Timestamp, bool)>,
     pub cancellations: Vec<(Option<AgentId>, Cancellation)>,
@@ -112,7 +108,6 @@ impl Effects {
         Effects {
             clock,
             wakeups: Vec::new(),
-            woken: Vec::new(),
             alarms: Vec::new(),
             cancellations: Vec::new(),
             has_news: false,
@@ -265,21 +260,6 @@ impl Launch {
         self.stop_if_deadlocked_by_loss(effects);
     }
 
-    /// Reads the posts of a step that a lent machine took here. They need no number: all the machine's
-    /// letters have been read, and it sends no more until it is given back.
-    pub fn read_unnumbered(
-        &mut self,
-        machine: AgentId,
-        address: Address,
-        posts: Vec<Post>,
-        effects: &mut Effects,
-    ) {
-        for post in posts {
-            self.read_post(machine, address, post, effects);
-        }
-        self.stop_if_deadlocked_by_loss(effects);
-    }
-
     pub(super) fn close_servers_if_alone(&mut self, effects: &mut Effects) {
         if self.live_agents == 0 {
             self.cancel(Cancellation::LaunchEnded, effects);
@@ -334,11 +314,7 @@ impl Launch {
             }
             Post::Send { to, message } => self.deposit(to, message, effects),
             Post::Reply { server, reply } => self.reply(server, reply, effects),
-            Post::Await { agent, awaited, loan } => {
-                let has_room = self.live_agents + self.live_servers <= LENDERS_MAX;
-                let loan = loan.filter(|loan| has_room || loan.is_ahead);
-                self.wait(agent, machine, address, awaited, loan, effects)
-            }
+            Post::Await { agent, awaited } => self.wait(agent, machine, address, awaited, effects),
             Post::Ended { agent, end, unreceived } => {
                 let note = Note { agent, happening: Happening::Ended, whereabouts: None };
                 self.note(note, address, effects);

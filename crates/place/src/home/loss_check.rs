@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::launch::{Effects, Launch};
 use crate::cancellation::Cancellation;
 use crate::ids::{AgentId, PlaceId};
-use crate::post::{Address, End, LiveAgents, Loan, Post};
+use crate::post::{Address, End, LiveAgents, Post};
 use crate::report::Report;
 use crate::resident::Wakeup;
 
@@ -16,7 +16,7 @@ pub struct LossCheck {
     unseen: BTreeSet<AgentId>,
     /// How many letters each machine that was seen had sent.
     letters_sent: BTreeMap<AgentId, u64>,
-    /// The newest state that survives of each agent that was in doubt towards a lost place, or lent.
+    /// The newest state that survives of each agent that was in doubt towards a lost place.
     stranded: BTreeMap<AgentId, Report>,
 }
 
@@ -63,24 +63,6 @@ impl Launch {
                 .iter()
                 .any(|(machine, sent)| self.lacks_letters(*machine, *sent))
             || loss_check.unseen.iter().any(|agent| self.has_unread_letters(*agent))
-    }
-
-    /// The home's copies of the lent agents that `judge` would fail, if they are newer than any report
-    /// so far.
-    pub fn unreported_loans(&self) -> impl Iterator<Item = (AgentId, PlaceId, &Loan)> {
-        self.loss_check.iter().flat_map(move |loss_check| {
-            let has_gap = self.has_gap(loss_check);
-            let members = self.members.iter();
-            let failing =
-                members.filter(move |(agent, _)| has_gap || loss_check.unseen.contains(agent));
-            failing.filter_map(|(agent, member)| {
-                let (place, loan) = member.newest_loan()?;
-                // With equal hop counts, the stranded copy is the newer, because it was made when the
-                // agent left that place.
-                let is_newer = loss_check.stranded.get(agent).is_none_or(|it| it.hops < loan.hops);
-                is_newer.then_some((*agent, place, loan))
-            })
-        })
     }
 
     pub fn judge(&mut self, lost_place: PlaceId, effects: &mut Effects) {

@@ -12,8 +12,8 @@ use waypoint_machine::{Answer, Problem};
 
 use super::launch::{Effects, Launch};
 use crate::cancellation::Cancellation;
-use crate::ids::{AgentId, PlaceId, Timestamp};
-use crate::post::{Address, Awaited, End, Loan};
+use crate::ids::{AgentId, Timestamp};
+use crate::post::{Address, Awaited, End};
 use crate::resident::Wakeup;
 use crate::view::{Cause, Seen, Waited};
 
@@ -33,9 +33,6 @@ pub struct Member {
     /// The caller of the call that is running.
     serving: Option<AgentId>,
     waiter: Option<Waiter>,
-    /// The last loan that was given back, and the place that it went to. If that place is lost, this
-    /// may be the only surviving copy of the agent.
-    given_back: Option<(PlaceId, Box<Loan>)>,
     joiners: Vec<AgentId>,
     /// What `join` gives, once it has ended.
     end: Option<Answer>,
@@ -47,7 +44,6 @@ struct Waiter {
     address: Address,
     wants: Wants,
     since: Timestamp,
-    loan: Option<Box<Loan>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -83,13 +79,6 @@ impl Member {
         self.end.is_none()
     }
 
-    /// The home's newest copy of the agent, and the place where the agent was at the time.
-    pub fn newest_loan(&self) -> Option<(PlaceId, &Loan)> {
-        let lent =
-            self.waiter.as_ref().and_then(|it| Some((it.address.place, it.loan.as_deref()?)));
-        lent.or(self.given_back.as_ref().map(|(place, loan)| (*place, &**loan)))
-    }
-
     fn wants(&self) -> Option<Wants> {
         self.waiter.as_ref().map(|waiter| waiter.wants)
     }
@@ -122,8 +111,8 @@ impl Launch {
         self.members.get(&agent).is_some_and(|member| member.end.is_some())
     }
 
-    /// For display: an agent that waits here, and its image if that is newer than its own place's.
-    pub fn waiter(&self, agent: AgentId, now: Timestamp) -> Option<(Seen, Option<&Loan>)> {
+    /// For display: an agent that waits here.
+    pub fn waiter(&self, agent: AgentId, now: Timestamp) -> Option<Seen> {
         let Member { is_server, waiter, .. } = self.members.get(&agent)?;
         let waiter = waiter.as_ref()?;
         let is_calling =
@@ -136,15 +125,8 @@ impl Launch {
         };
         let left = due.map(|due| due.since(now));
         let wait = Waited { left, ..Waited::new(cause, Some(waiter.since), now) };
-        let loan = waiter.loan.as_deref().filter(|loan| loan.is_ahead);
         let seen = Seen::new(agent, waiter.address.place, wait);
-        Some((Seen { is_server: *is_server, is_stale: loan.is_some(), ..seen }, loan))
-    }
-
-    pub fn remember_loan(&mut self, agent: AgentId, place: PlaceId, loan: Box<Loan>) {
-        if let Some(member) = self.members.get_mut(&agent).filter(|member| member.has_mailbox()) {
-            member.given_back = Some((place, loan));
-        }
+        Some(Seen { is_server: *is_server, ..seen })
     }
 
     /// Ends an agent's wait, if it is waiting.
@@ -158,11 +140,7 @@ impl Launch {
         if let Some(machine) = self.machines.get_mut(&waiter.machine) {
             machine.calling = None;
         }
-        let (address, is_server) = (waiter.address, member.is_server);
-        match waiter.loan {
-            Some(loan) => effects.woken.push(Woken { agent, is_server, address, loan, wakeup }),
-            None => effects.wakeups.push((address, wakeup)),
-        }
+        effects.wakeups.push((waiter.address, wakeup));
     }
 
     fn answer(&mut self, agent: AgentId, answer: Answer, effects: &mut Effects) {
@@ -175,7 +153,6 @@ impl Launch {
         machine: AgentId,
         address: Address,
         awaited: Awaited,
-        loan: Option<Box<Loan>>,
         effects: &mut Effects,
     ) {
         let Some(member) = self.members.get_mut(&agent) else { return };
@@ -188,7 +165,7 @@ impl Launch {
             Awaited::Call => Wants::Call,
             Awaited::End { .. } | Awaited::Reply { .. } => Wants::Other,
         };
-        let waiter = Waiter { machine, address, wants, since: effects.clock, loan };
+        let waiter = Waiter { machine, address, wants, since: effects.clock };
         self.untimed_waiters += u64::from(waiter.is_untimed());
         let earlier = member.waiter.replace(waiter);
         self.untimed_waiters -= u64::from(earlier.is_some_and(|it| it.is_untimed()));
@@ -332,14 +309,4 @@ impl Launch {
         }
         Some(member.is_server)
     }
-}
-
-/// A lent machine whose wait has ended.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Woken {
-    pub agent: AgentId,
-    pub is_server: bool,
-    pub address: Address,
-    pub loan: Box<Loan>,
-    pub wakeup: Wakeup,
 }

@@ -20,7 +20,6 @@ pub use self::claims::Claim;
 use self::claims::Claims;
 pub use self::inbound::{Inbound, Known, Verdict};
 pub use self::launch::{Effects, Launch};
-pub use self::mailbox::Woken;
 use self::outcomes::outcome_bytes;
 use crate::command::{Rejection, Reply, Results};
 use crate::ids::{Era, LaunchKey, Name, PlaceId};

@@ -81,16 +81,12 @@ impl PendingDump {
     }
 
     pub fn finish(mut self) -> View {
-        let is_home = matches!(self.view, View::Running { .. });
-        if let View::Agents { agents, .. } | View::Running { waiting: agents, .. } = &mut self.view
-        {
+        if let View::Agents { agents, .. } = &mut self.view {
             for agent_to_dump in self.agents_to_dump {
                 // Catch panics, so that a bug in the interpreter cannot let an inspect query stop the
                 // node.
                 let dump = catch_unwind(AssertUnwindSafe(|| agent_to_dump.dump_agent()));
-                let seen = &mut agents[agent_to_dump.index];
-                seen.dump = dump.ok().flatten().map(Box::new);
-                seen.is_stale &= !(is_home && seen.dump.is_some());
+                agents[agent_to_dump.index].dump = dump.ok().flatten().map(Box::new);
             }
         }
         self.view

@@ -52,7 +52,7 @@ impl<'a> Inspector<'a> {
             }
             InspectQuery::Addressees { prefix, answers } => self.addressees(&prefix, answers),
             InspectQuery::Sources(program) => self.sources(program),
-            InspectQuery::Launch { launch, agents } => return self.launch(at, &launch, agents),
+            InspectQuery::Launch { launch, agents } => self.launch(at, &launch, agents)?,
             InspectQuery::Batches { prefix, after } => {
                 let home = self.state.homes.get(&at).ok_or(Rejection::Busy)?;
                 home.tallies(&prefix, &after, |batch| self.state.forgotten.contains(batch))?
@@ -173,11 +173,11 @@ impl<'a> Inspector<'a> {
         at: PlaceId,
         key: &LaunchKey,
         mut agents: Vec<AgentId>,
-    ) -> Result<PendingDump, Rejection> {
+    ) -> Result<View, Rejection> {
         let home: &Home = self.state.home_for(at, &key.batch)?;
         let Some(launch) = home.launch(key) else {
             let outcome = home.outcome(key).ok_or_else(|| home.no_such_launch(&key.batch))?;
-            return Ok(PendingDump::new(View::Ended(outcome)));
+            return Ok(View::Ended(outcome));
         };
         agents.truncate(STOPS_MAX);
         let ended = agents.iter().copied().filter(|agent| launch.has_seen_end_of(*agent)).collect();
@@ -185,9 +185,8 @@ impl<'a> Inspector<'a> {
         let others = launch.members_from(AgentId::FIRST).take(STOPS_MAX).filter(is_waiting);
         let others = others.take(AGENTS_MAX).filter(|agent| !agents.contains(agent));
         let all = agents.iter().copied().chain(others);
-        let (waiting, loans): (Vec<_>, Vec<_>) =
-            all.filter_map(|agent| launch.waiter(agent, self.now)).unzip();
-        let mut pending_dump = PendingDump::new(View::Running {
+        let waiting = all.filter_map(|agent| launch.waiter(agent, self.now)).collect();
+        Ok(View::Running {
             live: launch.live(),
             is_cancelled: launch.is_cancelled(),
             waiting,
@@ -195,13 +194,7 @@ impl<'a> Inspector<'a> {
             main_failure: launch.main_failure().map(|report| Box::new(report.short())),
             failures: launch.failures().iter().take(AGENTS_MAX).map(Report::short).collect(),
             failures_count: launch.failures().len() as u64,
-        });
-        for (index, loan) in loans.into_iter().enumerate() {
-            if let Some(loan) = loan {
-                pending_dump.add_image(index, self.programs.get(&loan.program), &loan.image, 0);
-            }
-        }
-        Ok(pending_dump)
+        })
     }
 
     fn sources(self, program: ProgramHash) -> View {

@@ -54,7 +54,7 @@ impl<'a> Inspector<'a> {
                 let first = if first_key.as_ref() == Some(&key) { first_agent } else { AgentId(0) };
                 let itself = (Bookmark::Mailbox(id, key.clone(), first), None);
                 let members = launch.members_from(first).map(move |agent| {
-                    let seen = launch.waiter(agent, self.now).map(|(seen, _)| (key.clone(), seen));
+                    let seen = launch.waiter(agent, self.now).map(|seen| (key.clone(), seen));
                     (Bookmark::Mailbox(id, key.clone(), agent), seen)
                 });
                 std::iter::once(itself).chain(members)
@@ -66,10 +66,7 @@ impl<'a> Inspector<'a> {
     /// outside the machine.
     fn resident(self, resident: &Resident) -> Option<(LaunchKey, Seen)> {
         let boundary = resident.boundaries.last()?;
-        let seen = Seen {
-            is_stale: matches!(resident.wait, Wait::Home { is_lent: true, .. }),
-            ..Seen::of(boundary, self.state.id, self.wait_of(resident))
-        };
+        let seen = Seen::of(boundary, self.state.id, self.wait_of(resident));
         Some((resident.terms.launch.clone(), seen))
     }
 
@@ -123,7 +120,7 @@ impl<'a> Inspector<'a> {
     pub(super) fn undelivered(self, bookmark: &Bookmark) -> Option<(PlaceId, Undelivered)> {
         let Bookmark::Outbox(to, sequence) = *bookmark else { return None };
         let Item::Letter(letter) = self.state.outbox.get(to, sequence)? else { return None };
-        let (Letter::Wakeup { resident, .. } | Letter::GiveBack { resident, .. }) = **letter else {
+        let Letter::Wakeup { resident, .. } = **letter else {
             return None;
         };
         Some((to, Undelivered { resident, length: (self.offered_for)(to, sequence)? }))

@@ -144,7 +144,6 @@ impl Leader {
                 // Update the clock first, so that a timeout in the letter counts from now.
                 self.draft.change(Change::Clock(self.clock.now()));
                 self.draft.change(Change::Read { at: message.to, from: message.from, letter });
-                self.run_woken_loans(context);
             }
             _ => {}
         }

@@ -6,7 +6,7 @@ use waypoint_machine::{Answer, TableOperation};
 
 use super::Leader;
 use super::draft::Held;
-use crate::command::{Command, LossRecoveryOrder, Once, Phase, Rejection, Reply, Ticket};
+use crate::command::{Command, LossRecoveryOrder, Once, Rejection, Reply, Ticket};
 use crate::host::{Context, Output};
 use crate::ids::{LaunchKey, Moment, Name, PlaceId, SessionId};
 use crate::letter::Letter;
@@ -67,7 +67,7 @@ impl Leader {
                 };
                 result
             }
-            command => self.perform(context, at, command),
+            command => self.perform(at, command),
         };
         match result.unwrap_or_else(Reply::Rejected) {
             // These rejections say nothing about the state, and a flood of them must not cost a record
@@ -94,13 +94,13 @@ impl Leader {
         });
     }
 
-    fn perform(&mut self, context: Context<'_>, at: PlaceId, command: Command) -> CommandResult {
+    fn perform(&mut self, at: PlaceId, command: Command) -> CommandResult {
         let state = self.draft.state();
         let change = match command {
             Command::Freeze { attempt, successor, drops_tables } => {
                 return self.freeze(at, attempt, successor, drops_tables);
             }
-            Command::LossRecovery(order) => return self.take_loss_recovery(context, order),
+            Command::LossRecovery(order) => return self.take_loss_recovery(order),
             // The client will retry, and the successor will answer once it has taken over.
             _ if state.lifecycle.is_frozen() => return Err(Rejection::Busy),
             Command::Ping => return Ok(Reply::Done),
@@ -179,11 +179,7 @@ impl Leader {
         Ok(Reply::Done)
     }
 
-    fn take_loss_recovery(
-        &mut self,
-        context: Context<'_>,
-        order: LossRecoveryOrder,
-    ) -> CommandResult {
+    fn take_loss_recovery(&mut self, order: LossRecoveryOrder) -> CommandResult {
         let (loss_recovery, phase) = (&self.draft.state().loss_recovery, order.phase);
         // A later fence empties channels without verdicts. An earlier loss recovery must not mistake
         // that for the channels having been settled.
@@ -191,9 +187,6 @@ impl Leader {
             return Err(Rejection::Busy);
         }
         if !loss_recovery.has_begun(&order) {
-            if phase == Phase::Judge && !self.report_from_loans(context) {
-                return Err(Rejection::Busy);
-            }
             self.draft.change(Change::LossRecovery(order));
         }
         let state = self.draft.state();

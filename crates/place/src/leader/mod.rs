@@ -7,7 +7,6 @@
 mod admission;
 mod announce;
 mod arrive;
-mod borrow;
 mod clock;
 mod command;
 mod confirm;

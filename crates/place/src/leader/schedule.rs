@@ -245,7 +245,6 @@ impl Leader {
                 .cancellation_of(&resident)
                 .or_else(|| context.hints.cancellation_of(&resident)),
             resident,
-            is_at_home: false,
             host_memory_bytes: context.backstop.memory_bytes_max(),
             fault: None,
         }
@@ -366,25 +365,17 @@ impl Leader {
         self.draft.counters().steps += 1;
         self.draft.change(Change::Clock(self.clock.now()));
         writes.into_iter().for_each(|write| self.draft.change(Change::Write(write)));
-        if !posts.is_empty() {
-            let launch = resident.terms.launch.clone();
-            let to = resident.terms.home;
-            let letter = Letter::Posts(Posts {
-                launch,
-                machine,
-                number: resident.letters_sent,
-                address,
-                posts,
-            });
+        let (home, number) = (resident.terms.home, resident.letters_sent);
+        let posts = (!posts.is_empty()).then(|| {
             resident.letters_sent += 1;
-            self.draft.change(Change::Mail { to, letter: Box::new(letter) });
-        }
+            Posts { launch: resident.terms.launch.clone(), machine, number, address, posts }
+        });
         if let Some(TableCall { place, table, operation }) = table_call {
             let letter = Letter::TableCall { reply_to: address, table, operation };
             self.draft.change(Change::Mail { to: place, letter: Box::new(letter) });
         }
         if let Some(letter) = stranded {
-            self.draft.change(Change::Mail { to: resident.terms.home, letter: Box::new(letter) });
+            self.draft.change(Change::Mail { to: home, letter: Box::new(letter) });
         }
         let has_ended = resident.boundaries.is_empty();
         self.draft.change(if has_ended {
@@ -392,6 +383,10 @@ impl Leader {
         } else {
             Change::Put { id, resident: Box::new(resident) }
         });
+        // The posts come after the resident, because a home that is this place answers them at once.
+        if let Some(posts) = posts {
+            self.draft.change(Change::Mail { to: home, letter: Box::new(Letter::Posts(posts)) });
+        }
         for resident in spawned {
             let id = self.draft.state().residents.next_id();
             self.draft.change(Change::Put { id, resident: Box::new(resident) });

@@ -44,7 +44,7 @@ impl State {
             }
         }
         let orphaned = self.residents.iter().filter_map(|(id, resident)| match resident.wait {
-            Wait::Home { home, .. } if home == lost => {
+            Wait::Home { home } if home == lost => {
                 Some((id, Wakeup::Cancelled(Cancellation::PlaceLost)))
             }
             Wait::Table { place } if place == lost => {

@@ -240,7 +240,7 @@ impl State {
             self.with_launch(home, &key, events, |launch, effects| launch.read(letter, effects));
         } else if matches!(letter.posts.last(), Some(Post::Await { .. })) {
             // An agent outlives its launch's record only when a place has been lost.
-            self.outbox.answer(letter.address, Wakeup::Cancelled(Cancellation::PlaceLost), events);
+            self.answer(letter.address, Wakeup::Cancelled(Cancellation::PlaceLost), events);
         }
     }
 
@@ -289,9 +289,8 @@ impl State {
         events: &mut Vec<Event>,
     ) {
         for (address, wakeup) in effects.wakeups {
-            self.outbox.answer(address, wakeup, events);
+            self.answer(address, wakeup, events);
         }
-        self.woken.extend(effects.woken.into_iter().map(|woken| (home, key.clone(), woken)));
         for (agent, due, is_set) in effects.alarms {
             let alarm = (due, Alarm::Receive { home, launch: key.clone(), agent });
             if is_set {

@@ -9,7 +9,6 @@ mod claims;
 mod fence;
 mod launches;
 mod leases;
-mod loan;
 mod loss_recovery;
 mod outbox;
 mod queue;
@@ -25,7 +24,6 @@ use waypoint_machine::ProgramHash;
 
 use backlog::Backlogged;
 use leases::Leases;
-use loan::WokenLoans;
 use loss_recovery::LossRecovery;
 pub use outbox::{Item, Outbox};
 pub use queue::{Queue, Queued};
@@ -40,6 +38,7 @@ use crate::home::{Home, Launch};
 use crate::ids::{Name, PlaceId, ResidentId, Sequence, SessionId, Timestamp};
 use crate::launch::KnownLaunch;
 use crate::letter::Letter;
+use crate::post::Address;
 use crate::record::{Change, Lifecycle};
 use crate::resident::{Alarm, Wakeup};
 
@@ -61,7 +60,6 @@ pub struct State {
     pub(crate) outbox: Outbox,
     /// The place's own home, and the homes of the retired and lost places that it answers for.
     pub(crate) homes: BTreeMap<PlaceId, Home>,
-    pub(crate) woken: WokenLoans,
     pub(crate) queue: Queue,
     pub(crate) cancellations: Cancellations,
     pub(crate) loss_recovery: LossRecovery,
@@ -126,7 +124,6 @@ impl State {
             alarms: BTreeSet::new(),
             outbox: Outbox::default(),
             homes: BTreeMap::from([(id, Home::default())]),
-            woken: WokenLoans::new(),
             queue: Queue::default(),
             cancellations: Cancellations::default(),
             loss_recovery: LossRecovery::default(),
@@ -219,10 +216,6 @@ impl State {
     }
 
     pub(crate) fn apply(&mut self, change: Change, events: &mut Vec<Event>) {
-        // The leader checks for woken loans only after these changes. After any other, they are given
-        // back at once.
-        let may_leave_loans =
-            matches!(change, Change::Read { .. } | Change::StepAtHome(_) | Change::GiveBack);
         match change {
             Change::Clock(clock) => self.advance_clock(clock, events),
             Change::WallOffset { micros } => self.wall_offset_micros = micros,
@@ -235,10 +228,11 @@ impl State {
             Change::Remove { id } => drop(self.take(id)),
             Change::Mail { to, letter } => {
                 self.loss_recovery.notice_letter(to, &letter);
-                self.outbox.push(to, Item::Letter(letter), events);
+                match *letter {
+                    Letter::Posts(posts) if self.is_here(to) => self.read_posts(to, posts, events),
+                    _ => self.outbox.push(to, Item::Letter(letter), events),
+                }
             }
-            Change::StepAtHome(posts) => self.step_at_home(posts, events),
-            Change::GiveBack => self.give_back(events),
             Change::Decide { at, from, sequence, floor, verdict } => {
                 self.homes.entry(at).or_default().inbound.decide(from, sequence, floor, verdict);
             }
@@ -274,9 +268,21 @@ impl State {
             Change::OpenSession => self.sessions.open(),
             Change::Remember { once, answers } => self.sessions.remember(once, answers),
         }
-        if !may_leave_loans {
-            self.give_all_back(events);
+    }
+
+    /// Whether posts and answers for `to` can be delivered within the record that sends them. That
+    /// saves a commit each way for an agent that is at its home.
+    fn is_here(&self, to: PlaceId) -> bool {
+        to == self.id && self.listens_to(to)
+    }
+
+    /// Ends the wait of the machine at this address.
+    fn answer(&mut self, address: Address, wakeup: Wakeup, events: &mut Vec<Event>) {
+        let Address { place, resident } = address;
+        if self.is_here(place) {
+            return self.wake_by_letter(resident, wakeup, events);
         }
+        self.outbox.push(place, Item::letter(Letter::Wakeup { resident, wakeup }), events);
     }
 
     fn read(&mut self, at: PlaceId, from: PlaceId, letter: Letter, events: &mut Vec<Event>) {
@@ -303,10 +309,7 @@ impl State {
             Letter::Wakeup { resident, wakeup } if at == self.id => {
                 self.wake_by_letter(resident, wakeup, events)
             }
-            Letter::GiveBack { resident, image, wakeup } if at == self.id => {
-                self.take_back(resident, image, wakeup, events)
-            }
-            Letter::Wakeup { .. } | Letter::GiveBack { .. } => {}
+            Letter::Wakeup { .. } => {}
             Letter::TableCall { reply_to, table, operation } => {
                 let tables = self.tables.catch_up();
                 let mut transaction = crate::tables::Transaction::new(tables);
@@ -315,7 +318,7 @@ impl State {
                     false => crate::tables::no_such_table(&table),
                 };
                 transaction.into_writes().into_iter().for_each(|write| tables.write(write));
-                self.outbox.answer(reply_to, Wakeup::Answer(answer), events);
+                self.answer(reply_to, Wakeup::Answer(answer), events);
             }
             Letter::HandoverState(handover_state) => self.take_over(*handover_state, events),
             Letter::Cancellations { version, predecessors, cancellations } => {

@@ -11,8 +11,6 @@ use crate::by_place::ByPlace;
 use crate::ids::{Era, PlaceId, ResidentId, Sequence};
 use crate::launch::ClaimedLaunch;
 use crate::letter::Letter;
-use crate::post::Address;
-use crate::resident::Wakeup;
 
 /// The limit on unsettled letters and launches towards one place. The step that crosses the limit is
 /// still committed in full.
@@ -60,12 +58,6 @@ impl Outbox {
         }
         self.items.insert((to, sequence), item);
         events.push(Event::Outbound { to, sequence });
-    }
-
-    /// Ends the wait of the machine at this address.
-    pub fn answer(&mut self, address: Address, wakeup: Wakeup, events: &mut Vec<Event>) {
-        let letter = Letter::Wakeup { resident: address.resident, wakeup };
-        self.push(address.place, Item::letter(letter), events);
     }
 
     pub fn remove(&mut self, to: PlaceId, sequence: Sequence) -> Option<Item> {

@@ -6,7 +6,6 @@
 mod backstop;
 mod clock;
 mod failure;
-mod lend;
 mod notes;
 mod run;
 mod size;
@@ -16,7 +15,6 @@ use std::sync::Arc;
 
 use waypoint_machine::{Answer, Program, TableOperation};
 
-pub use self::lend::HOME_FUEL;
 use crate::backstop::Fault;
 use crate::cancellation::Cancellation;
 use crate::directory::Directory;
@@ -39,8 +37,6 @@ pub struct AgentStep {
     pub(crate) time_of_day: Timestamp,
     pub(crate) seed: [u8; 32],
     pub(crate) cancellation: Option<Cancellation>,
-    /// The machine is lent, and this is its home's attempt. `place` is still the machine's own.
-    pub(crate) is_at_home: bool,
     /// What the host can give, which may be less than the agent's budget.
     pub(crate) host_memory_bytes: u64,
     /// Set when the host blames this step, which then fails its agent without running it.
@@ -114,8 +110,7 @@ impl Reads {
 
 /// Why a step has no effects of its own.
 enum Dropped {
-    /// The step used up the fuel of an inline attempt, but not its budget. Or it ran at the home, and
-    /// needs its own place.
+    /// The step used up the fuel of an inline attempt, but not its budget.
     Unfinished,
     Failed(Box<waypoint_machine::Failure>),
 }

@@ -8,7 +8,6 @@ use waypoint_machine::{
 
 use super::clock::AgentClock;
 use super::failure::{SAVED_BYTES_MAX, dropped};
-use super::lend::{HOME_FUEL, is_placeless};
 use super::{AgentStep, Dropped, Effects, MapUse, Reads, TableCall};
 use crate::directory::Standing;
 use crate::ids::{AgentId, Timestamp};
@@ -38,8 +37,6 @@ pub(super) struct Run<'a> {
     clock: AgentClock,
     /// Whether it is on the place's own thread.
     pub is_inline: bool,
-    /// Whether all its requests so far could have been made anywhere.
-    is_placeless: bool,
     pub effects: Effects,
     transaction: Transaction<'a>,
     reads: Reads,
@@ -76,7 +73,6 @@ pub(super) fn run(step: &AgentStep, allowance: u64) -> Result<(Effects, Reads), 
         fuel,
         clock: AgentClock::new(step.time_of_day, step.resident.last_reading),
         is_inline,
-        is_placeless: true,
         first_depth: effects.resident.boundaries.len(),
         effects,
         transaction: Transaction::new(&step.tables),
@@ -174,9 +170,6 @@ impl Run<'_> {
             self.effects.resident.form = Form::Image(image);
         }
         self.effects.resident.wait = wait;
-        if self.is_placeless && self.fuel - self.machine.fuel_left() <= HOME_FUEL {
-            self.step.lend(&mut self.effects);
-        }
         Ok(())
     }
 
@@ -251,10 +244,6 @@ impl Run<'_> {
     }
 
     fn request(&mut self, request: Request) -> Result<Next, Dropped> {
-        self.is_placeless &= is_placeless(&request);
-        if self.step.is_at_home && !self.is_placeless {
-            return Err(Dropped::Unfinished);
-        }
         self.note_request(&request)?;
         self.charge(REQUEST_FUEL);
         let answer = match request {
@@ -398,21 +387,13 @@ impl Run<'_> {
         if self.innermost()?.inbox.is_empty() {
             return self.ask_home(Awaited::Message { timeout_seconds });
         }
-        // At the home, the next step continues within this one. Either all of them commit or none does,
-        // so the program cannot see the difference.
-        if self.step.is_at_home
-            && let Some(message) = self.innermost()?.inbox.pop_front()
-        {
-            self.machine.resume(Answer::Parcel(message));
-            return Ok(Next::Continue);
-        }
         Ok(Next::Wait(Wait::Over(Wakeup::Messages(Vec::new()))))
     }
 
     fn ask_home(&mut self, awaited: Awaited) -> Result<Next, Dropped> {
         let agent = self.innermost()?.agent;
-        self.post(Post::Await { agent, awaited, loan: None });
-        Ok(Next::Wait(Wait::Home { home: self.step.resident.terms.home, is_lent: false }))
+        self.post(Post::Await { agent, awaited });
+        Ok(Next::Wait(Wait::Home { home: self.step.resident.terms.home }))
     }
 
     fn join(&mut self, agent: AgentId) -> Result<Next, Dropped> {

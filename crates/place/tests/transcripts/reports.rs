@@ -5,7 +5,7 @@ use std::sync::Arc;
 use waypoint_machine::{FrameReport, SavedState};
 use waypoint_place::{Command, InspectQuery, Limits, Outcome, Reply, Report, View};
 
-use crate::loans::lose;
+use crate::talk::lose;
 use crate::world::{A, B, HOME, World, failures, result, the_launch};
 
 /// Far more than a report shows of a variable.

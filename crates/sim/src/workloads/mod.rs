@@ -41,7 +41,7 @@ pub const CASTAWAYS: Workload = travel::castaways;
 /// Agents that pass references on.
 pub const REFERENCES: Workload = messages::relay;
 
-/// Launches that lend several agents at once.
+/// Launches in which several agents talk to one.
 pub const TELLERS: Workload = messages::tellers;
 
 /// One launch, and what it is expected to produce.
@@ -60,8 +60,8 @@ pub struct Plan {
     pub bystanders: Vec<&'static str>,
 }
 
-/// A workload whose agents are lent to their homes. See *loan* in the glossary.
-pub fn lent(has_losses: bool) -> Workload {
+/// A workload whose agents do little but exchange messages.
+pub fn talkative(has_losses: bool) -> Workload {
     if has_losses { travel::hermits } else { messages::partners }
 }
 

@@ -52,7 +52,6 @@ impl Log {
         self.count("place: hop accepted", counters.hops);
         self.count("place: hop refused", counters.refusals);
         self.count("place: long step", counters.long_steps);
-        self.count("place: step at home", counters.steps_at_home);
         self.count("place: letter read", counters.letters);
         self.count("node: module fetched", counters.code_fetches);
         self.count("node: election won", counters.elections);

@@ -9,17 +9,15 @@ def wander(hops, stops):
         travel(stops[-1 - (left - 1) % len(stops)])
 
 
-def echo(hops, place, needs_its_place=False):
+def echo(hops, place):
     wander(hops, [f"depot-{(place + step) % 4}" for step in (1, 2, 3, 0)])
     while (sender := receive()) is not None:
-        if needs_its_place:
-            now()
         send(sender, "heard")
 
 
-def exchange(hops, rounds, place, needs_its_place=True):
+def exchange(hops, rounds, place):
     """Returns the seconds that each message and its answer took."""
-    receiver, seconds = spawn(echo, hops, place, needs_its_place), []
+    receiver, seconds = spawn(echo, hops, place), []
     for _ in range(rounds):
         start = now()
         send(receiver, me())

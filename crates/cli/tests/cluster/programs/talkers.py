@@ -1,4 +1,4 @@
-"""Callers take numbers from a teller. All of them mostly talk, so their home takes their steps."""
+"""Callers take numbers from a teller. All of them mostly talk."""
 
 from waypoint import here, me, random, rebind, receive, send, sleep, spawn, travel
 

@@ -231,10 +231,8 @@ fn combine(known: Option<Seen>, at_home: Seen) -> Seen {
     // A source may not have heard yet that its offer was accepted.
     let has_moved = known.place != at_home.place || known.wait.cause == Cause::NotStarted;
     match known.wait.cause {
-        _ if has_moved || at_home.dump.is_some() => {
-            Seen { hops: known.hops, trail: known.trail, ..at_home }
-        }
-        Cause::Home => Seen { wait: at_home.wait, is_stale: at_home.is_stale, ..known },
+        _ if has_moved => Seen { hops: known.hops, trail: known.trail, ..at_home },
+        Cause::Home => Seen { wait: at_home.wait, ..known },
         _ => known,
     }
 }
@@ -247,7 +245,7 @@ fn publish_agent(directory: &Directory, seen: Seen) -> Agent {
         place: directory.name(seen.place).to_owned(),
         hops: seen.hops,
         wait: waits::publish(directory, seen.wait),
-        stale: seen.is_stale && !dump.frames.is_empty(),
+        stale: false,
         frames: dump.frames.into_iter().map(outcomes::frame).collect(),
         path: outcomes::path(directory, &seen.trail, seen.hops, seen.place),
         bytes: dump.image_bytes,
