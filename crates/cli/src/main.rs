@@ -3,6 +3,7 @@
 //! Each command is a file in `command/`, with its options and a `run` that returns an
 //! [`error::Error`], which decides the exit status.
 
+mod allocator;
 mod budget;
 mod child_failures;
 mod command;
@@ -20,9 +21,6 @@ use std::sync::LazyLock;
 
 use clap::Parser;
 
-#[global_allocator]
-static ALLOCATOR: waypoint_server::Allocator = waypoint_server::Allocator;
-
 /// The version and the commit, from `build.rs`.
 const RELEASE: &str = env!("WAYPOINT_RELEASE");
 
@@ -39,7 +37,6 @@ struct Options {
 }
 
 fn main() -> ExitCode {
-    waypoint_server::allow_huge_pages(false);
     let options = Options::parse();
     match options.command.run(&options.cluster) {
         Ok(()) => ExitCode::SUCCESS,

@@ -22,7 +22,6 @@ use crate::clock::Clock;
 use crate::inbox::{Inbox, Input};
 use crate::log::LogWriter;
 use crate::logging::{self, EventLog};
-use crate::memory;
 use crate::pace::Pace;
 use crate::pool::Pool;
 use crate::process;
@@ -69,7 +68,6 @@ impl Workers {
         self.replicas.run(move || {
             batch.run();
             inbox.push(Input::BatchDone(batch));
-            memory::tend();
         });
     }
 
@@ -133,7 +131,6 @@ impl Driver {
             }
 
             self.event_log.note_round(began.moment, &mut self.node);
-            memory::tend();
             let deadlines =
                 self.node.next_deadline().into_iter().chain(self.event_log.next_deadline());
             let deadline = deadlines.min().and_then(|moment| self.clock.instant(moment));

@@ -23,7 +23,6 @@ use crate::http::Api;
 use crate::inbox::{Inbox, Input};
 use crate::log::LogWriter;
 use crate::logging::EventLog;
-use crate::memory;
 use crate::pace::Pace;
 use crate::process::{self, StopSignals};
 use crate::recovery::recover;
@@ -162,13 +161,10 @@ fn share_of_cores(map: &ClusterMap, id: NodeId) -> usize {
 /// With a core or two to itself, a node does its networking on the thread that called `serve`.
 fn network_runtime(cores: usize) -> io::Result<Runtime> {
     match cores.div_ceil(2).min(NETWORK_THREADS_MAX) {
-        1 => {
-            runtime::Builder::new_current_thread().on_thread_park(memory::tend).enable_all().build()
-        }
+        1 => runtime::Builder::new_current_thread().enable_all().build(),
         threads => runtime::Builder::new_multi_thread()
             .worker_threads(threads)
             .thread_name("network")
-            .on_thread_park(memory::tend)
             .enable_all()
             .build(),
     }

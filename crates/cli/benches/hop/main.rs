@@ -13,7 +13,7 @@ use waypoint_compiler::{Sources, build};
 use waypoint_machine::{Answer, Budget, Machine, Program, Request, Stop};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/benches/hop");
 const VISITS: [&str; 3] = ["touch_nothing", "touch_a_few", "read_everything"];

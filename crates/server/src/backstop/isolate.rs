@@ -5,7 +5,7 @@
 //!
 //! The child has only the thread that forked, so a lock that another thread held at that moment is
 //! never released there. If the child sleeps on such a lock, it uses no CPU time, and an alarm ends
-//! it without a verdict. If it spins on the lock, as the allocator can, it appears to hang. That is
+//! it without a verdict. If it spins on the lock, it appears to hang. That is
 //! one reason why work is blamed only when it fails in two children in a row.
 
 #![allow(unsafe_code)]

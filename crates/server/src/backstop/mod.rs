@@ -37,7 +37,7 @@ use waypoint_place::{Backstop, Fault, LaunchKey};
 
 #[cfg(target_os = "linux")]
 pub use self::isolate::isolate;
-use crate::{logging, memory, process};
+use crate::{logging, memory_limit, process};
 
 /// The environment variable that carries the suspects through a restart, as a JSON list.
 const SUSPECTS_VARIABLE: &str = "WAYPOINT_SUSPECTS";
@@ -64,7 +64,7 @@ impl Supervisor {
         let supervisor: &Supervisor = Box::leak(Box::new(Supervisor {
             suspects: Mutex::default(),
             has_suspects: AtomicBool::new(false),
-            memory_bytes_max: memory::agent_bytes_max(),
+            memory_bytes_max: memory_limit::agent_bytes_max(),
         }));
         if let Some(suspects) = inherited {
             suspects.iter().for_each(|suspect| supervisor.suspect(suspect));

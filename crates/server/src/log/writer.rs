@@ -15,7 +15,6 @@ use waypoint_node::{Room, Write, WriteNumber};
 use super::files::{Files, Progress};
 use super::{Directory, Log, LogError};
 use crate::inbox::{Inbox, Input};
-use crate::memory;
 use crate::process;
 use crate::usage::Meters;
 
@@ -75,9 +74,8 @@ pub(super) fn write_or_halt(
     meters: Arc<Meters>,
 ) {
     let now = Instant::now();
-    let gauge = memory::Gauge::start();
     let (room, measured_at, busy_at) = (Room::Plenty, now, now);
-    let writer = Writer { log, queue, inbox, meters, gauge, room, measured_at, busy_at };
+    let writer = Writer { log, queue, inbox, meters, room, measured_at, busy_at };
     writer.run().unwrap_or_else(|error| fail(&error));
 }
 
@@ -86,7 +84,6 @@ struct Writer<F> {
     queue: Receiver<Batch>,
     inbox: Arc<Inbox>,
     meters: Arc<Meters>,
-    gauge: memory::Gauge,
     /// The state of the disk's free space that was last reported to the node.
     room: Room,
     measured_at: Instant,
@@ -97,7 +94,6 @@ impl<F: Files> Writer<F> {
     fn run(mut self) -> Result<(), LogError> {
         self.measure_room()?;
         loop {
-            memory::tend();
             let next = match self.wait_for_writes()? {
                 Ok(batch) => Some(batch),
                 Err(RecvTimeoutError::Timeout) => self.tidy()?,
@@ -131,15 +127,14 @@ impl<F: Files> Writer<F> {
         }
     }
 
-    /// How long to wait for writes before doing maintenance. When the log itself needs none, the
-    /// thread wakes only to return memory to the operating system.
+    /// How long to wait for writes before doing maintenance.
     fn timeout(&self) -> Duration {
         if self.room != Room::Plenty {
             MEASURE_INTERVAL
         } else if self.log.is_mostly_garbage() || !self.log.has_end_marker() {
             IDLE_AFTER
         } else {
-            memory::timeout()
+            Duration::MAX
         }
     }
 
@@ -185,9 +180,7 @@ impl<F: Files> Writer<F> {
 
     fn report_synced(&mut self, number: WriteNumber) {
         self.inbox.push(Input::Synced(number));
-        let written_bytes = self.log.take_written_bytes();
-        self.meters.count_sync(written_bytes);
-        self.gauge.count(written_bytes);
+        self.meters.count_sync(self.log.take_written_bytes());
         self.busy_at = Instant::now();
     }
 

@@ -1,0 +1,19 @@
+//! The memory allocator, `jemalloc`, and its settings.
+//!
+//! A node's heap is far larger than the processor's cache, and many of its buffers are allocated on
+//! one thread and freed on another. `jemalloc` reuses the block that a thread freed last, which is
+//! still in the cache. It can also return the free pages that lie between blocks in use, which
+//! matters to a host that runs hundreds of nodes.
+
+#[global_allocator]
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
+/// Without a background thread, free memory is returned only while the process allocates, so an
+/// idle node would keep its peak. Transparent huge pages would keep 2 MiB resident for one block.
+/// The environment variable `_RJEM_MALLOC_CONF` overrides these settings.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code)]
+// SAFETY: `jemalloc` declares this symbol weakly, so that a program can define it. It expects a
+// pointer to a string that ends with a zero byte.
+#[unsafe(export_name = "_rjem_malloc_conf")]
+static SETTINGS: &u8 = &b"background_thread:true,max_background_threads:1,thp:never\0"[0];
