@@ -140,7 +140,7 @@ fn assemble(
         cluster: cluster.clone(),
         event_log: EventLog::new(clock.now().moment),
         clock,
-        log: LogWriter::start(log, Arc::clone(&inbox), meters)?,
+        log: LogWriter::start(log, cores, Arc::clone(&inbox), meters)?,
         inbox,
         transport,
         workers: Workers::new(settings.replica_threads, cores.min(STEP_THREADS_MAX), supervisor),

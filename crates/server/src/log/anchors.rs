@@ -7,6 +7,9 @@
 //! A hash table of fixed size records where each anchor was last written. The caller checks every
 //! hint against the bytes in the log, so the table may safely lose entries or be wrong.
 
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
 use twox_hash::XxHash3_64;
 
 /// The size of a block. Each block has one anchor.
@@ -15,7 +18,7 @@ pub const STRIDE_BYTES: usize = 1024;
 /// An anchor is identified by the hash of this many bytes, starting at its position.
 const WINDOW_BYTES: usize = 48;
 
-/// The table covers 256 MiB of data, and takes 3 MiB of memory.
+/// The table covers 256 MiB of data, and takes 2 MiB of memory.
 const SLOTS: usize = 1 << 18;
 
 #[derive(Clone, Copy)]
@@ -50,8 +53,8 @@ impl Anchor {
         self.hash as usize % SLOTS
     }
 
-    fn tag(self) -> u32 {
-        (self.hash >> 32) as u32
+    fn tag(self) -> u16 {
+        (self.hash >> 48) as u16
     }
 }
 
@@ -73,31 +76,33 @@ fn position_of(scores: &[i16], wanted: i16) -> Option<usize> {
     Some(start + scores[start..].iter().position(|score| *score == wanted)?)
 }
 
-/// Where an anchor was written. The numbers are truncated to 32 bits, since a wrong hint is
-/// harmless.
-#[derive(Clone, Copy, Default)]
+/// Where an anchor was written. The numbers are truncated, since a wrong hint is harmless.
 pub struct Hint {
-    tag: u32,
-    pub segment: u32,
+    pub segment: u16,
     pub offset: u32,
 }
 
-/// The table of hints. It is not allocated until the first anchor is recorded.
+/// The table of hints, which several threads read while one writes. A slot holds an anchor's tag,
+/// segment and offset, from the highest bits down. The table is not allocated until the first anchor
+/// is recorded.
 #[derive(Default)]
-pub struct Anchors(Vec<Hint>);
+pub struct Anchors(OnceLock<Vec<AtomicU64>>);
 
 impl Anchors {
     pub fn find(&self, anchor: Anchor) -> Option<Hint> {
-        self.0.get(anchor.slot()).copied().filter(|hint| hint.tag == anchor.tag())
+        let slot = self.0.get()?[anchor.slot()].load(Relaxed);
+        let hint = Hint { segment: (slot >> 32) as u16, offset: slot as u32 };
+        ((slot >> 48) as u16 == anchor.tag()).then_some(hint)
     }
 
     /// Records where these anchors were written. Their offsets are relative to `start` in the
     /// segment.
-    pub fn note(&mut self, anchors: &[Anchor], segment: u64, start: usize) {
+    pub fn note(&self, anchors: &[Anchor], segment: u64, start: usize) {
         for anchor in anchors {
-            self.0.resize(SLOTS, Hint::default());
-            let (segment, offset) = (segment as u32, (start + anchor.offset) as u32);
-            self.0[anchor.slot()] = Hint { tag: anchor.tag(), segment, offset };
+            let slots = self.0.get_or_init(|| (0..SLOTS).map(|_| AtomicU64::new(0)).collect());
+            let (tag, segment) = (u64::from(anchor.tag()), u64::from(segment as u16));
+            let offset = u64::from((start + anchor.offset) as u32);
+            slots[anchor.slot()].store(tag << 48 | segment << 32 | offset, Relaxed);
         }
     }
 }

@@ -10,19 +10,24 @@
 //! - A reference names only synced bytes, so a torn frame cannot harm any other frame.
 //! - The index counts a deduplicated item as part of the oldest segment that it refers to. So the
 //!   item is copied in full before that segment is freed.
+//!
+//! Any thread may deduplicate, so a segment may be freed and overwritten while it is being read. Its
+//! number is never used again, and the log's thread checks those numbers before it writes a draft.
 
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use waypoint_place::{common_prefix, common_suffix};
 
-use super::anchors::{Anchor, STRIDE_BYTES};
-use super::files::Files;
+use super::LogError;
+use super::anchors::{Anchor, Anchors, STRIDE_BYTES};
+use super::files::{CachedFile, Files};
 use super::frame::{Change, Digest, Draft, Sources};
 use super::index::Location;
 use super::segment::Segment;
-use super::{Log, LogError};
 
 /// For smaller entries, the search costs more CPU time than it saves. Tests use a lower threshold,
 /// so that many more of their entries are deduplicated.
@@ -35,7 +40,7 @@ const LOOK_BACK_BYTES: usize = 4 * STRIDE_BYTES;
 /// The first read is small because the hint may be wrong. Later reads still fit the processor's
 /// cache.
 const FIRST_READ_BYTES: usize = 8 << 10;
-pub const READ_BYTES_MAX: usize = 64 << 10;
+const READ_BYTES_MAX: usize = 64 << 10;
 
 /// Describes how to rebuild a deduplicated value. It is stored first, and is followed by all the
 /// bytes that no reference covers.
@@ -53,12 +58,44 @@ struct Reference {
     offset: usize,
 }
 
-impl<F: Files> Log<F> {
+/// What the threads that deduplicate know of the log. The log's thread keeps it up to date.
+#[derive(Default)]
+pub struct Deduplicator(Mutex<Arc<Referable>>);
+
+/// The bytes that a new entry may refer to, as they were at one moment.
+#[derive(Default)]
+struct Referable {
+    anchors: Arc<Anchors>,
+    sources: Vec<Source>,
+}
+
+/// A segment that may hold some of the data.
+struct Source {
+    number: u64,
+    synced_bytes: usize,
+    file: Arc<dyn CachedFile>,
+}
+
+impl Deduplicator {
+    /// Lets new entries refer to the synced frames of these segments, and to nothing else.
+    pub fn refer_to<'a>(
+        &self,
+        anchors: &Arc<Anchors>,
+        segments: impl Iterator<Item = &'a Segment>,
+    ) {
+        let sources = segments.filter_map(|segment| {
+            let file = segment.cached.clone()?;
+            Some(Source { number: segment.number, synced_bytes: segment.used_bytes, file })
+        });
+        *self.0.lock() =
+            Arc::new(Referable { anchors: anchors.clone(), sources: sources.collect() });
+    }
+
     /// Replaces repeated bytes in the draft's large entries with references. Returns the anchors of
     /// the bytes that remain to be written, with offsets from the start of the draft's values.
-    pub(super) fn deduplicate(&mut self, draft: &mut Draft) -> Vec<Anchor> {
-        let referable = self.first_referable()..self.segments.len();
-        let (mut anchors, mut offset) = (Vec::new(), 0);
+    pub fn deduplicate(&self, draft: &mut Draft) -> Vec<Anchor> {
+        let referable = self.0.lock().clone();
+        let (mut anchors, mut offset, mut buffer) = (Vec::new(), 0, Vec::new());
         let puts = draft.changes.iter_mut().filter(|change| change.value().is_some());
         for (change, parts) in puts.zip(draft.parts.as_chunks_mut::<2>().0) {
             if let Change::Put { key, value } = *change
@@ -66,7 +103,7 @@ impl<F: Files> Log<F> {
                 && parts[1].len() >= DATA_BYTES_MIN
             {
                 let first_new = anchors.len();
-                let references = self.add_references(&parts[1], &referable, &mut anchors);
+                let references = referable.add_references(&parts[1], &mut buffer, &mut anchors);
                 if let Some(oldest_segment) = references.iter().map(|it| it.segment).min() {
                     *parts = cut_out(value, parts, references);
                     let sources = Sources { oldest_segment, whole_bytes: value.size_bytes };
@@ -81,21 +118,23 @@ impl<F: Files> Log<F> {
         }
         anchors
     }
+}
 
+impl Referable {
     /// Returns references for the parts of `data` that the log already holds. The anchors of the
     /// remaining bytes are appended to `anchors`, with the offsets that they have once the
     /// referenced parts are cut out.
     fn add_references(
-        &mut self,
+        &self,
         data: &[u8],
-        referable: &Range<usize>,
+        buffer: &mut Vec<u8>,
         anchors: &mut Vec<Anchor>,
     ) -> Vec<Reference> {
         let mut references = Vec::new();
         let (mut block, mut referenced_to, mut referenced_bytes) = (0, 0, 0);
         let first_new = anchors.len();
         while let Some(anchor) = Anchor::of_block(data, block) {
-            let reference = self.reference_around(anchor, data, referenced_to, referable);
+            let reference = self.reference_around(anchor, data, referenced_to, buffer);
             let Some(reference) = reference else {
                 anchors.push(anchor.moved_to(anchor.offset - referenced_bytes));
                 block += STRIDE_BYTES;
@@ -112,40 +151,37 @@ impl<F: Files> Log<F> {
     }
 
     fn reference_around(
-        &mut self,
+        &self,
         anchor: Anchor,
         data: &[u8],
         referenced_to: usize,
-        referable: &Range<usize>,
+        buffer: &mut Vec<u8>,
     ) -> Option<Reference> {
         let hint = self.anchors.find(anchor)?;
-        let mut segments = self.segments.range(referable.clone());
-        let segment = segments.rfind(|segment| segment.number as u32 == hint.segment)?;
-        let mut source = Source { files: &mut self.files, segment, buffer: &mut self.compared };
+        let source = self.sources.iter().rfind(|source| source.number as u16 == hint.segment)?;
         let (before, after) = data[referenced_to..].split_at(anchor.offset - referenced_to);
-        let (back_bytes, on_bytes) = source.compare(hint.offset as usize, before, after)?;
+        let (back_bytes, on_bytes) = source.compare(hint.offset as usize, before, after, buffer)?;
         (back_bytes + on_bytes >= REFERENCE_BYTES_MIN).then_some(Reference {
             place: anchor.offset - back_bytes..anchor.offset + on_bytes,
-            segment: segment.number,
+            segment: source.number,
             offset: hint.offset as usize - back_bytes,
         })
     }
 }
 
-/// A segment that may hold some of the data.
-struct Source<'a, F> {
-    files: &'a mut F,
-    segment: &'a Segment,
-    buffer: &'a mut [u8],
-}
-
-impl<F: Files> Source<'_, F> {
+impl Source {
     /// Returns how many bytes before `offset` match the end of `before`, and how many from `offset`
     /// onwards match the start of `after`.
-    fn compare(&mut self, offset: usize, before: &[u8], after: &[u8]) -> Option<(usize, usize)> {
+    fn compare(
+        &self,
+        offset: usize,
+        before: &[u8],
+        after: &[u8],
+        buffer: &mut Vec<u8>,
+    ) -> Option<(usize, usize)> {
         let back_bytes = before.len().min(offset).min(LOOK_BACK_BYTES);
         let mut read_bytes = after.len().min(FIRST_READ_BYTES);
-        let read = self.read(offset - back_bytes, back_bytes + read_bytes);
+        let read = self.read(offset - back_bytes, back_bytes + read_bytes, buffer);
         let (earlier, later) = read.split_at_checked(back_bytes)?;
         let (back_bytes, mut on_bytes) =
             (common_suffix(earlier, before), common_prefix(later, after));
@@ -153,18 +189,19 @@ impl<F: Files> Source<'_, F> {
         while on_bytes == compared_bytes && on_bytes < after.len() {
             read_bytes = (after.len() - on_bytes).min(2 * read_bytes).min(READ_BYTES_MAX);
             compared_bytes += read_bytes;
-            on_bytes += common_prefix(self.read(offset + on_bytes, read_bytes), &after[on_bytes..]);
+            let read = self.read(offset + on_bytes, read_bytes, buffer);
+            on_bytes += common_prefix(read, &after[on_bytes..]);
         }
         (on_bytes > 0).then_some((back_bytes, on_bytes))
     }
 
     /// Reads only bytes that are synced and in the page cache. It stops at the end of the last
     /// frame, because the bytes beyond that will be overwritten.
-    fn read(&mut self, offset: usize, size_bytes: usize) -> &[u8] {
-        let size_bytes = size_bytes.min(self.segment.used_bytes.saturating_sub(offset));
-        let into = &mut self.buffer[..size_bytes];
-        let read_bytes = self.files.read_if_cached(&self.segment.name, offset, into);
-        &into[..read_bytes]
+    fn read<'a>(&self, offset: usize, size_bytes: usize, buffer: &'a mut Vec<u8>) -> &'a [u8] {
+        let size_bytes = size_bytes.min(self.synced_bytes.saturating_sub(offset));
+        buffer.resize(size_bytes.max(buffer.len()), 0);
+        let read_bytes = self.file.read_if_cached(offset, &mut buffer[..size_bytes]);
+        &buffer[..read_bytes]
     }
 }
 

@@ -2,7 +2,6 @@
 //! tests have a second implementation, which tears writes, loses unsynced data, and runs out of
 //! space.
 
-use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, IoSlice, IoSliceMut};
 use std::os::unix::fs::FileExt;
@@ -23,16 +22,12 @@ const PARTS_PER_CALL_MAX: usize = 1024;
 /// A longer write is synced in pieces of about this size, so that the disk is seen to make progress.
 const PIECE_BYTES: usize = 8 << 20;
 
-/// How many files stay open for reading. A log has about this many segments.
-const OPEN_TO_READ_MAX: usize = 16;
-
 /// One directory of files. Nothing is durable until it has been synced.
 pub trait Files {
     fn list(&mut self) -> io::Result<Vec<String>>;
     fn size_bytes(&mut self, name: &str) -> io::Result<usize>;
     fn read(&mut self, name: &str, offset: usize, into: &mut [u8]) -> io::Result<()>;
-    /// Reads as much as it can without waiting for the disk, and says how much that was.
-    fn read_if_cached(&mut self, name: &str, offset: usize, into: &mut [u8]) -> usize;
+    fn open_cached(&mut self, name: &str) -> io::Result<Arc<dyn CachedFile>>;
     /// Creates a file and allocates this much disk space for it. If the allocation fails, no file
     /// remains.
     fn create(&mut self, name: &str, size_bytes: usize) -> io::Result<()>;
@@ -51,13 +46,26 @@ pub trait Files {
     fn available_bytes(&mut self) -> io::Result<usize>;
 }
 
+/// The part of a file that is in the page cache. Any thread may read it.
+pub trait CachedFile: Send + Sync {
+    /// Reads as much as it can without waiting for the disk, and says how much that was.
+    fn read_if_cached(&self, offset: usize, into: &mut [u8]) -> usize;
+}
+
+impl CachedFile for File {
+    fn read_if_cached(&self, offset: usize, into: &mut [u8]) -> usize {
+        preadv2(self, &mut [IoSliceMut::new(into)], offset as u64, ReadWriteFlags::NOWAIT)
+            .unwrap_or(0)
+    }
+}
+
 /// A real directory. Writes go through the page cache, because bypassing it made the `night`
 /// benchmark slower by more than a third.
 pub struct Directory {
     path: PathBuf,
     directory: File,
     written: Option<(String, File)>,
-    read: BTreeMap<String, File>,
+    read: Option<(String, File)>,
     pub(super) progress: Progress,
 }
 
@@ -80,29 +88,13 @@ impl Progress {
 impl Directory {
     pub fn open(path: &Path) -> io::Result<Directory> {
         let (path, directory) = (path.to_owned(), File::open(path)?);
-        Ok(Directory {
-            path,
-            directory,
-            written: None,
-            read: BTreeMap::new(),
-            progress: Progress::default(),
-        })
+        Ok(Directory { path, directory, written: None, read: None, progress: Progress::default() })
     }
 
     /// Closes a file, because an open file would keep its disk space after it was removed.
     fn close(&mut self, name: &str) {
         self.written.take_if(|(open, _)| open == name);
-        self.read.remove(name);
-    }
-
-    fn open_to_read(&mut self, name: &str) -> io::Result<&File> {
-        if !self.read.contains_key(name) {
-            if self.read.len() >= OPEN_TO_READ_MAX {
-                self.read.pop_first();
-            }
-            self.read.insert(name.to_owned(), File::open(self.path.join(name))?);
-        }
-        Ok(&self.read[name])
+        self.read.take_if(|(open, _)| open == name);
     }
 }
 
@@ -117,13 +109,12 @@ impl Files for Directory {
     }
 
     fn read(&mut self, name: &str, offset: usize, into: &mut [u8]) -> io::Result<()> {
-        self.open_to_read(name)?.read_exact_at(into, offset as u64)
+        let file = keep_open(&mut self.read, name, || File::open(self.path.join(name)))?;
+        file.read_exact_at(into, offset as u64)
     }
 
-    fn read_if_cached(&mut self, name: &str, offset: usize, into: &mut [u8]) -> usize {
-        let Ok(file) = self.open_to_read(name) else { return 0 };
-        preadv2(file, &mut [IoSliceMut::new(into)], offset as u64, ReadWriteFlags::NOWAIT)
-            .unwrap_or(0)
+    fn open_cached(&mut self, name: &str) -> io::Result<Arc<dyn CachedFile>> {
+        Ok(Arc::new(File::open(self.path.join(name))?))
     }
 
     fn create(&mut self, name: &str, size_bytes: usize) -> io::Result<()> {

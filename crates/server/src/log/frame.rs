@@ -37,7 +37,7 @@ pub enum Change {
         key: Key,
         value: Digest,
     },
-    /// Removes a range of keys, including both `first` and `last`.
+    /// Removes a range of keys, including both `first` and `last`, within one group or the blobs.
     Remove {
         first: Key,
         last: Key,
@@ -89,7 +89,8 @@ impl Digest {
     }
 }
 
-/// A frame that is being built. It shares the values' data with the node instead of copying it.
+/// Changes and their values, for a frame or for a part of one. It shares the values' data with the
+/// node instead of copying it.
 #[derive(Default)]
 pub struct Draft {
     pub changes: Vec<Change>,
@@ -113,11 +114,25 @@ impl Draft {
         self.changes.push(Change::Remove { first, last });
     }
 
-    /// Encodes the part of the frame that precedes the values. [`Header::stamp`] fills in the
-    /// header later.
-    pub fn head(&self) -> Vec<u8> {
-        [[0; HEADER_BYTES].as_slice(), &encode(&self.changes)].concat()
+    /// The size of the values.
+    pub fn size_bytes(&self) -> usize {
+        self.changes.iter().filter_map(Change::value).map(|value| value.size_bytes).sum()
     }
+
+    /// Whether the draft refers to bytes in a segment older than this one.
+    pub fn refers_before(&self, segment: u64) -> bool {
+        self.changes.iter().any(|change| match change {
+            Change::PutDeduplicated { sources, .. } => sources.oldest_segment < segment,
+            _ => false,
+        })
+    }
+}
+
+/// Encodes the part of a frame that precedes the values. [`Header::stamp`] fills in the header
+/// later.
+pub fn head(drafts: &[&Draft]) -> Vec<u8> {
+    let changes: Vec<&Change> = drafts.iter().flat_map(|draft| &draft.changes).collect();
+    postcard::to_extend(&changes, vec![0; HEADER_BYTES]).expect("plain data can always be encoded")
 }
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {

@@ -2,7 +2,10 @@
 //! replaced or removed. The index exists only in memory, and is rebuilt from the log at every
 //! start.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+
+use foldhash::HashMap;
+use waypoint_node::GroupId;
 
 use super::frame::{Change, Digest, Sources};
 use super::item::Key;
@@ -33,7 +36,9 @@ impl Location {
 
 #[derive(Default)]
 pub struct Index {
-    locations: BTreeMap<Key, Location>,
+    /// Each group has a small map of its own, because a search of one large map misses the cache at
+    /// every level. Blobs are under `None`.
+    by_group: HashMap<Option<GroupId>, BTreeMap<Key, Location>>,
     pub tally: Tally,
 }
 
@@ -44,12 +49,18 @@ pub struct Tally {
     /// The size of checkpoints, blobs (such as code) and hard states. Checkpointing does not free
     /// these.
     pub settled_bytes: usize,
-    entries_by_segment: BTreeMap<u64, usize>,
+    /// For each segment, how many entries of each group need it and no older one.
+    entries_by_segment: BTreeMap<u64, HashMap<GroupId, usize>>,
 }
 
 impl Index {
     /// Applies the changes of a frame whose values begin at `offset` in `segment`.
-    pub fn apply(&mut self, changes: &[Change], segment: u64, mut offset: usize) {
+    pub fn apply<'a>(
+        &mut self,
+        changes: impl IntoIterator<Item = &'a Change>,
+        segment: u64,
+        mut offset: usize,
+    ) {
         for change in changes {
             match *change {
                 Change::Put { key, value } => {
@@ -61,7 +72,8 @@ impl Index {
                     offset += value.size_bytes;
                 }
                 Change::Remove { first, last } => {
-                    let removed = self.locations.extract_if(first..=last, |_, _| true);
+                    let items = self.by_group.entry(first.group()).or_default();
+                    let removed = items.extract_if(first..=last, |_, _| true);
                     removed.for_each(|(key, old)| self.tally.subtract(key, old));
                 }
             }
@@ -70,20 +82,31 @@ impl Index {
 
     fn put(&mut self, key: Key, location: Location) {
         self.tally.add(key, location);
-        if let Some(old) = self.locations.insert(key, location) {
+        if let Some(old) = self.by_group.entry(key.group()).or_default().insert(key, location) {
             self.tally.subtract(key, old);
         }
     }
 
     pub fn deduplicated(&self) -> impl Iterator<Item = (Key, Location)> {
-        let items = self.locations.iter().filter(|(_, location)| location.sources.is_some());
+        let items = self.by_group.values().flatten().filter(|(_, it)| it.sources.is_some());
         items.map(|(key, location)| (*key, *location))
+    }
+
+    /// Returns the groups that have entries which need this segment or an older one.
+    pub fn groups_through(&self, segment: u64) -> BTreeSet<GroupId> {
+        let counts = self.tally.entries_by_segment.range(..=segment);
+        counts.flat_map(|(_, counts)| counts.keys().copied()).collect()
     }
 
     /// Returns the items that need this segment or an older one, in the order of their positions in
     /// the log.
     pub fn items_through(&self, segment: u64) -> Vec<(Key, Location)> {
-        let items = self.locations.iter().filter(|(_, it)| it.oldest_segment() <= segment);
+        // A group's entries come after its other items, and in most groups none is old enough.
+        let groups = self.groups_through(segment);
+        let may_be_old = |key: &Key| key.group_of_entry().is_none_or(|it| groups.contains(&it));
+        let items =
+            self.by_group.values().flat_map(|it| it.iter().take_while(|it| may_be_old(it.0)));
+        let items = items.filter(|(_, location)| location.oldest_segment() <= segment);
         let mut items: Vec<_> = items.map(|(key, location)| (*key, *location)).collect();
         items.sort_unstable_by_key(|(_, location)| (location.segment, location.offset));
         items
@@ -101,18 +124,23 @@ impl Tally {
 
     fn add(&mut self, key: Key, location: Location) {
         *self.bytes_of(key) += location.whole_bytes();
-        if key.group_of_entry().is_some() {
-            *self.entries_by_segment.entry(location.oldest_segment()).or_default() += 1;
+        if let Some(group) = key.group_of_entry() {
+            let counts = self.entries_by_segment.entry(location.oldest_segment()).or_default();
+            *counts.entry(group).or_default() += 1;
         }
     }
 
     fn subtract(&mut self, key: Key, location: Location) {
         *self.bytes_of(key) -= location.whole_bytes();
-        if key.group_of_entry().is_some()
-            && let Some(count) = self.entries_by_segment.get_mut(&location.oldest_segment())
+        if let Some(group) = key.group_of_entry()
+            && let Some(counts) = self.entries_by_segment.get_mut(&location.oldest_segment())
+            && let Some(count) = counts.get_mut(&group)
         {
             *count -= 1;
             if *count == 0 {
+                counts.remove(&group);
+            }
+            if counts.is_empty() {
                 self.entries_by_segment.remove(&location.oldest_segment());
             }
         }

@@ -12,6 +12,7 @@
 //! | module | |
 //! |---|---|
 //! | `item` | the node's writes as changes to an ordered map |
+//! | `batch` | the work that other threads can do before a write |
 //! | `frame`, `segment` | the bytes, the names and the checksums |
 //! | `store`, `index` | adding a frame, and knowing where each item lies |
 //! | `deduplicate`, `anchors` | referring to earlier frames instead of repeating their bytes |
@@ -21,6 +22,7 @@
 //! | `files` | the file system, behind a trait so that tests can inject faults |
 
 mod anchors;
+mod batch;
 mod deduplicate;
 mod files;
 mod frame;

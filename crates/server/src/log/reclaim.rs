@@ -8,14 +8,14 @@
 //!    moves `oldest_needed` past the segment.
 //! 3. The segment's file becomes a *spare*, which waits to be reused.
 
-use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use waypoint_node::{GroupId, Room};
 
-use super::anchors::Anchors;
 use super::deduplicate::read_value;
 use super::files::Files;
 use super::frame::Draft;
+use super::segment::Segment;
 use super::{Log, LogError};
 
 /// The budget must be large enough that a busy node takes seconds to fill it. Checkpoints contain
@@ -100,19 +100,19 @@ impl<F: Files> Log<F> {
         (self.budget_bytes() * 3 / 2).max(2 * self.index.tally.live_bytes())
     }
 
-    /// Returns the position of the oldest segment that a new entry may refer to.
+    /// Returns the segments that a new entry may refer to, oldest first.
     ///
     /// A reference forces the entry's group to checkpoint when that segment is to be freed, so only
     /// recent segments qualify. None qualifies while the disk is short of space, because there
     /// might be no room later to copy the entries in full.
-    pub(super) fn first_referable(&self) -> usize {
+    pub(super) fn referable(&self) -> impl Iterator<Item = &Segment> {
         let reach_bytes = if self.space.is_short { 0 } else { self.budget_bytes() / 2 };
         let mut newer_bytes = 0;
         let too_old = self.segments.iter().rposition(|segment| {
             newer_bytes += segment.size_bytes;
             newer_bytes > reach_bytes || segment.number <= self.space.asked_through
         });
-        too_old.map_or(0, |position| position + 1)
+        self.segments.range(too_old.map_or(0, |position| position + 1)..)
     }
 
     /// The groups that should checkpoint, and have not been asked yet.
@@ -127,9 +127,7 @@ impl<F: Files> Log<F> {
             return Vec::new();
         };
         self.space.asked_through = segment.number;
-        let items = self.index.items_through(segment.number);
-        let groups = items.iter().filter_map(|(key, _)| key.group_of_entry());
-        groups.collect::<BTreeSet<_>>().into_iter().collect()
+        self.index.groups_through(segment.number).into_iter().collect()
     }
 
     /// Frees the oldest segment if the log has grown too large. Returns whether it freed one.
@@ -157,7 +155,7 @@ impl<F: Files> Log<F> {
     pub fn shrink(&mut self, mut may_go_on: impl FnMut() -> bool) -> Result<(), LogError> {
         self.remove_spares()?;
         // The anchors point into the files that are about to be removed.
-        self.anchors = Anchors::default();
+        self.anchors = Arc::default();
         if !self.must_overwrite {
             self.begin_segment()?;
         }
@@ -208,7 +206,7 @@ impl<F: Files> Log<F> {
             let (value, bytes) = read_value(&mut self.files, self.segments.iter(), location)?;
             draft.put_again(key, value, bytes);
         }
-        self.append(&draft, oldest.end.max(self.next.oldest_needed))?;
+        self.append(&[&draft], oldest.end.max(self.next.oldest_needed))?;
         self.release_unneeded()
     }
 
@@ -225,6 +223,8 @@ impl<F: Files> Log<F> {
                 Err(_) => self.files.remove(&old.name)?,
             }
         }
+        // This also closes the freed files, which would otherwise keep their disk space.
+        self.deduplicator.refer_to(&self.anchors, self.referable());
         Ok(())
     }
 

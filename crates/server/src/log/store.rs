@@ -2,15 +2,16 @@
 
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
+use std::sync::Arc;
 
-use waypoint_node::{Stored, Write};
+use waypoint_node::Stored;
 
 use super::anchors::Anchors;
-use super::deduplicate::READ_BYTES_MAX;
+use super::batch::{Batch, Prepared};
+use super::deduplicate::Deduplicator;
 use super::files::{BLOCK_BYTES, Files};
-use super::frame::{Draft, Header, Sequence};
+use super::frame::{self, Draft, Header, Sequence};
 use super::index::Index;
-use super::item;
 use super::reclaim::Space;
 use super::recover::{Replay, recover};
 use super::segment::Segment;
@@ -69,9 +70,8 @@ pub struct Log<F> {
     /// salt.
     pub(super) spares: VecDeque<Segment>,
     pub(super) index: Index,
-    pub(super) anchors: Anchors,
-    /// The buffer into which deduplication reads earlier frames for comparison.
-    pub(super) compared: Vec<u8>,
+    pub(super) anchors: Arc<Anchors>,
+    pub(super) deduplicator: Arc<Deduplicator>,
     pub(super) space: Space,
     /// The header of the next frame.
     pub(super) next: Header,
@@ -105,8 +105,8 @@ impl<F: Files> Log<F> {
             segments: segments.into(),
             spares: spares.into(),
             index,
-            anchors: Anchors::default(),
-            compared: vec![0; READ_BYTES_MAX],
+            anchors: Arc::default(),
+            deduplicator: Arc::default(),
             space,
             next: Header { sequence: next, oldest_needed },
             must_overwrite: false,
@@ -121,13 +121,31 @@ impl<F: Files> Log<F> {
         Ok((log, stored))
     }
 
-    /// Stores all of the writes or none.
-    pub fn write_and_sync(&mut self, writes: &[Write]) -> Result<(), LogError> {
-        let mut draft = item::draft_of(writes);
-        let anchors = self.deduplicate(&mut draft);
-        let (segment, values_offset) = self.append(&draft, self.next.oldest_needed)?;
-        self.anchors.note(&anchors, segment, values_offset);
+    /// Stores all of the batches in one frame, or none of them.
+    pub(super) fn commit(&mut self, batches: &[Arc<Batch>]) -> Result<(), LogError> {
+        let mut prepared: Vec<_> =
+            batches.iter().map(|it| it.prepare(&self.deduplicator)).collect();
+        // A segment may have been freed since another thread referred to it.
+        let oldest = self.segments.front().map_or(u64::MAX, |segment| segment.number);
+        let in_full: Vec<Prepared>;
+        if prepared.iter().any(|it| it.draft.refers_before(oldest)) {
+            in_full = batches.iter().map(|batch| batch.prepare_in_full()).collect();
+            prepared = in_full.iter().collect();
+        }
+        let drafts: Vec<_> = prepared.iter().map(|it| &it.draft).collect();
+        let mut offset = self.append(&drafts, self.next.oldest_needed)?;
         self.has_end_marker = false;
+
+        let segment = self.segments.back_mut().expect("it holds the frame");
+        for Prepared { draft, anchors } in prepared {
+            if !anchors.is_empty() && segment.cached.is_none() {
+                // If the file cannot be opened, nothing will refer to it.
+                segment.cached = self.files.open_cached(&segment.name).ok();
+            }
+            self.anchors.note(anchors, segment.number, offset);
+            offset += draft.size_bytes();
+        }
+        self.deduplicator.refer_to(&self.anchors, self.referable());
         Ok(())
     }
 
@@ -147,7 +165,7 @@ impl<F: Files> Log<F> {
     /// torn write.
     pub fn add_end_marker(&mut self) -> Result<(), LogError> {
         if !self.has_end_marker {
-            self.append(&Draft::default(), self.next.oldest_needed)?;
+            self.append(&[], self.next.oldest_needed)?;
             self.has_end_marker = true;
         }
         Ok(())
@@ -158,15 +176,14 @@ impl<F: Files> Log<F> {
         std::mem::take(&mut self.written_bytes)
     }
 
-    /// Writes and syncs one frame. Returns its segment's number, and the offset of its first value
-    /// there.
+    /// Writes and syncs one frame, in the last segment. Returns the offset of its first value.
     pub(super) fn append(
         &mut self,
-        draft: &Draft,
+        drafts: &[&Draft],
         oldest_needed: Sequence,
-    ) -> Result<(u64, usize), LogError> {
-        let mut head = draft.head();
-        let content_bytes = head.len() + draft.parts.iter().map(|part| part.len()).sum::<usize>();
+    ) -> Result<usize, LogError> {
+        let mut head = frame::head(drafts);
+        let content_bytes = head.len() + drafts.iter().map(|it| it.size_bytes()).sum::<usize>();
         let frame_bytes = content_bytes.next_multiple_of(BLOCK_BYTES);
         self.prepare_segment(frame_bytes)?;
         let segment = self.segments.back_mut().expect("one has just been prepared");
@@ -177,7 +194,7 @@ impl<F: Files> Log<F> {
         Header { oldest_needed, ..self.next }.stamp(&mut head, segment.salt);
         let zeros = vec![0; frame_bytes - content_bytes + ahead_bytes];
         let mut parts = vec![head.as_slice()];
-        parts.extend(draft.parts.iter().map(|part| &part[..]));
+        parts.extend(drafts.iter().flat_map(|draft| &draft.parts).map(|part| &part[..]));
         parts.push(&zeros);
         self.must_overwrite = true;
         if let Err(error) = self.files.write(&segment.name, offset, &parts) {
@@ -190,9 +207,10 @@ impl<F: Files> Log<F> {
         self.next = Header { sequence: self.next.sequence.next(), oldest_needed };
         (segment.used_bytes, segment.end) = (end, self.next.sequence);
         segment.size_bytes = segment.size_bytes.max(end + ahead_bytes);
-        self.index.apply(&draft.changes, segment.number, offset + head.len());
+        let changes = drafts.iter().flat_map(|draft| &draft.changes);
+        self.index.apply(changes, segment.number, offset + head.len());
         self.written_bytes += frame_bytes + ahead_bytes;
-        Ok((segment.number, offset + head.len()))
+        Ok(offset + head.len())
     }
 
     /// Begins a new segment if the frame does not fit in the last one. A frame is never split, so a

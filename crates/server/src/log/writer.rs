@@ -12,9 +12,12 @@ use std::time::{Duration, Instant};
 
 use waypoint_node::{Room, Write, WriteNumber};
 
+use super::batch::Batch;
+use super::deduplicate::Deduplicator;
 use super::files::{Files, Progress};
 use super::{Directory, Log, LogError};
 use crate::inbox::{Inbox, Input};
+use crate::pool::Pool;
 use crate::process;
 use crate::usage::Meters;
 
@@ -32,31 +35,49 @@ const MEASURE_INTERVAL: Duration = Duration::from_millis(200);
 /// After this long without a write, the log shrinks to what is live.
 const IDLE_AFTER: Duration = Duration::from_secs(8);
 
-pub(super) struct Batch {
-    pub number: WriteNumber,
-    pub writes: Vec<Write>,
-}
+/// A smaller batch takes less time to prepare than to hand to another thread.
+const HANDED_OVER_BYTES_MIN: usize = 64 << 10;
+/// A node has one thread to prepare batches for each so many of its cores.
+const CORES_PER_PREPARER: usize = 3;
 
 /// A handle to the thread that writes the log. The queue has no bound, because the node accepts no
 /// new work while too much is unsynced.
 pub struct LogWriter {
-    batches: Sender<Batch>,
+    batches: Sender<Arc<Batch>>,
+    preparers: Option<Pool>,
+    deduplicator: Arc<Deduplicator>,
     thread: JoinHandle<()>,
     pub progress: Progress,
 }
 
 impl LogWriter {
-    pub fn start(log: Log<Directory>, inbox: Arc<Inbox>, meters: Arc<Meters>) -> io::Result<Self> {
+    pub fn start(
+        log: Log<Directory>,
+        cores: usize,
+        inbox: Arc<Inbox>,
+        meters: Arc<Meters>,
+    ) -> io::Result<Self> {
         let (batches, queue) = mpsc::channel();
-        let progress = log.files.progress.clone();
-        let run = move || write_or_halt(log, queue, inbox, meters);
-        Ok(LogWriter { batches, thread: process::spawn_critical("log", run)?, progress })
+        let (progress, deduplicator) = (log.files.progress.clone(), log.deduplicator.clone());
+        let threads = cores / CORES_PER_PREPARER;
+        let preparers = (threads > 0).then(|| Pool::new("prepare", threads, 0));
+        let thread = process::spawn_critical("log", || write_or_halt(log, queue, inbox, meters))?;
+        Ok(LogWriter { batches, preparers, deduplicator, thread, progress })
     }
 
     /// Queues a batch of writes. The inbox gets [`Input::Synced`] when the batch is durable.
     pub fn store(&self, number: WriteNumber, writes: Vec<Write>) {
+        let mut batch = Batch::new(number, writes);
+        let preparers =
+            self.preparers.as_ref().filter(|_| batch.size_bytes >= HANDED_OVER_BYTES_MIN);
+        batch.is_handed_over = preparers.is_some();
+        let batch = Arc::new(batch);
         // The thread outlives this sender, or the process has aborted.
-        let _ = self.batches.send(Batch { number, writes });
+        let _ = self.batches.send(batch.clone());
+        if let Some(preparers) = preparers {
+            let deduplicator = self.deduplicator.clone();
+            preparers.run(move || _ = batch.prepare(&deduplicator));
+        }
     }
 
     /// Returns when all that fits on the disk has been written, and the files are closed.
@@ -69,19 +90,21 @@ impl LogWriter {
 /// Returns when the queue is closed.
 pub(super) fn write_or_halt(
     log: Log<impl Files>,
-    queue: Receiver<Batch>,
+    queue: Receiver<Arc<Batch>>,
     inbox: Arc<Inbox>,
     meters: Arc<Meters>,
 ) {
     let now = Instant::now();
     let (room, measured_at, busy_at) = (Room::Plenty, now, now);
-    let writer = Writer { log, queue, inbox, meters, room, measured_at, busy_at };
+    let writer = Writer { log, queue, deferred: None, inbox, meters, room, measured_at, busy_at };
     writer.run().unwrap_or_else(|error| fail(&error));
 }
 
 struct Writer<F> {
     log: Log<F>,
-    queue: Receiver<Batch>,
+    queue: Receiver<Arc<Batch>>,
+    /// A batch that was taken from the queue, and left for the next frame.
+    deferred: Option<Arc<Batch>>,
     inbox: Arc<Inbox>,
     meters: Arc<Meters>,
     /// The state of the disk's free space that was last reported to the node.
@@ -114,13 +137,16 @@ impl<F: Files> Writer<F> {
     /// Waits for a batch that has writes. An empty batch is the node's check for a hung disk, and
     /// is answered here. Such checks do not count as work, because the log would then never be
     /// idle.
-    fn wait_for_writes(&mut self) -> Result<Result<Batch, RecvTimeoutError>, LogError> {
+    fn wait_for_writes(&mut self) -> Result<Result<Arc<Batch>, RecvTimeoutError>, LogError> {
+        if let Some(batch) = self.deferred.take() {
+            return Ok(Ok(batch));
+        }
         let (began, timeout) = (Instant::now(), self.timeout());
         loop {
             match self.queue.recv_timeout(timeout.saturating_sub(began.elapsed())) {
-                Ok(Batch { number, writes }) if writes.is_empty() => {
+                Ok(batch) if batch.writes.is_empty() => {
                     self.log.probe()?;
-                    self.inbox.push(Input::Synced(number));
+                    self.inbox.push(Input::Synced(batch.number));
                 }
                 next => return Ok(next),
             }
@@ -138,35 +164,42 @@ impl<F: Files> Writer<F> {
         }
     }
 
-    fn commit(&mut self, mut batch: Batch) -> Result<(), LogError> {
-        let mut size_bytes: usize = batch.writes.iter().map(Write::size_bytes).sum();
+    /// Commits this batch, and those behind it that need not be waited for.
+    fn commit(&mut self, first: Arc<Batch>) -> Result<(), LogError> {
+        let began = Instant::now();
+        first.prepare(&self.log.deduplicator);
+        let (mut size_bytes, mut batches) = (first.size_bytes, vec![first]);
         while size_bytes < SYNC_BYTES_MAX
             && let Ok(next) = self.queue.try_recv()
         {
-            size_bytes += next.writes.iter().map(Write::size_bytes).sum::<usize>();
-            batch.join(next);
+            if next.awaits_another_thread() {
+                self.deferred = Some(next);
+                break;
+            }
+            size_bytes += next.size_bytes;
+            batches.push(next);
         }
-        let began = Instant::now();
-        match self.log.write_and_sync(&batch.writes) {
-            Err(LogError::Full) => return self.commit_when_there_is_room(batch),
+        match self.log.commit(&batches) {
+            Err(LogError::Full) => return self.commit_when_there_is_room(batches),
             outcome => outcome?,
         }
-        self.report_synced(batch.number);
+        self.report_synced(&batches);
         self.meters.sync_times.lock().record(self.busy_at - began);
         Ok(())
     }
 
-    fn commit_when_there_is_room(&mut self, mut batch: Batch) -> Result<(), LogError> {
+    fn commit_when_there_is_room(&mut self, mut batches: Vec<Arc<Batch>>) -> Result<(), LogError> {
+        batches.extend(self.deferred.take());
         loop {
             unless_full(self.log.make_room())?;
-            match self.log.write_and_sync(&batch.writes) {
+            match self.log.commit(&batches) {
                 Err(LogError::Full) => self.report_room(Room::Full),
                 outcome => break outcome?,
             }
             std::thread::sleep(MEASURE_INTERVAL);
             loop {
                 match self.queue.try_recv() {
-                    Ok(next) => batch.join(next),
+                    Ok(next) => batches.push(next),
                     Err(TryRecvError::Empty) => break,
                     // The node is stopping, and has acknowledged nothing that depends on these
                     // writes.
@@ -174,12 +207,12 @@ impl<F: Files> Writer<F> {
                 }
             }
         }
-        self.report_synced(batch.number);
+        self.report_synced(&batches);
         self.measure_room()
     }
 
-    fn report_synced(&mut self, number: WriteNumber) {
-        self.inbox.push(Input::Synced(number));
+    fn report_synced(&mut self, batches: &[Arc<Batch>]) {
+        self.inbox.push(Input::Synced(batches.last().expect("a commit has a batch").number));
         self.meters.count_sync(self.log.take_written_bytes());
         self.busy_at = Instant::now();
     }
@@ -199,7 +232,7 @@ impl<F: Files> Writer<F> {
 
     /// Shrinks an idle log and adds the end marker. Returns the batch that interrupted this, if
     /// any.
-    fn tidy(&mut self) -> Result<Option<Batch>, LogError> {
+    fn tidy(&mut self) -> Result<Option<Arc<Batch>>, LogError> {
         if self.busy_at.elapsed() < IDLE_AFTER {
             return Ok(None);
         }
@@ -240,13 +273,6 @@ impl<F: Files> Writer<F> {
             ),
         }
         self.inbox.push(Input::Room(room));
-    }
-}
-
-impl Batch {
-    fn join(&mut self, next: Batch) {
-        self.number = next.number;
-        self.writes.extend(next.writes);
     }
 }
 

@@ -4,7 +4,7 @@
 use bytes::Bytes;
 use waypoint_node::{Entry, GroupId, Write};
 
-use super::{Disk, Log, LogError, Model, open};
+use super::{Disk, Log, LogError, Model, batch, open};
 
 const IMAGE_BYTES: usize = 40_000;
 
@@ -14,14 +14,20 @@ fn random_image(model: &mut Model) -> Vec<u8> {
     image
 }
 
-/// Makes it the group's only entry, and gives the bytes that this took.
-fn write(log: &mut Log<Disk>, model: &mut Model, group: u32, image: &[u8]) -> usize {
+/// Makes it the group's only entry.
+fn entry(model: &mut Model, group: u32, image: &[u8]) -> Write {
     let entry = Entry { index: 1, term: 1, data: Bytes::copy_from_slice(image), programs: vec![] };
     let write = Write::Entries { group: GroupId(group), entries: vec![entry] };
     model.stored.apply(write.clone());
-    log.write_and_sync(&[write]).unwrap();
-    let deduplicated = log.index.deduplicated().map(|(_, location)| location.value.size_bytes);
-    deduplicated.last().unwrap_or(image.len())
+    write
+}
+
+/// Writes the group's only entry, and gives the bytes that this took.
+fn write(log: &mut Log<Disk>, model: &mut Model, group: u32, image: &[u8]) -> usize {
+    log.write_and_sync(&[entry(model, group, image)]).unwrap();
+    let mut deduplicated = log.index.deduplicated();
+    let written = deduplicated.find(|(key, _)| key.group() == Some(GroupId(group)));
+    written.map_or(image.len(), |(_, location)| location.value.size_bytes)
 }
 
 #[test]
@@ -62,4 +68,26 @@ fn referenced_bytes_that_are_altered_are_never_copied_as_sound() {
     write(&mut log, &mut model, 0, &image);
     disk.contents().files[0][IMAGE_BYTES / 2] ^= 1;
     assert!(matches!(log.shrink(|| true), Err(LogError::Damaged(_))));
+}
+
+#[test]
+fn every_batch_of_a_frame_can_be_referred_to() {
+    let (disk, mut model) = (Disk::default(), Model::new(0));
+    let (mut log, _) = open(disk, &mut model).unwrap();
+    let images = [(); 2].map(|()| random_image(&mut model));
+    log.commit(&[0, 1].map(|at| batch(vec![entry(&mut model, at, &images[at as usize])]))).unwrap();
+    assert!(write(&mut log, &mut model, 2, &images[1]) < IMAGE_BYTES / 8);
+}
+
+#[test]
+fn a_batch_is_written_in_full_if_the_segment_that_it_refers_to_has_been_freed() {
+    let (disk, mut model) = (Disk::default(), Model::new(0));
+    let (mut log, _) = open(disk.clone(), &mut model).unwrap();
+    let image = random_image(&mut model);
+    write(&mut log, &mut model, 0, &image);
+    let late = batch(vec![entry(&mut model, 1, &image)]);
+    assert!(late.prepare(&log.deduplicator).draft.size_bytes() < IMAGE_BYTES / 8);
+    log.shrink(|| true).unwrap();
+    log.commit(&[late]).unwrap();
+    assert!(open(disk, &mut model).unwrap().1 == model.stored);
 }

@@ -1,18 +1,18 @@
 //! An in-memory file system that injects the worst faults that a real one is allowed to have.
 
-use std::cell::{RefCell, RefMut};
 use std::collections::BTreeMap;
 use std::io::{self, ErrorKind};
-use std::rc::Rc;
+use std::sync::Arc;
 
 use fastrand::Rng;
+use parking_lot::{Mutex, MutexGuard};
 
-use crate::log::files::{BLOCK_BYTES, Files};
+use crate::log::files::{BLOCK_BYTES, CachedFile, Files};
 
 const SECTOR_BYTES: usize = 512;
 
 #[derive(Clone, Default)]
-pub struct Disk(Rc<RefCell<Contents>>);
+pub struct Disk(Arc<Mutex<Contents>>);
 
 #[derive(Default)]
 pub struct Contents {
@@ -32,11 +32,11 @@ pub struct Contents {
 }
 
 impl Disk {
-    pub fn contents(&self) -> RefMut<'_, Contents> {
-        self.0.borrow_mut()
+    pub fn contents(&self) -> MutexGuard<'_, Contents> {
+        self.0.lock()
     }
 
-    fn change(&self) -> io::Result<RefMut<'_, Contents>> {
+    fn change(&self) -> io::Result<MutexGuard<'_, Contents>> {
         let mut contents = self.contents();
         if let Some(left) = &mut contents.changes_left {
             *left = left.checked_sub(1).ok_or(ErrorKind::Other)?;
@@ -90,6 +90,22 @@ fn put(file: &mut Vec<u8>, offset: usize, bytes: &[u8]) {
     file[offset..][..bytes.len()].copy_from_slice(bytes);
 }
 
+struct OpenFile {
+    disk: Disk,
+    file: usize,
+}
+
+impl CachedFile for OpenFile {
+    /// Some blocks are never in the cache.
+    fn read_if_cached(&self, offset: usize, into: &mut [u8]) -> usize {
+        let cached_bytes = into.len().min(offset.next_multiple_of(7 * BLOCK_BYTES) - offset);
+        let disk = self.disk.contents();
+        let bytes = disk.files[self.file].get(offset..offset + cached_bytes).unwrap_or_default();
+        into[..bytes.len()].copy_from_slice(bytes);
+        bytes.len()
+    }
+}
+
 impl Files for Disk {
     fn list(&mut self) -> io::Result<Vec<String>> {
         Ok(self.contents().names.keys().cloned().collect())
@@ -107,10 +123,8 @@ impl Files for Disk {
         Ok(())
     }
 
-    /// Some blocks are never in the cache.
-    fn read_if_cached(&mut self, name: &str, offset: usize, into: &mut [u8]) -> usize {
-        let cached_bytes = into.len().min(offset.next_multiple_of(7 * BLOCK_BYTES) - offset);
-        self.read(name, offset, &mut into[..cached_bytes]).map_or(0, |()| cached_bytes)
+    fn open_cached(&mut self, name: &str) -> io::Result<Arc<dyn CachedFile>> {
+        Ok(Arc::new(OpenFile { disk: self.clone(), file: self.contents().names[name] }))
     }
 
     fn create(&mut self, name: &str, size_bytes: usize) -> io::Result<()> {

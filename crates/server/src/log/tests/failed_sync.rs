@@ -11,7 +11,8 @@ use waypoint_node::WriteNumber;
 use super::disk::Disk;
 use super::model::Model;
 use super::open;
-use crate::log::writer::{Batch, write_or_halt};
+use crate::log::batch::Batch;
+use crate::log::writer::write_or_halt;
 
 const FAILURE: &str = "WAYPOINT_TEST_SYNC_FAILURE";
 
@@ -41,7 +42,7 @@ fn write_one_batch(failure: Option<ErrorKind>) {
     log.write_and_sync(&model.next_batch()).unwrap();
     disk.contents().sync_failure = failure;
     let (batches, queue) = mpsc::channel();
-    batches.send(Batch { number: WriteNumber(1), writes: model.next_batch() }).unwrap();
+    batches.send(Arc::new(Batch::new(WriteNumber(1), model.next_batch()))).unwrap();
     drop(batches);
     write_or_halt(log, queue, Arc::default(), Arc::default());
 }

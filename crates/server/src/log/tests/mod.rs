@@ -7,12 +7,15 @@ mod failed_sync;
 mod model;
 mod pinned;
 
+use std::collections::VecDeque;
 use std::ops::Range;
+use std::sync::Arc;
 
-use waypoint_node::{Room, Stored, Write};
+use waypoint_node::{Room, Stored, Write, WriteNumber};
 
 use self::disk::Disk;
 use self::model::Model;
+use super::batch::Batch;
 use super::files::{BLOCK_BYTES, Files};
 use super::frame::{self, Header, Sequence};
 use super::{Directory, Log, LogError, Space, item};
@@ -21,6 +24,16 @@ const BUDGET_BYTES: usize = 1 << 20;
 
 fn open<F: Files>(files: F, model: &mut Model) -> Result<(Log<F>, Stored), LogError> {
     Log::open(files, Space::with_budget(BUDGET_BYTES), model.random.u64(..))
+}
+
+fn batch(writes: Vec<Write>) -> Arc<Batch> {
+    Arc::new(Batch::new(WriteNumber(1), writes))
+}
+
+impl<F: Files> Log<F> {
+    pub fn write_and_sync(&mut self, writes: &[Write]) -> Result<(), LogError> {
+        self.commit(&[batch(writes.to_vec())])
+    }
 }
 
 /// What the writing thread may do between two batches.
@@ -45,16 +58,27 @@ fn write_batches(log: &mut Log<impl Files>, model: &mut Model, batches: usize) {
 /// Writes until the disk stops answering. Gives every state that may then be found on it.
 fn write_until_the_crash(log: &mut Log<Disk>, disk: &Disk, model: &mut Model) -> Vec<Stored> {
     let (mut possible, mut waiting) = (vec![model.stored.clone()], Vec::new());
+    let mut queued = VecDeque::new();
     loop {
         if model.random.u8(..if waiting.is_empty() { 40 } else { 4 }) == 0 {
             let capacity_bytes = disk.contents().used_bytes() + model.random.usize(..300_000);
             disk.contents().capacity_bytes = model.random.bool().then_some(capacity_bytes);
         }
-        waiting.extend(model.next_batch());
-        possible.push(model.stored.clone());
-        let outcome = match log.write_and_sync(&waiting) {
+        // Other threads may prepare a batch some frames before it is written.
+        while queued.len() < model.random.usize(1..6) {
+            let batch = batch(model.next_batch());
+            if model.random.bool() {
+                batch.prepare(&log.deduplicator);
+            }
+            queued.push_back((batch, model.stored.clone()));
+        }
+        let taken = model.random.usize(1..=queued.len().min(2));
+        let (batches, mut states): (Vec<_>, Vec<_>) = queued.drain(..taken).unzip();
+        waiting.extend(batches);
+        possible.extend(states.pop());
+        let outcome = match log.commit(&waiting) {
             Ok(()) => {
-                (possible, waiting) = (vec![model.stored.clone()], Vec::new());
+                (possible, waiting) = (possible.split_off(possible.len() - 1), Vec::new());
                 upkeep(log, model)
             }
             Err(LogError::Full) => log.make_room(),
@@ -165,7 +189,7 @@ fn nonsense_with_the_right_checksums_causes_no_panic() {
     for seed in 0..20_000 {
         let mut model = Model { data_bytes_max: 20, ..Model::new(seed) };
         let draft = item::draft_of(&model.next_batch());
-        let (mut bytes, random) = (draft.head(), &mut model.random);
+        let (mut bytes, random) = (frame::head(&[&draft]), &mut model.random);
         for _ in 0..random.usize(1..4) {
             let position = random.usize(..bytes.len());
             bytes[position] = [random.u8(..), random.u8(..4), 0xff][random.usize(..3)];

@@ -7,7 +7,7 @@ use waypoint_node::{BlobKey, Entry, GroupId, NodeId, Write};
 
 use crate::data_directory::FORMAT;
 use crate::log::deduplicate::Recipe;
-use crate::log::frame::{Change, Header, Sequence};
+use crate::log::frame::{self, Change, Header, Sequence};
 use crate::log::item::draft_of;
 use crate::log::segment::Segment;
 
@@ -21,7 +21,7 @@ fn frame_with_every_kind_of_value() -> Vec<u8> {
         Write::Checkpoint { group, index: 8, term: 9, data: data(), discards_log: false },
         Write::PutBlob { key: BlobKey::Map, data: data() },
     ]);
-    let mut head = draft.head();
+    let mut head = frame::head(&[&draft]);
     Header { sequence: Sequence(11), oldest_needed: Sequence(10) }.stamp(&mut head, 12);
     [head, draft.parts.concat()].concat()
 }
