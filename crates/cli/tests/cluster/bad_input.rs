@@ -89,11 +89,14 @@ fn a_wrong_token_is_refused() {
 
 #[test]
 fn a_taken_port_is_named() {
-    let cluster = Cluster::stopped(1, 1);
-    let directory = cluster.directory();
-    let configuration = waypoint_config::Cluster::open(&directory).unwrap();
-    let node = configuration.node(NodeId(0)).unwrap();
-    for address in [&node.peer_address, &node.http_address] {
+    // Each port gets a cluster of its own, because a child that another test forks can keep the
+    // first port bound after it has been closed here.
+    for port in 0..2 {
+        let cluster = Cluster::stopped(1, 1);
+        let directory = cluster.directory();
+        let configuration = waypoint_config::Cluster::open(&directory).unwrap();
+        let node = configuration.node(NodeId(0)).unwrap();
+        let address = [&node.peer_address, &node.http_address][port];
         let _squatter = TcpListener::bind(address).unwrap();
         cluster.run(&["serve", text(&directory), "n0"], "").fails(2, address);
         cluster.run(&["cluster", "up", text(&directory)], "").fails(2, address);
