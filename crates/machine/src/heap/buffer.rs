@@ -85,9 +85,22 @@ impl Heap {
     }
 
     /// The plain `bytes` or `bytearray` that holds an object's contents, and the format of its items.
+    /// An `array.array` has both as attributes.
     pub fn storage_of(&self, owner: Value) -> Result<Option<(Value, u8)>> {
         let plain = self.plain(owner)?;
-        Ok(matches!(self.view(&plain)?, View::Bytes(_)).then_some((plain, b'B')))
+        let array = match self.view(&plain)? {
+            View::Bytes(_) => return Ok(Some((plain, b'B'))),
+            View::Instance(it)
+                if self.inherited(it.class, const { Value::name("__exports__") })?.is_some() =>
+            {
+                self.dict(it.attributes)?
+            }
+            _ => return Ok(None),
+        };
+        let bytes = self.lookup_bits(array, const { Value::name("_bytes") });
+        let code = self.lookup_bits(array, const { Value::name("_code") });
+        let code = code.and_then(|code| code.as_short_bytes()?.first().copied());
+        Ok(bytes.filter(|bytes| self.is_byte_array(*bytes)).zip(code))
     }
 
     /// All the bytes of an object that can own a view, and their version.

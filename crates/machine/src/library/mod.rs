@@ -60,10 +60,16 @@ pub(crate) fn is_builtin_in_cpython(module: &str, function: &str) -> bool {
         (module, function),
         ("bisect", "bisect_left" | "bisect_right" | "insort_left" | "insort_right")
             | ("functools", "reduce" | "cmp_to_key")
-            | ("hashlib", "sha256")
+            | ("hashlib", "md5" | "sha1" | "sha224" | "sha256" | "sha384" | "sha512")
+            | ("hashlib", "sha3_224" | "sha3_256" | "sha3_384" | "sha3_512")
+            | (
+                "struct",
+                "calcsize" | "pack" | "pack_into" | "unpack" | "unpack_from" | "iter_unpack"
+            )
             | ("heapq", "heapify" | "heappop" | "heappush" | "heappushpop" | "heapreplace")
             | ("itertools", "tee")
-    )
+    ) || (matches!(module, "binascii" | "cmath" | "unicodedata" | "zlib")
+        && !function.contains('.'))
 }
 
 /// The name of every native, the private ones too, so that a fuzzer misses none.

@@ -1,50 +1,116 @@
-"""SHA-256. A hash's whole state is one `bytes` of at most 103: see hashlib.rs."""
+"""`hashlib`. A hash's whole state is one short `bytes`: see hashlib.rs."""
 
-_absorb = _native("hashlib.absorb")
-_finish = _native("hashlib.finish")
+_advance = _native("hashlib.advance")
+
+# The sizes of a digest and of a block.
+_SIZES = {"md5": (16, 64), "sha1": (20, 64), "sha224": (28, 64), "sha256": (32, 64), "sha384": (48, 128), "sha512": (64, 128),
+          "sha3_224": (28, 144), "sha3_256": (32, 136), "sha3_384": (48, 104), "sha3_512": (64, 72)}
+
+algorithms_guaranteed = {*_SIZES, "blake2b", "blake2s", "shake_128", "shake_256"}
+algorithms_available = set(algorithms_guaranteed)
 
 
 class HASH:
     __module__ = "_hashlib"
 
-    def __init__(self, state):
-        self._state = state
+    def __init__(self, name, state):
+        self._name, self._state = name, state
 
     @property
     def name(self):
-        return "sha256"
+        return self._name
 
     @property
     def digest_size(self):
-        return 32
+        return _SIZES[self._name][0]
 
     @property
     def block_size(self):
-        return 64
+        return _SIZES[self._name][1]
 
     def update(self, data, /):
-        self._state = _absorb(self._state, data)
+        self._state = _advance(self._name, self._state, 0 if data is None else data)
 
     def digest(self):
-        return _finish(self._state)
+        return _advance(self._name, self._state, None)
 
     def hexdigest(self):
-        return _finish(self._state).hex()
+        return _advance(self._name, self._state, None).hex()
 
     def copy(self):
-        return HASH(self._state)
+        return HASH(self._name, self._state)
 
     def __repr__(self):
-        return "<sha256 _hashlib.HASH object>"
+        return f"<{self._name} _hashlib.HASH object>"
+
+
+def md5(string=b"", *, usedforsecurity=True):
+    return HASH("md5", _advance("md5", None, 0 if string is None else string))
+
+
+def sha1(string=b"", *, usedforsecurity=True):
+    return HASH("sha1", _advance("sha1", None, 0 if string is None else string))
+
+
+def sha224(string=b"", *, usedforsecurity=True):
+    return HASH("sha224", _advance("sha224", None, 0 if string is None else string))
 
 
 def sha256(string=b"", *, usedforsecurity=True):
-    return HASH(_absorb(None, string))
+    return HASH("sha256", _advance("sha256", None, 0 if string is None else string))
+
+
+def sha384(string=b"", *, usedforsecurity=True):
+    return HASH("sha384", _advance("sha384", None, 0 if string is None else string))
+
+
+def sha512(string=b"", *, usedforsecurity=True):
+    return HASH("sha512", _advance("sha512", None, 0 if string is None else string))
+
+
+def sha3_224(string=b"", *, usedforsecurity=True):
+    return HASH("sha3_224", _advance("sha3_224", None, 0 if string is None else string))
+
+
+def sha3_256(string=b"", *, usedforsecurity=True):
+    return HASH("sha3_256", _advance("sha3_256", None, 0 if string is None else string))
+
+
+def sha3_384(string=b"", *, usedforsecurity=True):
+    return HASH("sha3_384", _advance("sha3_384", None, 0 if string is None else string))
+
+
+def sha3_512(string=b"", *, usedforsecurity=True):
+    return HASH("sha3_512", _advance("sha3_512", None, 0 if string is None else string))
 
 
 def new(name, data=b"", *, usedforsecurity=True):
     if not isinstance(name, str):
         raise TypeError("name must be a string")
-    if name not in ("sha256", "SHA256"):
-        _unsupported(f"the hash {name!r}")
-    return sha256(data)
+    known = name.lower().replace("sha3-", "sha3_").replace("sha-", "sha")
+    if known not in _SIZES:
+        if known.startswith(("blake", "sha", "ripemd", "rmd", "sm3", "md", "ssl3", "whirlpool")):
+            _unsupported(f"the hash {name!r}")
+        raise ValueError(f"unsupported hash type {name}")
+    made = HASH(known, None)
+    made.update(data)
+    return made
+
+
+def pbkdf2_hmac(hash_name, password, salt, iterations, dklen=None):
+    empty, password = new(hash_name), b"" + password
+    name, size = empty.name, empty.digest_size
+    dklen = size if dklen is None else dklen
+    if iterations < 1 or dklen < 1:
+        raise ValueError("iteration value and key length must be greater than 0.")
+    key = (new(name, password).digest() if len(password) > empty.block_size else password).ljust(empty.block_size, b"\0")
+    inner, outer = [_advance(name, None, bytes([byte ^ pad for byte in key])) for pad in (0x36, 0x5C)]
+    blocks = []
+    for number in range(-(-dklen // size)):
+        digest, total = b"" + salt + (number + 1).to_bytes(4, "big"), 0
+        for _ in range(iterations):
+            digest = _advance(name, _advance(name, inner, digest), None)
+            digest = _advance(name, _advance(name, outer, digest), None)
+            total ^= int.from_bytes(digest, "big")
+        blocks.append(total.to_bytes(size, "big"))
+    return b"".join(blocks)[:dklen]

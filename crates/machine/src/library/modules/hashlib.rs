@@ -1,99 +1,82 @@
-//! SHA-256, with its running state as `bytes`, so that a hash in progress hops like any other data.
+//! Hash functions, each with its running state as `bytes`, so that a hash in progress hops like any other data.
+//!
+//! That state is what the RustCrypto crates serialize, less its trailing zeros. It is part of an image, so a
+//! test pins it.
 
-use sha2::block_api::compress256;
+use sha2::Digest;
+use sha2::digest::common::hazmat::{SerializableState, SerializedState};
 
 use crate::error::{Result, fault, type_error};
-use crate::heap::{Heap, View};
+use crate::heap::View;
 use crate::library::{Args, Native};
 use crate::machine::Machine;
 use crate::value::Value;
 
-const BLOCK_BYTES: usize = 64;
-const FUEL_PER_BLOCK: usize = 16;
-/// From FIPS 180-4, section 5.3.3.
-const INITIAL_WORDS: [u32; 8] = [
-    0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19,
-];
+const FUEL_PER_CALL: usize = 16;
+const BYTES_PER_FUEL: usize = 4;
 
-pub const NATIVES: &[Native] =
-    &[Native::function("hashlib.absorb", absorb), Native::function("hashlib.finish", finish)];
+pub const NATIVES: &[Native] = &[Native::function("hashlib.advance", advance)];
 
-/// As bytes: the words, the length, and the part of a block that is pending; all big-endian.
-struct State {
-    words: [u32; 8],
-    length_bytes: u64,
-    block: [u8; BLOCK_BYTES],
-}
-
-/// `absorb(state, data)`: the next state. The first is `None`.
-fn absorb(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
-    let [state, data] = args.exactly()?;
+/// `advance(name, state, data)`: the next state, or with `None` for the data, the digest. The first state is `None`.
+fn advance(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [name, state, data] = args.exactly()?;
     let heap = &mut machine.heap;
-    let mut state = State::of(heap, state)?;
+    let state = (!state.is_none()).then(|| heap.buffer(state)).transpose()?;
     let data = match heap.plain_view(&data)? {
+        View::None => None,
         View::Str(_) => return Err(type_error("Strings must be encoded before hashing")),
-        _ => heap.buffer(data)?,
+        _ => Some(heap.buffer(data)?),
     };
-    heap.charge(data.len().div_ceil(BLOCK_BYTES) * FUEL_PER_BLOCK)?;
-    state.absorb(data);
-    let mut bytes = state.words_as_bytes();
-    bytes.extend(state.length_bytes.to_be_bytes());
-    bytes.extend(&state.block[..state.pending_bytes()]);
+    let (run, slowness): (Run, usize) = match heap.str(&name)? {
+        "md5" => (run::<md5::Md5>, 2),
+        "sha1" => (run::<sha1::Sha1>, 1),
+        "sha224" => (run::<sha2::Sha224>, 1),
+        "sha256" => (run::<sha2::Sha256>, 1),
+        "sha384" => (run::<sha2::Sha384>, 2),
+        "sha512" => (run::<sha2::Sha512>, 2),
+        "sha3_224" => (run::<sha3::Sha3_224>, 4),
+        "sha3_256" => (run::<sha3::Sha3_256>, 4),
+        "sha3_384" => (run::<sha3::Sha3_384>, 4),
+        "sha3_512" => (run::<sha3::Sha3_512>, 4),
+        _ => return Err(args.error("needs the name of a hash function")),
+    };
+    heap.charge(slowness * (FUEL_PER_CALL + data.map_or(0, <[u8]>::len) / BYTES_PER_FUEL))?;
+    let bytes = run(state, data).ok_or_else(|| fault("the state of a hash was damaged"))?;
     heap.new_bytes(bytes)
 }
 
-/// `finish(state)`: the digest.
-fn finish(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
-    let [state] = args.exactly()?;
-    let mut state = State::of(&machine.heap, state)?;
-    machine.heap.charge(2 * FUEL_PER_BLOCK)?;
-    let length_bits = state.length_bytes.wrapping_mul(8).to_be_bytes();
-    state.absorb(&[0x80]);
-    let zeros = (2 * BLOCK_BYTES - length_bits.len() - state.pending_bytes()) % BLOCK_BYTES;
-    state.absorb(&[0; BLOCK_BYTES][..zeros]);
-    state.absorb(&length_bits);
-    machine.heap.new_bytes(state.words_as_bytes())
+type Run = fn(Option<&[u8]>, Option<&[u8]>) -> Option<Vec<u8>>;
+
+fn run<H: Digest + SerializableState>(
+    state: Option<&[u8]>,
+    data: Option<&[u8]>,
+) -> Option<Vec<u8>> {
+    let mut hash = H::new();
+    if let Some(state) = state {
+        let mut whole = SerializedState::<H>::default();
+        whole.get_mut(..state.len())?.copy_from_slice(state);
+        hash = H::deserialize(&whole).ok()?;
+    }
+    let Some(data) = data else { return Some(hash.finalize().to_vec()) };
+    hash.update(data);
+    let state = hash.serialize();
+    Some(state[..state.iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 1)].to_vec())
 }
 
-impl State {
-    fn of(heap: &Heap, value: Value) -> Result<State> {
-        let state = match heap.view(&value)? {
-            View::None => {
-                Some(State { words: INITIAL_WORDS, length_bytes: 0, block: [0; BLOCK_BYTES] })
-            }
-            View::Bytes(bytes) => State::parse(bytes),
-            _ => None,
-        };
-        state.ok_or_else(|| fault("the state of a hash was damaged"))
-    }
+#[cfg(test)]
+mod tests {
+    use super::*;
 
-    fn parse(bytes: &[u8]) -> Option<State> {
-        let (words, rest) = bytes.split_first_chunk::<32>()?;
-        let (length, pending) = rest.split_first_chunk::<8>()?;
-        let words = std::array::from_fn(|each| u32::from_be_bytes(words.as_chunks().0[each]));
-        let mut block = [0; BLOCK_BYTES];
-        block.get_mut(..pending.len())?.copy_from_slice(pending);
-        Some(State { words, length_bytes: u64::from_be_bytes(*length), block })
-    }
-
-    fn pending_bytes(&self) -> usize {
-        (self.length_bytes % BLOCK_BYTES as u64) as usize
-    }
-
-    fn words_as_bytes(&self) -> Vec<u8> {
-        self.words.iter().flat_map(|word| word.to_be_bytes()).collect()
-    }
-
-    fn absorb(&mut self, data: &[u8]) {
-        let pending = self.pending_bytes();
-        self.length_bytes = self.length_bytes.wrapping_add(data.len() as u64);
-        let (head, rest) = data.split_at(data.len().min(BLOCK_BYTES - pending));
-        self.block[pending..][..head.len()].copy_from_slice(head);
-        if pending + head.len() == BLOCK_BYTES {
-            let (blocks, tail) = rest.as_chunks();
-            compress256(&mut self.words, &[self.block]);
-            compress256(&mut self.words, blocks);
-            self.block[..tail.len()].copy_from_slice(tail);
-        }
+    #[test]
+    fn the_states_that_images_hold_are_as_pinned() {
+        let all: [Run; 5] = [
+            run::<md5::Md5>,
+            run::<sha1::Sha1>,
+            run::<sha2::Sha256>,
+            run::<sha2::Sha512>,
+            run::<sha3::Sha3_256>,
+        ];
+        let states = all.map(|run| run(None, Some(&[7; 300])).unwrap()).concat();
+        assert_eq!(twox_hash::XxHash3_64::oneshot(&states), 10255416022270587286);
     }
 }

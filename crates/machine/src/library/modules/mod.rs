@@ -1,15 +1,21 @@
 //! The modules that a program can import. Each is written in the agent language, over natives.
 
+mod binary;
 mod collections;
 mod hashlib;
 pub mod json;
 mod records;
+mod unicodedata;
 
 pub use collections::ring::next_of_deque;
 
 use super::Native;
 
 pub const NATIVES: &[&[Native]] = &[
+    binary::binascii::NATIVES,
+    binary::structs::NATIVES,
+    binary::zlib::NATIVES,
+    unicodedata::NATIVES,
     hashlib::NATIVES,
     json::NATIVES,
     records::NATIVES,
@@ -34,6 +40,12 @@ pub fn source(name: &str) -> Option<&'static str> {
         "copy" => include_str!("copy.py"),
         "dataclasses" => include_str!("dataclasses.py"),
         "typing" => concat!(include_str!("typing/hints.py"), include_str!("typing/classes.py")),
+        "array" => include_str!("binary/array.py"),
+        "binascii" => include_str!("binary/binascii.py"),
+        "struct" => include_str!("binary/struct.py"),
+        "zlib" => include_str!("binary/zlib.py"),
+        "cmath" => include_str!("cmath.py"),
+        "unicodedata" => include_str!("unicodedata.py"),
         "hashlib" => include_str!("hashlib.py"),
         "json" => include_str!("json/json.py"),
         "math" => super::number::math::SOURCE,

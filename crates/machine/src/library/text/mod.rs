@@ -10,6 +10,7 @@ mod bytes;
 mod case;
 mod codec;
 mod convert;
+mod encoding;
 mod exception;
 mod format;
 mod kind;

@@ -1,0 +1,98 @@
+//! The natives of `zlib`. They use zlib itself, built into the binary, so the bytes are CPython's at every place.
+//!
+//! zlib's state cannot be saved, so each call handles a whole stream from its start.
+
+use flate2::{Compress, Compression, Decompress, FlushCompress, FlushDecompress, Status};
+
+use super::module_error;
+use crate::error::{Result, fault};
+use crate::library::{Args, Native};
+use crate::machine::Machine;
+use crate::value::Value;
+
+pub const NATIVES: &[Native] =
+    &[Native::function("zlib.deflate", deflate), Native::function("zlib.inflate", inflate)];
+
+/// Setting up a stream clears tables of some hundreds of kilobytes.
+const DEFLATE_FUEL: usize = 8000;
+const INFLATE_FUEL: usize = 500;
+/// By level. The higher ones search much further for a match, on the worst input.
+const DEFLATE_FUEL_PER_BYTE: [usize; 10] = [1, 4, 4, 6, 6, 8, 16, 24, 64, 160];
+const OUTPUT_STEP_BYTES: usize = 16 << 10;
+
+enum Wrapper {
+    None,
+    Zlib,
+    Gzip,
+}
+
+fn window(args: Args<'_>, bits: Value) -> Result<(Wrapper, u8)> {
+    match bits.as_int() {
+        Some(bits @ -15..=-9) => Ok((Wrapper::None, -bits as u8)),
+        Some(bits @ 9..=15) => Ok((Wrapper::Zlib, bits as u8)),
+        Some(bits @ 25..=31) => Ok((Wrapper::Gzip, bits as u8 - 16)),
+        _ => Err(args.error("needs the size of a window")),
+    }
+}
+
+/// `deflate(data, level, wbits)`
+fn deflate(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [data, level, bits] = args.exactly()?;
+    let Some(level @ 0..=9) = level.as_int() else { return Err(args.error("needs a level")) };
+    let heap = &mut machine.heap;
+    let bytes = heap.buffer(data)?;
+    heap.charge(DEFLATE_FUEL + bytes.len() * DEFLATE_FUEL_PER_BYTE[level as usize])?;
+    let room = bytes.len() + bytes.len() / 4 + 64;
+    heap.reserve_scratch(room)?;
+    let level = Compression::new(level as u32);
+    let mut stream = match window(args, bits)? {
+        (Wrapper::Gzip, bits) => Compress::new_gzip(level, bits),
+        (wrapper, bits) => {
+            Compress::new_with_window_bits(level, matches!(wrapper, Wrapper::Zlib), bits)
+        }
+    };
+    let mut out = Vec::with_capacity(room);
+    match stream.compress_vec(bytes, &mut out, FlushCompress::Finish) {
+        Ok(Status::StreamEnd) => heap.new_bytes(out.into_boxed_slice()),
+        _ => Err(fault("zlib could not compress")),
+    }
+}
+
+/// `inflate(error, data, wbits)`: the output so far, and how much input the stream took, or `None` if it
+/// has not ended.
+fn inflate(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [error, data, bits] = args.exactly()?;
+    let heap = &machine.heap;
+    let bytes = heap.buffer(data)?;
+    heap.charge(INFLATE_FUEL + bytes.len() * 2)?;
+    let mut stream = match window(args, bits)? {
+        (Wrapper::Gzip, bits) => Decompress::new_gzip(bits),
+        (wrapper, bits) => Decompress::new_with_window_bits(matches!(wrapper, Wrapper::Zlib), bits),
+    };
+    let (mut out, mut step) = (Vec::new(), vec![0; OUTPUT_STEP_BYTES]);
+    let taken = loop {
+        let status = stream.decompress(
+            &bytes[stream.total_in() as usize..],
+            &mut step,
+            FlushDecompress::None,
+        );
+        let made = stream.total_out() as usize - out.len();
+        heap.reserve(out.len() + made)?;
+        heap.charge(made / 4)?;
+        out.extend_from_slice(&step[..made]);
+        match status {
+            Ok(Status::StreamEnd) => break Value::count(stream.total_in() as usize),
+            Ok(_) if made < step.len() => break Value::NONE,
+            Ok(_) => {}
+            Err(problem) => {
+                let problem = format!(
+                    "Error -3 while decompressing data: {}",
+                    problem.message().unwrap_or("invalid input data")
+                );
+                return Err(module_error(machine, error, &problem));
+            }
+        }
+    };
+    let out = machine.heap.new_bytes(out.into_boxed_slice())?;
+    machine.heap.new_tuple([out, taken])
+}
