@@ -86,7 +86,7 @@ def test_a_budget_applies(cluster):
 
 @pytest.mark.parametrize(
     "source, words",
-    [("import os\n", "the module `os`"), ("def main(:\n", "agent.py:1"), ("", "has no `main`")],
+    [("import os\nos.listdir()\n", "`os.listdir`"), ("def main(:\n", "agent.py:1"), ("", "has no `main`")],
 )
 def test_a_program_that_cannot_start_says_why(cluster, source, words):
     with pytest.raises(Invalid, match=words):

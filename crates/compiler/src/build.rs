@@ -21,7 +21,7 @@ use waypoint_machine::{
 use crate::imports::Import;
 use crate::load::{COMPILED_PRELUDE, Loader, with_deep_stack};
 use crate::unit::{Compiled, package_of, parent_of};
-use crate::{Diagnostics, Sources, standard};
+use crate::{Diagnostics, Sources, generated, standard};
 
 /// What each module of the library adds to the budget, so that a program's small one cannot break it.
 const LIBRARY_BUDGET: Budget = Budget { fuel: 5_000_000, memory_bytes: 1 << 20 };
@@ -31,6 +31,8 @@ const ATTEMPTS_MAX: usize = 8;
 const ALWAYS_IMPORTED_EARLY: [&str; 3] = ["warnings", "linecache", "copyreg"];
 /// A module that mentions one of these may compute the names that it imports.
 const COMPUTED_IMPORTS: [&str; 2] = ["__import__", "import_module"];
+/// A program that mentions one of these keeps a list of all its classes.
+const USES_OF_SUBCLASSES: [&str; 3] = ["__subclasses__", "singledispatch", "singledispatchmethod"];
 
 static PRELUDE: LazyLock<Vec<Module>> = LazyLock::new(|| {
     let build = || -> Result<_, BuildError> {
@@ -64,8 +66,8 @@ pub enum BuildError {
     /// The machine refused a module's code, or could not freeze its values.
     #[error(transparent)]
     Module(#[from] ModuleError),
-    #[error("the program needs more than {} modules", MODULES_MAX / 2)]
-    TooManyModules,
+    #[error("{0}")]
+    TooLarge(String),
     #[error("cannot start the compiler's thread: {0}")]
     Thread(std::io::Error),
 }
@@ -93,7 +95,11 @@ pub fn build_library_only(sources: &Sources, budget: Budget) -> Result<Vec<Modul
         for compiled in &whole.added[1..] {
             builder.add(compiled.clone())?;
         }
-        for unit in whole.added.iter().map(|it| &it.unit).filter(|it| it.origin != Origin::Program)
+        for unit in whole
+            .added
+            .iter()
+            .map(|it| &it.unit)
+            .filter(|it| it.origin != Origin::Program && it.file != "<string>")
         {
             builder
                 .call(&mut loader, "_import", &[&unit.name])?
@@ -127,7 +133,7 @@ impl Builder {
             builder.run(loader)?.map_err(|failure| builder.failed(failure))?;
             match builder.import_early(loader, &left_to_agents)? {
                 Some(module) => left_to_agents.insert(module),
-                None => return builder.note_installed(loader).map(|()| builder),
+                None => return builder.finish(loader).map(|()| builder),
             };
         }
     }
@@ -165,7 +171,10 @@ impl Builder {
 
     fn add(&mut self, compiled: Rc<Compiled>) -> Result<(), BuildError> {
         if self.added.len() == MODULES_MAX / 2 {
-            return Err(BuildError::TooManyModules);
+            return Err(BuildError::TooLarge(format!(
+                "the program needs over {} modules",
+                MODULES_MAX / 2
+            )));
         }
         if compiled.unit.origin != Origin::Program {
             self.machine.extend_budget(LIBRARY_BUDGET);
@@ -198,9 +207,9 @@ impl Builder {
                 return Ok(None);
             }
             for (module, is_named) in wanted {
-                let is_library = standard::owns(&module);
+                let is_library = standard::owns(&module) || module.starts_with('<');
                 let may_run = is_library || is_named && left_to_agents.len() < ATTEMPTS_MAX;
-                if !loader.is_installed(&module) && !module.contains('.') {
+                if !is_library && !loader.is_installed(&module) && !module.contains('.') {
                     // This notes that it is absent.
                     self.call(loader, "_import_early", &[&module])?
                         .map_err(|it| self.failed(it))?;
@@ -251,7 +260,8 @@ impl Builder {
         let mentioned: BTreeSet<&str> = self.own_modules().flat_map(Compiled::words).collect();
         let (mut wanted, mut packages) = (VecDeque::new(), BTreeSet::new());
         for compiled in &self.added {
-            let has_run = self.machine.has_run(&compiled.unit.name);
+            let name = &compiled.unit.name;
+            let has_run = self.machine.has_run(name) || name.starts_with('<');
             let can_be_reached = |import: &&Import| match &import.function {
                 None => !has_run,
                 Some(_) if compiled.unit.origin == Origin::Program => true,
@@ -268,6 +278,16 @@ impl Builder {
             if computes_imports(compiled) {
                 packages.insert(package_of(&compiled.unit.name));
             }
+            if reads_data(compiled) {
+                // It may read its own package's files, or those of one that it names.
+                let named = BTreeSet::from_iter(compiled.words().chain([&**name]).map(package_of));
+                for package in named.into_iter().filter(|it| loader.is_package(it)) {
+                    wanted.extend([
+                        (package.to_owned(), true),
+                        (generated::data_module(package), true),
+                    ]);
+                }
+            }
         }
         // A package that computes the names that it imports can need any of its modules.
         let mut inside: Vec<String> = packages.into_iter().map(str::to_owned).collect();
@@ -283,6 +303,15 @@ impl Builder {
         wanted
     }
 
+    fn finish(&mut self, loader: &mut Loader) -> Result<(), BuildError> {
+        self.machine.extend_budget(LIBRARY_BUDGET);
+        if !self.own_modules().flat_map(Compiled::words).any(|it| USES_OF_SUBCLASSES.contains(&it))
+        {
+            self.call(loader, "_forget_classes", &[])?.map_err(|it| self.failed(it))?;
+        }
+        self.note_installed(loader)
+    }
+
     /// Lets an agent tell a module that is not installed from one that did not ship.
     fn note_installed(&mut self, loader: &mut Loader) -> Result<(), BuildError> {
         let packages = self.added.iter().filter(|it| it.defines.contains("__path__"));
@@ -293,7 +322,6 @@ impl Builder {
             missing.retain(|child| !self.has(format!("{package}.{child}").trim_start_matches('.')));
             let arguments =
                 Vec::from_iter(std::iter::once(&package).chain(&missing).map(String::as_str));
-            self.machine.extend_budget(LIBRARY_BUDGET);
             self.call(loader, "_note_installed", &arguments)?.map_err(|it| self.failed(it))?;
         }
         Ok(())
@@ -303,6 +331,11 @@ impl Builder {
 fn computes_imports(compiled: &Compiled) -> bool {
     compiled.unit.origin == Origin::Program
         && compiled.words().any(|it| COMPUTED_IMPORTS.contains(&it))
+}
+
+fn reads_data(compiled: &Compiled) -> bool {
+    let is_reader = |import: &Import| matches!(&*import.module, "importlib.resources" | "pkgutil");
+    compiled.unit.origin == Origin::Program && compiled.imports.iter().any(is_reader)
 }
 
 fn failure(stop: Stop) -> Box<Failure> {

@@ -25,21 +25,15 @@ const CPYTHON: &str = "\
 
 /// The prelude defines these, so that a program can mention them. Calling one is `Unsupported`.
 pub fn is_refused(name: &str) -> bool {
-    "open input breakpoint help eval exec compile locals aiter anext"
-        .split(' ')
-        .any(|it| it == name)
+    "open input breakpoint help aiter anext".split(' ').any(|it| it == name)
 }
 
 /// If CPython has this builtin, what to do without it.
 pub fn remedy_for_missing(name: &str) -> Option<&'static str> {
     CPYTHON.split(' ').any(|builtin| builtin == name).then_some(match name {
-        "eval" | "exec" | "compile" => {
-            "all of a program's code is fixed when it is built: write a function, or use `json.loads`"
-        }
         "open" | "input" => {
             "an agent cannot reach its host: pass data as arguments, or keep it in a table"
         }
-        "locals" => "keep the values in a dict of your own",
         _ => "the language reference lists the builtins that there are",
     })
 }

@@ -16,6 +16,7 @@ mod builtins;
 mod check;
 mod diagnostic;
 mod generate;
+mod generated;
 mod imports;
 mod load;
 mod markers;

@@ -9,8 +9,8 @@ use waypoint_machine::bytecode::Origin;
 
 use crate::diagnostic::Reporter;
 use crate::sources::{Located, Location};
-use crate::unit::{self, Compiled, File, package_of};
-use crate::{BuildError, Sources, standard};
+use crate::unit::{self, Compiled, File, Mode, package_of};
+use crate::{BuildError, Sources, generated, standard};
 
 /// Enough to walk and to free the deepest tree that a file can hold. It is only address space
 /// until it is touched.
@@ -20,7 +20,16 @@ const STACK_BYTES: usize = 256 << 20;
 pub static COMPILED_PRELUDE: LazyLock<Compiled> = LazyLock::new(|| {
     let (module, origin) = ("builtins", Origin::Library);
     let (name, source, is_package, prelude) = ("builtins.py", PRELUDE, false, None);
-    let file = File { module, own_name: module, name, source, origin, is_package, prelude };
+    let file = File {
+        module,
+        own_name: module,
+        name,
+        source,
+        origin,
+        is_package,
+        mode: Mode::Module,
+        prelude,
+    };
     unit::compile(&file).unwrap_or_else(|error| panic!("the prelude does not compile: {error}"))
 });
 
@@ -76,6 +85,11 @@ impl<'a> Loader<'a> {
         }
     }
 
+    /// Whether it is a package of the program's that has an `__init__.py`.
+    pub fn is_package(&self, module: &str) -> bool {
+        !standard::owns(module) && matches!(self.sources.locate(module), Some(Located::Package(_)))
+    }
+
     /// Whether the module is in the program's own directory.
     pub fn is_own(&self, module: &str) -> bool {
         let located = self.sources.locate(module).filter(|_| !standard::owns(module));
@@ -88,8 +102,11 @@ impl<'a> Loader<'a> {
     }
 
     fn compile(&self, module: &str) -> Result<Option<Compiled>, BuildError> {
+        if module.starts_with('<') {
+            return generated::compile(module, self.sources);
+        }
         let directory = module.replace('.', "/");
-        let generated = |source: &str, origin, is_package| {
+        let from_text = |source: &str, origin, is_package| {
             let name = directory.clone() + if is_package { "/__init__.py" } else { ".py" };
             unit::compile(&File { origin, is_package, ..file(module, &name, source) })
         };
@@ -99,16 +116,16 @@ impl<'a> Loader<'a> {
         };
         if standard::owns(module) {
             let bundled = standard::find(module);
-            return bundled.map(|it| generated(&it.source, it.origin, it.is_package)).transpose();
+            return bundled.map(|it| from_text(&it.source, it.origin, it.is_package)).transpose();
         }
         Ok(Some(match self.sources.locate(module) {
             None => return Ok(None),
             Some(Located::File(at)) => from_file(at, false)?,
             Some(Located::Package(at)) => from_file(at.join("__init__.py"), true)?,
-            Some(Located::Namespace(_)) => generated("", Origin::Program, true)?,
+            Some(Located::Namespace(_)) => from_text("", Origin::Program, true)?,
             Some(Located::Extension) if self.is_optional(module) => return Ok(None),
             Some(Located::Extension) => {
-                generated("_unsupported(f'the C extension `{__name__}`')", Origin::Library, false)?
+                from_text("_unsupported(f'the C extension `{__name__}`')", Origin::Library, false)?
             }
         }))
     }
@@ -139,7 +156,16 @@ impl<'a> Loader<'a> {
     }
 }
 
-fn file<'a>(module: &'a str, name: &'a str, source: &'a str) -> File<'a> {
+pub fn file<'a>(module: &'a str, name: &'a str, source: &'a str) -> File<'a> {
     let (origin, prelude) = (Origin::Program, Some(&COMPILED_PRELUDE.defines));
-    File { module, own_name: module, name, source, origin, is_package: false, prelude }
+    File {
+        module,
+        own_name: module,
+        name,
+        source,
+        origin,
+        is_package: false,
+        mode: Mode::Module,
+        prelude,
+    }
 }

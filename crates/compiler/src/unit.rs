@@ -26,14 +26,30 @@ pub struct File<'a> {
     pub source: &'a str,
     pub origin: Origin,
     pub is_package: bool,
+    pub mode: Mode,
     /// The prelude's globals, or `None` for the prelude itself.
     pub prelude: Option<&'a BTreeSet<String>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Mode {
+    Module,
+    /// Its top level takes the mappings in which its global and its local names are kept.
+    Exec,
+    /// The same for one expression, whose value it returns.
+    Eval,
 }
 
 impl File<'_> {
     /// Its `__package__`.
     pub fn package(&self) -> &str {
-        if self.is_package { self.module } else { parent_of(self.module) }
+        if self.mode != Mode::Module {
+            ""
+        } else if self.is_package {
+            self.module
+        } else {
+            parent_of(self.module)
+        }
     }
 }
 

@@ -79,7 +79,7 @@ fn what_would_differ_from_cpython_is_unsupported() {
     for (main, construct) in [
         ("from typing import ClassVar as Shared", "another name for `ClassVar`"),
         ("import dataclasses\nSeed = dataclasses.InitVar[int]", "another name for `InitVar`"),
-        ("import functools\nfunctools.singledispatch", "`functools.singledispatch`"),
+        ("import sys\nsys.getrefcount", "`sys.getrefcount`"),
         ("[*range(70), None].sort()", "64 or more items"),
         ("{range(10**20)}", "a range beyond 64 bits as a key"),
         ("import json\njson.loads('[NaN]') == json.loads('[NaN]')", "the identity of a NaN"),

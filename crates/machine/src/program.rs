@@ -173,7 +173,7 @@ impl Program {
             let is_builtin = match module {
                 ModuleId::PRELUDE => !code.qualified_name.contains(['_', '.', '<']),
                 _ => {
-                    unit.origin == Origin::Library
+                    unit.origin != Origin::Program
                         && crate::library::is_builtin_in_cpython(&unit.name, &code.qualified_name)
                 }
             };

@@ -4,7 +4,8 @@ use ruff_python_ast::{self as ast, Decorator, Stmt};
 use waypoint_machine::bytecode::{Code, Constant, Op, Parameters};
 
 use super::{Frame, Generator};
-use crate::scope::{CLASS_CELL, ScopeId, Variable};
+use crate::scope::{CLASS_CELL, GLOBALS, ScopeId, Variable};
+use crate::unit::Mode;
 
 pub fn docstring(body: &[Stmt]) -> Option<String> {
     Some(body.first()?.as_expr_stmt()?.value.as_string_literal_expr()?.value.to_string())
@@ -139,6 +140,12 @@ impl<'a> Generator<'a, '_> {
             self.unit.codes.push(code);
         }
         self.emit(Op::MakeFunction(self.code_indices[&scope]));
+        if self.file.mode != Mode::Module {
+            self.builtin("_in_module");
+            self.emit(Op::Swap(1));
+            self.load_mapping(GLOBALS);
+            self.emit(Op::Call(2));
+        }
     }
 
     fn code(

@@ -24,13 +24,13 @@ mod target;
 use std::collections::HashMap;
 
 use ruff_python_ast::Stmt;
-use ruff_text_size::Ranged;
-use waypoint_machine::bytecode::{Code, Constant, OTHER_GLOBALS, Op, Origin, Unit};
+use ruff_text_size::{Ranged, TextRange};
+use waypoint_machine::bytecode::{Code, Constant, OTHER_GLOBALS, Op, Origin, Parameters, Unit};
 
 use crate::diagnostic::Reporter;
 use crate::scope::{self, Scope, ScopeId, Scopes, Variable};
 use crate::subset::Gaps;
-use crate::unit::File;
+use crate::unit::{File, Mode};
 use assembler::{Assembler, Label};
 use block::Block;
 
@@ -66,8 +66,14 @@ pub fn unit<'a>(
         is_too_large: false,
         frame: Frame::new(scopes, scope::MODULE, 1),
     };
-    generator.top_level(body);
-    generator.unit.codes[0] = generator.frame.finish(scopes);
+    let positional = if file.mode == Mode::Module { 0 } else { 2 };
+    if file.mode == Mode::Module {
+        generator.top_level(body)
+    } else {
+        generator.evaluated(body)
+    }
+    let parameters = Parameters { positional, ..Parameters::default() };
+    generator.unit.codes[0] = Code { parameters, ..generator.frame.finish(scopes) };
     generator.unit.globals.push(OTHER_GLOBALS.to_owned());
     generator.unit
 }
@@ -134,6 +140,25 @@ impl<'a> Generator<'a, '_> {
         }
         self.begin_annotations();
         self.body(body);
+        self.return_none();
+    }
+
+    /// The top level of code for `eval` or `exec`.
+    fn evaluated(&mut self, body: &'a [Stmt]) {
+        self.make_cells();
+        match (self.file.mode, body) {
+            (Mode::Eval, [Stmt::Expr(only)]) if self.gaps.is_empty() => {
+                self.expression(&only.value);
+                return self.emit(Op::Return);
+            }
+            (Mode::Eval, _) if self.gaps.is_empty() => {
+                self.reporter.syntax_error(TextRange::default(), "invalid syntax", "")
+            }
+            _ => {
+                self.begin_annotations();
+                self.body(body);
+            }
+        }
         self.return_none();
     }
 

@@ -7,6 +7,7 @@ use waypoint_machine::{is_builtin, is_public};
 use super::Generator;
 use crate::builtins;
 use crate::scope::{self, Home, ScopeKind, Variable};
+use crate::unit::Mode;
 
 /// The slot of a class body's frame that holds its namespace.
 const NAMESPACE: u32 = 0;
@@ -118,7 +119,8 @@ impl Generator<'_, '_> {
     pub fn load_global(&mut self, name: &str) {
         if name == "__debug__" {
             self.push(Constant::Bool(true));
-        } else if !self.defines(name)
+        } else if self.file.mode == Mode::Module
+            && !self.defines(name)
             && self.is_builtin(name)
             && !(self.scopes.shadows_builtins && is_public(name) && self.file.prelude.is_some())
         {
@@ -129,11 +131,47 @@ impl Generator<'_, '_> {
     }
 
     fn global(&mut self, name: &str, op: fn(u32) -> Op) {
+        if self.file.mode != Mode::Module {
+            return self.in_mapping(name, op(0));
+        }
         let slot = *self.global_slots.entry(name.to_owned()).or_insert_with(|| {
             self.unit.globals.push(name.to_owned());
             self.unit.globals.len() as u32 - 1
         });
         self.emit(op(slot));
+    }
+
+    /// What an op on a global does in code for `eval` or `exec`.
+    fn in_mapping(&mut self, name: &str, op: Op) {
+        let is_local = self.frame.scope == scope::MODULE && !self.scope().global.contains(name);
+        let mapping = if is_local { scope::LOCALS } else { scope::GLOBALS };
+        match op {
+            Op::LoadGlobal(_) => {
+                self.builtin("_load_name");
+                self.load_mapping(scope::GLOBALS);
+                if is_local {
+                    self.load_mapping(mapping)
+                } else {
+                    self.push(Constant::None)
+                }
+                self.push_str(name);
+                self.emit(Op::Call(3));
+            }
+            _ => {
+                self.load_mapping(mapping);
+                self.push_str(name);
+                self.emit(if matches!(op, Op::StoreGlobal(_)) {
+                    Op::SetItem
+                } else {
+                    Op::DeleteItem
+                });
+            }
+        }
+    }
+
+    pub fn load_mapping(&mut self, name: &str) {
+        let variable = Variable { scope: scope::MODULE, name: name.to_owned() };
+        self.variable(&variable, Op::LoadLocal, Op::LoadCell);
     }
 
     fn defines(&self, name: &str) -> bool {

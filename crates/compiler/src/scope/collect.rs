@@ -241,7 +241,8 @@ impl Collector<'_, '_> {
         let scope = &mut self.scopes[self.current];
         let name = scope.mangle(identifier.as_str()).into_owned();
         if scope.kind == ScopeKind::Module {
-            // Every name here is global already.
+            // Every name here is global already, except in code for `exec`.
+            scope.global.insert(name);
         } else if scope.nonlocal.contains_key(&name) {
             let message = format!("name '{name}' is nonlocal and global");
             self.reporter.syntax_error(identifier, message, "remove one of the declarations");
@@ -262,6 +263,7 @@ impl Collector<'_, '_> {
             self.reporter.syntax_error(name, message, "annotate it where it is first bound");
         }
         if let Expr::Name(name) = &*assign.target
+            && scope.kind != ScopeKind::Module
             && scope.global.contains(&*scope.mangle(&name.id))
         {
             let message = format!("annotated name '{}' can't be global", name.id);

@@ -19,7 +19,7 @@ use ruff_python_ast::{Expr, Identifier, Pattern, Stmt};
 use ruff_text_size::{Ranged, TextRange};
 
 use crate::diagnostic::Reporter;
-use crate::unit::File;
+use crate::unit::{File, Mode};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ScopeId(usize);
@@ -28,6 +28,10 @@ pub const MODULE: ScopeId = ScopeId(0);
 
 /// The variable through which methods find the class that they were written in.
 pub const CLASS_CELL: &str = "__class__";
+
+/// The two parameters of code for `eval` or `exec`.
+pub const GLOBALS: &str = ".globals";
+pub const LOCALS: &str = ".locals";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ScopeKind {
@@ -77,7 +81,7 @@ pub struct Scope {
     class_name: Option<String>,
     used: BTreeSet<String>,
     nonlocal: BTreeMap<String, TextRange>,
-    global: BTreeSet<String>,
+    pub global: BTreeSet<String>,
 }
 
 impl Scope {
@@ -110,7 +114,13 @@ pub struct Scopes {
 
 pub fn analyse(body: &[Stmt], file: &File, reporter: &mut Reporter) -> Scopes {
     let mut scopes = collect::collect(body, file, reporter);
+    if file.mode != Mode::Module {
+        scopes[MODULE].variables = vec![GLOBALS.to_owned(), LOCALS.to_owned()];
+    }
     for id in (0..scopes.all.len()).map(ScopeId) {
+        if file.mode != Mode::Module {
+            scopes.reach(id, Variable { scope: MODULE, name: GLOBALS.to_owned() });
+        }
         for (name, at) in &scopes[id].nonlocal {
             if !matches!(scopes.home(id, name), Home::Variable(_)) {
                 let remedy = "`nonlocal` names a variable of a function around this one";

@@ -43,6 +43,23 @@ fn an_agent_with_one_small_list_is_under_300_bytes() {
 }
 
 #[test]
+fn importing_the_standard_library_adds_almost_nothing_to_an_image() {
+    let bytes = |imports| {
+        run_text(&format!("{imports}\nfrom waypoint import travel\ndef main(): travel('depot-1')"))
+            .hop_bytes[0]
+    };
+    assert!(bytes("import datetime, logging, re, typing") < bytes("") + 10);
+}
+
+#[test]
+fn a_pathological_pattern_runs_out_of_its_budget() {
+    for pattern in ["(a*)*b", "(?:|){4000000000}b", "(?:a?){4000000000}b"] {
+        let world = run_text(&format!("import re\ndef main(): re.match({pattern:?}, 'a' * 50)"));
+        assert_eq!(world.failures[0].kind, "BudgetExceeded", "{pattern}");
+    }
+}
+
+#[test]
 fn neither_the_callers_data_nor_frozen_data_travels() {
     let world = run_text(
         "from waypoint import agent, travel
@@ -91,12 +108,7 @@ ValueError: 7 is too many
 
 #[test]
 fn what_differs_from_cpython_cannot_be_caught() {
-    let top_level = "from __future__ import annotations
-import dataclasses, json
-class Plain:
-    count: int
-class Heir(Plain):
-    pass
+    let top_level = "import dataclasses, json
 @dataclasses.dataclass(unsafe_hash=True)
 class Record:
     count: int
@@ -107,7 +119,7 @@ def changed():
 ";
     for expression in [
         "setattr(json, 'dumps', None)",
-        "Heir.__annotations__",
+        "dir(json.JSONEncoder)",
         "changed() | changed()",
         "changed() == changed()",
     ] {

@@ -5,7 +5,7 @@ use waypoint_machine::Machine;
 use waypoint_machine::bytecode::{Code, Constant, Handler, Handling, Op, Unit, verify};
 
 use crate::guard::{Guard, pick, seeded_cases};
-use crate::programs::{LIBRARY, SAMPLES, SMALL_BUDGET, exercise};
+use crate::programs::{SAMPLES, SMALL_BUDGET, SMALL_LIBRARY, exercise};
 
 const CASES: u64 = 6_000;
 
@@ -22,7 +22,9 @@ fn mutated_bytecode_is_refused_or_runs() {
         guard.case(&format!("bytecode {case} of {}", sample.name), || {
             if verify(&unit).is_ok() {
                 verified += 1;
-                Machine::top_level(&LIBRARY, unit, SMALL_BUDGET).into_iter().for_each(exercise);
+                Machine::top_level(&SMALL_LIBRARY, unit, SMALL_BUDGET)
+                    .into_iter()
+                    .for_each(exercise);
             }
             Ok(())
         });

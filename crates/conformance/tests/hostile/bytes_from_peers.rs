@@ -8,7 +8,7 @@ use waypoint_machine::bytecode::Unit;
 use waypoint_machine::{Budget, Machine, Module, Stop};
 
 use crate::guard::{Guard, pick, seeded_cases};
-use crate::programs::{LIBRARY, SAMPLES, SMALL_BUDGET, compile, exercise, start};
+use crate::programs::{SAMPLES, SMALL_BUDGET, SMALL_LIBRARY, compile, exercise, start};
 
 const ORIGINALS: u64 = 300;
 const MODULE_MUTANTS: usize = 10;
@@ -22,7 +22,8 @@ fn a_mutated_module_is_refused_or_runs() {
     let mut linked = 0;
     for (case, mut rng) in seeded_cases(ORIGINALS) {
         let sample = pick(&mut rng, &SAMPLES);
-        let mut machine = start(sample.unit.clone(), SMALL_BUDGET);
+        let mut machine =
+            Machine::top_level(&SMALL_LIBRARY, sample.unit.clone(), SMALL_BUDGET).unwrap();
         if !matches!(machine.run(), Stop::Built) {
             continue;
         }
@@ -32,7 +33,7 @@ fn a_mutated_module_is_refused_or_runs() {
             let bytes = mutate(&mut rng, original.bytes());
             guard.case(&format!("module {case}.{mutant} of {}", sample.name), || {
                 let Ok(module) = Module::from_bytes(bytes.into()) else { return Ok(()) };
-                let modules = [LIBRARY.as_slice(), &[module]].concat();
+                let modules = [SMALL_LIBRARY.as_slice(), &[module]].concat();
                 if let Ok(machine) = Machine::top_level(&modules, user.clone(), SMALL_BUDGET) {
                     linked += 1;
                     exercise(machine);

@@ -11,10 +11,17 @@ pub const SMALL_BUDGET: Budget = Budget { fuel: 100_000, memory_bytes: 4 << 20 }
 
 /// The prelude and the main modules of the library.
 pub static LIBRARY: LazyLock<Vec<Module>> = LazyLock::new(|| {
-    let source = "import collections, dataclasses, hashlib, json, math, typing, waypoint";
+    built("import collections, dataclasses, hashlib, json, math, random, re, typing, waypoint")
+});
+
+/// Fewer of them, for tests that link a program for every case.
+pub static SMALL_LIBRARY: LazyLock<Vec<Module>> =
+    LazyLock::new(|| built("import hashlib, itertools, json, math"));
+
+fn built(source: &str) -> Vec<Module> {
     let built = waypoint_compiler::build(&Sources::single("all.py", source), Budget::default());
     built.unwrap_or_else(|error| panic!("{error}")).modules
-});
+}
 
 pub struct Sample {
     pub name: String,

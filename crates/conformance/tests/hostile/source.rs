@@ -5,7 +5,7 @@ use waypoint_compiler::BuildError;
 use waypoint_machine::{Machine, bytecode};
 
 use crate::guard::{Guard, pick, seeded_cases};
-use crate::programs::{LIBRARY, SAMPLES, SMALL_BUDGET, exercise};
+use crate::programs::{SAMPLES, SMALL_BUDGET, SMALL_LIBRARY, exercise};
 
 const CASES: u64 = 2_000;
 
@@ -62,7 +62,7 @@ fn compile_and_run(source: &str) -> Result<(), String> {
     match waypoint_compiler::compile("case.py", source) {
         Ok(unit) => {
             bytecode::verify(&unit).map_err(|error| format!("the compiler wrote {error}"))?;
-            let machine = Machine::top_level(&LIBRARY, unit, SMALL_BUDGET);
+            let machine = Machine::top_level(&SMALL_LIBRARY, unit, SMALL_BUDGET);
             exercise(machine.map_err(|error| error.to_string())?);
             Ok(())
         }

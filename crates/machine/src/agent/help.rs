@@ -53,6 +53,11 @@ const ADVICE: &[(&str, &str, &str)] = &[
     ),
     (
         "Unsupported",
+        "compiling code in an agent",
+        "only a top level can use `eval`, `exec` or `get_type_hints` on new text: do it there, or write a function",
+    ),
+    (
+        "Unsupported",
         "which needs the host",
         "an agent cannot reach its host: pass data as arguments, or keep it in a table",
     ),

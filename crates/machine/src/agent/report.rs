@@ -139,8 +139,9 @@ impl Machine {
     pub(crate) fn failure_from(&self, interrupt: Interrupt) -> Failure {
         match *interrupt.0 {
             Cause::Unsupported(construct) => {
-                let place = self.frame_reports().pop();
-                let place = place.map(|frame| format!(" ({}, line {})", frame.file, frame.line));
+                let (place, through) = (self.frame_reports().pop(), self.standard_function());
+                let place =
+                    place.map(|frame| format!(" ({}, line {}{through})", frame.file, frame.line));
                 let message = format!("{construct} is not supported{}", place.unwrap_or_default());
                 let failure = self.failure("Unsupported", &message);
                 Failure { help: self.help_with(&failure), ..failure }
@@ -152,6 +153,18 @@ impl Machine {
             }
             other => self.failure("MachineFault", &format!("unexpected {other:?}")),
         }
+    }
+
+    /// Names the standard function that is running on the program's behalf, if there is one.
+    fn standard_function(&self) -> String {
+        let program = self.heap.program();
+        let mut routines =
+            self.live_frames().map(|(position, _)| program.routine(position.routine));
+        let innermost = routines.rfind(|it| program.module(it.module).origin != Origin::Library);
+        let standard = innermost.filter(|it| program.module(it.module).origin == Origin::Standard);
+        let name = standard
+            .map(|it| format!("{}.{}", program.module(it.module).name, it.code.qualified_name));
+        name.map_or(String::new(), |name| format!(", through `{}`", cut(&name, VARIABLE_BYTES_MAX)))
     }
 
     /// An exception has reached the boundary's own frame. That frame gives way to one that turns

@@ -67,6 +67,9 @@ impl Machine {
                 self.function_fields(object)?
             }
             View::Other(Object::Function(_)) => self.function_dict(object, "__dict__")?,
+            View::Other(Object::Property { .. }) if text == "__doc__" => {
+                return self.document(object, value.unwrap_or(Value::NONE));
+            }
             View::Module(module) => return self.change_global(module, name, value),
             View::Type(class) => {
                 return Err(type_error(format!(
@@ -94,6 +97,10 @@ impl Machine {
             if let Some((function, arguments)) = self.descriptor_change(attribute, object, value)? {
                 return self.delegate("_call_for_effect", &[&[function], &arguments[..]].concat());
             }
+        } else if text == "tb_next" && instance.class.as_type() == Some(Type::Traceback) {
+            // `unittest` cuts off its own frames, which are never there.
+            let is_last = self.positions_in(object)?.len() == 1 && value == Some(Value::NONE);
+            return if is_last { Ok(()) } else { Err(unassignable(text)) };
         } else if text == "__class__" {
             return self.change_class(object, value);
         } else if text == "__dict__" && self.has_open_attributes(instance.class)? {

@@ -101,6 +101,16 @@ impl Machine {
             ) if name == ABSTRACT_MARK => {
                 Ok(self.wrapped_attribute(object, name, false)?.unwrap_or(Found::Missing))
             }
+            // A method has the attributes of whatever it calls.
+            View::Other(&Object::Method { function, .. })
+                if self.heap.instance(function)?.is_some()
+                    && (name == "__doc__" || !exists_in_cpython(Type::Method, name)) =>
+            {
+                Ok(Found::Computed {
+                    function: self.helper("_getattr")?,
+                    arguments: vec![function, key],
+                })
+            }
             _ => match self.intrinsic_attribute(object, name)? {
                 Some(value) => Ok(Found::Value(value)),
                 None => self.builtin_attribute(object, name),
@@ -185,17 +195,21 @@ impl Machine {
             let function = self.helper("_class_dict")?;
             return Ok(Found::Computed { function, arguments: vec![class] });
         }
-        if name == "__dict__" && class.as_type().is_some_and(|it| it == Type::Object || is_data(it))
-        {
+        if name == "__dict__" && class.as_type().is_some() {
             let function = self.helper("_builtin_class_dict")?;
             return Ok(Found::Computed { function, arguments: vec![class] });
+        }
+        if name == "__annotations__" && class.as_type().is_some() {
+            return Ok(Found::Missing);
         }
         // CPython does not inherit them: it gives the class an empty dict of its own.
         if name == "__annotations__"
             && let Some(defined) = self.heap.class(class)?
             && self.heap.lookup_str(&defined.attributes, name)?.is_none()
         {
-            return Err(unsupported("the annotations of a class that has none of its own"));
+            let empty = self.heap.new_dict()?;
+            self.heap.insert(class, const { Value::name("__annotations__") }, empty)?;
+            return Ok(Found::Value(empty));
         }
         if let Some(value) = self.class_intrinsic(class, name)? {
             return Ok(Found::Value(value));

@@ -134,7 +134,7 @@ impl Machine {
         let class = call.callee;
         let builtin = self.heap.builtin_ancestor(class)?;
         let is_simple = builtin == Type::Object || builtin.is_exception();
-        if !is_simple && class.as_type().is_some() {
+        if !is_simple && class.as_type().is_some() && builtin != Type::Module {
             return self.instantiate_unusual(builtin, &call);
         }
         let initializer = self.heap.class_attribute(class, "__init__")?;
@@ -179,8 +179,6 @@ impl Machine {
                 Type::DequeIterator
                 | Type::DequeReverseIterator
                 | Type::Function
-                | Type::Method
-                | Type::Module
                 | Type::Cell
                 | Type::Traceback,
                 _,

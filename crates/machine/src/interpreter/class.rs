@@ -50,12 +50,29 @@ pub const NATIVES: &[Native] = &[
     }),
     Native::method("object.__init__", object_init),
     Native::getter("NoneType.__doc__", |_, _| Ok(Value::NONE)),
-    // Libraries compare these with what a class has, to see whether it overrides them.
-    Native::method("object.__reduce__", |_, args| {
-        Err(unsupported(format!("calling `{}`", args.name)))
+    Native::method("object.__reduce__", |machine, args| {
+        machine.delegate("_object_reduce", &args.exactly::<1>()?)
     }),
-    Native::method("object.__reduce_ex__", |_, args| {
-        Err(unsupported(format!("calling `{}`", args.name)))
+    Native::method("object.__reduce_ex__", |machine, args| {
+        machine.delegate("_object_reduce_ex", &args.exactly::<2>()?)
+    }),
+    Native::method("object.__getstate__", |machine, args| {
+        machine.delegate("_object_getstate", &args.exactly::<1>()?)
+    }),
+    Native::method("BaseException.__setstate__", |machine, args| {
+        machine.delegate("_set_exception_state", &args.exactly::<2>()?)
+    }),
+    Native::method("type.__subclasses__", |machine, args| {
+        machine.delegate("_subclasses", &args.exactly::<1>()?)
+    }),
+    Native::method("module.__init__", |machine, args| {
+        let ([module, name], [doc]) = args.bind(["", "name"], ["doc"])?;
+        machine.delegate("_initialize_module", &[module, name, doc.unwrap_or(Value::NONE)])
+    }),
+    Native::constructor("method()", new_method),
+    Native::function("_method", new_method),
+    Native::function("_is_from_library", |machine, args| {
+        Ok(Value::bool(machine.is_from_library(args.exactly::<1>()?[0])))
     }),
     Native::function("isinstance", isinstance),
     Native::function("issubclass", issubclass),
@@ -133,7 +150,8 @@ impl Machine {
             names.extend(own);
         }
         let has_dict = names.iter().any(|name| name.as_short_str() == Some("__dict__"));
-        Ok((!has_dict && !self.heap.builtin_ancestor(class)?.is_exception()).then_some(names))
+        let builtin = self.heap.builtin_ancestor(class)?;
+        Ok((!has_dict && !builtin.is_exception() && builtin != Type::Module).then_some(names))
     }
 
     pub(super) fn has_open_attributes(&self, class: Value) -> Result<bool> {
@@ -180,16 +198,13 @@ impl Machine {
         Ok(Some(false))
     }
 
-    /// Whether a class may decide for itself what its instances are: by a metaclass, or as a protocol does.
+    /// Whether a class's metaclass may decide what its instances are.
     fn has_membership_test(&self, class: Value) -> Result<bool> {
-        let Some(class) = self.heap.class(class)? else { return Ok(false) };
-        Ok(match class.metaclass() {
-            Some(metaclass) => {
-                self.heap.class_attribute(metaclass, "__instancecheck__")?.is_some()
-                    || self.heap.class_attribute(metaclass, "__subclasscheck__")?.is_some()
-            }
-            None => self.heap.lookup_str(&class.attributes, "__membership__")?.is_some(),
-        })
+        let Some(metaclass) = self.heap.class(class)?.and_then(Class::metaclass) else {
+            return Ok(false);
+        };
+        Ok(self.heap.class_attribute(metaclass, "__instancecheck__")?.is_some()
+            || self.heap.class_attribute(metaclass, "__subclasscheck__")?.is_some())
     }
 
     /// Whether `value.__class__` may be other than `type(value)`, as it is for a proxy.
@@ -256,6 +271,9 @@ fn object_new(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     }
     if builtin.is_exception() {
         return machine.new_exception(class, positional);
+    }
+    if builtin == Type::Module {
+        return machine.heap.new_instance(class, Value::UNBOUND);
     }
     if builtin == Type::Object {
         let overrides =
@@ -358,7 +376,6 @@ fn type_init(_: &mut Machine, args: Args<'_>) -> Result<Value> {
 
 fn mro(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [class] = args.exactly()?;
-    machine.check_bases_are_faithful(class)?;
     machine.heap.new_list(machine.mro(class)?)
 }
 
@@ -377,6 +394,11 @@ fn new_super(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
         return Err(type_error("super(type, obj): obj must be an instance or subtype of type"));
     }
     machine.heap.allocate(Object::Super { class, receiver })
+}
+
+fn new_method(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [function, receiver] = args.exactly()?;
+    machine.heap.allocate(Object::Method { function, receiver })
 }
 
 fn isinstance(machine: &mut Machine, args: Args<'_>) -> Result<Value> {

@@ -2,8 +2,6 @@
 
 # A class's `__dict__`: a live view, which cannot change it.
 
-_LIBRARY_MODULES = ("collections", "dataclasses", "functools", "hashlib", "itertools", "json", "operator", "types", "typing")
-
 
 def _class_dict(cls):
     return _MappingProxy(_ClassEntries(cls))
@@ -20,7 +18,7 @@ def _class_entries(cls):
     for name, value in table.items():
         if name == "<implicit>":
             entries.update(dict.fromkeys(_implicit_names(cls, table), _ImplicitEntry()))
-        elif name not in ("__hash_fields__", "__implements__", "__required__"):
+        elif name != "__hash_fields__":
             entries[name] = value
     if "__eq__" in table and "__hash__" not in table:
         entries["__hash__"] = _ImplicitEntry() if "__hash_fields__" in table else None
@@ -28,7 +26,7 @@ def _class_entries(cls):
 
 
 def _listed_entries(cls):
-    if cls.__module__.partition(".")[0] in _LIBRARY_MODULES:
+    if _is_from_library(cls):
         _unsupported(f"listing the attributes of the library's class `{cls.__name__}`")
     return _class_entries(cls)
 
@@ -55,7 +53,12 @@ class _ImplicitEntry:
     def __repr__(self, *_):
         _unsupported("the descriptor of a slot, of `__dict__` or of `__weakref__`")
 
-    __getattr__ = __get__ = __set__ = __repr__
+    def __getattr__(self, name):
+        if name in ("__name__", "__qualname__", "__objclass__", "__delete__"):
+            self.__repr__()
+        raise AttributeError(name)
+
+    __get__ = __set__ = __repr__
 
 
 class _ClassEntries:
@@ -68,7 +71,9 @@ class _ClassEntries:
         return _listed_entries(self.cls)
 
     def get(self, name, default=None, /):
-        return _class_entries(self.cls).get(name, default)
+        if name in ("__dict__", "__weakref__", "__hash__", "__hash_fields__", "<implicit>") or _class_defines(self.cls, "__slots__"):
+            return _class_entries(self.cls).get(name, default)
+        return _class_attribute(self.cls, name) if type(name) is str and _class_defines(self.cls, name) else default
 
     def keys(self):
         return _ClassView(self, dict.keys)
@@ -80,10 +85,12 @@ class _ClassEntries:
         return _ClassView(self, dict.items)
 
     def __getitem__(self, name):
-        return _class_entries(self.cls)[name]
+        if (value := self.get(name, _EXHAUSTED)) is _EXHAUSTED:
+            raise KeyError(name)
+        return value
 
     def __contains__(self, name):
-        return name in _class_entries(self.cls)
+        return self.get(name, _EXHAUSTED) is not _EXHAUSTED
 
     def __iter__(self):
         return iter(self.keys())
@@ -96,7 +103,7 @@ class _ClassEntries:
 
 
 class _BuiltinEntries:
-    """The `__dict__` of `object` or of a built-in data type, in which names can be looked up but not listed."""
+    """The `__dict__` of a built-in class, in which names can be looked up but not listed."""
 
     def __init__(self, cls):
         self.cls = cls
@@ -167,7 +174,12 @@ class _MappingProxy:
     __module__ = "builtins"
 
     def __init__(self, mapping):
+        if _special(mapping, "__getitem__") is None or isinstance(mapping, (list, tuple)):
+            raise TypeError(f"mappingproxy() argument must be a mapping, not {type(mapping).__name__}")
         self._mapping = mapping
+
+    def __class_getitem__(cls, key):
+        return _generic_alias(cls, key)
 
     def _now(self):
         return self._mapping.copy() if type(self._mapping) is _ClassEntries else self._mapping

@@ -3,8 +3,6 @@
 
 def _build_class(body, name, /, *written, **keywords):
     bases = _resolve_bases(written)
-    if any([_class_defines(base, "__build_subclass__") for base in bases]):
-        return _build_typing_class(body, name, bases, keywords)
     metaclass = keywords.pop("metaclass") if "metaclass" in keywords else _class_of(bases[0]) if bases else type
     if isinstance(metaclass, type):
         metaclass = _most_derived_metaclass(metaclass, bases)
@@ -16,7 +14,7 @@ def _build_class(body, name, /, *written, **keywords):
     cell = body(namespace if type(namespace) is dict else _Namespace(namespace))
     if cell is not None:
         namespace["__classcell__"] = cell
-    if any([not isinstance(base, type) and not _is_abstract_stand_in(base) for base in written]) and bases is not written:
+    if bases is not written:
         namespace["__orig_bases__"] = written
     if metaclass is type:
         return _make_class(type, name, bases, namespace, keywords)
@@ -27,19 +25,6 @@ def _build_class(body, name, /, *written, **keywords):
                                "Was __classcell__ propagated to type.__new__?")
         raise TypeError(f"__class__ set to {held!r} defining {name!r} as {cls!r}")
     return cls
-
-
-def _build_typing_class(body, name, bases, keywords):
-    """A `NamedTuple` or a `TypedDict`."""
-    if len(bases) > 1 or "metaclass" in keywords:
-        _unsupported("a `NamedTuple` or `TypedDict` with another base or a metaclass")
-    namespace = {}
-    body(namespace)
-    return bases[0].__build_subclass__(name, namespace.pop("__qualname__", name), namespace, **keywords)
-
-
-def _is_abstract_stand_in(value):
-    return _class_defines(_class_of(value), "_is_abstract_class")
 
 
 def _resolve_bases(written):
@@ -80,7 +65,7 @@ def _type_new(metaclass, name, bases, namespace, keywords, module):
     """`type.__new__`. The module is that of the code that called it."""
     if not (isinstance(name, str) and isinstance(bases, tuple) and isinstance(namespace, dict)):
         raise TypeError("type() takes a name, a tuple of bases and a dict")
-    bases = tuple([base.__mro_entries__(bases)[0] if _is_abstract_stand_in(base) else base for base in _plain(bases)])
+    bases = _plain(bases)
     winner = _most_derived_metaclass(metaclass, bases)
     if winner is not metaclass and winner.__new__ is not type.__new__:
         return winner.__new__(winner, name, bases, namespace, **keywords)
@@ -116,7 +101,7 @@ def _check_slots(cls, namespace):
             inherited = [_class_table(each) for each in base.__mro__ if each.__module__ != "builtins"]
             if names.count(name) > 1 or any("__slots__" not in it or name in _slot_names(it) for it in inherited):
                 raise TypeError(f"{name} slot disallowed: we already got one")
-        elif name in namespace:
+        elif name in namespace and (name != "__doc__" or namespace[name] is not None):
             raise ValueError(f"{name!r} in __slots__ conflicts with class variable")
 
 
@@ -127,12 +112,8 @@ def _make_class(metaclass, name, bases, namespace, keywords):
         cell = None
     elif type(cell).__name__ != "cell":
         raise TypeError(f"__classcell__ must be a nonlocal cell, not {type(cell)!r}")
-    if metaclass is not type:
-        _check_metaclass(metaclass, bases)
-    if len(bases) > 1 and any([_class_attribute(base, "__implements__") for base in bases]):
-        # The stand-ins for `collections.abc` keep these lists, and each base may add to them.
-        for key in ("__implements__", "__required__"):
-            namespace[key] = tuple(sorted({name for base in bases for name in _class_attribute(base, key) or ()}))
+    if metaclass is not type and _class_attribute(metaclass, "mro") is not None:
+        _unsupported("a metaclass that defines `mro`")
     # It marks where CPython adds entries of its own. See `_class_entries`.
     namespace["<implicit>"] = None
     namespace.setdefault("__doc__", None)
@@ -145,6 +126,8 @@ def _make_class(metaclass, name, bases, namespace, keywords):
     cls = _new_class(name, qualified_name, bases or (object,), namespace, cell, metaclass)
     if "__slots__" in namespace:
         _check_slots(cls, namespace)
+    if _classes is not None:
+        _classes.append(cls)
     for key, value in namespace.items():
         if type(value) is not property and (set_name := _special(value, "__set_name__")):
             try:
@@ -157,13 +140,16 @@ def _make_class(metaclass, name, bases, namespace, keywords):
     return cls
 
 
-def _check_metaclass(metaclass, bases):
-    if _class_attribute(metaclass, "mro") is not None:
-        _unsupported("a metaclass that defines `mro`")
-    # In CPython these bases have a metaclass of their own, which would conflict with this one.
-    for base in bases:
-        if _class_attribute(base, "__membership__") or _class_attribute(base, "__implements__"):
-            _unsupported("a metaclass for a protocol or for a subclass of a class from `collections.abc`")
+def _subclasses(cls):
+    if _classes is None or cls.__module__ == "builtins":
+        _unsupported("`__subclasses__` of a built-in class, or by a computed name")
+    return [each for each in _classes if any([base is cls for base in each.__bases__])]
+
+
+def _forget_classes():
+    """The builder calls this if nothing will ask for subclasses, so that a local class can be collected."""
+    global _classes
+    _classes = None
 
 
 def _instantiate(cls, positional, keywords):
@@ -213,12 +199,10 @@ def _refuse_posing_class(value):
 
 
 def _isinstance(value, classes):
-    if _class_of(value) is classes and not _class_defines(classes, "__membership__"):
+    if _class_of(value) is classes:
         return True
     if _inherits(_class_of(classes), tuple):
         return any(isinstance(value, each) for each in classes)
-    if _class_defines(classes, "__membership__"):
-        return classes.__membership__(value)
     check = _special(classes, "__instancecheck__")
     if check is None:
         _refuse_posing_class(classes)
@@ -243,8 +227,6 @@ def _type_subclasscheck(cls, subclass, /):
 def _issubclass(cls, classes):
     if _inherits(_class_of(classes), tuple):
         return any(issubclass(cls, each) for each in classes)
-    if _class_defines(classes, "__membership__"):
-        _unsupported("`issubclass` with a Protocol or a TypedDict")
     check = _special(classes, "__subclasscheck__")
     if check is None:
         _refuse_posing_class(classes)

@@ -12,7 +12,15 @@ use crate::types::Type;
 use crate::value::Value;
 
 pub const NATIVES: &[Native] = &[
-    Native::constructor("property()", |machine, args| machine.heap.allocate(property_of(args)?)),
+    Native::constructor("property()", |machine, args| {
+        let property = machine.heap.allocate(property_of(args)?)?;
+        let ([], [.., doc]) = args.bind([], ["fget", "fset", "fdel", "doc"])?;
+        doc.filter(|doc| !doc.is_none()).map_or(Ok(()), |doc| machine.document(property, doc))?;
+        Ok(property)
+    }),
+    Native::getter("property.__doc__", |machine, args| {
+        machine.delegate("_property_doc", &args.exactly::<1>()?)
+    }),
     Native::constructor("staticmethod()", |machine, args| {
         wrap(machine, args, Object::StaticMethod)
     }),
@@ -35,6 +43,14 @@ pub const NATIVES: &[Native] = &[
     Native::method("staticmethod.__get__", get),
     Native::method("classmethod.__get__", get),
 ];
+
+impl Machine {
+    /// Few properties have a `__doc__` other than their getter's, so the prelude keeps those in a dict by id.
+    pub(super) fn document(&mut self, property: Value, doc: Value) -> Result<()> {
+        let id = Value::int(self.heap.id_of(property)?);
+        self.heap.insert(self.helper("_property_docs")?, id, doc).map(drop)
+    }
+}
 
 fn property_of(args: Args<'_>) -> Result<Object> {
     let ([], parts) = args.bind([], ["fget", "fset", "fdel", "doc"])?;

@@ -8,11 +8,13 @@ use crate::heap::{Exception, Object, Position};
 use crate::library::{Args, Native};
 use crate::machine::Machine;
 use crate::program::ModuleId;
+use crate::stack::Frame;
 use crate::types::Type;
 use crate::value::Value;
 
 pub const NATIVES: &[Native] = &[
     Native::function("_calling_module", calling_module),
+    Native::function("_frame_variables", frame_variables),
     Native::function("_frames", frames),
     Native::function("_handled_exception", |machine, _| {
         Ok(machine.handled_exception(machine.innermost_boundary())?.unwrap_or(Value::NONE))
@@ -81,16 +83,45 @@ fn outermost(machine: &Machine, args: Args<'_>) -> Result<Position> {
     positions.last().copied().ok_or_else(|| args.error("needs a traceback"))
 }
 
-/// `_calling_module()`: the module whose code has called the prelude.
-fn calling_module(machine: &mut Machine, _: Args<'_>) -> Result<Value> {
+/// The innermost frame that is not the prelude's.
+fn caller(machine: &Machine) -> Result<Frame> {
     for frame in machine.frames.iter().rev() {
         machine.heap.charge(1)?;
-        let module = machine.program().routine(frame.routine).module;
-        if module != ModuleId::PRELUDE {
-            return Ok(Value::module(module));
+        if machine.program().routine(frame.routine).module != ModuleId::PRELUDE {
+            return Ok(*frame);
         }
     }
-    Ok(Value::module(ModuleId::PRELUDE))
+    Ok(machine.frame())
+}
+
+/// `_calling_module()`: the module whose code has called the prelude.
+fn calling_module(machine: &mut Machine, _: Args<'_>) -> Result<Value> {
+    Ok(Value::module(machine.program().routine(caller(machine)?.routine).module))
+}
+
+/// `_frame_variables()`: a new dict of the caller's variables; the namespace of a class body; or for a top level, `None`.
+fn frame_variables(machine: &mut Machine, _: Args<'_>) -> Result<Value> {
+    let (frame, program) = (caller(machine)?, machine.program().clone());
+    let routine = program.routine(frame.routine);
+    if program.module(routine.module).top_level == frame.routine {
+        return Ok(Value::NONE);
+    }
+    machine.heap.charge(routine.code.locals.len())?;
+    let variables = machine.heap.new_dict()?;
+    for (name, slot) in routine.code.locals.iter().zip(frame.base as usize..) {
+        let value = match machine.heap.peek(machine.stack[slot]) {
+            Some(Object::Cell(held)) => *held,
+            _ => machine.stack[slot],
+        };
+        if name == ".class" {
+            return Ok(if value.is_unbound() { variables } else { value });
+        }
+        if !name.starts_with('.') && !value.is_unbound() {
+            let name = machine.heap.new_str(name.as_str())?;
+            machine.heap.insert(variables, name, value)?;
+        }
+    }
+    Ok(variables)
 }
 
 /// `_frames()`: the frames inside the innermost boundary, outermost first. Those of our own library are left

@@ -19,11 +19,7 @@ def _load(name):
             return _import(name)
         if (path := getattr(package, "__path__", None)) is None:
             raise _import_error(ModuleNotFoundError, f"No module named {name!r}; {package_name!r} is not a package", name)
-    module = _find_module(name)
-    if module is None and _is_building():
-        _request_module(name)
-        if (module := _find_module(name)) is None:
-            _absent_modules.add(name)
+    module = _find_or_request(name)
     if module is None:
         module = _load_by_finders(name, path)
     elif module is _main_module() or name == "builtins":
@@ -36,6 +32,20 @@ def _load(name):
         else:
             setattr(package, last, module)
     return module
+
+
+def _find_or_request(name):
+    if _find_module(name) is None and _is_building():
+        _request_module(name)
+        if _find_module(name) is None:
+            _absent_modules.add(name)
+    return _find_module(name)
+
+
+def _is_absent(name):
+    """Whether a module that did not ship is known not to be installed either."""
+    package_name, _, last = name.rpartition(".")
+    return name in _absent_modules or last not in _installed_modules.get(package_name, (last,))
 
 
 def _run_top_level(name, module):
@@ -65,10 +75,8 @@ def _load_by_finders(name, path):
             _modules[name] = module
             spec.loader.exec_module(module)
             return _modules[name]
-    package_name, _, last = name.rpartition(".")
     # Nothing can be found in a package without a path.
-    installed = () if path == [] else _installed_modules.get(package_name)
-    if name not in _absent_modules and (installed is None or last in installed):
+    if path != [] and not _is_absent(name):
         _unsupported(f"importing `{name}`, which did not ship with the program,")
     raise _import_error(ModuleNotFoundError, f"No module named {name!r}", name)
 
@@ -108,14 +116,14 @@ def _import_name(module, name):
 
 def _import_all(module):
     """`from module import *`"""
-    importer = _calling_module()
-    is_ours = _class_of(module) is _class_of(importer)
+    importer = _Globals(_calling_module())
+    is_ours = _class_of(module) is _class_of(_main_module())
     names = _module_global(module, "__all__") if is_ours and _is_standard(module) else getattr(module, "__all__", _EXHAUSTED)
     if names is _EXHAUSTED:
         names = [name for name in module.__dict__ if not name.startswith("_")]
     for name in names:
         _import_submodule(module, name)
-        setattr(importer, name, getattr(module, name))
+        importer[name] = getattr(module, name)
 
 
 def _absolute_name(name, package, level):
@@ -160,6 +168,11 @@ def _note_installed(package_name, /, *names):
     _installed_modules[package_name] = names
 
 
+def _initialize_module(module, name, doc):
+    """For an instance of `types.ModuleType`, which keeps its attributes as any other instance does."""
+    module.__dict__.update(__name__=name, __doc__=doc, __package__=None, __loader__=None, __spec__=None)
+
+
 def _globals_of(module):
     return _Globals(module)
 
@@ -177,6 +190,8 @@ class _Globals:
     __hash__ = None
 
     def __init__(self, module):
+        if _module_name(module).startswith("<"):
+            _unsupported("the globals of code that `eval` or `exec` runs")
         self._module = module
 
     def get(self, name, default=None, /):
@@ -261,6 +276,9 @@ class _Unavailable(type):
     def __or__(cls, other):
         return _union(cls, other) if other is None or isinstance(other, type) and type(other) is not _Unavailable else cls()
 
+    def __ror__(cls, other):
+        return _union(other, cls) if other is None or isinstance(other, type) else cls()
+
     def __getitem__(cls, key):
         return _generic_alias(cls, key)
 
@@ -270,7 +288,8 @@ class _Unavailable(type):
     __hash__ = object.__hash__
     __repr__ = __bool__ = __len__ = __iter__ = __contains__ = __index__ = __float__ = __enter__ = __exit__ = __call__
     __setitem__ = __delitem__ = __lt__ = __le__ = __gt__ = __ge__ = __neg__ = __invert__ = __call__
-    __add__ = __radd__ = __sub__ = __rsub__ = __mul__ = __rmul__ = __and__ = __rand__ = __truediv__ = __call__
+    __add__ = __radd__ = __sub__ = __rsub__ = __mul__ = __rmul__ = __and__ = __rand__ = __call__
+    __truediv__ = __rtruediv__ = __floordiv__ = __rfloordiv__ = __mod__ = __rmod__ = __xor__ = __rxor__ = __int__ = __call__
 
 
 def _stub_getattr(module_name):
@@ -278,11 +297,11 @@ def _stub_getattr(module_name):
     made = {}
 
     def __getattr__(name):
-        if name.startswith("__"):
+        if name.startswith("_") or _cpython_lacks(module_name, name):
             raise AttributeError(f"module {module_name!r} has no attribute {name!r}")
         if name not in made:
             is_error = name.lower().endswith(("error", "exception", "timeout", "expired", "warning"))
-            what = f"`{module_name}.{name}`, which needs the host,"
+            what = f"`{module_name}.{name}`, which needs the host or CPython's own C code,"
             made[name] = _Unavailable(name, (Exception,) * is_error, {"_what": what, "__module__": module_name})
         return made[name]
 
@@ -297,8 +316,8 @@ def _refusal(name):
     return staticmethod(refuse)
 
 
-open, input, breakpoint, help, eval, exec, compile, locals, aiter, anext = [
-    _refusal(_name) for _name in "open input breakpoint help eval exec compile locals aiter anext".split()]
+open, input, breakpoint, help, aiter, anext = [
+    _refusal(_name) for _name in "open input breakpoint help aiter anext".split()]
 
 
 def exit(code=None):

@@ -68,9 +68,9 @@ fn check_bases(heap: &Heap, bases: &[Value]) -> Result<()> {
     }
     for (index, base) in bases.iter().enumerate() {
         match heap.builtin_ancestor(*base)? {
-            Object | Type => {}
+            Object | Type | Module => {}
             builtin if builtin.is_exception() || is_data(builtin) || builtin.is_descriptor() => {}
-            builtin @ (Super | Module | Enumerate | Zip | Map | Filter | Reversed) => {
+            builtin @ (Super | Enumerate | Zip | Map | Filter | Reversed) => {
                 return Err(unsupported(format!("a subclass of `{}`", builtin.name())));
             }
             builtin => {

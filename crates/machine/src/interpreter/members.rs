@@ -203,15 +203,6 @@ impl Machine {
         Ok(attributes)
     }
 
-    /// The stand-ins for `collections.abc` have other bases than CPython's classes, so only the
-    /// library may look at them.
-    pub(super) fn check_bases_are_faithful(&self, class: Value) -> Result<()> {
-        if !self.is_in_library() && self.heap.class_attribute(class, "__implements__")?.is_some() {
-            return Err(unsupported("listing the bases of a class from `collections.abc`"));
-        }
-        Ok(())
-    }
-
     /// An attribute that every class has.
     pub(super) fn class_intrinsic(&mut self, class: Value, name: &str) -> Result<Option<Value>> {
         let defined = self.heap.class(class)?;
@@ -219,9 +210,6 @@ impl Machine {
             Some(defined) => Some(defined.base),
             None => self.heap.builtin_ancestor(class)?.base().map(Value::builtin_type),
         };
-        if matches!(name, "__base__" | "__bases__" | "__mro__") {
-            self.check_bases_are_faithful(class)?;
-        }
         Ok(Some(match (name, defined) {
             ("__name__", Some(defined)) => defined.name,
             ("__qualname__", Some(defined)) => defined.qualified_name,

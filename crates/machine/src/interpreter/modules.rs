@@ -38,6 +38,16 @@ pub const NATIVES: &[Native] = &[
         let module = module(args, args.exactly::<1>()?[0])?;
         Ok(Value::bool(machine.program().module(module).origin != Origin::Program))
     }),
+    Native::function("_module_name", |machine, args| {
+        let module = module(args, args.exactly::<1>()?[0])?;
+        machine.heap.new_str(machine.program().module(module).name.clone())
+    }),
+    Native::function("_cpython_lacks", |machine, args| {
+        let [module, name] = args.exactly()?;
+        let (module, name) = (machine.heap.str(&module)?, machine.heap.str(&name)?);
+        machine.heap.charge_bytes(module.len() + name.len())?;
+        Ok(Value::bool(cpython_module_lacks(module, name)))
+    }),
     Native::function("_top_level", top_level),
     Native::function("_module_global", |machine, args| {
         let [owner, name] = args.exactly()?;
@@ -111,6 +121,8 @@ impl Machine {
         }
         let may_be_a_gap = module.origin == Origin::Library
             && name != "__path__"
+            // CPython's own modules try for what a private module may lack.
+            && !module.name.starts_with('_')
             && !cpython_module_lacks(&module.name, name);
         if may_be_a_gap || LOADER_ATTRIBUTES.contains(&name) {
             return Err(unsupported(format!("`{}.{name}`", module.name)));
@@ -165,6 +177,13 @@ impl Machine {
         })
     }
 
+    /// `sys.stdout`, if the program has replaced it.
+    pub(crate) fn redirected_output(&self) -> Result<Option<Value>> {
+        let Some(sys) = self.program().module_named("sys") else { return Ok(None) };
+        let original = self.global_by_name(sys, "__stdout__")?;
+        Ok(self.global_by_name(sys, "stdout")?.filter(|now| original.is_some_and(|it| it != *now)))
+    }
+
     pub(super) fn module_of_routine(&mut self, routine: RoutineId) -> Result<Value> {
         self.name_of_module(self.program().routine(routine).module)
     }
@@ -180,9 +199,6 @@ fn module(args: Args<'_>, value: Value) -> Result<ModuleId> {
 /// `_top_level(module)`: a function that runs the module's top level.
 fn top_level(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let routine = machine.program().module(module(args, args.exactly::<1>()?[0])?).top_level;
-    if !machine.program().routine(routine).code.captures.is_empty() {
-        return Err(args.error("needs a module"));
-    }
     let (defaults, keyword_defaults, attributes) = (Value::NONE, Value::NONE, Value::NONE);
     let function = Function { routine, defaults, keyword_defaults, cells: [].into(), attributes };
     machine.heap.allocate(Object::Function(Box::new(function)))

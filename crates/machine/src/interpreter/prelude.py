@@ -7,6 +7,8 @@ _failed_modules = set()
 _imported_early = {}  # Its keys are modules that are not among their packages' globals.
 _finished_modules = set()  # During an early import, the names that had been imported before it.
 _installed_modules = {}  # What was installed in some packages, or under "" in none.
+_classes = []  # Every class that has been made, for `__subclasses__`.
+_property_docs = {}
 _finders = []  # This is `sys.meta_path`.
 
 
@@ -95,6 +97,10 @@ def _compute_or_getattr(instance, name, function, /, *arguments):
     return _special(instance, "__getattr__")(name)
 
 
+def _getattr(value, name):
+    return getattr(value, name)
+
+
 def _getattr_or(value, name, default):
     try:
         return getattr(value, name)
@@ -110,9 +116,13 @@ def _hasattr(value, name):
     return True
 
 
+def _property_doc(value):
+    return _property_docs.get(id(value), None if value.fget is None else getattr(value.fget, "__doc__", None))
+
+
 def vars(*value):
     if not value:
-        _unsupported("`vars` without an argument")
+        return _local_names()
     if len(value) > 1 or not hasattr(value[0], "__dict__"):
         raise TypeError("vars() takes one argument, which must have a __dict__")
     return value[0].__dict__
@@ -120,7 +130,7 @@ def vars(*value):
 
 def dir(*value):
     if not value:
-        _unsupported("`dir` without an argument")
+        return sorted(_local_names())
     if len(value) > 1:
         raise TypeError("dir() takes one argument")
     [value] = value

@@ -20,24 +20,33 @@ impl Machine {
     /// Whether this is a class or function that a global of our own library holds.
     pub(super) fn is_from_library(&self, value: Value) -> bool {
         let program = self.heap.program();
-        let (module, name) = match self.heap.peek(value) {
-            Some(Object::Function(function)) => {
-                let routine = program.routine(function.routine);
-                (Some(routine.module), routine.code.name.as_str())
-            }
-            Some(Object::Class(class)) => {
-                let module = self.heap.lookup_str(&class.attributes, "__module__").ok().flatten();
-                let module = module.and_then(|it| program.module_named(self.heap.str(&it).ok()?));
-                (module, self.heap.str(&class.name).unwrap_or_default())
-            }
-            _ => return false,
-        };
-        module.is_some_and(|module| {
+        let holds = |module: ModuleId, name: &str| {
             module == ModuleId::PRELUDE
                 && value.as_object().is_some_and(|it| it.region() == Region::Frozen)
                 || program.module(module).origin == Origin::Library
                     && self.global_by_name(module, name).is_ok_and(|it| it == Some(value))
-        })
+        };
+        match self.heap.peek(value) {
+            Some(Object::Function(function)) => {
+                let routine = program.routine(function.routine);
+                holds(routine.module, &routine.code.name)
+            }
+            // `_collections` makes classes that claim to be from `collections`, and so on.
+            Some(Object::Class(class)) => {
+                let Ok(Some(module)) = self.heap.lookup_str(&class.attributes, "__module__") else {
+                    return false;
+                };
+                let (Ok(module), Ok(name)) = (self.heap.str(&module), self.heap.str(&class.name))
+                else {
+                    return false;
+                };
+                let has =
+                    |module: &str| program.module_named(module).is_some_and(|it| holds(it, name));
+                let module = module.split('.').next().unwrap_or_default();
+                module.len() < 16 && (has(module) || has(&format!("_{module}")))
+            }
+            _ => false,
+        }
     }
 
     /// `type(value)`.
@@ -46,11 +55,10 @@ impl Machine {
         let has = |class, name| !heap.lacks(class, name);
         let is_stand_in = match heap.object(value)? {
             Some(Object::Instance(it)) => has(it.class, const { Value::name("__stand_in__") }),
-            Some(Object::Class(_)) => has(value, const { Value::name("__implements__") }),
             Some(Object::Iterator(it)) => it.class == Type::RangeIterator && it.extra.is_none(),
             _ => false,
         };
-        if is_stand_in && !self.is_in_library() {
+        if is_stand_in && self.program().module_of(self.frame().routine).origin == Origin::Program {
             return Err(unsupported(format!("the class of this '{}'", heap.type_name(value))));
         }
         heap.class_of(value)

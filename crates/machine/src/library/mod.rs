@@ -32,6 +32,8 @@ pub const PRELUDE: &str = concat!(
     include_str!("pattern.py"),
     include_str!("../interpreter/imports.py"),
     include_str!("../interpreter/frames.py"),
+    include_str!("../interpreter/evaluate.py"),
+    include_str!("../interpreter/pickling.py"),
 );
 
 /// Every table of natives.
@@ -54,22 +56,18 @@ pub fn library_source(name: &str) -> Option<&'static str> {
     modules::source(name)
 }
 
-/// Whether a function that we write in the agent language is written in C in CPython.
+/// Whether a function of the library that is written in Python here is written in C in CPython.
 pub(crate) fn is_builtin_in_cpython(module: &str, function: &str) -> bool {
-    matches!(
-        (module, function),
-        ("bisect", "bisect_left" | "bisect_right" | "insort_left" | "insort_right")
-            | ("functools", "reduce" | "cmp_to_key")
-            | ("hashlib", "md5" | "sha1" | "sha224" | "sha256" | "sha384" | "sha512")
-            | ("hashlib", "sha3_224" | "sha3_256" | "sha3_384" | "sha3_512")
-            | (
-                "struct",
-                "calcsize" | "pack" | "pack_into" | "unpack" | "unpack_from" | "iter_unpack"
-            )
-            | ("heapq", "heapify" | "heappop" | "heappush" | "heappushpop" | "heapreplace")
-            | ("itertools", "tee")
-    ) || (matches!(module, "binascii" | "cmath" | "unicodedata" | "zlib")
-        && !function.contains('.'))
+    match module {
+        "_functools" => matches!(function, "reduce" | "cmp_to_key"),
+        "itertools" => function == "tee",
+        "hashlib" => function == "md5" || function.starts_with("sha"),
+        "_heapq" | "_operator" | "binascii" | "bisect" | "cmath" | "operator" | "struct"
+        | "sys" | "time" | "unicodedata" | "zlib" => {
+            !function.contains(['.', '<']) && !function.starts_with('_')
+        }
+        _ => false,
+    }
 }
 
 /// The name of every native, the private ones too, so that a fuzzer misses none.

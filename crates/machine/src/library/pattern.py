@@ -6,25 +6,21 @@ _MATCH_WHOLE = (bool, bytearray, bytes, dict, float, frozenset, int, list, set, 
 
 
 def _match_sequence(subject, count, has_star):
-    if not isinstance(subject, (list, tuple, range)) and not _match_is_library_sequence(type(subject)):
+    if not isinstance(subject, (list, tuple, range, memoryview)) and not _match_is_abstract(subject, "Sequence"):
         return False
     return len(subject) >= count if has_star else len(subject) == count
 
 
-def _match_implements(cls, name):
-    return name in getattr(cls, "__implements__", ())
-
-
-def _match_is_library_sequence(cls):
-    # The prelude cannot import the modules that define these.
-    for base in cls.__mro__:
-        if base.__name__ == "deque" and base.__module__ == "collections":
-            return True
-    return _match_implements(cls, "Sequence")
+def _match_is_abstract(subject, name):
+    """Only a program that has imported the abstract classes can have other sequences or mappings."""
+    module = _modules.get("_collections_abc")
+    if module is None or _class_of(subject) is _MappingProxy:
+        return _class_of(subject) is _MappingProxy and name == "Mapping"
+    return not isinstance(subject, (str, bytes, bytearray)) and issubclass(_class_of(subject), getattr(module, name))
 
 
 def _match_mapping(subject, keys, has_rest):
-    if not (isinstance(subject, dict) or _match_implements(type(subject), "Mapping")) or len(subject) < len(keys):
+    if not (isinstance(subject, dict) or _match_is_abstract(subject, "Mapping")) or len(subject) < len(keys):
         return None
     absent = object()
     seen = set()
@@ -46,7 +42,7 @@ def _match_mapping(subject, keys, has_rest):
 
 
 def _match_class(subject, cls, count, keywords):
-    if not isinstance(cls, type) and not hasattr(type(cls), "_is_abstract_class"):
+    if not isinstance(cls, type):
         raise TypeError("called match pattern must be a type")
     if not isinstance(subject, cls):
         return None

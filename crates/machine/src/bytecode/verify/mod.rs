@@ -45,7 +45,7 @@ pub enum Flaw {
     TooMany(&'static str),
     #[error("no such {0}")]
     Missing(&'static str),
-    #[error("the top level has parameters or captures, or is a generator")]
+    #[error("the top level has captures, or is a generator")]
     TopLevelIsFunction,
     #[error("an attribute's name is not a string")]
     NameIsNotString,
@@ -106,8 +106,10 @@ fn check_unit(unit: &Unit) -> Result<(), Flaw> {
     require(unit.globals.len() <= ITEMS_MAX, Flaw::TooMany("globals"))?;
 
     let top_level = unit.codes.first().ok_or(Flaw::Missing("top level"))?;
-    let takes_nothing = parameter_slots(top_level) == 0 && top_level.captures.is_empty();
-    require(takes_nothing && generator_start(top_level).is_none(), Flaw::TopLevelIsFunction)
+    require(
+        top_level.captures.is_empty() && generator_start(top_level).is_none(),
+        Flaw::TopLevelIsFunction,
+    )
 }
 
 fn parameter_slots(code: &Code) -> u64 {

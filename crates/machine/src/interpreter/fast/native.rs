@@ -67,7 +67,6 @@ impl Sprint<'_> {
             [value, class] if callee == *isinstance => {
                 let Object::Instance(instance) = self.heap.peek(value)? else { return None };
                 require(instance.class == class && !self.heap.may_override(class).ok()?)?;
-                require(self.heap.lacks(class, const { Value::name("__membership__") }))?;
                 // Each candidate class costs a unit.
                 self.fuel -= 1;
                 self.give(pops, Value::TRUE)

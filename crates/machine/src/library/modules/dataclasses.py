@@ -52,7 +52,7 @@ class Field:
         self.repr = repr
         self.hash = hash
         self.compare = compare
-        self.metadata = _metadata({} if metadata is None else metadata)
+        self.metadata = _MappingProxy({} if metadata is None else metadata)
         self.kw_only = kw_only
         self._kind = "field"
 
@@ -70,12 +70,6 @@ class Field:
 
     def __class_getitem__(cls, key):
         return _generic_alias(cls, key)
-
-
-def _metadata(mapping):
-    if _special(mapping, "__getitem__") is None or isinstance(mapping, (list, tuple)):
-        raise TypeError("mappingproxy() argument must be a mapping")
-    return _MappingProxy(mapping)
 
 
 class _Signature:
@@ -119,7 +113,7 @@ def _kind_of(annotation):
     if annotation is InitVar or isinstance(annotation, InitVar):
         return "InitVar"
     if type(annotation).__module__ == "typing":
-        return "ClassVar" if repr(getattr(annotation, "_form", annotation)) == "typing.ClassVar" else "field"
+        return "ClassVar" if repr(getattr(annotation, "__origin__", annotation)) == "typing.ClassVar" else "field"
     head = annotation.strip("\"' ").partition("[")[0].rpartition(".")[2].strip() if type(annotation) is str else ""
     return head if head in ("ClassVar", "InitVar", "KW_ONLY") else "field"
 

@@ -1,4 +1,4 @@
-"""Binary heaps. A program can see the list, so items must end up just where CPython puts them."""
+"""`_heapq`."""
 
 
 def _list(heap):
@@ -64,52 +64,3 @@ def heapify(heap, /):
     heap = _list(heap)
     for top in range(len(heap) // 2 - 1, -1, -1):
         _settle(heap, top)
-
-
-class _Reversed:
-    """Makes a heap keep its largest item first."""
-
-    def __init__(self, item):
-        self.item = item
-
-    def __lt__(self, other):
-        return other.item < self.item
-
-
-def _select(n, iterable, key, largest):
-    """Makes the same comparisons as CPython. With a partial order, as among NaNs or sets, sorting gives another answer."""
-    if n == 1:
-        absent = object()
-        best = (max if largest else min)(iter(iterable), default=absent, key=key)
-        return [] if best is absent else [best]
-    try:
-        size = len(iterable)
-    except (TypeError, AttributeError):
-        pass
-    else:
-        if n >= size:
-            return sorted(iterable, key=key, reverse=largest)[:n]
-    items, step = iter(iterable), -1 if largest else 1
-    kept = [(item if key is None else key(item), step * index, item) for index, item in zip(range(n), items)]
-    if not kept:
-        return []
-    heap = kept if largest else [_Reversed(entry) for entry in kept]
-    heapify(heap)
-    worst, order = (heap[0] if largest else heap[0].item)[0], step * n
-    for item in items:
-        rank = item if key is None else key(item)
-        if worst < rank if largest else rank < worst:
-            entry = (rank, order, item)
-            heapreplace(heap, entry if largest else _Reversed(entry))
-            worst, order = (heap[0] if largest else heap[0].item)[0], order + step
-    kept = heap if largest else [each.item for each in heap]
-    kept.sort(reverse=largest)
-    return [item for _, _, item in kept]
-
-
-def nsmallest(n, iterable, key=None):
-    return _select(n, iterable, key, False)
-
-
-def nlargest(n, iterable, key=None):
-    return _select(n, iterable, key, True)

@@ -7,6 +7,9 @@ class _Iterator:
     def __iter__(self):
         return self
 
+    def __reduce__(self):
+        _unsupported(f"copying or pickling an `itertools.{type(self).__name__}`")
+
 
 def _count(number, name):
     number = range(number).stop

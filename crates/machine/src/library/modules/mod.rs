@@ -1,10 +1,13 @@
-//! The modules that a program can import. Each is written in the agent language, over natives.
+//! The modules that we write ourselves, in the agent language over natives. Most stand for CPython's C modules. The
+//! compiler has CPython's own source for the rest of the standard library.
 
 mod binary;
 mod collections;
 mod hashlib;
 pub mod json;
+mod random;
 mod records;
+mod sre;
 mod unicodedata;
 
 pub use collections::ring::next_of_deque;
@@ -18,44 +21,61 @@ pub const NATIVES: &[&[Native]] = &[
     unicodedata::NATIVES,
     hashlib::NATIVES,
     json::NATIVES,
+    random::NATIVES,
     records::NATIVES,
+    sre::NATIVES,
     collections::NATIVES,
     collections::ring::NATIVES,
 ];
 
 pub fn source(name: &str) -> Option<&'static str> {
     Some(match name {
-        "collections.abc" => include_str!("collections/abc.py"),
-        "_mixins" => concat!(
-            include_str!("collections/mixins.py"),
-            include_str!("collections/mapping_mixins.py")
-        ),
-        "_records" => include_str!("records.py"),
-        "collections" => concat!(
+        "_abc" => include_str!("abc.py"),
+        "_collections" => concat!(
             include_str!("collections/mappings.py"),
             include_str!("collections/deque.py"),
-            include_str!("collections/ordered.py"),
-            include_str!("collections/wrappers.py")
+            include_str!("collections/ordered.py")
         ),
-        "copy" => include_str!("copy.py"),
+        "_contextvars" => include_str!("contextvars.py"),
+        "_csv" => include_str!("csv.py"),
+        "_functools" => include_str!("functools.py"),
+        "_heapq" => include_str!("heapq.py"),
+        "_internals" => include_str!("system/internals.py"),
+        "_operator" => include_str!("operator.py"),
+        "_random" => include_str!("random.py"),
+        "_records" => include_str!("records.py"),
+        "_sre" => include_str!("sre/sre.py"),
+        "_string" => include_str!("string.py"),
+        "_thread" => include_str!("system/thread.py"),
+        "_weakref" => include_str!("system/weakref.py"),
+        "atexit" => include_str!("system/atexit.py"),
         "dataclasses" => include_str!("dataclasses.py"),
-        "typing" => concat!(include_str!("typing/hints.py"), include_str!("typing/classes.py")),
         "array" => include_str!("binary/array.py"),
         "binascii" => include_str!("binary/binascii.py"),
         "struct" => include_str!("binary/struct.py"),
         "zlib" => include_str!("binary/zlib.py"),
         "cmath" => include_str!("cmath.py"),
         "unicodedata" => include_str!("unicodedata.py"),
+        "errno" => include_str!("system/errno.py"),
+        "gc" => include_str!("system/gc.py"),
         "hashlib" => include_str!("hashlib.py"),
-        "json" => include_str!("json/json.py"),
-        "math" => super::number::math::SOURCE,
-        "bisect" => include_str!("bisect.py"),
-        "functools" => include_str!("functools.py"),
-        "heapq" => include_str!("heapq.py"),
+        "importlib" => include_str!("importlib/init.py"),
+        "importlib.machinery" => include_str!("importlib/machinery.py"),
+        "importlib.util" => include_str!("importlib/util.py"),
+        "importlib.resources" => include_str!("importlib/resources.py"),
+        "io" => include_str!("io.py"),
         "itertools" => include_str!("itertools.py"),
-        "operator" => include_str!("operator.py"),
-        "string" => include_str!("string.py"),
+        "json" => include_str!("json/json.py"),
+        "json.decoder" => include_str!("json/decoder.py"),
+        "linecache" => include_str!("system/linecache.py"),
+        "locale" => include_str!("system/locale.py"),
+        "math" => super::number::math::SOURCE,
+        "os" => include_str!("system/os.py"),
+        "pkgutil" => include_str!("importlib/pkgutil.py"),
+        "sys" => include_str!("system/sys.py"),
+        "time" => include_str!("system/time.py"),
         "waypoint" => include_str!("../../agent/waypoint.py"),
+        "zoneinfo._tzpath" => include_str!("system/tzpath.py"),
         _ => return None,
     })
 }

@@ -11,34 +11,64 @@ def _type_text(hint):
     return hint.__qualname__ if hint.__module__ == "builtins" else f"{hint.__module__}.{hint.__qualname__}"
 
 
+def _type_variables(arguments):
+    found = []
+    for each in arguments:
+        if not isinstance(each, type):
+            is_variable = type(each).__name__ in ("TypeVar", "ParamSpec", "TypeVarTuple")
+            found += [it for it in ((each,) if is_variable else getattr(each, "__parameters__", ())) if it not in found]
+    return tuple(found)
+
+
+def _substitute(hint, key):
+    """The arguments of an alias or a union, with the items of `key` in place of its type variables."""
+    variables, values = hint.__parameters__, key if type(key) is tuple else (key,)
+    if any([type(each).__name__ != "TypeVar" for each in variables]):
+        _unsupported("subscripting a generic alias that has a `ParamSpec` or a `TypeVarTuple`")
+    if len(variables) != len(values) or not variables:
+        raise TypeError(f"{hint!r} takes {len(variables)} arguments" if variables else f"{hint!r} is not a generic class")
+    given = dict(zip(variables, [type(None) if each is None else each for each in values]))
+    replaced = []
+    for each in hint.__args__:
+        inner = tuple([given[variable] for variable in _type_variables((each,))])
+        replaced.append(each if not inner else inner[0] if each in variables else each[inner])
+    return tuple(replaced)
+
+
 class _GenericAlias:
     __module__ = "types"
     __hash_fields__ = ("__origin__", "__args__")
+    __parameters__ = property(lambda self: _type_variables(self.__args__))
+    __unpacked__ = False
 
-    def __init__(self, origin, arguments):
+    def __new__(cls, origin, arguments, /):
+        self = object.__new__(cls)
         self.__origin__ = origin
-        self.__args__ = arguments
+        self.__args__ = arguments if isinstance(arguments, tuple) else (arguments,)
+        return self
 
     def __repr__(self):
-        if repr(self.__origin__) == "<class 'collections.abc.Callable'>":
-            _unsupported("printing a subscripted collections.abc.Callable")
-        origin = _type_text(self.__origin__).removeprefix("<class '").removesuffix("'>")
-        return f"{origin}[{', '.join(map(_type_text, self.__args__)) or '()'}]"
+        return f"{_type_text(self.__origin__)}[{', '.join(map(_type_text, self.__args__)) or '()'}]"
+
+    def __reduce__(self):
+        return _GenericAlias, (self.__origin__, self.__args__)
+
+    def __iter__(self):
+        _unsupported("unpacking a generic alias")
 
     def __call__(self, /, *args, **kwargs):
         return self.__origin__(*args, **kwargs)
 
     def __getattr__(self, name):
-        if name in ("__parameters__", "__unpacked__"):
-            _unsupported(f"`{name}` of a generic alias")
+        if name in ("__copy__", "__deepcopy__"):
+            raise AttributeError(name)
         return getattr(self.__origin__, name)
 
     def __getitem__(self, key):
-        _unsupported("subscripting a generic alias")
+        return _GenericAlias(self.__origin__, _substitute(self, key))
 
     def __mro_entries__(self, bases):
-        origin = self.__origin__
-        return (origin,) if isinstance(origin, type) else origin.__mro_entries__(bases)
+        return (self.__origin__,)
 
     def __instancecheck__(self, value):
         raise TypeError("isinstance() argument 2 cannot be a parameterized generic")
@@ -46,7 +76,7 @@ class _GenericAlias:
     __subclasscheck__ = __instancecheck__
 
     def __eq__(self, other):
-        if type(other) is not _GenericAlias:
+        if not isinstance(other, _GenericAlias):
             return NotImplemented
         return self.__origin__ == other.__origin__ and self.__args__ == other.__args__
 
@@ -72,7 +102,12 @@ class _UnionType:
         return " | ".join(["None" if each is type(None) else _type_text(each) for each in self.__args__])
 
     def __getitem__(self, key):
-        _unsupported("subscripting a union")
+        joined, *others = _substitute(self, key)
+        for other in others:
+            joined |= other
+        return joined
+
+    __parameters__ = _GenericAlias.__parameters__
 
     def __instancecheck__(self, value):
         return isinstance(value, self.__args__)
@@ -92,14 +127,14 @@ _UnionType.__name__ = _UnionType.__qualname__ = "UnionType"
 
 
 def _generic_alias(cls, key):
-    return _GenericAlias(cls, key if type(key) is tuple else (key,))
+    return _GenericAlias(cls, key)
 
 
 def _union(left, right):
     members = []
     for side in left, right:
         for member in side.__args__ if type(side) is _UnionType else (type(None) if side is None else side,):
-            if not isinstance(member, (type, _GenericAlias)) and not hasattr(type(member), "_is_abstract_class"):
+            if not isinstance(member, (type, _GenericAlias)):
                 return NotImplemented
             if member not in members:
                 members.append(member)

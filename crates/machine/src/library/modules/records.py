@@ -86,6 +86,7 @@ def namedtuple(typename, field_names, *, rename=False, defaults=None, module=Non
         "_make": classmethod(_make),
         "_replace": _replace,
         "_asdict": _asdict,
+        "__getnewargs__": lambda self: _plain(self),
         "__repr__": __repr__,
         **{name: _field(index) for index, name in enumerate(names)},
     })

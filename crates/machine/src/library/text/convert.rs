@@ -173,8 +173,12 @@ fn print(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let options = Args { positional: &[], ..args };
     let ([], [separator, end, file, flush]) =
         options.bind([], ["*sep", "*end", "*file", "*flush"])?;
-    if file.is_some_and(|file| !file.is_none()) {
-        return Err(unsupported("printing to a file"));
+    if let Some(file) = file.filter(|file| !file.is_none()).or(machine.redirected_output()?) {
+        let values = machine.heap.new_tuple(args.positional)?;
+        let (separator, end) =
+            (option_text(machine, separator, " ")?, option_text(machine, end, "\n")?);
+        return machine
+            .delegate("_print_to", &[file, values, separator, end, flush.unwrap_or(Value::FALSE)]);
     }
     if let Some(flush) = flush {
         machine.truth(flush)?;

@@ -16,7 +16,7 @@ mod format;
 mod kind;
 mod layout;
 pub mod memory_view;
-mod offset;
+pub mod offset;
 mod pad;
 mod percent;
 mod quote;
@@ -26,7 +26,7 @@ mod sequence;
 mod split;
 mod template;
 mod translate;
-mod unicode;
+pub mod unicode;
 
 pub use convert::{builtin_str, short_decimal};
 pub use format::builtin_format;

@@ -9,6 +9,18 @@ def _print_each(values, separator, end):
     _print_text(end)
 
 
+def _print_to(file, values, separator, end, flush):
+    if file is None:
+        return
+    for position, value in enumerate(values):
+        if position:
+            file.write(separator)
+        file.write(str(value))
+    file.write(end)
+    if flush:
+        file.flush()
+
+
 def _repr_items(container, items, opening, closing, cycle):
     if cycle is not None and _is_active(_repr_items, container):
         return cycle

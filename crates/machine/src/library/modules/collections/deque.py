@@ -85,6 +85,11 @@ class deque:
         maxlen = self._ring[_MAXLEN]
         return type(self)(self) if maxlen is None else type(self)(self, maxlen)
 
+    def __reduce__(self):
+        state = object.__getstate__(self)
+        state = {name: value for name, value in (state if type(state) is dict else state[0] or {}).items() if name != "_ring"}
+        return type(self), () if self.maxlen is None else ((), self.maxlen), state or None, iter(self)
+
     def copy(self):
         return deque.__copy__(self)
 

@@ -105,6 +105,9 @@ class OrderedDict(dict):
             duplicate[key] = self[key]
         return duplicate
 
+    def __reduce__(self):
+        return type(self), (), self.__getstate__(), None, iter(self.items())
+
     def __eq__(self, other):
         if not isinstance(other, dict):
             return NotImplemented
@@ -128,3 +131,10 @@ class OrderedDict(dict):
         if _is_active(OrderedDict.__repr__, self):
             return "..."
         return f"{type(self).__name__}({list(self.items())!r})" if self else f"{type(self).__name__}()"
+
+
+from _collections_abc import ItemsView, KeysView, ValuesView
+
+KeysView.register(_Keys)
+ItemsView.register(_Items)
+ValuesView.register(_Values)

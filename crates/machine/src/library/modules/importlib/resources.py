@@ -1,0 +1,80 @@
+"""`importlib.resources`. The data files of a package that uses it ship with the program."""
+
+from io import BytesIO as _BytesIO, StringIO as _StringIO
+
+__getattr__ = _stub_getattr(__name__)
+
+
+class _Resource:
+    def __init__(self, files, path):
+        self._files, self._path = files, path
+        self.name = path.rpartition("/")[2]
+
+    def joinpath(self, *parts):
+        return _Resource(self._files, "/".join([self._path, *map(str, parts)]))
+
+    __truediv__ = joinpath
+
+    def is_file(self):
+        return self._path in self._files
+
+    def is_dir(self):
+        return any(self.iterdir())
+
+    def exists(self):
+        return self.is_file() or self.is_dir()
+
+    def iterdir(self):
+        prefix = self._path + "/"
+        names = {path[len(prefix):].partition("/")[0] for path in self._files if path.startswith(prefix)}
+        return map(self.joinpath, sorted(names))
+
+    def read_bytes(self):
+        if not self.is_file():
+            raise OSError(*((21, "Is a directory") if self.is_dir() else (2, "No such file or directory")))
+        if self._path.endswith(".py"):
+            _unsupported("reading a module's source as a resource")
+        return self._files[self._path]
+
+    def read_text(self, encoding=None, errors=None):
+        return self.open("r", encoding=encoding, errors=errors).read()
+
+    def open(self, mode="r", *, encoding=None, errors=None, newline=None):
+        if mode not in ("r", "rt", "rb"):
+            _unsupported("changing a package's file, which needs the host,")
+        if mode == "rb":
+            return _BytesIO(self.read_bytes())
+        return _StringIO(self.read_bytes().decode(encoding or "utf-8", errors or "strict"), newline)
+
+    def __fspath__(self):
+        _unsupported("the path of a package's file, which needs the host,")
+
+    __str__ = __fspath__
+
+
+def files(package):
+    module = _import(package) if isinstance(package, str) else package
+    if not hasattr(module, "__path__"):
+        raise TypeError(f"{package!r} is not a package")
+    name = _module_name(module)
+    return _Resource(_import(f"<data of {name.partition('.')[0]}>").FILES, name.replace(".", "/"))
+
+
+def open_binary(package, resource):
+    return (files(package) / resource).open("rb")
+
+
+def open_text(package, resource, encoding="utf-8", errors="strict"):
+    return (files(package) / resource).open("r", encoding=encoding, errors=errors)
+
+
+def read_binary(package, resource):
+    return open_binary(package, resource).read()
+
+
+def read_text(package, resource, encoding="utf-8", errors="strict"):
+    return open_text(package, resource, encoding, errors).read()
+
+
+def is_resource(package, name):
+    return (files(package) / name).is_file()

@@ -1,0 +1,105 @@
+//! Sets of characters, categories such as `\w`, and case.
+
+use super::{Code, op};
+use crate::library::text::unicode;
+
+/// How an instruction ignores case. The only locale is "C".
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Case {
+    Exact,
+    Ascii,
+    Locale,
+    Unicode,
+}
+
+impl Case {
+    #[inline]
+    pub fn of(instruction: u32) -> Case {
+        match instruction {
+            ..op::GROUPREF_IGNORE => Case::Exact,
+            op::GROUPREF_IGNORE..op::GROUPREF_LOC_IGNORE => Case::Ascii,
+            op::GROUPREF_LOC_IGNORE..op::GROUPREF_UNI_IGNORE => Case::Locale,
+            _ => Case::Unicode,
+        }
+    }
+
+    #[inline]
+    pub fn lower(self, code: u32) -> u32 {
+        self.change(code, char::to_ascii_lowercase, unicode::to_lower)
+    }
+
+    pub fn upper(self, code: u32) -> u32 {
+        self.change(code, char::to_ascii_uppercase, unicode::to_upper)
+    }
+
+    #[inline]
+    fn change(self, code: u32, ascii: fn(&char) -> char, any: fn(char) -> unicode::Mapped) -> u32 {
+        match char::from_u32(code).filter(|_| self != Case::Exact) {
+            None => code,
+            Some(character) if self == Case::Unicode && !character.is_ascii() => {
+                any(character)[0].into()
+            }
+            Some(character) => ascii(&character).into(),
+        }
+    }
+}
+
+pub fn is_word(code: u32, is_unicode: bool) -> bool {
+    match char::from_u32(code) {
+        Some(character) if character.is_ascii() => {
+            character.is_ascii_alphanumeric() || character == '_'
+        }
+        character => is_unicode && character.is_some_and(unicode::is_alphanumeric),
+    }
+}
+
+/// The categories are numbered as `CHCODES` is in `re._constants`. Each odd one negates the one before it.
+fn in_category(category: u32, code: u32) -> bool {
+    let character = char::from_u32(code).unwrap_or_default();
+    let is_in = match category / 2 {
+        0 => character.is_ascii_digit(),
+        1 => matches!(character, ' ' | '\t'..='\r'),
+        2 | 4 => is_word(code, false),
+        3 => character == '\n',
+        5 => character.is_ascii_digit() || !character.is_ascii() && unicode::is_decimal(character),
+        6 => unicode::is_space(character),
+        7 => is_word(code, true),
+        _ => unicode::is_line_break(character),
+    };
+    is_in != (category % 2 == 1)
+}
+
+/// Whether the set that starts at `pc` has the character. It adds a step for each further part that it reads.
+pub fn in_set(code: Code, mut pc: usize, character: u32, steps: &mut usize) -> bool {
+    let mut is_negated = false;
+    let has_bit = |bitmap: usize| {
+        code.word(bitmap + (character as usize & 255) / 32) >> (character % 32) & 1 == 1
+    };
+    loop {
+        let (first, range) = (code.word(pc + 1), code.word(pc + 1)..=code.word(pc + 2));
+        let (is_in, length) = match code.word(pc) {
+            op::LITERAL => (character == first, 2),
+            op::CATEGORY => (in_category(first, character), 2),
+            op::RANGE => (range.contains(&character), 3),
+            op::RANGE_UNI_IGNORE => {
+                (range.contains(&character) || range.contains(&Case::Unicode.upper(character)), 3)
+            }
+            op::CHARSET => (character < 256 && has_bit(pc + 1), 9),
+            // A byte for each block of 256 characters says which of the bitmaps is that block's.
+            op::BIGCHARSET => {
+                let block = character as usize / 256;
+                let bitmap = code.word(pc + 2 + block / 4).to_le_bytes()[block % 4];
+                (block < 256 && has_bit(pc + 66 + 8 * usize::from(bitmap)), 66 + 8 * first as usize)
+            }
+            op::NEGATE => {
+                is_negated = !is_negated;
+                (false, 1)
+            }
+            _ => return is_negated,
+        };
+        if is_in {
+            return !is_negated;
+        }
+        (pc, *steps) = (pc + length, *steps + 1);
+    }
+}

@@ -1,0 +1,8 @@
+"""`_internals`: what our patches to CPython's own modules need from the machine."""
+
+cell, traceback, frame, slot = _native("cell"), _native("traceback"), _Frame, _ImplicitEntry
+is_building = _is_building
+
+
+def refusal(construct):
+    return lambda *args, **keywords: _unsupported(construct)

@@ -1,0 +1,57 @@
+"""`os`: paths as text, and random bytes. Everything else needs the host."""
+
+from abc import ABC as _ABC, abstractmethod as _abstractmethod
+from _abc import check_methods as _check_methods
+
+name, linesep = "posix", "\n"
+error = OSError
+SEEK_SET, SEEK_CUR, SEEK_END = range(3)
+O_RDONLY, O_WRONLY, O_RDWR, O_CREAT, O_EXCL, O_TRUNC, O_APPEND = 0, 1, 2, 64, 128, 512, 1024
+O_DIRECTORY, O_NOFOLLOW, O_CLOEXEC = 1 << 16, 1 << 17, 1 << 19
+F_OK, X_OK, W_OK, R_OK = 0, 1, 2, 4
+supports_dir_fd = supports_fd = supports_follow_symlinks = supports_effective_ids = frozenset()
+__getattr__ = _stub_getattr("os")
+urandom = _native("waypoint.randbytes")
+
+
+class stat_result(tuple):
+    """Libraries look at this class to learn what the system offers."""
+
+
+class PathLike(_ABC):
+    __slots__ = ()
+    __class_getitem__ = classmethod(_GenericAlias)
+
+    @_abstractmethod
+    def __fspath__(self):
+        raise NotImplementedError
+
+    @classmethod
+    def __subclasshook__(cls, subclass):
+        return _check_methods(subclass, "__fspath__") if cls is PathLike else NotImplemented
+
+
+def fspath(path):
+    if not isinstance(path, (str, bytes)) and (method := _special(path, "__fspath__")):
+        path = method()
+    if not isinstance(path, (str, bytes)):
+        raise TypeError(f"expected str, bytes or os.PathLike object, not {type(path).__name__}")
+    return path
+
+
+def fsencode(filename):
+    return path.encode("utf-8", "surrogateescape") if isinstance(path := fspath(filename), str) else path
+
+
+def fsdecode(filename):
+    return path.decode("utf-8", "surrogateescape") if isinstance(path := fspath(filename), bytes) else path
+
+
+def register_at_fork(**handlers):
+    """An agent never forks."""
+
+
+import posixpath as path
+from posixpath import altsep, curdir, defpath, devnull, extsep, pardir, pathsep, sep
+
+_modules["os.path"] = path

@@ -1,0 +1,188 @@
+"""`time`, from the durable clock. The local time zone is UTC, and the locale is "C"."""
+
+timezone = altzone = daylight = 0
+tzname = ("UTC", "UTC")
+_STRUCT_TM_ITEMS = 11
+
+time = _native("waypoint.now")
+sleep = _native("waypoint.sleep")
+
+_DAYS = "Monday Tuesday Wednesday Thursday Friday Saturday Sunday".split()
+_MONTHS = "January February March April May June July August September October November December".split()
+_FIELDS = "tm_year tm_mon tm_mday tm_hour tm_min tm_sec tm_wday tm_yday tm_isdst".split()
+_latest = [0.0]
+
+
+def tzset():
+    pass
+
+
+def time_ns():
+    return round(time() * 1e6) * 1000
+
+
+def monotonic():
+    _latest[0] = max(_latest[0], time())
+    return _latest[0]
+
+
+def monotonic_ns():
+    return round(monotonic() * 1e6) * 1000
+
+
+perf_counter, perf_counter_ns = monotonic, monotonic_ns
+process_time = thread_time = _stub_getattr("time")("process_time")
+
+
+class struct_time(tuple):
+    n_sequence_fields, n_fields, n_unnamed_fields = 9, 11, 0
+    __match_args__ = tuple(_FIELDS)
+    tm_zone = tm_gmtoff = None
+
+    def __new__(cls, sequence, dict={}):
+        items = tuple(sequence)
+        if not 9 <= len(items) <= 11:
+            raise TypeError(f"time.struct_time() takes a sequence of 9 to 11 items ({len(items)} given)")
+        self = tuple.__new__(cls, items[:9])
+        self.__dict__.update(dict)
+        self.__dict__.update(zip(("tm_zone", "tm_gmtoff"), items[9:]))
+        return self
+
+    def __setattr__(self, name, value):
+        raise AttributeError("readonly attribute")
+
+    def __reduce__(self):
+        return struct_time, (tuple(self), {"tm_zone": self.tm_zone, "tm_gmtoff": self.tm_gmtoff})
+
+    def __repr__(self):
+        return f"time.struct_time({', '.join([f'{name}={value!r}' for name, value in zip(_FIELDS, self)])})"
+
+
+for _index, _name in enumerate(_FIELDS):
+    setattr(struct_time, _name, property(lambda self, index=_index: self[index]))
+
+
+def _first_day(year, month):
+    """Days from 1970 to the start of the month. The year is counted from March, which puts a leap day last."""
+    year, month = divmod(year * 12 + month - 3, 12)
+    return year * 365 + year // 4 - year // 100 + year // 400 + (153 * month + 2) // 5 - 719468
+
+
+def _split(seconds, zone):
+    seconds = time() if seconds is None else seconds
+    days, rest = divmod(seconds.__floor__() if isinstance(seconds, float) else range(seconds).stop, 86400)
+    if abs(days) > 784_000_000_000:
+        raise OverflowError("timestamp out of range for platform time_t")
+    year = 1971 + days * 400 // 146097
+    while (new_year := _first_day(year, 1)) > days:
+        year -= 1
+    month = (days - new_year) // 31 + 1
+    month += _first_day(year, month + 1) <= days
+    date = (year, month, days - _first_day(year, month) + 1)
+    return struct_time((*date, rest // 3600, rest // 60 % 60, rest % 60, (days + 3) % 7, days - new_year + 1, 0, zone, 0))
+
+
+def gmtime(seconds=None, /):
+    return _split(seconds, "GMT")
+
+
+def localtime(seconds=None, /):
+    return _split(seconds, "UTC")
+
+
+def _items(moment):
+    if not isinstance(moment, tuple) or len(moment) != 9:
+        raise TypeError("Tuple or struct_time argument required")
+    return [range(item).stop for item in moment]
+
+
+def mktime(moment, /):
+    year, month, day, hour, minute, second, *_ = _items(moment)
+    return float((((_first_day(year, month) + day - 1) * 24 + hour) * 60 + minute) * 60 + second)
+
+
+def _checked(moment):
+    year, month, day, hour, minute, second, weekday, yearday, is_summer = _items(moment)
+    for value, most, name in ((month, 12, "month"), (day, 31, "day of month"), (hour, 23, "hour"), (minute, 59, "minute"),
+                              (second, 61, "seconds"), (weekday + 1, 2**31, "day of week"), (yearday, 366, "day of year")):
+        if not 0 <= value <= most:
+            raise ValueError(f"{name} out of range")
+    return year, month or 1, day or 1, hour, minute, second, weekday % 7, yearday or 1, is_summer
+
+
+def _iso_week(moment):
+    """A week belongs to the year of its Thursday."""
+    year, thursday = moment[0], _first_day(moment[0], 1) + moment[7] - 1 - moment[6] + 3
+    year += (thursday >= _first_day(year + 1, 1)) - (thursday < _first_day(year, 1))
+    return year, (thursday - _first_day(year, 1)) // 7 + 1
+
+
+# Each gives a number with its width and padding.
+_NUMBERS = {
+    "Y": lambda it: (it[0], 1, "0"), "C": lambda it: (it[0] // 100, 1, "0"), "y": lambda it: (it[0] % 100, 2, "0"),
+    "m": lambda it: (it[1], 2, "0"), "d": lambda it: (it[2], 2, "0"), "e": lambda it: (it[2], 2, " "),
+    "H": lambda it: (it[3], 2, "0"), "k": lambda it: (it[3], 2, " "),
+    "I": lambda it: (it[3] % 12 or 12, 2, "0"), "l": lambda it: (it[3] % 12 or 12, 2, " "),
+    "M": lambda it: (it[4], 2, "0"), "S": lambda it: (it[5], 2, "0"), "s": lambda it: (int(mktime(it)), 1, " "),
+    "u": lambda it: (it[6] + 1, 1, "0"), "w": lambda it: ((it[6] + 1) % 7, 1, "0"), "j": lambda it: (it[7], 3, "0"),
+    "U": lambda it: ((it[7] + 6 - (it[6] + 1) % 7) // 7, 2, "0"), "W": lambda it: ((it[7] + 6 - it[6]) // 7, 2, "0"),
+    "G": lambda it: (_iso_week(it)[0], 1, "0"), "g": lambda it: (_iso_week(it)[0] % 100, 2, "0"),
+    "V": lambda it: (_iso_week(it)[1], 2, "0"),
+}
+_WORDS = {
+    "A": lambda it: _DAYS[it[6]], "a": lambda it: _DAYS[it[6]][:3], "B": lambda it: _MONTHS[it[1] - 1],
+    "b": lambda it: _MONTHS[it[1] - 1][:3], "p": lambda it: "AM" if it[3] < 12 else "PM",
+    "P": lambda it: "am" if it[3] < 12 else "pm", "n": lambda _: "\n", "t": lambda _: "\t", "%": lambda _: "%",
+}
+_COMPOUNDS = {"c": "%a %b %e %H:%M:%S %Y", "D": "%m/%d/%y", "x": "%m/%d/%y", "F": "%Y-%m-%d", "T": "%H:%M:%S",
+              "X": "%H:%M:%S", "R": "%H:%M", "r": "%I:%M:%S %p", "h": "%b"}
+
+
+def _format(format, items, moment):
+    pieces, at = [], 0
+    while (start := format.find("%", at)) >= 0:
+        pieces.append(format[at:start])
+        at = start + 1
+        while at < len(format) and format[at] in "-_^#0123456789EO":
+            at += 1
+        flags, letter = format[start + 1:at], format[at:at + 1]
+        at += 1
+        if flags not in ("", "-", "_", "0", "^"):
+            _unsupported(f"the directive `%{flags}{letter}` of `strftime`")
+        if letter in _NUMBERS:
+            number, width, padding = _NUMBERS[letter](items)
+            text = str(number).rjust(0 if flags == "-" else width, {"_": " ", "0": "0"}.get(flags, padding))
+        elif letter in _WORDS:
+            text = _WORDS[letter](items)
+        elif letter in _COMPOUNDS:
+            text = _format(_COMPOUNDS[letter], items, moment)
+        elif letter == "Z":
+            text = getattr(moment, "tm_zone", None) or ("" if items[8] < 0 else "UTC")
+        elif letter == "z":
+            offset = getattr(moment, "tm_gmtoff", None) or 0
+            text = "" if items[8] < 0 else f"{'-' if offset < 0 else '+'}{abs(offset) // 3600:02}{abs(offset) // 60 % 60:02}"
+        else:
+            text = format[start:at]
+        pieces.append(text.upper() if flags == "^" else text)
+    return "".join(pieces) + format[at:]
+
+
+def strftime(format, moment=..., /):
+    if not isinstance(format, str):
+        raise TypeError(f"strftime() argument 1 must be str, not {type(format).__name__}")
+    moment = localtime() if moment is ... else moment
+    return _format(format, _checked(moment), moment)
+
+
+def asctime(moment=..., /):
+    return strftime("%c", moment)
+
+
+def ctime(seconds=None, /):
+    return asctime(localtime(seconds))
+
+
+def strptime(string, format="%a %b %d %H:%M:%S %Y", /):
+    import _strptime
+
+    return _strptime._strptime_time(string, format)

@@ -1,0 +1,103 @@
+"""`_weakref`, as it is in a process that never collects garbage: a weak reference keeps its object alive."""
+
+__name__ = "weakref"
+
+
+def _check(value):
+    cls = _class_of(value)
+    if cls.__module__ == "builtins":
+        is_allowed = callable(value) or cls.__name__ in ("set", "frozenset", "generator", "module", "memoryview")
+    else:
+        own = [each for each in _mro(cls) if each.__module__ != "builtins"]
+        is_allowed = not issubclass(cls, (int, bytes, tuple)) and (isinstance(value, (type, set, frozenset)) or any(
+            [not _class_defines(each, "__slots__") or "__weakref__" in each.__slots__ or each.__name__ == "deque" for each in own]))
+    if not is_allowed:
+        raise TypeError(f"cannot create weak reference to {cls.__name__!r} object")
+    return value
+
+
+class ReferenceType:
+    __slots__ = ("_referent", "__callback__")
+    __class_getitem__ = classmethod(_GenericAlias)
+
+    def __new__(cls, value, callback=None, /, **_):
+        self = object.__new__(cls)
+        self._referent, self.__callback__ = _check(value), callback
+        return self
+
+    def __init__(self, value, callback=None, /):
+        pass
+
+    def __call__(self):
+        return self._referent
+
+    def __hash__(self):
+        return hash(self._referent)
+
+    def __eq__(self, other):
+        return self._referent == other._referent if isinstance(other, ReferenceType) else NotImplemented
+
+    def __repr__(self):
+        return f"<weakref to {type(self._referent).__name__!r}>"
+
+
+def _target(proxy):
+    return object.__getattribute__(proxy, "_referent") if issubclass(_class_of(proxy), ProxyType) else proxy
+
+
+class ProxyType:
+    __hash__ = None
+
+    def __init__(self, value):
+        object.__setattr__(self, "_referent", _check(value))
+
+    def __getattribute__(self, name):
+        return getattr(_target(self), name)
+
+    def __setattr__(self, name, value):
+        setattr(_target(self), name, value)
+
+    def __delattr__(self, name):
+        delattr(_target(self), name)
+
+    def __bool__(self):
+        return bool(_target(self))
+
+    def __len__(self):
+        return len(_target(self))
+
+    def __iter__(self):
+        return iter(_target(self))
+
+    def __contains__(self, item):
+        return item in _target(self)
+
+
+def _forward(name):
+    def method(self, /, *others):
+        if (found := _special(_target(self), name)) is None:
+            _unsupported(f"`{name}` of a proxy whose object lacks it")
+        return found(*map(_target, others))
+
+    return method
+
+
+for _name in "str next getitem setitem delitem eq ne lt le gt ge add radd sub rsub mul rmul truediv neg int float index".split():
+    setattr(ProxyType, f"__{_name}__", _forward(f"__{_name}__"))
+
+
+class CallableProxyType(ProxyType):
+    def __call__(self, /, *args, **keywords):
+        return _target(self)(*args, **keywords)
+
+
+def proxy(value, callback=None, /):
+    return CallableProxyType(value) if callable(value) else ProxyType(value)
+
+
+def getweakrefs(*_):
+    _unsupported("listing the weak references to an object")
+
+
+ref = ReferenceType
+getweakrefcount = _remove_dead_weakref = getweakrefs

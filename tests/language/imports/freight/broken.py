@@ -1,0 +1,2 @@
+print("starting")
+raise KeyError("broken")

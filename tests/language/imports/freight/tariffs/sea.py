@@ -1,0 +1,3 @@
+from . import RATE
+
+SEA = RATE * 2

@@ -1,0 +1,102 @@
+#!/usr/bin/env python3
+"""Runs CPython's own tests of standard modules under Waypoint, and counts how each case ends.
+
+    python3.11 tests/oracle/cpython_suite.py test_re test_enum
+
+The tests come from the installation of Python that runs this script. They run at a top level, over the small stand-in for
+`test.support` in `support/`. A case counts only if it passes that way under CPython. `Unsupported` ends a run, so the
+script starts another from the next case.
+"""
+
+import argparse
+import collections
+import os
+import shlex
+import shutil
+import subprocess
+import sys
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+TESTS = Path(os.__file__).parent / "test"
+HELPERS = ["mapping_tests.py", "seq_tests.py", "list_tests.py", "string_tests.py", "re_tests.py", "test_set.py"]
+DRIVER = """
+import random, sys, unittest
+random.seed(1)
+import {module} as module
+
+def cases(suite):
+    for each in suite:
+        yield from cases(each) if isinstance(each, unittest.TestSuite) else [each]
+
+if hasattr(module, "load_tests"):
+    del module.load_tests
+for number, case in enumerate(cases(unittest.defaultTestLoader.loadTestsFromModule(module))):
+    if number >= {first}:
+        print("\\n@start", number, case.id(), file=sys.__stdout__)
+        result = unittest.TestResult()
+        unittest.TestSuite([case]).run(result)
+        problems = [text.strip().splitlines()[-1] for _, text in result.errors + result.failures]
+        print("\\n@end", "failed" if problems else "skipped" if result.skipped else "passed", *problems[:1], file=sys.__stdout__)
+print("\\n@done", file=sys.__stdout__)
+"""
+
+
+def outcomes(command, folder, module):
+    """A dict from each case's number to its name, how it ended, and why."""
+    found, first = {}, 0
+    while True:
+        (folder / "driver.py").write_text(DRIVER.format(module=module, first=first))
+        run = subprocess.run([*command, "driver.py"], cwd=folder, stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
+                             stdin=subprocess.DEVNULL, text=True, errors="replace")
+        lines, running = run.stdout.splitlines(), None
+        for line in lines:
+            mark, *rest = line.split(" ", 2)
+            if mark == "@start":
+                running = int(rest[0]), rest[1]
+            elif mark == "@end":
+                found[running[0]], running = (running[1], rest[0], "".join(rest[1:])), None
+            elif mark == "@done":
+                return found
+        last = ([line for line in lines if line.startswith(("Unsupported", "BudgetExceeded"))] or [line for line in lines if line])[-1]
+        if running is None:
+            print(f"{module} cannot be loaded: {last}")
+            return found
+        found[running[0]] = running[1], "unsupported" if last.startswith(("Unsupported", "BudgetExceeded")) else "failed", last
+        first = running[0] + 1
+
+
+def compare(name, command):
+    with tempfile.TemporaryDirectory() as folder:
+        folder = Path(folder)
+        shutil.copytree(Path(__file__).parent / "support", folder / "suite" / "support")
+        for file in [f"{name}.py", *HELPERS]:
+            source = (TESTS / file).read_text().replace("from test.", "from suite.").replace("from test import", "from suite import")
+            (folder / "suite" / file).write_text(source.replace("import test.", "import suite as test, suite."))
+        expected = outcomes([sys.executable, "-B"], folder, f"suite.{name}")
+        names = {name for name, end, _ in expected.values() if end == "passed"}
+        actual = {name: (end, why) for name, end, why in outcomes(command, folder, f"suite.{name}").values()}
+    return {name: actual.get(name, ("not run", "")) for name in sorted(names)}
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("tests", nargs="+")
+    parser.add_argument("--command", default="waypoint run --fuel 3000000000", help="what runs a file")
+    parser.add_argument("--verbose", action="store_true", help="list the cases that did not pass")
+    options = parser.parse_args()
+    total = collections.Counter()
+    with ThreadPoolExecutor(8) as pool:
+        for name, cases in zip(options.tests, pool.map(lambda it: compare(it, shlex.split(options.command)), options.tests)):
+            counts = collections.Counter(end for end, _ in cases.values())
+            total += counts
+            print(name, dict(counts))
+            for case, (end, why) in cases.items():
+                if options.verbose and end in ("failed", "unsupported"):
+                    print(f"    {end} {'.'.join(case.split('.')[2:])}: {why[:200]}")
+    print("in all", dict(total))
+
+
+if __name__ == "__main__":
+    main()
