@@ -23,7 +23,10 @@ impl ModuleId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct RoutineId(pub u32);
 
+// Every step on every thread changes the counts of the `Arc` that holds a program. The alignment keeps
+// the fields, which the interpreter reads all the time, out of the cache line of those counts.
 #[derive(Default)]
+#[repr(align(128))]
 pub struct Program {
     /// The first is the prelude.
     pub(crate) modules: Vec<LinkedModule>,

@@ -105,7 +105,7 @@ impl Cluster {
 }
 
 fn follow(follower: &mut Place, context: Context<'_>, proposal: &Proposal, record: &Bytes) {
-    assert!(Place::can_read(record, &Vec::from_iter(proposal.programs.iter().copied())));
+    assert!(Place::can_read(record, &proposal.programs));
     follower.handle_committed(context, record).unwrap();
 }
 

@@ -32,7 +32,10 @@ pub enum Standing {
     },
 }
 
+// The alignment keeps the fields out of the cache line of the `Arc`'s counts, which every step on every
+// thread changes.
 #[derive(Debug)]
+#[repr(align(128))]
 pub struct Directory {
     listings: Vec<Listing>,
     registrars: u32,

@@ -21,7 +21,33 @@ impl From<postcard::Error> for Malformed {
 pub fn encode(value: &impl Serialize, size_hint: usize) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(size_hint + 1);
     bytes.push(FORMAT_VERSION);
-    postcard::to_io(value, bytes).expect("writing to a vector cannot fail")
+    postcard::serialize_with_flavor(value, Append(bytes)).expect("writing to a vector cannot fail")
+}
+
+/// Most of what is written is single bytes, for which `postcard::to_io` would call `memcpy`.
+struct Append(Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for Append {
+    type Output = Vec<u8>;
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match bytes {
+            [byte] => self.0.push(*byte),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<Vec<u8>> {
+        Ok(self.0)
+    }
 }
 
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, Malformed> {

@@ -1,6 +1,5 @@
 //! What passes between a place and its host, besides messages and commands.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -78,7 +77,7 @@ pub enum Output {
 pub struct Proposal {
     pub record: Bytes,
     /// The programs that the record refers to. A replica must store them before it stores the record.
-    pub programs: BTreeSet<ProgramHash>,
+    pub programs: Vec<ProgramHash>,
 }
 
 /// What this replica has committed as a leader.

@@ -86,7 +86,7 @@ impl Tenure {
         }
         place.advance(view.context());
         while let Some(proposal) = place.poll_proposal(view.now) {
-            let programs = proposal.programs.into_iter().collect();
+            let programs = proposal.programs;
             raft.propose(&Entry { data: proposal.record, programs, index: 0, term: 0 });
             self.timed.get_or_insert((raft.last_index(), view.now));
             outbox.note(Event::Proposed);

@@ -4,7 +4,7 @@
 //! nothing leaves a place before its record is committed: a verdict or a reply is [`Held`] with the
 //! open record, and only [`Draft::commit`] releases it.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -51,7 +51,8 @@ struct Record {
     deltas: BTreeMap<usize, Change>,
     /// The size of the original changes, which measures the work of applying them.
     bytes: usize,
-    programs: BTreeSet<ProgramHash>,
+    /// Sorted, and nearly always one.
+    programs: Vec<ProgramHash>,
     held: Vec<Held>,
     counters: Counters,
     /// The weight of the launches that start in this record.
@@ -154,7 +155,11 @@ impl Draft {
     }
 
     fn apply(&mut self, change: Change) {
-        self.open.programs.extend(change.programs());
+        for program in change.programs() {
+            if let Err(at) = self.open.programs.binary_search(&program) {
+                self.open.programs.insert(at, program);
+            }
+        }
         if let Change::Put { id, resident } = &change
             && let Some(earlier) = self.state.residents.get(*id)
             && let Some(resident_delta) = ResidentDelta::between(earlier, resident)

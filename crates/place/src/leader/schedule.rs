@@ -181,7 +181,7 @@ impl Leader {
     /// after it is stored.
     pub(super) fn receive_agent(&mut self, context: Context<'_>, resident: Resident) {
         let id = self.draft.state().residents.next_id();
-        let Err(reason) = self.try_step(context, id, resident.clone()) else { return };
+        let Some((reason, resident)) = self.try_step(context, id, resident) else { return };
         // Update the clock, so that the resident records when it began to run.
         self.draft.change(Change::Clock(self.clock.now()));
         self.take_events();
@@ -210,7 +210,7 @@ impl Leader {
             .release(self.draft.state())
             .or_else(|| self.scheduler.runnable.pop_front())
         {
-            if let Err(reason) = self.try_step(context, id, self.runnable(id)) {
+            if let Some((reason, _)) = self.try_step(context, id, self.runnable(id)) {
                 self.scheduler.defer(id, reason);
             }
         } else {
@@ -258,25 +258,33 @@ impl Leader {
         (!is_stranded && self.draft.state().outbox.is_backed_up(home)).then_some(home)
     }
 
+    /// Records the resident's step if it finishes inline. Otherwise gives the resident back unchanged.
     fn try_step(
         &mut self,
         context: Context<'_>,
         id: ResidentId,
         resident: Resident,
-    ) -> Result<(), Deferred> {
+    ) -> Option<(Deferred, Resident)> {
         if resident.size_bytes() > INLINE_BYTES_MAX {
-            return Err(Deferred::TooLong);
+            return Some((Deferred::TooLong, resident));
         }
         let step = self.prepare(context, id, resident);
-        let seed = step.seed;
-        self.try_inline(context, step).inspect_err(|_| self.scheduler.keep_seed(id, seed))
+        let attempt = step.watched_attempt(context.backstop, INLINE_FUEL);
+        // Drop the step's copy of the tables first, so that its writes need not copy any pages.
+        let AgentStep { tables, resident, seed, .. } = step;
+        drop(tables);
+        let reason = self.finish_inline(context, id, attempt.map(|(effects, _)| effects)).err()?;
+        self.scheduler.keep_seed(id, seed);
+        Some((reason, resident))
     }
 
-    fn try_inline(&mut self, context: Context<'_>, step: AgentStep) -> Result<(), Deferred> {
-        let (id, attempt) = (step.id, step.watched_attempt(context.backstop, INLINE_FUEL));
-        // Drop the step's copy of the tables first, so that its writes need not copy any pages.
-        drop(step);
-        let (effects, _) = attempt.ok_or(Deferred::TooLong)?;
+    fn finish_inline(
+        &mut self,
+        context: Context<'_>,
+        id: ResidentId,
+        effects: Option<Effects>,
+    ) -> Result<(), Deferred> {
+        let effects = effects.ok_or(Deferred::TooLong)?;
         if !effects.posts.is_empty()
             && let Some(home) = self.backed_up_home(&effects.resident)
         {
