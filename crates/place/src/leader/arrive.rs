@@ -13,7 +13,7 @@ use crate::message::{Advice, Body, Cargo, CargoKind, Message};
 use crate::record::{Change, Lifecycle};
 use crate::state::State;
 
-fn known(state: &State, message: &Message) -> Option<Known> {
+pub(super) fn known(state: &State, message: &Message) -> Option<Known> {
     Some(inbound(state, message)?.known(message.from, message.sequence))
 }
 
@@ -23,7 +23,7 @@ pub(super) fn inbound<'a>(state: &'a State, offer: &Message) -> Option<&'a Inbou
     home.map(|home| &home.inbound)
 }
 
-fn answer(to: &Message, body: Body) -> Message {
+pub(super) fn answer(to: &Message, body: Body) -> Message {
     Message { from: to.to, to: to.from, sequence: to.sequence, body }
 }
 

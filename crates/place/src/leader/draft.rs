@@ -224,6 +224,11 @@ impl Draft {
                 self.state.share_outcomes_of(committed, *home, batch);
             }
         }
+        if self.proposed.is_empty() && self.open.changes.is_empty() {
+            let outline = |it: &State| (it.clock, it.residents.next_id(), it.outbox.len());
+            assert_eq!(outline(&self.state), outline(committed), "the two states have diverged");
+            assert_eq!(self.starting_agents, 0, "a start is counted that is in no record");
+        }
         (oldest.held, oldest.counters)
     }
 }

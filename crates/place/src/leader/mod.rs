@@ -37,6 +37,7 @@ use self::schedule::Scheduler;
 use self::transmit::Transmitter;
 use crate::cancellation::Target;
 use crate::command::{Command, Rejection, Reply, Ticket};
+use crate::home::Known;
 use crate::host::{Context, Counters, Output, Proposal};
 use crate::ids::{Moment, PlaceId, Sequence};
 use crate::message::{Body, Message};
@@ -265,6 +266,7 @@ impl Leader {
     fn take_input(&mut self, committed: &State, context: Context<'_>) -> bool {
         let Some(input) = self.inputs.pop_front() else { return false };
         self.input_bytes -= input.size_bytes();
+        assert!(!self.inputs.is_empty() || self.input_bytes == 0, "an input has changed its size");
         match input {
             Input::Offer(message) => self.decide(context, message),
             Input::Command { ticket, at, command } => {
@@ -300,6 +302,9 @@ impl Leader {
         for held in held {
             self.outputs.push_back(match held {
                 Held::Verdict(mut message) => {
+                    let probe = arrive::answer(&message, Body::Want { attempt: 0 });
+                    let known = arrive::known(committed, &probe);
+                    assert_ne!(known, Some(Known::New), "a verdict leaves before it is committed");
                     // It may be this very commit that has shown the node to be slow.
                     if let Body::Verdict { advice, .. } = &mut message.body {
                         advice.is_impaired = context.is_impaired;

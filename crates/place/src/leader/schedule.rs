@@ -366,6 +366,8 @@ impl Leader {
         } = effects;
         let address = Address { place: self.draft.state().id, resident: id };
         self.scheduler.seeds.remove(&id);
+        let earlier = self.draft.state().residents.get(id).map(|earlier| &earlier.wait);
+        assert!(matches!(earlier, None | Some(Wait::Over(_))), "a waiting agent has taken a step");
         // A sleep counts from the end of its step, which may have run for a long time.
         if let Wait::Sleep { until } = &mut resident.wait {
             until.0 = until.0.saturating_add(self.clock.now().0.saturating_sub(clock.0));

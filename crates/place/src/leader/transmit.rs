@@ -130,6 +130,9 @@ impl Transmitter {
     ) -> Option<Output> {
         let key = (to, sequence);
         let cargo = cargo(committed, key)?;
+        if let Cargo::Agent(traveller) = &cargo {
+            assert!(!traveller.form.bytes().is_empty(), "an agent is offered without its image");
+        }
         let is_unwelcome = cargo.kind() == CargoKind::Hop && self.full.contains(&to);
         let unannounced_max =
             if is_unwelcome { UNANNOUNCED_TO_FULL_BYTES_MAX } else { UNANNOUNCED_BYTES_MAX };
