@@ -43,6 +43,7 @@ struct Cluster {
     wire: VecDeque<Message>,
     replies: Vec<Reply>,
     counters: Counters,
+    record_bytes: usize,
 }
 
 impl Cluster {
@@ -54,6 +55,7 @@ impl Cluster {
             for proposal in it.proposed.drain(..) {
                 self.counters += it.leader.handle_committed(context, &proposal.record).unwrap();
                 follow(&mut it.follower, context, &proposal, &proposal.record);
+                self.record_bytes += proposal.record.len();
                 it.unsent.push(proposal);
             }
             for proposal in it.unsent.extract_if(.., |_| is_lazy_followers_turn) {
@@ -164,8 +166,14 @@ fn main() {
     };
     let launches = (0..agents).map(launch).collect();
 
+    cluster.record_bytes = 0;
     let began = Instant::now();
     cluster.night(context, launches);
     let (taken, hops) = (began.elapsed(), cluster.counters.hops);
-    println!("{hops} hops, {:.2} µs a hop", taken.as_secs_f64() * 1e6 / hops as f64);
+    let (micros, bytes) = (taken.as_secs_f64() * 1e6, cluster.record_bytes as u64);
+    println!(
+        "{hops} hops, each {:.2} µs and {} bytes of records",
+        micros / hops as f64,
+        bytes / hops
+    );
 }
