@@ -166,6 +166,7 @@ builtin_types! {
     MemoryView "memoryview" < Object,
     MemoryIterator "memory_iterator" < Object,
     Complex "complex" < Object,
+    Itertool "_itertool" < Object,
 }
 
 impl Type {

@@ -7,7 +7,7 @@ use super::price::{NATIVE_CALL_FUEL, SPREAD_ARGUMENTS_PER_FUEL};
 use crate::bytecode::Op;
 use crate::error::{Result, fault, raise, type_error, unsupported};
 use crate::heap::{Object, View};
-use crate::library::{self, Args, NativeId, NativeKind};
+use crate::library::{self, Args, NativeId, NativeKind, modules};
 use crate::machine::Machine;
 use crate::stack::Role;
 use crate::types::Type;
@@ -51,7 +51,15 @@ impl Machine {
                     call.positional.insert(0, receiver);
                 }
                 View::Other(&Object::StaticMethod(function)) => call.callee = function,
-                _ => call.callee = self.call_method_of(callee)?,
+                _ => {
+                    if call.keywords.is_empty()
+                        && let Some(value) =
+                            modules::cache_hit(&mut self.heap, callee, &call.positional)?
+                    {
+                        return self.finish(op.effect().pops as usize, [value]);
+                    }
+                    call.callee = self.call_method_of(callee)?;
+                }
             }
         }
         Err(raise(Type::RecursionError, "maximum recursion depth exceeded while calling an object"))
@@ -136,6 +144,13 @@ impl Machine {
         let is_simple = builtin == Type::Object || builtin.is_exception();
         if !is_simple && class.as_type().is_some() && builtin != Type::Module {
             return self.instantiate_unusual(builtin, &call);
+        }
+        if builtin == Type::Tuple
+            && call.keywords.is_empty()
+            && let Some(record) = modules::named_tuple(&mut self.heap, class, &call.positional)?
+        {
+            self.pop_operands();
+            return self.finish(0, [record]);
         }
         let initializer = self.heap.class_attribute(class, "__init__")?;
         let has_plain_initializer = match initializer {

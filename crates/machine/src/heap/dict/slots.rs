@@ -9,7 +9,7 @@
 
 use super::{Dict, Indexed, widen};
 use crate::error::{Cause, Result};
-use crate::heap::hash::hash_of_int;
+use crate::heap::hash::{hash_of_int, hash_of_tuple};
 use crate::heap::key::is_simple;
 use crate::heap::{Demand, ENTRY_BYTES, Heap, Object, VALUE_BYTES};
 use crate::value::Value;
@@ -25,6 +25,8 @@ const PERTURB_SHIFT: u32 = 5;
 const LARGE_SET: usize = 50_000;
 /// A lookup costs no fuel, so after this many probes it turns to the index.
 const FREE_PROBES_MAX: usize = 40;
+/// A tuple of up to so many small integers is hashed by a shortcut.
+const SHORT_TUPLE_MAX: usize = 4;
 const PROBES_PER_FUEL: usize = 4;
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -143,6 +145,15 @@ impl Heap {
         }
         if let Some(custom_hash) = snapshot.and_then(Value::as_int) {
             return Ok(Some(custom_hash));
+        }
+        if let Some(Object::Tuple(parts)) = self.peek(key)
+            && parts.len() <= SHORT_TUPLE_MAX
+            && parts.iter().all(|part| part.as_int().is_some())
+        {
+            let hashes: [_; SHORT_TUPLE_MAX] = std::array::from_fn(|at| {
+                parts.get(at).and_then(|it| it.as_int()).map_or(0, hash_of_int)
+            });
+            return Ok(Some(hash_of_tuple(&hashes[..parts.len()])));
         }
         match self.python_hash(key, Demand::Numeric) {
             Err(error) if !matches!(*error.0, Cause::Exhausted(_) | Cause::Fault(_)) => Ok(None),

@@ -72,6 +72,10 @@ fn of_instance(
         (Some(Object::List(_) | Object::Tuple(_) | Object::Dict(_) | Object::Str { .. }), own) => {
             Some(Attribute::Value(own.unwrap_or(inherited)))
         }
+        // The methods of a `deque`.
+        (None, None) if matches!(inherited.unpack(), Unpacked::Native(it) if it.get().name.starts_with("object._deque")) => {
+            Some(Attribute::Method(inherited))
+        }
         (None, own) if inherited.is_immediate_data() => {
             Some(Attribute::Value(own.unwrap_or(inherited)))
         }

@@ -15,8 +15,8 @@ use crate::value::{Unpacked, Value};
 /// A native that is given more goes by the general path.
 const NATIVE_ARGUMENTS_MAX: usize = 4;
 
-static COMMON: LazyLock<[Value; 6]> = LazyLock::new(|| {
-    ["list.append", "dict.get", "len", "abs", "math.sqrt", "isinstance"]
+static COMMON: LazyLock<[Value; 7]> = LazyLock::new(|| {
+    ["list.append", "dict.get", "len", "abs", "math.sqrt", "isinstance", "_plain"]
         .map(|name| library::builtin(name).expect("it is a native"))
 });
 
@@ -39,7 +39,7 @@ impl Sprint<'_> {
 
     #[inline(always)]
     fn common_native(&mut self, callee: Value, pops: usize, first: usize) -> Option<()> {
-        let [append, get, len, abs, sqrt, isinstance] = &*COMMON;
+        let [append, get, len, abs, sqrt, isinstance, plain] = &*COMMON;
         match *self.stack.get(first..self.top)? {
             [list, item] if callee == *append => {
                 let Object::List(_) = self.heap.peek(list)? else { return None };
@@ -56,6 +56,7 @@ impl Sprint<'_> {
             [number] if callee == Value::builtin_type(Type::Str) => {
                 self.give(pops, short_decimal(number)?)
             }
+            [value] if callee == *plain => self.give(pops, self.heap.plain(value).ok()?),
             [number] if callee == *abs => {
                 self.give(pops, Value::int(number.as_int()?.checked_abs()?))
             }

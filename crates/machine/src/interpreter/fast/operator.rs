@@ -6,6 +6,7 @@ use crate::bytecode::{BinaryOp, Comparison, Op, UnaryOp};
 use crate::heap::{Heap, Object};
 use crate::interpreter::callback::QUESTION_SLOTS;
 use crate::interpreter::operator::SPELLINGS;
+use crate::library::modules::length_of_deque;
 use crate::library::number::small_binary;
 use crate::library::text::short_decimal;
 use crate::stack::{Frame, Role};
@@ -174,7 +175,8 @@ fn truth_of_object(heap: &Heap, value: Value) -> Option<bool> {
         Object::Instance(instance) if instance.payload.is_unbound() => {
             let lacks = |name| heap.lacks(instance.class, name);
             let names = const { [Value::name("__bool__"), Value::name("__len__")] };
-            names.into_iter().all(lacks).then_some(true)
+            require(lacks(names[0]))?;
+            if lacks(names[1]) { Some(true) } else { Some(length_of_deque(heap, value).ok()?? > 0) }
         }
         _ => None,
     }

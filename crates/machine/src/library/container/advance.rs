@@ -6,6 +6,7 @@ use num_bigint::BigInt;
 
 use crate::error::{Interrupt, Result, fault, raise, type_error, value_error};
 use crate::heap::{Heap, Iter, Object, View};
+use crate::library::modules::itertools::next_of_itertool;
 use crate::library::text::memory_view;
 use crate::types::Type;
 use crate::value::Value;
@@ -44,10 +45,12 @@ fn is_native_within(heap: &Heap, iterator: Value, nesting: u32) -> Result<bool> 
     match state.class {
         Type::Map | Type::Filter | Type::SequenceIterator | Type::CallableIterator => Ok(false),
         Type::Reversed => Ok(!heap.may_override(state.source)?),
-        Type::Enumerate | Type::Zip if nesting == 0 => Ok(false),
+        Type::Enumerate | Type::Zip | Type::Itertool if nesting == 0 => Ok(false),
         Type::Enumerate => is_native_within(heap, state.source, nesting - 1),
-        Type::Zip => {
-            for source in heap.items(state.source)? {
+        Type::Zip | Type::Itertool => {
+            for source in
+                heap.items(if state.class == Type::Zip { state.source } else { state.extra })?
+            {
                 heap.charge(1)?;
                 if !is_native_within(heap, *source, nesting - 1)? {
                     return Ok(false);
@@ -86,6 +89,7 @@ pub fn next_native(heap: &mut Heap, iterator: Value) -> Result<Option<Value>> {
         | Type::ByteArrayIterator
         | Type::StrIterator
         | Type::StrAsciiIterator => item_after(heap, &state)?,
+        Type::Itertool => next_of_itertool(heap, &state)?.map(|item| (item, state.position)),
         Type::MemoryIterator => {
             let item = memory_view::item_at(heap, state.source, state.position)?;
             item.map(|item| (item, state.position + 1))

@@ -268,6 +268,9 @@ impl Machine {
     }
 
     fn length_of_instance(&mut self, value: Value) -> Result<u64> {
+        if let Some(length) = crate::library::modules::length_of_deque(&self.heap, value)? {
+            return Ok(length as u64);
+        }
         let Some(answer) = self.ask_special(value, "__len__", &[])? else {
             return length(self, self.heap.plain(value)?)?.ok_or_else(|| {
                 type_error(format!("object of type '{}' has no len()", self.heap.type_name(value)))

@@ -15,6 +15,7 @@
 //! | `iterator` | an instance with `__getitem__` | | the next index |
 //! | `iterator`, as a wrapper | an instance with `__next__` | `True` | |
 //! | deque, reversed too | the ring | its version at the start | how many items are left |
+//! | of `itertools` | see `modules/itertools.rs` | | |
 //! | callable | the function | the sentinel | |
 //! | enumerate | an iterator | the next count | |
 //! | zip | a tuple of iterators | whether it is strict | |
@@ -29,6 +30,7 @@
 use super::advance::{Step, advance, is_native, next_native};
 use crate::error::{Cause, Interrupt, Result, type_error};
 use crate::heap::{DictPart, Heap, Iter, Object, Range, VALUE_BYTES, View};
+use crate::library::modules::itertools::inner_iterator;
 use crate::library::{Args, Native};
 use crate::machine::Machine;
 use crate::types::Type;
@@ -148,8 +150,13 @@ fn copy_of_items(heap: &Heap, container: Value) -> Result<Option<Vec<Value>>> {
 }
 
 impl Machine {
-    /// `iter(value)`. May ask.
+    /// An iterator that gives what `iter(value)` would, for a caller that only advances it. May ask.
     pub(crate) fn iterate(&mut self, value: Value) -> Result<Value> {
+        inner_iterator(&self.heap, value).map_or_else(|| self.visible_iterator(value), Ok)
+    }
+
+    /// `iter(value)`. May ask.
+    fn visible_iterator(&mut self, value: Value) -> Result<Value> {
         if let Some(iterator) = self.ask_special(value, "__iter__", &[])? {
             if !is_iterator(&self.heap, iterator)? {
                 let class = self.heap.type_name(iterator);
@@ -234,7 +241,7 @@ fn not_iterable(heap: &Heap, value: Value) -> Interrupt {
 
 fn iter(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     match args.bind([""], [""])? {
-        ([iterable], [None]) => machine.iterate(iterable),
+        ([iterable], [None]) => machine.visible_iterator(iterable),
         ([function], [Some(sentinel)]) => {
             machine.ask("_check_iter_function", &[function])?;
             new_iterator(&mut machine.heap, Type::CallableIterator, function, sentinel, 0)
@@ -244,6 +251,7 @@ fn iter(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 
 fn next(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let ([iterator], [default]) = args.bind([""], [""])?;
+    let iterator = inner_iterator(&machine.heap, iterator).unwrap_or(iterator);
     // Without a default the caller must see the iterator's own `StopIteration`, and its value.
     match (machine.heap.object(iterator)?, default) {
         (Some(Object::Generator(_)), None) => return machine.delegate("_next_sent", &[iterator]),

@@ -74,6 +74,9 @@ def cmp_to_key(mycmp):
 
 
 class _lru_cache_wrapper:
+    # `cache_hit` in shortcuts.rs answers most calls without running `__call__`.
+    __is_cache__ = True
+
     def __init__(self, function, maxsize, typed, info_class):
         self._info_class = info_class
         # The entries, with the least recently used first; and the numbers of hits and misses.

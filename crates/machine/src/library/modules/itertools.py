@@ -1,6 +1,12 @@
 """`itertools`. These are classes, for a generator could not go on after an exception as they do."""
 
+_native_iterator = _native("itertools.native")
+
 _ABSENT = object()
+# The kinds of native iterator in itertools.rs. A class that may have one keeps it, or `None`, as `_inner`.
+_COUNT, _REPEAT, _CHAIN, _SLICE, _PAIRWISE, _PRODUCT, _COMBINATIONS, _MULTISETS, _PERMUTATIONS = range(9)
+# Each step checks all the sources, so a chain of more is not native.
+_SOURCES_MAX = 8
 
 
 class _Iterator:
@@ -19,36 +25,41 @@ def _count(number, name):
 
 
 class count(_Iterator):
+    __has_inner__ = True
+
     def __init__(self, start=0, step=1):
-        if not isinstance(start, (int, float)) or not isinstance(step, (int, float)):
-            raise TypeError("a number is required")
-        self._next = +start if isinstance(start, int) and isinstance(step, int) and step == 1 else start
-        self._step = step
+        for number in start, step:
+            if not isinstance(number, complex) and not any([_special(number, it) for it in ("__index__", "__int__", "__float__")]):
+                raise TypeError("a number is required")
+        self._state = [+start if isinstance(start, int) and isinstance(step, int) and step == 1 else start, step]
+        self._inner = _native_iterator(_COUNT, self._state, ()) if type(start) is type(step) is int else None
 
     def __next__(self):
-        number = self._next
-        self._next = number + self._step
+        number, step = state = self._state
+        state[0] = number + step
         return number
 
     def __repr__(self):
-        step = "" if isinstance(self._step, int) and self._step == 1 else f", {self._step!r}"
-        return f"{type(self).__name__}({self._next!r}{step})"
+        number, step = self._state
+        step = "" if isinstance(step, int) and step == 1 else f", {step!r}"
+        return f"{type(self).__name__}({number!r}{step})"
 
 
-class repeat(_Iterator):
-    def __init__(self, object, times=_ABSENT):
-        self._item = object
-        self._left = None if times is _ABSENT else max(range(times).stop, 0)
-
+class _Native(_Iterator):
     def __next__(self):
-        if self._left is not None:
-            if not self._left:
-                raise StopIteration
-            self._left -= 1
-        return self._item
+        return next(self._inner)
+
+
+class repeat(_Native):
+    __has_inner__ = True
+
+    def __init__(self, object, times=_ABSENT):
+        self._state = [object, None if times is _ABSENT else len(range(times))]
+        self._inner = _native_iterator(_REPEAT, self._state, ())
 
     def __repr__(self):
-        return f"{type(self).__name__}({self._item!r}{'' if self._left is None else f', {self._left}'})"
+        item, left = self._state
+        return f"{type(self).__name__}({item!r}{'' if left is None else f', {left}'})"
 
 
 class cycle(_Iterator):
@@ -68,9 +79,14 @@ class cycle(_Iterator):
 
 
 class chain(_Iterator):
+    __has_inner__ = True
+
     def __init__(self, /, *iterables):
-        self._sources = iter(iterables)
-        self._source = iter(())
+        self._sources, self._source, self._inner = iter(iterables), iter(()), None
+        # An iterator over one of these can be made early, because nothing can tell.
+        if 0 < len(iterables) <= _SOURCES_MAX and all([type(each) in (list, tuple, str, range) for each in iterables]):
+            self._inner = self._source = _native_iterator(_CHAIN, [0], [iter(each) for each in iterables])
+            self._sources = iter(())
 
     @classmethod
     def from_iterable(cls, iterables, /):
@@ -88,6 +104,8 @@ class chain(_Iterator):
 
 
 class islice(_Iterator):
+    __has_inner__ = True
+
     def __init__(self, iterable, first, /, *rest):
         span = slice(first, *rest)
         for bound in span.start, span.stop, span.step:
@@ -97,8 +115,12 @@ class islice(_Iterator):
             raise ValueError("Step for islice() must be a positive integer or None.")
         self._source = iter(iterable)
         self._taken, self._wanted, self._stop, self._step = 0, span.start or 0, span.stop, span.step or 1
+        state = [0, int(self._wanted), None if span.stop is None else int(span.stop), int(self._step)]
+        self._inner = _native_iterator(_SLICE, state, (self._source,))
 
     def __next__(self):
+        if self._inner is not None:
+            return next(self._inner)
         # Any exception ends it for good.
         source, self._source = self._source, iter(())
         for _ in range(self._wanted - self._taken):
@@ -175,10 +197,15 @@ class compress(_Iterator):
 
 
 class pairwise(_Iterator):
+    __has_inner__ = True
+
     def __init__(self, iterable, /):
         self._source, self._last = iter(iterable), _ABSENT
+        self._inner = _native_iterator(_PAIRWISE, [], (self._source,))
 
     def __next__(self):
+        if self._inner is not None:
+            return next(self._inner)
         source, self._source = self._source, iter(())
         first = next(source) if self._last is _ABSENT else self._last
         self._last = next(source)
@@ -266,72 +293,40 @@ def tee(iterable, n=2, /):
     return (first, *[_tee(first._source, first._link) for _ in range(n - 1)])
 
 
-class _Selections(_Iterator):
-    """Counts through tuples of indices in lexicographic order. `_indices` is `None` after the last."""
-
-    def __next__(self):
-        indices = self._indices
-        if indices is None:
-            raise StopIteration
-        selection = tuple([pool[index] for pool, index in zip(self._pools, indices)])
-        for place in range(len(indices) - 1, -1, -1):
-            if self._increment(indices, place):
-                return selection
-        self._indices = None
-        return selection
+def _selections(kind, pools, indices):
+    """`indices` are those of the first tuple, or `None` if there is none."""
+    return _native_iterator(kind, [] if indices is None else [tuple(pools), *indices], ())
 
 
-class product(_Selections):
+class product(_Native):
+    __has_inner__ = True
+
     def __init__(self, /, *iterables, repeat=1):
         repeat = _count(repeat, "repeat argument")
-        self._pools = [tuple(each) for each in iterables] * repeat if repeat else []
-        self._indices = [0] * len(self._pools) if all(self._pools) else None
-
-    def _increment(self, indices, place):
-        indices[place] = (indices[place] + 1) % len(self._pools[place])
-        return indices[place]
+        pools = [tuple(each) for each in iterables] * repeat if repeat else []
+        self._inner = _selections(_PRODUCT, pools, [0] * len(pools) if all(pools) else None)
 
 
-class combinations(_Selections):
+class combinations(_Native):
+    __has_inner__ = True
+
     def __init__(self, iterable, r):
         pool, r = tuple(iterable), _count(r, "r")
-        self._pools = [pool] * min(r, len(pool))
-        self._indices = list(range(r)) if r <= len(pool) else None
-
-    def _increment(self, indices, place):
-        first = indices[place] + 1
-        stop = first + len(indices) - place
-        if stop > len(self._pools[0]):
-            return False
-        indices[place:] = range(first, stop)
-        return True
+        self._inner = _selections(_COMBINATIONS, [pool] * min(r, len(pool)), range(r) if r <= len(pool) else None)
 
 
-class combinations_with_replacement(_Selections):
+class combinations_with_replacement(_Native):
+    __has_inner__ = True
+
     def __init__(self, iterable, r):
         pool, r = tuple(iterable), _count(r, "r")
-        self._pools = [pool] * r
-        self._indices = [0] * r if pool or not r else None
-
-    def _increment(self, indices, place):
-        first = indices[place] + 1
-        if first == len(self._pools[0]):
-            return False
-        indices[place:] = [first] * (len(indices) - place)
-        return True
+        self._inner = _selections(_MULTISETS, [pool] * r, [0] * r if pool or not r else None)
 
 
-class permutations(_Selections):
+class permutations(_Native):
+    __has_inner__ = True
+
     def __init__(self, iterable, r=None):
         pool = tuple(iterable)
-        combinations.__init__(self, pool, len(pool) if r is None else r)
-
-    def _increment(self, indices, place):
-        used = indices[:place]
-        unused = [index for index in range(len(self._pools[0])) if index not in used]
-        after = unused.index(indices[place]) + 1
-        if after == len(unused):
-            return False
-        indices[place] = unused.pop(after)
-        indices[place + 1:] = unused[:len(indices) - place - 1]
-        return True
+        r = len(pool) if r is None else _count(r, "r")
+        self._inner = _selections(_PERMUTATIONS, [pool] * min(r, len(pool)), range(r) if r <= len(pool) else None)

@@ -4,13 +4,16 @@
 mod binary;
 mod collections;
 mod hashlib;
+pub mod itertools;
 pub mod json;
 mod random;
 mod records;
+mod shortcuts;
 mod sre;
 mod unicodedata;
 
-pub use collections::ring::next_of_deque;
+pub use collections::ring::{length_of_deque, next_of_deque};
+pub use shortcuts::{cache_hit, named_tuple};
 
 use super::Native;
 
@@ -20,6 +23,7 @@ pub const NATIVES: &[&[Native]] = &[
     binary::zlib::NATIVES,
     unicodedata::NATIVES,
     hashlib::NATIVES,
+    itertools::NATIVES,
     json::NATIVES,
     random::NATIVES,
     records::NATIVES,

@@ -82,7 +82,9 @@ def namedtuple(typename, field_names, *, rename=False, defaults=None, module=Non
         "__match_args__": names,
         "_fields": names,
         "_field_defaults": dict(zip(names[required:], defaults)),
-        "__new__": staticmethod(__new__),
+        "__new__": (new := staticmethod(__new__)),
+        # `named_tuple` in shortcuts.rs does the work of this `__new__`, unless a subclass has its own.
+        "__plain_new__": (new, len(names)),
         "_make": classmethod(_make),
         "_replace": _replace,
         "_asdict": _asdict,

@@ -150,6 +150,12 @@ pub fn binary(
     float::binary(heap, op, left, right).map(Some)
 }
 
+/// The sum of two plain integers. Anything else is a `TypeError`.
+pub fn add_ints(heap: &mut Heap, left: Value, right: Value) -> Result<Value> {
+    Int::read(heap, &left).and(Int::read(heap, &right))?;
+    int::binary(heap, BinaryOp::Add, left, right)
+}
+
 /// `None` unless the plain value is a number that has this operator.
 pub fn unary(machine: &mut Machine, op: UnaryOp, operand: Value) -> Result<Option<Value>> {
     match (op, Number::of(machine.heap.view(&operand)?)) {

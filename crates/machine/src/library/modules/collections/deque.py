@@ -135,8 +135,7 @@ class deque:
                 return deque.__delitem__(self, index)
         raise ValueError(f"{value!r} is not in deque")
 
-    def __len__(self):
-        return self._ring[_LENGTH]
+    __len__ = _native("object._deque_length")
 
     def __iter__(self):
         return _iterator(self._ring)

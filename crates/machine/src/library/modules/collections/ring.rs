@@ -8,7 +8,7 @@ use crate::heap::{Heap, Iter, Object, VALUE_BYTES};
 use crate::library::{Args, Native};
 use crate::machine::Machine;
 use crate::types::Type;
-use crate::value::Value;
+use crate::value::{Unpacked, Value};
 
 const HEADER_VALUES: usize = 4;
 const LENGTH: usize = 0;
@@ -16,13 +16,17 @@ const VERSION: usize = 1;
 const HEAD: usize = 3;
 const CAPACITY_MIN: usize = 4;
 
-/// Only a method binds to an instance, and only a built-in class has native ones. So the four that
+/// Only a method binds to an instance, and only a built-in class has native ones. So the five that
 /// must be quick belong to `object`, under names that no program can look up.
 pub const NATIVES: &[Native] = &[
     Native::method("object._deque_append", |machine, args| push(machine, args, End::Right)),
     Native::method("object._deque_appendleft", |machine, args| push(machine, args, End::Left)),
     Native::method("object._deque_pop", |machine, args| pop(machine, args, End::Right)),
     Native::method("object._deque_popleft", |machine, args| pop(machine, args, End::Left)),
+    Native::method("object._deque_length", |machine, args| {
+        let list = list_of(&machine.heap, args.exactly::<1>()?[0])?;
+        Ok(Value::count(Ring::of(&machine.heap, list)?.length))
+    }),
     Native::function("ring.forwards", |machine, args| iterator(machine, args, Type::DequeIterator)),
     Native::function("ring.backwards", |machine, args| {
         iterator(machine, args, Type::DequeReverseIterator)
@@ -85,10 +89,28 @@ fn pop(machine: &mut Machine, args: Args<'_>, end: End) -> Result<Value> {
 #[inline]
 fn list_of(heap: &Heap, deque: Value) -> Result<Value> {
     let list = match heap.instance(deque)? {
-        Some(instance) => heap.lookup_str(heap.dict(instance.attributes)?, "_ring")?,
+        Some(instance) => {
+            heap.lookup_bits(heap.dict(instance.attributes)?, const { Value::name("_ring") })
+        }
         None => None,
     };
     list.ok_or_else(|| heap.expected("a deque", deque))
+}
+
+/// The length of a `deque` whose class has not overridden `__len__`.
+#[inline]
+pub fn length_of_deque(heap: &Heap, value: Value) -> Result<Option<usize>> {
+    let Some(instance) = heap.instance(value)? else { return Ok(None) };
+    match heap
+        .inherited(instance.class, const { Value::name("__len__") })?
+        .as_ref()
+        .map(Value::unpack)
+    {
+        Some(Unpacked::Native(native)) if native.get().name == "object._deque_length" => {
+            Ok(Some(Ring::of(heap, list_of(heap, value)?)?.length))
+        }
+        _ => Ok(None),
+    }
 }
 
 /// An iterator holds the ring, its version, and as its position how many items are left.

@@ -1,0 +1,62 @@
+//! Two calls into the library's Python that are so common that they are answered natively where that is easy.
+//! Each gives `None`, having changed nothing, if the Python must run.
+
+use crate::error::Result;
+use crate::heap::{Heap, Object};
+use crate::value::Value;
+
+const FUEL: usize = 6;
+
+/// A call of a function under `functools.lru_cache`, if its result is in the cache.
+pub fn cache_hit(heap: &mut Heap, wrapper: Value, arguments: &[Value]) -> Result<Option<Value>> {
+    let parts = || {
+        let Object::Instance(instance) = heap.peek(wrapper)? else { return None };
+        heap.lookup_bits(
+            &heap.class(instance.class).ok()??.attributes,
+            const { Value::name("__is_cache__") },
+        )?;
+        let parts = heap
+            .lookup_bits(heap.dict(instance.attributes).ok()?, const { Value::name("_parts") })?;
+        let [_, size_max, Value::FALSE, entries, counts] = *heap.items(parts).ok()? else {
+            return None;
+        };
+        let hits = heap.items(counts).ok()?.first()?.as_int()?.checked_add(1)?;
+        matches!(heap.peek(entries)?, Object::Dict(_)).then_some((size_max, entries, counts, hits))
+    };
+    let Some((size_max, entries, counts, hits)) = parts() else { return Ok(None) };
+    heap.charge(FUEL)?;
+    let key = match *arguments {
+        [only]
+            if crate::heap::is_simple(only)
+                || matches!(heap.peek(only), Some(Object::Str { .. })) =>
+        {
+            only
+        }
+        _ => heap.new_tuple(arguments)?,
+    };
+    let position = match heap.find(heap.dict(entries)?, key) {
+        Ok(Some(position)) => position,
+        Err(error) if error.is_fatal() => return Err(error),
+        _ => return Ok(None),
+    };
+    let result = heap.dict(entries)?.entries()[position].1;
+    heap.list_mut(counts)?[0] = Value::int(hits);
+    if !size_max.is_none() && position + 1 < heap.dict(entries)?.entries().len() {
+        heap.move_to_back(entries, position)?;
+    }
+    Ok(Some(result))
+}
+
+/// A call of a named tuple's class with one positional argument for each field.
+pub fn named_tuple(heap: &mut Heap, class: Value, arguments: &[Value]) -> Result<Option<Value>> {
+    let attribute = |name| heap.inherited(class, name);
+    let Some(own) = attribute(const { Value::name("__plain_new__") })? else { return Ok(None) };
+    let is_plain = matches!(heap.items(own), Ok(&[new, count]) if count == Value::count(arguments.len())
+        && attribute(const { Value::name("__new__") })? == Some(new));
+    if !is_plain || attribute(const { Value::name("__init__") })?.is_some() {
+        return Ok(None);
+    }
+    heap.charge(FUEL)?;
+    let fields = heap.new_tuple(arguments)?;
+    heap.new_instance(class, fields).map(Some)
+}
