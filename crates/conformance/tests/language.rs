@@ -54,9 +54,11 @@ fn oracle_trials() -> Vec<Trial> {
         let name = format!("oracle::random_programs::seed_{seed}");
         trials.push(Trial::test(name, move || compare_random_programs(seed, count)));
     }
-    trials.push(Trial::test("oracle::order_of_sets", move || {
-        (first_seed..first_seed + count).try_for_each(|seed| compare_printed("set_order.py", seed))
-    }));
+    for (name, script) in [("order_of_sets", "set_order.py"), ("decimals", "decimals.py")] {
+        trials.push(Trial::test(format!("oracle::{name}"), move || {
+            (first_seed..first_seed + count).try_for_each(|seed| compare_printed(script, seed))
+        }));
+    }
     trials.into_iter().map(|trial| trial.with_ignored_flag(!has_python)).collect()
 }
 

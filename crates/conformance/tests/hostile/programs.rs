@@ -11,7 +11,9 @@ pub const SMALL_BUDGET: Budget = Budget { fuel: 100_000, memory_bytes: 4 << 20 }
 
 /// The prelude and the main modules of the library.
 pub static LIBRARY: LazyLock<Vec<Module>> = LazyLock::new(|| {
-    built("import collections, dataclasses, hashlib, json, math, random, re, typing, waypoint")
+    built(
+        "import array, collections, dataclasses, decimal, hashlib, json, math, random, re, typing, waypoint",
+    )
 });
 
 /// Fewer of them, for tests that link a program for every case.

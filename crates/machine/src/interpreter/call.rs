@@ -145,13 +145,6 @@ impl Machine {
         if !is_simple && class.as_type().is_some() && builtin != Type::Module {
             return self.instantiate_unusual(builtin, &call);
         }
-        if builtin == Type::Tuple
-            && call.keywords.is_empty()
-            && let Some(record) = modules::named_tuple(&mut self.heap, class, &call.positional)?
-        {
-            self.pop_operands();
-            return self.finish(0, [record]);
-        }
         let initializer = self.heap.class_attribute(class, "__init__")?;
         let has_plain_initializer = match initializer {
             Some(initializer) => {
@@ -166,6 +159,12 @@ impl Machine {
             || self.heap.class_attribute(class, "__new__")?.is_some()
             || self.is_abstract(class)?
         {
+            if call.keywords.is_empty()
+                && let Some(made) = modules::new_instance(&mut self.heap, class, &call.positional)?
+            {
+                self.pop_operands();
+                return self.finish(0, [made]);
+            }
             let positional = self.heap.new_tuple(call.positional.as_slice())?;
             let keywords = self.dict_of(&call.keywords)?;
             return self.delegate("_instantiate", &[class, positional, keywords]);

@@ -1,4 +1,7 @@
+import array
+import decimal
 import hashlib
+import itertools
 import json
 import math
 from collections import Counter, defaultdict, deque

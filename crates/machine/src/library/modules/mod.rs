@@ -3,6 +3,7 @@
 
 mod binary;
 mod collections;
+mod decimal;
 mod hashlib;
 pub mod itertools;
 pub mod json;
@@ -13,7 +14,7 @@ mod sre;
 mod unicodedata;
 
 pub use collections::ring::{length_of_deque, next_of_deque};
-pub use shortcuts::{cache_hit, named_tuple};
+pub use shortcuts::{cache_hit, new_instance};
 
 use super::Native;
 
@@ -22,6 +23,7 @@ pub const NATIVES: &[&[Native]] = &[
     binary::structs::NATIVES,
     binary::zlib::NATIVES,
     unicodedata::NATIVES,
+    decimal::NATIVES,
     hashlib::NATIVES,
     itertools::NATIVES,
     json::NATIVES,
@@ -58,6 +60,7 @@ pub fn source(name: &str) -> Option<&'static str> {
         "binascii" => include_str!("binary/binascii.py"),
         "struct" => include_str!("binary/struct.py"),
         "zlib" => include_str!("binary/zlib.py"),
+        "_fastdecimal" => include_str!("decimal/decimal.py"),
         "cmath" => include_str!("cmath.py"),
         "unicodedata" => include_str!("unicodedata.py"),
         "errno" => include_str!("system/errno.py"),

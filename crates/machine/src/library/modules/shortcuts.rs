@@ -1,8 +1,9 @@
-//! Two calls into the library's Python that are so common that they are answered natively where that is easy.
+//! Calls into the library's Python that are so common that they are answered natively where that is easy.
 //! Each gives `None`, having changed nothing, if the Python must run.
 
 use crate::error::Result;
 use crate::heap::{Heap, Object};
+use crate::types::Type;
 use crate::value::Value;
 
 const FUEL: usize = 6;
@@ -47,8 +48,17 @@ pub fn cache_hit(heap: &mut Heap, wrapper: Value, arguments: &[Value]) -> Result
     Ok(Some(result))
 }
 
+/// A call of a class that has a `__new__`, with positional arguments only.
+pub fn new_instance(heap: &mut Heap, class: Value, arguments: &[Value]) -> Result<Option<Value>> {
+    match heap.builtin_ancestor(class)? {
+        Type::Tuple => named_tuple(heap, class, arguments),
+        Type::Object => super::decimal::new_decimal(heap, class, arguments),
+        _ => Ok(None),
+    }
+}
+
 /// A call of a named tuple's class with one positional argument for each field.
-pub fn named_tuple(heap: &mut Heap, class: Value, arguments: &[Value]) -> Result<Option<Value>> {
+fn named_tuple(heap: &mut Heap, class: Value, arguments: &[Value]) -> Result<Option<Value>> {
     let attribute = |name| heap.inherited(class, name);
     let Some(own) = attribute(const { Value::name("__plain_new__") })? else { return Ok(None) };
     let is_plain = matches!(heap.items(own), Ok(&[new, count]) if count == Value::count(arguments.len())

@@ -76,7 +76,7 @@ fn int_of(machine: &mut Machine, value: Value) -> Result<Value> {
 /// `None` unless the value is a string or bytes.
 fn int_of_text(machine: &mut Machine, value: Value, base: u32) -> Result<Option<Value>> {
     let Some(text) = text_to_parse(&machine.heap, &value)? else { return Ok(None) };
-    match parse::int(&machine.heap, &text, base)? {
+    match parse::int(machine, &text, base)? {
         Some(parsed) => parsed.store(&mut machine.heap).map(Some),
         None => {
             let quoted = quote(machine, value)?;

@@ -36,7 +36,7 @@ pub fn format_with(machine: &Machine, value: Value, spec: &Spec) -> Result<Strin
     let number = Number::of(heap.view(&value)?).ok_or_else(|| heap.expected("a number", value))?;
     match (number, spec.kind) {
         (Number::Int(int), None | Some('b' | 'c' | 'd' | 'n' | 'o' | 'x' | 'X')) => {
-            format_int(heap, int, spec)
+            format_int(machine, int, spec)
         }
         (_, None | Some('e' | 'E' | 'f' | 'F' | 'g' | 'G' | 'n' | '%')) => {
             format_float(heap, number.to_float()?, spec)
@@ -49,7 +49,8 @@ fn unknown_kind(kind: char, class: &str) -> Interrupt {
     value_error(format!("Unknown format code '{kind}' for object of type '{class}'"))
 }
 
-fn format_int(heap: &Heap, int: Int<'_>, spec: &Spec) -> Result<String> {
+fn format_int(machine: &Machine, int: Int<'_>, spec: &Spec) -> Result<String> {
+    let heap = &machine.heap;
     if spec.precision.is_some() {
         return Err(value_error("Precision not allowed in integer format specifier"));
     }
@@ -66,7 +67,7 @@ fn format_int(heap: &Heap, int: Int<'_>, spec: &Spec) -> Result<String> {
         Some('X') => (16, "0X"),
         _ => (10, ""),
     };
-    let mut digits = int_digits(heap, int, radix)?;
+    let mut digits = int_digits(machine, int, radix)?;
     if spec.kind == Some('X') {
         digits.make_ascii_uppercase();
     }
@@ -76,7 +77,8 @@ fn format_int(heap: &Heap, int: Int<'_>, spec: &Spec) -> Result<String> {
 }
 
 /// Without the sign.
-fn int_digits(heap: &Heap, int: Int<'_>, radix: u32) -> Result<String> {
+fn int_digits(machine: &Machine, int: Int<'_>, radix: u32) -> Result<String> {
+    let heap = &machine.heap;
     let big = match (int, radix) {
         (Int::Small(small), 2) => return Ok(format!("{:b}", small.unsigned_abs())),
         (Int::Small(small), 8) => return Ok(format!("{:o}", small.unsigned_abs())),
@@ -91,12 +93,16 @@ fn int_digits(heap: &Heap, int: Int<'_>, radix: u32) -> Result<String> {
         return Ok(big.magnitude().to_str_radix(radix));
     }
     // A decimal digit holds under four bits, so this refuses the hopeless without converting them.
-    if big.bits() > 4 * DECIMAL_DIGITS_MAX as u64 {
+    if big.bits() > 4 * DECIMAL_DIGITS_MAX as u64 && machine.limits_digits() {
         return Err(too_many_digits());
     }
     big::charge(heap, big::words(big).pow(2) + big.bits())?;
     let digits = big.magnitude().to_string();
-    if digits.len() > DECIMAL_DIGITS_MAX { Err(too_many_digits()) } else { Ok(digits) }
+    if digits.len() > DECIMAL_DIGITS_MAX && machine.limits_digits() {
+        Err(too_many_digits())
+    } else {
+        Ok(digits)
+    }
 }
 
 fn format_char(heap: &Heap, int: Int<'_>, spec: &Spec) -> Result<String> {
@@ -150,7 +156,7 @@ fn float_digits(heap: &Heap, magnitude: f64, spec: &Spec) -> Result<String> {
     Ok(text)
 }
 
-fn sign(is_negative: bool, spec: &Spec) -> &'static str {
+pub fn sign(is_negative: bool, spec: &Spec) -> &'static str {
     match spec.sign {
         _ if is_negative => "-",
         Some(Sign::Plus) => "+",
@@ -160,7 +166,7 @@ fn sign(is_negative: bool, spec: &Spec) -> &'static str {
 }
 
 /// Groups the first `whole` bytes of the body, which are digits, and pads it.
-fn lay_out(
+pub fn lay_out(
     heap: &Heap,
     spec: &Spec,
     head: &str,

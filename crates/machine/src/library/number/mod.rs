@@ -22,7 +22,7 @@ pub mod spec;
 use std::borrow::Cow;
 use std::cmp::Ordering;
 
-pub use format::{format, format_with, repr};
+pub use format::{format, format_with, lay_out, repr, sign};
 pub use int::small_binary;
 use num_bigint::BigInt;
 use num_traits::Signed;
@@ -206,6 +206,14 @@ fn zero_division(message: &str) -> Interrupt {
 }
 
 impl Machine {
+    /// Whether [`DECIMAL_DIGITS_MAX`] applies to the running code. CPython's `decimal` is written in C and has
+    /// no such limit, but ours keeps a coefficient as a string.
+    fn limits_digits(&self) -> bool {
+        self.frames
+            .last()
+            .is_none_or(|frame| self.program().module_of(frame.routine).name != "_pydecimal")
+    }
+
     /// `operator.index(value)`: a plain int, perhaps a big one. May ask.
     #[inline]
     pub(crate) fn index(&mut self, value: Value) -> Result<Value> {

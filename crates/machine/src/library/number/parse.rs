@@ -8,6 +8,7 @@ use super::convert::scaled_to_float;
 use super::{big, overflow};
 use crate::error::{Interrupt, Result, value_error};
 use crate::heap::Heap;
+use crate::machine::Machine;
 use crate::value::Value;
 
 /// CPython's limit on conversions that take quadratic time.
@@ -79,16 +80,16 @@ impl Parsed {
 }
 
 /// `base` is from 2 to 36, or 0 to read the text as a literal.
-pub fn int(heap: &Heap, text: &[u8], base: u32) -> Result<Option<Parsed>> {
+pub fn int(machine: &Machine, text: &[u8], base: u32) -> Result<Option<Parsed>> {
     let Some((is_negative, digits, radix)) = int_parts(text, base) else { return Ok(None) };
-    if !radix.is_power_of_two() && digits.len() > DECIMAL_DIGITS_MAX {
+    if !radix.is_power_of_two() && digits.len() > DECIMAL_DIGITS_MAX && machine.limits_digits() {
         return Err(too_many_digits());
     }
     if let Ok(small) = i64::from_str_radix(&digits, radix) {
         return Ok(Some(Parsed::Small(if is_negative { -small } else { small })));
     }
     if !radix.is_power_of_two() {
-        big::charge(heap, (digits.len() as u64 / 16).pow(2))?;
+        big::charge(&machine.heap, (digits.len() as u64 / 16).pow(2))?;
     }
     let magnitude = BigInt::parse_bytes(digits.as_bytes(), radix);
     Ok(magnitude.map(|magnitude| Parsed::Big(if is_negative { -magnitude } else { magnitude })))

@@ -1,5 +1,7 @@
 """`array`. An array keeps its items in a `bytearray`, which makes it a buffer: see `Heap::storage_of`."""
 
+from _collections_abc import MutableSequence as _MutableSequence
+
 _item = _native("array.item")
 _put = _native("array.put")
 _index = _native("_number_index")
@@ -225,3 +227,4 @@ class array:
 
 
 ArrayType = array
+_MutableSequence.register(array)

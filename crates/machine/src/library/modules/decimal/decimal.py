@@ -1,0 +1,294 @@
+"""Makes CPython's `_pydecimal` fast, and makes it behave as the C module does that CPython really uses.
+
+The end of `_pydecimal` calls these two functions with its classes. The natives are in mod.rs.
+"""
+
+import _contextvars
+
+_add = _native("decimal.add")
+_subtract = _native("decimal.subtract")
+_multiply = _native("decimal.multiply")
+_divide = _native("decimal.divide")
+_divide_int = _native("decimal.divide_int")
+_remainder = _native("decimal.remainder")
+_plus = _native("decimal.plus")
+_minus = _native("decimal.minus")
+_quantize = _native("decimal.quantize")
+_round = _native("decimal.round")
+_compare = _native("decimal.compare")
+_parse = _native("decimal.parse")
+_text = _native("decimal.text")
+_format = _native("decimal.format")
+_hash = _native("decimal.hash")
+
+_EXPONENT_MAX = 10**18 - 1
+
+
+def _replaces(cls, name=None):
+    """Decorates a function that is given a method of `cls`, and returns the method to put in its place."""
+
+    def decorate(make):
+        own = name or make.__name__
+        method = make(general := getattr(cls, own))
+        method.__name__, method.__qualname__, method.__module__, method.__doc__ = own, f"{cls.__name__}.{own}", "decimal", general.__doc__
+        setattr(cls, own, staticmethod(method) if own == "__new__" else method)
+
+    return decorate
+
+
+def _forward(native):
+    def make(general):
+        def method(self, other, context=None):
+            result = native(self, other, context)
+            return general(self, other, context) if result is None else result
+
+        return method
+
+    return make
+
+
+def _reflected(native):
+    def make(general):
+        def method(self, other, context=None):
+            result = native(other, self, context)
+            return general(self, other, context) if result is None else result
+
+        return method
+
+    return make
+
+
+def _unary(native):
+    def make(general):
+        def method(self, context=None):
+            result = native(self, 0, context)
+            return general(self, context) if result is None else result
+
+        return method
+
+    return make
+
+
+def _comparison(if_equal, if_greater, if_less):
+    def make(general):
+        outcomes = (if_equal, if_greater, if_less)
+
+        def method(self, other, context=None):
+            order = _compare(self, other)
+            return general(self, other, context) if order is None else outcomes[order]
+
+        return method
+
+    return make
+
+
+def accelerate(Decimal, Context, Inexact, Rounded, context_variable):
+    Decimal._shared = Context._shared = (Decimal, Inexact, Rounded, _contextvars._current, context_variable)
+    operators = {"add": _add, "sub": _subtract, "mul": _multiply, "truediv": _divide, "floordiv": _divide_int, "mod": _remainder}
+    for name, native in operators.items():
+        _replaces(Decimal, f"__{name}__")(_forward(native))
+        _replaces(Decimal, f"__r{name}__")(_reflected(native))
+    _replaces(Decimal, "__pos__")(_unary(_plus))
+    _replaces(Decimal, "__neg__")(_unary(_minus))
+    _replaces(Decimal, "__eq__")(_comparison(True, False, False))
+    _replaces(Decimal, "__lt__")(_comparison(False, False, True))
+    _replaces(Decimal, "__le__")(_comparison(True, False, True))
+    _replaces(Decimal, "__gt__")(_comparison(False, True, False))
+    _replaces(Decimal, "__ge__")(_comparison(True, True, False))
+
+    @_replaces(Decimal)
+    def __new__(general):
+        def method(cls, value="0", context=None):
+            result = _parse(cls, value) if context is None else None
+            return general(cls, value, context) if result is None else result
+
+        return method
+
+    @_replaces(Decimal)
+    def __abs__(general):
+        def method(self, round=True, context=None):
+            result = (_minus if self._sign else _plus)(self, 0, context) if round else None
+            return general(self, round, context) if result is None else result
+
+        return method
+
+    @_replaces(Decimal)
+    def quantize(general):
+        def method(self, exp, rounding=None, context=None):
+            result = _quantize(self, exp, context, rounding)
+            return general(self, exp, rounding, context) if result is None else result
+
+        return method
+
+    @_replaces(Decimal)
+    def __round__(general):
+        def method(self, places=None, /):
+            result = _round(self, places, None) if type(places) is int else None
+            return general(self, places) if result is None else result
+
+        return method
+
+    @_replaces(Decimal)
+    def __str__(general):
+        def method(self, eng=False, context=None):
+            return _text(self) or general(self, eng, context)
+
+        return method
+
+    @_replaces(Decimal)
+    def __format__(general):
+        def method(self, spec, /):
+            return _format(self, spec, None) or (not spec and _text(self)) or general(self, spec)
+
+        return method
+
+    @_replaces(Decimal)
+    def __hash__(general):
+        def method(self):
+            result = _hash(self)
+            return general(self) if result is None else result
+
+        return method
+
+
+def imitate_c_module(Decimal, Context, signals, condition_map, rounding_modes, getcontext):
+    named = {each.__name__: each for each in [*signals, *condition_map]}
+    InvalidOperation, DivisionByZero = named["InvalidOperation"], named["DivisionByZero"]
+
+    def listed(names):
+        return [named[name] for name in names.split()]
+
+    # The C module records all that an operation signals, and then raises the first of these that is trapped.
+    by_priority = listed("InvalidOperation FloatOperation DivisionByZero Overflow Underflow Subnormal Inexact Rounded Clamped")
+    as_printed = listed("Clamped InvalidOperation DivisionByZero Inexact FloatOperation Overflow Rounded Subnormal Underflow")
+
+    def raise_if_trapped(context, conditions):
+        trapped = [it for it in [*condition_map, *by_priority] if it in conditions and context.traps[condition_map.get(it, it)]]
+        if trapped:
+            raise condition_map.get(trapped[0], trapped[0])(trapped)
+
+    @_replaces(Context)
+    def _raise_error(general):
+        def method(self, condition, explanation=None, *args):
+            signal = condition_map.get(condition, condition)
+            if signal not in self._ignored_flags:
+                self.flags[signal] = True
+                if self._pending is None:
+                    raise_if_trapped(self, [condition])
+                else:
+                    self._pending.append(condition)
+            return condition().handle(self, *args)
+
+        return method
+
+    def as_one_operation(context_at):
+        """Defers the traps of a method whose parameter at this position is its context."""
+
+        def make(general):
+            def method(*args, **keywords):
+                context = args[context_at] if len(args) > context_at else keywords.get("context")
+                context = getcontext() if context is None else context
+                if not isinstance(context, Context):
+                    raise TypeError("optional argument must be a context")
+                if context._pending is not None:
+                    return general(*args, **keywords)
+                object.__setattr__(context, "_pending", conditions := [])
+                try:
+                    result = general(*args, **keywords)
+                finally:
+                    object.__delattr__(context, "_pending")
+                if conditions:
+                    raise_if_trapped(context, conditions)
+                return result
+
+            return method
+
+        return make
+
+    def with_quotient_in_range(general):
+        def method(self, other, context=None):
+            result, context = general(self, other, context), context or getcontext()
+            if type(result) is tuple:
+                return result[0]._fix(context), result[1]
+            return result if result is NotImplemented else result._fix(context)
+
+        return method
+
+    for name in "__floordiv__", "__divmod__":
+        _replaces(Decimal, name)(with_quotient_in_range)
+
+    Context._pending = None
+    positions = {1: "_fix exp ln log10 sqrt", 2: "__divmod__ next_toward to_integral_exact", 3: "__pow__ quantize"}
+    for position, names in positions.items():
+        for name in names.split():
+            _replaces(Decimal, name)(as_one_operation(position))
+
+    def with_valid_rounding(rounding_at):
+        def make(general):
+            def method(*args, **keywords):
+                rounding = args[rounding_at] if len(args) > rounding_at else keywords.get("rounding")
+                if rounding is not None and rounding not in rounding_modes:
+                    raise TypeError("valid values for rounding are: " + ", ".join(rounding_modes))
+                return general(*args, **keywords)
+
+            return method
+
+        return make
+
+    for name, position in ("quantize", 2), ("to_integral", 1), ("to_integral_value", 1), ("to_integral_exact", 1):
+        _replaces(Decimal, name)(with_valid_rounding(position))
+
+    @_replaces(Decimal)
+    def __new__(general):
+        def method(cls, value, context):
+            if context is not None and not isinstance(context, Context):
+                raise TypeError("optional argument must be a context")
+            self = general(cls, value, context)
+            if self._is_special or -2 * _EXPONENT_MAX < self._exp <= _EXPONENT_MAX + 1 - len(self._int):
+                return self
+            return (context or getcontext())._raise_error(InvalidOperation)
+
+        return method
+
+    @_replaces(Context)
+    def __setattr__(general):
+        def method(self, name, value):
+            if name in ("prec", "Emin", "Emax") and isinstance(value, int) and abs(value) > _EXPONENT_MAX:
+                raise (ValueError if abs(value) < 2**63 else OverflowError)(f"{name} is out of range")
+            general(self, name, value)
+            if name in ("flags", "traps"):
+                general(self, name, {signal: bool(value[signal]) for signal in by_priority})
+
+        return method
+
+    @_replaces(Context)
+    def _shallow_copy(general):
+        def method(self):
+            # The copy shares the flags, and what is pending.
+            twin = object.__new__(Context)
+            twin.__dict__.update(self.__dict__)
+            return twin
+
+        return method
+
+    @_replaces(Context)
+    def __repr__(general):
+        def method(self):
+            flags, traps = [", ".join([it.__name__ for it in as_printed if table[it]]) for table in (self.flags, self.traps)]
+            return f"{general(self).partition(', flags=')[0]}, flags=[{flags}], traps=[{traps}])"
+
+        return method
+
+    for name in "flags", "traps":
+        _replaces(Context, f"clear_{name}")(_clearing(name))
+
+
+def _clearing(name):
+    def make(general):
+        def method(self):
+            table = getattr(self, name)
+            table.update(dict.fromkeys(table, False))
+
+        return method
+
+    return make
