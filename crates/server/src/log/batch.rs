@@ -14,6 +14,13 @@ use super::deduplicate::Deduplicator;
 use super::frame::Draft;
 use super::item;
 
+/// The smallest entry that is deduplicated. Smaller ones would cost more CPU time than they save.
+/// Tests use a lower threshold, so that many more of their entries are deduplicated.
+const DEDUPLICATED_BYTES_MIN: usize = if cfg!(test) { 2 << 10 } else { 64 << 10 };
+/// The same for a batch that is handed over. Its node is busy and has several cores, so it is more
+/// likely to be limited by its disk than by its CPU.
+const DEDUPLICATED_BYTES_MIN_IF_HANDED_OVER: usize = 4 << 10;
+
 pub struct Batch {
     pub number: WriteNumber,
     pub size_bytes: usize,
@@ -39,7 +46,11 @@ impl Batch {
     pub fn prepare(&self, deduplicator: &Deduplicator) -> &Prepared {
         self.prepared.get_or_init(|| {
             let mut draft = item::draft_of(&self.writes);
-            let anchors = deduplicator.deduplicate(&mut draft);
+            let entry_bytes_min = match self.is_handed_over {
+                true => DEDUPLICATED_BYTES_MIN_IF_HANDED_OVER,
+                false => DEDUPLICATED_BYTES_MIN,
+            };
+            let anchors = deduplicator.deduplicate(&mut draft, entry_bytes_min);
             Prepared { draft, anchors }
         })
     }

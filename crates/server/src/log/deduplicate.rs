@@ -1,7 +1,7 @@
 //! Deduplication, which avoids writing bytes that the log already holds.
 //!
-//! Most of an agent's image is the same at each hop, and an agent often returns to a node. So a
-//! large entry is written as its new bytes, plus *references* to byte ranges of earlier frames for
+//! Most of an agent's image is the same at each hop, and an agent often returns to a node. So an
+//! entry is written as its new bytes, plus *references* to byte ranges of earlier frames for
 //! the rest. Four rules make this safe:
 //!
 //! - No hash is trusted, because agents choose the bytes. An anchor (see `anchors.rs`) only
@@ -29,9 +29,6 @@ use super::frame::{Change, Digest, Draft, Sources};
 use super::index::Location;
 use super::segment::Segment;
 
-/// For smaller entries, the search costs more CPU time than it saves. Tests use a lower threshold,
-/// so that many more of their entries are deduplicated.
-const DATA_BYTES_MIN: usize = if cfg!(test) { 2 << 10 } else { 64 << 10 };
 const REFERENCE_BYTES_MIN: usize = 256;
 
 /// How far a reference may begin before the anchor that led to it.
@@ -91,16 +88,16 @@ impl Deduplicator {
             Arc::new(Referable { anchors: anchors.clone(), sources: sources.collect() });
     }
 
-    /// Replaces repeated bytes in the draft's large entries with references. Returns the anchors of
-    /// the bytes that remain to be written, with offsets from the start of the draft's values.
-    pub fn deduplicate(&self, draft: &mut Draft) -> Vec<Anchor> {
+    /// Replaces repeated bytes with references, in the draft's entries of at least this size. Returns
+    /// the anchors of the bytes that remain, with offsets from the start of the draft's values.
+    pub fn deduplicate(&self, draft: &mut Draft, entry_bytes_min: usize) -> Vec<Anchor> {
         let referable = self.0.lock().clone();
         let (mut anchors, mut offset, mut buffer) = (Vec::new(), 0, Vec::new());
         let puts = draft.changes.iter_mut().filter(|change| change.value().is_some());
         for (change, parts) in puts.zip(draft.parts.as_chunks_mut::<2>().0) {
             if let Change::Put { key, value } = *change
                 && key.group_of_entry().is_some()
-                && parts[1].len() >= DATA_BYTES_MIN
+                && parts[1].len() >= entry_bytes_min
             {
                 let first_new = anchors.len();
                 let references = referable.add_references(&parts[1], &mut buffer, &mut anchors);
