@@ -62,7 +62,9 @@ New readers should start with 13 (the place), 11 (the node), 44 (one record for 
 | [30](30-log-under-load.md) | Why that log was slower under load at first, and the fix. | |
 | [32](32-the-third-copy.md) | The lazy follower: the third replica does not store agents that only pass through. | |
 | [38](38-compression.md) | Compressing images was tried, and not kept. | |
-| [39](39-skipping-what-is-there.md) | Deduplication pays in the log, but not on the network. | |
+| [39](39-skipping-what-is-there.md) | Deduplication pays in the log, but not on the network. | Measured again in [95](95-deduplication-again.md). |
+| [95](95-deduplication-again.md) | What the disk can take, and why deduplication stays, with a lower threshold on large nodes. | |
+| [96](96-preparing-batches.md) | Other threads prepare the log's next batches while it syncs. | |
 | [41](41-failover.md) | Failing over within a second under load. | |
 | [69](69-hung-disks.md) | A node whose disk hangs counts as down. | |
 | [87](87-configuration.md) | The few settings that an operator can change, and why the ping interval is not one. | |
@@ -97,7 +99,7 @@ New readers should start with 13 (the place), 11 (the node), 44 (one record for 
 | entry | subject | superseded? |
 |---|---|---|
 | [15](15-baseline.md) | The first measurements, against which later ones are compared. | |
-| [37](37-the-cost-around-a-place.md) | The CPU cost of the network, the log and the allocator. | |
+| [37](37-the-cost-around-a-place.md) | The CPU cost of the network, the log and the allocator. | The allocator, by [94](94-jemalloc.md). |
 | [90](90-what-a-hop-costs-its-places.md) | Where a hop's CPU goes within the places, and what did not reduce it. | |
 | [40](40-balance.md) | Moving leaders away from busy nodes. | In part by [50](50-separate-machines.md): slow machines now get less work. |
 | [53](53-leads-and-clocks-that-keep-moving.md) | Slowing down leadership that moves back and forth, and a place's clock that runs ahead. | The part about clocks, by [72](72-a-steady-clock.md). |
@@ -106,7 +108,8 @@ New readers should start with 13 (the place), 11 (the node), 44 (one record for 
 | [43](43-cliffs.md) | A search for workloads that are much slower than the usual one. | Its figures for messages, by [55](55-talk.md). |
 | [46](46-six-hundred-processes.md) | Running 600 node processes on one machine. | |
 | [49](49-a-long-night.md) | Memory during and after a long batch. | Its figures for idle nodes, by [52](52-back-to-baseline.md). |
-| [52](52-back-to-baseline.md) | How an idle node gives its memory back. | |
+| [52](52-back-to-baseline.md) | How an idle node gives its memory back. | In part by [94](94-jemalloc.md): the allocator now does the trimming. |
+| [94](94-jemalloc.md) | `jemalloc` replaces our own allocator code. | |
 | [50](50-separate-machines.md) | What separate machines showed that one machine did not. | |
 | [57](57-six-hundred-machines.md) | A run on 600 machines. Longer rounds of work were tried, and not kept. | |
 | [64](64-what-the-features-cost.md) | What metrics, paths and logging cost in throughput. | |
