@@ -1,4 +1,4 @@
-//! Modules that no file holds: data files, and the text that a top level gives to `eval` or `exec`.
+//! Modules that no file holds: data files, the versions of packages, and the text that a top level gives to `eval` or `exec`.
 //!
 //! The prelude and the library import them by names that start with `<`, as no real module's can.
 
@@ -30,6 +30,11 @@ pub fn compile(module: &str, sources: &Sources) -> Result<Option<Compiled>, Buil
     }
     if let Some(package) = module.strip_prefix("<data of ").and_then(|it| it.strip_suffix('>')) {
         return with_files(module, data_files(package, sources)?).map(Some);
+    }
+    if let Some(name) = module.strip_prefix("<version of ").and_then(|it| it.strip_suffix('>')) {
+        let source = sources.version_of(name).map(|version| format!("VERSION = {}", literal(&version)));
+        let compile = |source: String| unit::compile(&File { origin: Origin::Library, ..file(module, module, &source) });
+        return source.map(compile).transpose();
     }
     let (mode, source) = match module.split_at_checked("<eval>".len()) {
         Some(("<eval>", source)) => (Mode::Eval, source),

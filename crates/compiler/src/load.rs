@@ -130,11 +130,13 @@ impl<'a> Loader<'a> {
         }))
     }
 
-    /// Whether a module's own package imports it in a `try`, as it does an accelerator that it can do without.
+    /// Whether a module's own package imports it in a `try`, as it does an accelerator that it can do without. That
+    /// may be through one other module.
     fn is_optional(&self, module: &str) -> bool {
-        let same_package =
-            self.compiled.values().filter(|it| package_of(&it.unit.name) == package_of(module));
-        same_package.flat_map(|it| &it.imports).any(|it| it.module == module && it.is_guarded)
+        let package = || self.compiled.values().filter(|it| package_of(&it.unit.name) == package_of(module));
+        let is_guarded = |name: &str| package().flat_map(|it| &it.imports).any(|it| it.module == name && it.is_guarded);
+        let mut importers = package().filter(|it| it.imports.iter().any(|it| it.module == module));
+        is_guarded(module) || importers.any(|it| is_guarded(&it.unit.name))
     }
 
     /// CPython would import the program's file, and the standard library's own imports would then get it too.

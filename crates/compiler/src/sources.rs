@@ -142,6 +142,14 @@ impl Sources {
         names
     }
 
+    /// The version of an installed distribution, whose name is in lower case with underscores.
+    pub(crate) fn version_of(&self, distribution: &str) -> Option<String> {
+        self.top().iter().flat_map(|root| self.list(root)).find_map(|directory| {
+            let (name, version) = directory.strip_suffix(".dist-info")?.split_once('-')?;
+            (name.to_lowercase().replace('.', "_") == distribution).then(|| version.to_owned())
+        })
+    }
+
     pub(crate) fn is_file(&self, at: &Location) -> bool {
         match &self.roots[at.root] {
             Root::Directory(root) => root.join(&at.path).is_file(),

@@ -30,6 +30,10 @@ impl Generator<'_, '_> {
         match home {
             Home::Variable(variable) => self.variable(&variable, Op::LoadLocal, Op::LoadCell),
             Home::Namespace => self.load_global(&name),
+            Home::Global if name == "__spec__" && !self.defines(&name) => {
+                self.builtin("_spec_of");
+                self.emit(Op::Call(0));
+            }
             Home::Global if self.is_missing_builtin(node) => {
                 self.unsupported(&format!("the builtin `{name}`"))
             }

@@ -63,6 +63,9 @@ impl Machine {
                 return self.rename_class(object, text == "__name__", value);
             }
             View::Other(Object::Class(_)) => object,
+            View::Other(Object::Function(_)) if matches!(text, "__defaults__" | "__kwdefaults__") => {
+                return self.change_defaults(object, text == "__defaults__", value.unwrap_or(Value::NONE));
+            }
             View::Other(Object::Function(_)) if FUNCTION_FIELDS.contains(&text) => {
                 self.function_fields(object)?
             }
@@ -83,6 +86,21 @@ impl Machine {
             _ => return Err(self.no_attribute(object, name)),
         };
         self.change_entry(object, table, name, value)
+    }
+
+    fn change_defaults(&mut self, function: Value, are_positional: bool, defaults: Value) -> Result<()> {
+        let Some(Object::Function(old)) = self.heap.object(function)? else { return Ok(()) };
+        let parameters = self.program().routine(old.routine).code.parameters.positional as usize;
+        match (self.heap.view(&defaults)?, are_positional) {
+            (View::None, _) | (View::Dict(_), false) => {}
+            (View::Tuple(items), true) if items.len() <= parameters => {}
+            (View::Tuple(_), true) | (View::Instance(_), _) => return Err(unsupported("these defaults for a function")),
+            _ => return Err(type_error("a function's defaults must be a tuple, and its keyword defaults a dict")),
+        }
+        if let Some(Object::Function(function)) = self.heap.object_mut(function)? {
+            *(if are_positional { &mut function.defaults } else { &mut function.keyword_defaults }) = defaults;
+        }
+        Ok(())
     }
 
     fn change_in_instance(
@@ -220,7 +238,7 @@ impl Machine {
             }
             (
                 View::Other(Object::Function(_)),
-                "__defaults__" | "__kwdefaults__" | "__code__" | "__dict__" | "__class__",
+                "__code__" | "__dict__" | "__class__",
             ) => Err(unassignable(name)),
             (View::Other(Object::Function(_)), "__name__" | "__qualname__") => {
                 self.heap.str(&value.unwrap_or(Value::NONE)).map(drop)

@@ -48,8 +48,6 @@ def _implicit_names(cls, table):
 class _ImplicitEntry:
     """Stands for the descriptor of a slot, of `__dict__` or of `__weakref__`."""
 
-    __stand_in__ = True
-
     def __repr__(self, *_):
         _unsupported("the descriptor of a slot, of `__dict__` or of `__weakref__`")
 
@@ -59,6 +57,9 @@ class _ImplicitEntry:
         raise AttributeError(name)
 
     __get__ = __set__ = __repr__
+
+
+_ImplicitEntry.__name__ = _ImplicitEntry.__qualname__ = "member_descriptor"
 
 
 class _ClassEntries:

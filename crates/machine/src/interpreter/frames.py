@@ -11,13 +11,15 @@ def _lacking(self, name):
 
 class _Code:
     __module__ = "builtins"
+    __hash_fields__ = ("_key",)
     __getattr__ = _lacking
 
     def __init__(self, frame):
-        _, self.co_filename, self.co_name, _ = frame
+        module, self.co_filename, self.co_name, _, number = frame
+        self._key = module, number
 
     def __eq__(self, other):
-        _unsupported("comparing code objects")
+        return self._key == other._key if type(other) is _Code else NotImplemented
 
 
 def _code_of(function):
@@ -66,6 +68,14 @@ class _Frame:
         if self._index < 0:
             _unsupported("`f_back` of a frame in a traceback")
         return _Frame(self._frames, self._index - 1) if self._index else None
+
+    @property
+    def f_locals(self):
+        index, now = self._index, _frames()
+        if index < 0 or index >= len(now) or now[:index] != self._frames[:index] or now[index][:3] != self._frames[index][:3]:
+            _unsupported("`f_locals` of a frame that has ended")
+        variables = _frame_variables(index)
+        return self.f_globals if variables is None else variables
 
     def clear(self):
         pass

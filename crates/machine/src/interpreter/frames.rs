@@ -1,6 +1,7 @@
 //! What a program can see of its own frames, tracebacks and code. `frames.py` dresses it as CPython's objects.
 //!
-//! A frame is described by a tuple, which is a snapshot: its module, its file, its code's name and its line.
+//! A frame is described by a tuple, which is a snapshot: its module, its file, its code's name, its line, and its
+//! code's position in the module.
 
 use crate::bytecode::Origin;
 use crate::error::Result;
@@ -74,7 +75,8 @@ impl Machine {
         let routine = program.routine(position.routine);
         let file = self.heap.new_str(program.module(routine.module).file.as_str())?;
         let name = self.heap.new_str(routine.code.name.as_str())?;
-        self.heap.new_tuple([Value::module(routine.module), file, name, self.line_at(position)])
+        let number = Value::int((position.routine.0 - program.module(routine.module).top_level.0).into());
+        self.heap.new_tuple([Value::module(routine.module), file, name, self.line_at(position), number])
     }
 }
 
@@ -99,9 +101,14 @@ fn calling_module(machine: &mut Machine, _: Args<'_>) -> Result<Value> {
     Ok(Value::module(machine.program().routine(caller(machine)?.routine).module))
 }
 
-/// `_frame_variables()`: a new dict of the caller's variables; the namespace of a class body; or for a top level, `None`.
-fn frame_variables(machine: &mut Machine, _: Args<'_>) -> Result<Value> {
-    let (frame, program) = (caller(machine)?, machine.program().clone());
+/// `_frame_variables(index=the caller's)`: a new dict of the variables of one of [`frames`]; the namespace of a class
+/// body; or for a top level, `None`.
+fn frame_variables(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let frame = match args.bind([], [""])? {
+        ([], [None]) => Some(caller(machine)?),
+        ([], [Some(index)]) => shown_frames(machine)?.get(index.as_int().unwrap_or(-1) as usize).copied(),
+    };
+    let (frame, program) = (frame.ok_or_else(|| args.error("needs a frame"))?, machine.program().clone());
     let routine = program.routine(frame.routine);
     if program.module(routine.module).top_level == frame.routine {
         return Ok(Value::NONE);
@@ -127,14 +134,15 @@ fn frame_variables(machine: &mut Machine, _: Args<'_>) -> Result<Value> {
 /// `_frames()`: the frames inside the innermost boundary, outermost first. Those of our own library are left
 /// out, as those of C functions are in CPython.
 fn frames(machine: &mut Machine, _: Args<'_>) -> Result<Value> {
-    machine.heap.charge(machine.frames.len())?;
-    let frames = machine.frames[machine.innermost_boundary()..].iter().map(|it| it.position());
-    let is_shown =
-        |it: &Position| machine.program().module_of(it.routine).origin != Origin::Library;
-    let positions: Vec<Position> = frames.filter(is_shown).collect();
-    let described = positions.into_iter().map(|position| machine.describe_position(position));
+    let described = shown_frames(machine)?.into_iter().map(|it| machine.describe_position(it.position()));
     let described = described.collect::<Result<_>>()?;
     machine.heap.new_list(described)
+}
+
+fn shown_frames(machine: &Machine) -> Result<Vec<Frame>> {
+    machine.heap.charge(machine.frames.len())?;
+    let is_shown = |it: &Frame| machine.program().module_of(it.routine).origin != Origin::Library;
+    Ok(machine.frames[machine.innermost_boundary()..].iter().copied().filter(is_shown).collect())
 }
 
 /// `_source_of(file)`: the text of one of the program's files, or an empty string.

@@ -168,6 +168,26 @@ def _note_installed(package_name, /, *names):
     _installed_modules[package_name] = names
 
 
+class _ModuleSpec:
+    def __init__(self, name, loader, *, origin=None, loader_state=None, is_package=None):
+        self.name, self.loader, self.origin, self.loader_state = name, loader, origin, loader_state
+        self.submodule_search_locations = [] if is_package else None
+        self.parent = name if is_package else name.rpartition(".")[0]
+
+
+_ModuleSpec.__name__ = _ModuleSpec.__qualname__ = "ModuleSpec"
+
+
+def _spec_of(module=None):
+    module = module or _calling_module()
+    if module is _main_module():
+        return None
+    path = _Globals(module).get("__path__")
+    spec = _ModuleSpec(_module_name(module), _stub_getattr("importlib.machinery")("SourceFileLoader"), origin=module.__file__, is_package=path)
+    spec.submodule_search_locations = path
+    return spec
+
+
 def _initialize_module(module, name, doc):
     """For an instance of `types.ModuleType`, which keeps its attributes as any other instance does."""
     module.__dict__.update(__name__=name, __doc__=doc, __package__=None, __loader__=None, __spec__=None)

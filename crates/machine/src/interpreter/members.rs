@@ -134,6 +134,15 @@ impl Machine {
                     _ => return Ok(None),
                 }
             }
+            (View::Native(native), "__qualname__") if native.owner().is_some() => self.heap.new_str(native.get().name)?,
+            (View::Native(native), "__qualname__") => self.heap.new_str(native.get().short_name())?,
+            (View::Native(native), "__module__") if native.owner().is_none() => {
+                self.heap.new_str(native.get().name.split_once('.').map_or("builtins", |it| it.0))?
+            }
+            (View::Native(_), "__doc__") => Value::NONE,
+            (View::Native(native), "__get__") if matches!(native.get().kind, NativeKind::Method | NativeKind::Slot) => {
+                self.heap.allocate(Object::Method { function: self.helper("_get_method")?, receiver: object })?
+            }
             (View::Native(_), "__objclass__") => return Err(unsupported("`__objclass__`")),
             (View::Other(Object::Property { get, .. }), "fget") => *get,
             (View::Other(Object::Property { set, .. }), "fset") => *set,
@@ -224,6 +233,7 @@ impl Machine {
             {
                 self.heap.new_str("_collections")?
             }
+            ("__doc__", None) => Value::NONE,
             ("__module__", None) => self.heap.new_str("builtins")?,
             ("__class__", _) => self.heap.class_of(class)?,
             ("__base__", _) => base.unwrap_or(Value::NONE),

@@ -58,7 +58,7 @@ pub const NATIVES: &[Native] = &[
 ];
 
 /// CPython gives these to every module.
-const LOADER_ATTRIBUTES: [&str; 4] = ["__spec__", "__loader__", "__cached__", "__builtins__"];
+const LOADER_ATTRIBUTES: [&str; 3] = ["__loader__", "__cached__", "__builtins__"];
 
 impl Machine {
     /// A top level begins by setting `__name__`.
@@ -98,6 +98,9 @@ impl Machine {
         };
         if let Some(value) = found {
             return Ok(Found::Value(value));
+        }
+        if name == "__spec__" {
+            return Ok(Found::Computed { function: self.helper("_spec_of")?, arguments: vec![object] });
         }
         if name == "__dict__" {
             return Ok(Found::Computed {

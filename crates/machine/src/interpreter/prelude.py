@@ -97,6 +97,10 @@ def _compute_or_getattr(instance, name, function, /, *arguments):
     return _special(instance, "__getattr__")(name)
 
 
+def _get_method(function, instance, owner=None, /):
+    return function if instance is None else _method(function, instance)
+
+
 def _getattr(value, name):
     return getattr(value, name)
 

@@ -37,6 +37,7 @@ pub const NATIVES: &[&[Native]] = &[
 pub fn source(name: &str) -> Option<&'static str> {
     Some(match name {
         "_abc" => include_str!("abc.py"),
+        "_codecs" => include_str!("codecs.py"),
         "_collections" => concat!(
             include_str!("collections/mappings.py"),
             include_str!("collections/deque.py"),
@@ -68,6 +69,7 @@ pub fn source(name: &str) -> Option<&'static str> {
         "hashlib" => include_str!("hashlib.py"),
         "importlib" => include_str!("importlib/init.py"),
         "importlib.machinery" => include_str!("importlib/machinery.py"),
+        "importlib.metadata" => include_str!("importlib/metadata.py"),
         "importlib.util" => include_str!("importlib/util.py"),
         "importlib.resources" => include_str!("importlib/resources.py"),
         "io" => include_str!("io.py"),

@@ -53,11 +53,15 @@ class _Resource:
 
 
 def files(package):
-    module = _import(package) if isinstance(package, str) else package
-    if not hasattr(module, "__path__"):
-        raise TypeError(f"{package!r} is not a package")
-    name = _module_name(module)
-    return _Resource(_import(f"<data of {name.partition('.')[0]}>").FILES, name.replace(".", "/"))
+    name = package if isinstance(package, str) else _module_name(package)
+    data, path = _import(f"<data of {name.partition('.')[0]}>").FILES, name.replace(".", "/")
+    # A package that holds only data need not have shipped as a module.
+    if f"{path}/__init__.py" not in data:
+        if f"{path}.py" in data:
+            raise TypeError(f"{package!r} is not a package")
+        if not _Resource(data, path).is_dir():
+            _import(name)
+    return _Resource(data, path)
 
 
 def open_binary(package, resource):

@@ -1,7 +1,5 @@
 """`importlib.util`."""
 
-from importlib.machinery import ModuleSpec as _ModuleSpec
-
 __getattr__ = _stub_getattr(__name__)
 
 

@@ -172,7 +172,7 @@ fn search(
     while at <= subject.bytes.len() {
         let next = subject.after(at);
         let may_start = match next {
-            _ if flags & (HAS_PREFIX | HAS_SET) == 0 => true,
+            _ if is_anchored || flags & (HAS_PREFIX | HAS_SET) == 0 => true,
             None => false,
             Some((character, _)) if flags & HAS_PREFIX != 0 => character == code.word(7),
             Some((character, _)) => in_set(code, 5, character, &mut matcher.steps),

@@ -31,6 +31,34 @@ class PathLike(_ABC):
         return _check_methods(subclass, "__fspath__") if cls is PathLike else NotImplemented
 
 
+def getenv(key, default=None):
+    """Many packages look for a setting when they are imported. For them the environment is empty."""
+    if not _Globals(_frames()[-1][0]).get("__package__"):
+        _unsupported("`os.environ`, which needs the host,")
+    return default
+
+
+class _Environ:
+    __stand_in__ = True
+
+    def get(self, key, default=None):
+        return getenv(key, default)
+
+    def __contains__(self, key):
+        return getenv(key, False)
+
+    def __getitem__(self, key):
+        raise KeyError(getenv(key, key))
+
+    def __iter__(self, *_):
+        _unsupported("`os.environ`, which needs the host,")
+
+    __getattr__ = __setitem__ = __delitem__ = __len__ = __repr__ = __eq__ = __or__ = __ror__ = __iter__
+
+
+environ = _Environ()
+
+
 def fspath(path):
     if not isinstance(path, (str, bytes)) and (method := _special(path, "__fspath__")):
         path = method()

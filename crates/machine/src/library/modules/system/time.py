@@ -87,6 +87,9 @@ def gmtime(seconds=None, /):
 
 
 def localtime(seconds=None, /):
+    # When it is imported, `dateutil` notes the year, by which it guesses the century of a year that has two digits.
+    if seconds is None and _is_building() and _frames()[-1][1].startswith("dateutil/"):
+        seconds = _first_day(2027, 1) * 86400
     return _split(seconds, "UTC")
 
 
