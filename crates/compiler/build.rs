@@ -8,6 +8,8 @@ use std::fs;
 use std::path::Path;
 
 const PATCHES: &str = "standard/patches";
+/// The earlier release lacks these, or has them as they were in Python 3.10.
+const FROM_LATER_RELEASE: [&str; 3] = ["statistics", "urllib.parse", "zoneinfo"];
 const HOST_MODULES: &str = include_str!("standard/host.txt");
 const NAMES: &str = include_str!("standard/names.txt");
 
@@ -18,7 +20,13 @@ fn main() {
     println!("cargo::rerun-if-changed=standard");
     let mut modules = Modules::new();
     gather(Path::new(rustpython_pylib::LIB_PATH), "", &mut modules);
-    gather(&Path::new(rustpython_pylib_later::LIB_PATH).join("zoneinfo"), "zoneinfo", &mut modules);
+    let mut later = Modules::new();
+    gather(Path::new(rustpython_pylib_later::LIB_PATH), "", &mut later);
+    modules.extend(
+        later
+            .into_iter()
+            .filter(|(name, _)| FROM_LATER_RELEASE.iter().any(|it| name.starts_with(it))),
+    );
     for entry in fs::read_dir(PATCHES).expect("there are patches") {
         let path = entry.expect("a patch can be listed").path();
         let name = path.file_stem().and_then(|stem| stem.to_str()).expect("a patch has a name");
@@ -50,8 +58,8 @@ fn gather(directory: &Path, package: &str, modules: &mut Modules) {
         if path.is_dir() {
             gather(&path, &name, modules);
         } else if path.extension().is_some_and(|it| it == "py") && stem != "__main__" {
-            let source =
-                fs::read_to_string(&path).expect("a module is UTF-8").replace("\r\n", "\n");
+            let source = String::from_utf8_lossy(&fs::read(&path).expect("a module can be read"))
+                .replace("\r\n", "\n");
             let is_package = stem == "__init__";
             modules
                 .insert(if is_package { package.to_owned() } else { name }, (is_package, source));

@@ -5,7 +5,7 @@
 
 The tests come from the installation of Python that runs this script. They run at a top level, over the small stand-in for
 `test.support` in `support/`. A case counts only if it passes that way under CPython. `Unsupported` ends a run, so the
-script starts another from the next case.
+script starts another from the next case. A case that needs the time or chance runs again in an agent.
 """
 
 import argparse
@@ -32,22 +32,29 @@ def cases(suite):
 
 if hasattr(module, "load_tests"):
     del module.load_tests
-for number, case in enumerate(cases(unittest.defaultTestLoader.loadTestsFromModule(module))):
-    if number >= {first}:
-        print("\\n@start", number, case.id(), file=sys.__stdout__)
-        result = unittest.TestResult()
-        unittest.TestSuite([case]).run(result)
-        problems = [text.strip().splitlines()[-1] for _, text in result.errors + result.failures]
-        print("\\n@end", "failed" if problems else "skipped" if result.skipped else "passed", *problems[:1], file=sys.__stdout__)
-print("\\n@done", file=sys.__stdout__)
+
+def run():
+    for number, case in enumerate(cases(unittest.defaultTestLoader.loadTestsFromModule(module))):
+        if number >= {first} and ({only} is None or case.id() in {only}):
+            print("\\n@start", number, case.id(), file=sys.__stdout__)
+            result = unittest.TestResult()
+            unittest.TestSuite([case]).run(result)
+            problems = [text.strip().splitlines()[-1] for _, text in result.errors + result.failures]
+            print("\\n@end", "failed" if problems else "skipped" if result.skipped else "passed", *problems[:1], file=sys.__stdout__)
+    print("\\n@done", file=sys.__stdout__)
+
+if {only} is None:
+    run()
+else:
+    main = run
 """
 
 
-def outcomes(command, folder, module):
-    """A dict from each case's number to its name, how it ended, and why."""
+def outcomes(command, folder, module, only=None):
+    """A dict from each case's number to its name, how it ended, and why. With `only`, those cases run in an agent."""
     found, first = {}, 0
     while True:
-        (folder / "driver.py").write_text(DRIVER.format(module=module, first=first))
+        (folder / "driver.py").write_text(DRIVER.format(module=module, first=first, only=only))
         run = subprocess.run([*command, "driver.py"], cwd=folder, stdout=subprocess.PIPE, stderr=subprocess.STDOUT,
                              stdin=subprocess.DEVNULL, text=True, errors="replace")
         lines, running = run.stdout.splitlines(), None
@@ -73,10 +80,13 @@ def compare(name, command):
         shutil.copytree(Path(__file__).parent / "support", folder / "suite" / "support")
         for file in [f"{name}.py", *HELPERS]:
             source = (TESTS / file).read_text().replace("from test.", "from suite.").replace("from test import", "from suite import")
+            source = source.replace("from tempfile import TemporaryFile", "from suite.support import TemporaryFile")
             (folder / "suite" / file).write_text(source.replace("import test.", "import suite as test, suite."))
         expected = outcomes([sys.executable, "-B"], folder, f"suite.{name}")
         names = {name for name, end, _ in expected.values() if end == "passed"}
         actual = {name: (end, why) for name, end, why in outcomes(command, folder, f"suite.{name}").values()}
+        if need_agent := [name for name, (_, why) in actual.items() if "top level runs when" in why]:
+            actual |= {name: (end, why) for name, end, why in outcomes(command, folder, f"suite.{name}", need_agent).values()}
     return {name: actual.get(name, ("not run", "")) for name in sorted(names)}
 
 

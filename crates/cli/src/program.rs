@@ -2,8 +2,8 @@
 
 use std::path::{Path, PathBuf};
 
-use waypoint_compiler::{BuildError, Sources};
-use waypoint_machine::{Budget, Module, Program};
+use waypoint_compiler::{BuildError, Built, Sources};
+use waypoint_machine::Budget;
 
 use crate::error::Error;
 
@@ -51,11 +51,6 @@ fn installed_in(environment: &Path) -> Vec<PathBuf> {
     directories
 }
 
-pub struct Built {
-    pub modules: Vec<Module>,
-    pub has_main: bool,
-}
-
 /// Gives `print` what the top levels printed, even if one of them failed.
 pub fn build(
     sources: &Sources,
@@ -63,14 +58,10 @@ pub fn build(
     print: impl FnOnce(&str) -> Result<(), Error>,
 ) -> Result<Built, Error> {
     let built = waypoint_compiler::build(sources, budget);
-    if let Ok(waypoint_compiler::Built { output, .. }) | Err(BuildError::Failed { output, .. }) =
-        &built
-    {
+    if let Ok(Built { output, .. }) | Err(BuildError::Failed { output, .. }) = &built {
         print(output)?;
     }
-    let modules = built?.modules;
-    let has_main = Program::link(&modules).map_err(BuildError::from)?.has_main();
-    Ok(Built { modules, has_main })
+    Ok(built?)
 }
 
 pub fn lacks_main(file: &Path) -> Error {

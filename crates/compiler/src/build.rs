@@ -10,8 +10,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::path::PathBuf;
-use std::rc::Rc;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 use waypoint_machine::bytecode::{Origin, Unit};
 use waypoint_machine::{
@@ -51,6 +50,8 @@ pub struct Built {
     pub modules: Vec<Module>,
     /// What the top levels printed.
     pub output: String,
+    /// Whether the main module defines a `main` to launch.
+    pub has_main: bool,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -81,7 +82,11 @@ pub fn build(sources: &Sources, budget: Budget) -> Result<Built, BuildError> {
     with_deep_stack(|| {
         let mut loader = Loader::new(sources)?;
         let builder = Builder::finished(&mut loader, budget)?;
-        Ok(Built { modules: builder.freeze()?, output: builder.output })
+        Ok(Built {
+            modules: builder.freeze()?,
+            has_main: builder.machine.has_main(),
+            output: builder.output,
+        })
     })
 }
 
@@ -116,12 +121,13 @@ type Outcome = Result<(), Box<Failure>>;
 struct Builder {
     machine: Machine,
     /// The modules that the machine has, with the main one first.
-    added: Vec<Rc<Compiled>>,
+    added: Vec<Arc<Compiled>>,
     output: String,
 }
 
 impl Builder {
     fn new(loader: &Loader, budget: Budget) -> Result<Builder, BuildError> {
+        loader.bundled.start_imports_of(&loader.main);
         let machine = Machine::top_level(&PRELUDE, loader.main.unit.clone(), budget)?;
         Ok(Builder { machine, added: vec![loader.main.clone()], output: String::new() })
     }
@@ -169,7 +175,7 @@ impl Builder {
         self.run(loader)
     }
 
-    fn add(&mut self, compiled: Rc<Compiled>) -> Result<(), BuildError> {
+    fn add(&mut self, compiled: Arc<Compiled>) -> Result<(), BuildError> {
         if self.added.len() == MODULES_MAX / 2 {
             return Err(BuildError::TooLarge(format!(
                 "the program needs over {} modules",

@@ -32,8 +32,11 @@ pub fn compile(module: &str, sources: &Sources) -> Result<Option<Compiled>, Buil
         return with_files(module, data_files(package, sources)?).map(Some);
     }
     if let Some(name) = module.strip_prefix("<version of ").and_then(|it| it.strip_suffix('>')) {
-        let source = sources.version_of(name).map(|version| format!("VERSION = {}", literal(&version)));
-        let compile = |source: String| unit::compile(&File { origin: Origin::Library, ..file(module, module, &source) });
+        let source =
+            sources.version_of(name).map(|version| format!("VERSION = {}", literal(&version)));
+        let compile = |source: String| {
+            unit::compile(&File { origin: Origin::Library, ..file(module, module, &source) })
+        };
         return source.map(compile).transpose();
     }
     let (mode, source) = match module.split_at_checked("<eval>".len()) {

@@ -17,12 +17,20 @@ pub struct Import {
     pub function: Option<String>,
     /// It is in the body of a `try`.
     pub is_guarded: bool,
+    /// It is in an `if`.
+    pub is_conditional: bool,
 }
 
 /// `package` is the one that relative imports start from.
 pub fn list(body: &[Stmt], package: &str) -> Vec<Import> {
-    let mut finder =
-        Finder { package, found: Vec::new(), class: None, function: None, is_guarded: false };
+    let mut finder = Finder {
+        package,
+        found: Vec::new(),
+        class: None,
+        function: None,
+        is_guarded: false,
+        is_conditional: false,
+    };
     finder.visit_body(body);
     finder.found
 }
@@ -44,18 +52,26 @@ struct Finder<'t> {
     class: Option<&'t str>,
     function: Option<&'t str>,
     is_guarded: bool,
+    is_conditional: bool,
 }
 
 impl Finder<'_> {
     fn add(&mut self, module: String, at: impl Ranged, may_be_attribute: bool) {
         let (function, is_guarded) = (self.function.map(str::to_owned), self.is_guarded);
-        self.found.push(Import { module, at: at.range(), may_be_attribute, function, is_guarded });
+        self.found.push(Import {
+            module,
+            at: at.range(),
+            may_be_attribute,
+            function,
+            is_guarded,
+            is_conditional: self.is_conditional,
+        });
     }
 }
 
 impl<'t> StatementVisitor<'t> for Finder<'t> {
     fn visit_stmt(&mut self, statement: &'t Stmt) {
-        let outer = (self.class, self.function, self.is_guarded);
+        let outer = (self.class, self.function, self.is_guarded, self.is_conditional);
         match statement {
             Stmt::Import(import) => {
                 import
@@ -78,6 +94,7 @@ impl<'t> StatementVisitor<'t> for Finder<'t> {
             Stmt::If(choice) if last_name(&choice.test) == Some("TYPE_CHECKING") => {
                 return choice.elif_else_clauses.iter().for_each(|it| self.visit_body(&it.body));
             }
+            Stmt::If(_) => self.is_conditional = true,
             Stmt::ClassDef(class) => self.class = Some(&class.name),
             Stmt::FunctionDef(def) if def.is_async => return,
             Stmt::FunctionDef(def) => {
@@ -89,6 +106,6 @@ impl<'t> StatementVisitor<'t> for Finder<'t> {
             _ => {}
         }
         statement_visitor::walk_stmt(self, statement);
-        (self.class, self.function, self.is_guarded) = outer;
+        (self.class, self.function, self.is_guarded, self.is_conditional) = outer;
     }
 }

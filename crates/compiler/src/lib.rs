@@ -21,6 +21,7 @@ mod imports;
 mod load;
 mod markers;
 mod parse;
+mod prefetch;
 mod scope;
 mod sources;
 mod standard;

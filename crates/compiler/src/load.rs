@@ -1,13 +1,13 @@
 //! Finds a module by its name, and compiles it.
 
 use std::collections::BTreeMap;
-use std::rc::Rc;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 use waypoint_machine::PRELUDE;
 use waypoint_machine::bytecode::Origin;
 
 use crate::diagnostic::Reporter;
+use crate::prefetch::Prefetcher;
 use crate::sources::{Located, Location};
 use crate::unit::{self, Compiled, File, Mode, package_of};
 use crate::{BuildError, Sources, generated, standard};
@@ -46,8 +46,10 @@ pub fn with_deep_stack<T: Send>(
 
 pub struct Loader<'a> {
     pub sources: &'a Sources,
-    pub main: Rc<Compiled>,
-    compiled: BTreeMap<String, Rc<Compiled>>,
+    pub main: Arc<Compiled>,
+    pub bundled: Prefetcher,
+    /// The modules that are not bundled.
+    compiled: BTreeMap<String, Arc<Compiled>>,
 }
 
 impl<'a> Loader<'a> {
@@ -58,22 +60,26 @@ impl<'a> Loader<'a> {
         let module =
             if standard::owns(own_name) || own_name.contains('.') { "__main__" } else { own_name };
         let source = sources.read(&at)?;
-        let main = Rc::new(unit::compile(&File { own_name, ..file(module, &at.path, &source) })?);
-        let loader = Loader { sources, main, compiled: BTreeMap::new() };
+        let main = Arc::new(unit::compile(&File { own_name, ..file(module, &at.path, &source) })?);
+        let loader =
+            Loader { sources, main, bundled: Prefetcher::default(), compiled: BTreeMap::new() };
         loader.refuse_hidden_modules(&loader.main)?;
         Ok(loader)
     }
 
     /// `None` if it is not installed.
-    pub fn load(&mut self, module: &str) -> Result<Option<Rc<Compiled>>, BuildError> {
+    pub fn load(&mut self, module: &str) -> Result<Option<Arc<Compiled>>, BuildError> {
         if module == self.main.unit.name {
             return Ok(Some(self.main.clone()));
+        }
+        if standard::owns(module) {
+            return Ok(self.bundled.get(module));
         }
         if !self.compiled.contains_key(module)
             && let Some(compiled) = self.compile(module)?
         {
             self.refuse_hidden_modules(&compiled)?;
-            self.compiled.insert(module.to_owned(), Rc::new(compiled));
+            self.compiled.insert(module.to_owned(), Arc::new(compiled));
         }
         Ok(self.compiled.get(module).cloned())
     }
@@ -105,36 +111,33 @@ impl<'a> Loader<'a> {
         if module.starts_with('<') {
             return generated::compile(module, self.sources);
         }
-        let directory = module.replace('.', "/");
-        let from_text = |source: &str, origin, is_package| {
-            let name = directory.clone() + if is_package { "/__init__.py" } else { ".py" };
-            unit::compile(&File { origin, is_package, ..file(module, &name, source) })
-        };
         let from_file = |at: Location, is_package| {
             let source = self.sources.read(&at)?;
             unit::compile(&File { is_package, ..file(module, &at.path, &source) })
         };
-        if standard::owns(module) {
-            let bundled = standard::find(module);
-            return bundled.map(|it| from_text(&it.source, it.origin, it.is_package)).transpose();
-        }
         Ok(Some(match self.sources.locate(module) {
             None => return Ok(None),
             Some(Located::File(at)) => from_file(at, false)?,
             Some(Located::Package(at)) => from_file(at.join("__init__.py"), true)?,
-            Some(Located::Namespace(_)) => from_text("", Origin::Program, true)?,
+            Some(Located::Namespace(_)) => from_text(module, "", Origin::Program, true)?,
             Some(Located::Extension) if self.is_optional(module) => return Ok(None),
-            Some(Located::Extension) => {
-                from_text("_unsupported(f'the C extension `{__name__}`')", Origin::Library, false)?
-            }
+            Some(Located::Extension) => from_text(
+                module,
+                "_unsupported(f'the C extension `{__name__}`')",
+                Origin::Library,
+                false,
+            )?,
         }))
     }
 
     /// Whether a module's own package imports it in a `try`, as it does an accelerator that it can do without. That
     /// may be through one other module.
     fn is_optional(&self, module: &str) -> bool {
-        let package = || self.compiled.values().filter(|it| package_of(&it.unit.name) == package_of(module));
-        let is_guarded = |name: &str| package().flat_map(|it| &it.imports).any(|it| it.module == name && it.is_guarded);
+        let package =
+            || self.compiled.values().filter(|it| package_of(&it.unit.name) == package_of(module));
+        let is_guarded = |name: &str| {
+            package().flat_map(|it| &it.imports).any(|it| it.module == name && it.is_guarded)
+        };
         let mut importers = package().filter(|it| it.imports.iter().any(|it| it.module == module));
         is_guarded(module) || importers.any(|it| is_guarded(&it.unit.name))
     }
@@ -156,6 +159,17 @@ impl<'a> Loader<'a> {
         }
         Ok(reporter.verdict()?)
     }
+}
+
+/// Compiles a module that is in none of the program's files.
+pub fn from_text(
+    module: &str,
+    source: &str,
+    origin: Origin,
+    is_package: bool,
+) -> Result<Compiled, BuildError> {
+    let name = module.replace('.', "/") + if is_package { "/__init__.py" } else { ".py" };
+    unit::compile(&File { origin, is_package, ..file(module, &name, source) })
 }
 
 pub fn file<'a>(module: &'a str, name: &'a str, source: &'a str) -> File<'a> {

@@ -23,8 +23,9 @@ pub fn normalize(source: &str) -> String {
     source.strip_prefix('\u{feff}').unwrap_or(source).replace("\r\n", "\n").replace('\r', "\n")
 }
 
-/// Fails if there is no tree worth looking at. Lesser errors are left in the reporter.
-pub fn parse(reporter: &mut Reporter) -> Result<ModModule, Diagnostics> {
+/// Fails if there is no tree worth looking at. Lesser errors are left in the reporter. The library's source is
+/// trusted to keep Python's rules.
+pub fn parse(reporter: &mut Reporter, is_trusted: bool) -> Result<ModModule, Diagnostics> {
     if let Some(at) = reporter.source.find('\0') {
         let at = TextRange::empty(TextSize::new(at as u32));
         reporter.syntax_error(at, "source code cannot contain null bytes", "write `\\0` instead");
@@ -45,6 +46,10 @@ pub fn parse(reporter: &mut Reporter) -> Result<ModModule, Diagnostics> {
     }
     reporter.verdict()?;
     let module = parsed.into_syntax().module().expect("it was parsed as a module");
+
+    if is_trusted {
+        return Ok(module);
+    }
 
     Depth { reporter, depth: 0 }.visit_body(&module.body);
     reporter.verdict()?;

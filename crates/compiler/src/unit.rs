@@ -71,7 +71,7 @@ pub fn compile(file: &File) -> Result<Compiled, BuildError> {
     }
     let source = parse::normalize(file.source);
     let mut reporter = Reporter::new(file.name, &source);
-    let body = parse::parse(&mut reporter)?.body;
+    let body = parse::parse(&mut reporter, file.origin != Origin::Program)?.body;
     let gaps = subset::check(&body, &mut reporter);
     if file.origin == Origin::Program {
         markers::check(&body, &mut reporter);

@@ -48,6 +48,10 @@ def swap_attr(owner, name, value):
         setattr(owner, name, old)
 
 
+def TemporaryFile(mode, encoding=None, newline=None):
+    return io.StringIO(newline=newline)
+
+
 def captured_stdout():
     return contextlib.redirect_stdout(io.StringIO())
 

@@ -63,8 +63,14 @@ impl Machine {
                 return self.rename_class(object, text == "__name__", value);
             }
             View::Other(Object::Class(_)) => object,
-            View::Other(Object::Function(_)) if matches!(text, "__defaults__" | "__kwdefaults__") => {
-                return self.change_defaults(object, text == "__defaults__", value.unwrap_or(Value::NONE));
+            View::Other(Object::Function(_))
+                if matches!(text, "__defaults__" | "__kwdefaults__") =>
+            {
+                return self.change_defaults(
+                    object,
+                    text == "__defaults__",
+                    value.unwrap_or(Value::NONE),
+                );
             }
             View::Other(Object::Function(_)) if FUNCTION_FIELDS.contains(&text) => {
                 self.function_fields(object)?
@@ -72,6 +78,9 @@ impl Machine {
             View::Other(Object::Function(_)) => self.function_dict(object, "__dict__")?,
             View::Other(Object::Property { .. }) if text == "__doc__" => {
                 return self.document(object, value.unwrap_or(Value::NONE));
+            }
+            View::Other(Object::Cell(_)) if text == "cell_contents" => {
+                return self.set_cell(object, value.unwrap_or(Value::UNBOUND));
             }
             View::Module(module) => return self.change_global(module, name, value),
             View::Type(class) => {
@@ -88,17 +97,32 @@ impl Machine {
         self.change_entry(object, table, name, value)
     }
 
-    fn change_defaults(&mut self, function: Value, are_positional: bool, defaults: Value) -> Result<()> {
+    fn change_defaults(
+        &mut self,
+        function: Value,
+        are_positional: bool,
+        defaults: Value,
+    ) -> Result<()> {
         let Some(Object::Function(old)) = self.heap.object(function)? else { return Ok(()) };
         let parameters = self.program().routine(old.routine).code.parameters.positional as usize;
         match (self.heap.view(&defaults)?, are_positional) {
             (View::None, _) | (View::Dict(_), false) => {}
             (View::Tuple(items), true) if items.len() <= parameters => {}
-            (View::Tuple(_), true) | (View::Instance(_), _) => return Err(unsupported("these defaults for a function")),
-            _ => return Err(type_error("a function's defaults must be a tuple, and its keyword defaults a dict")),
+            (View::Tuple(_), true) | (View::Instance(_), _) => {
+                return Err(unsupported("these defaults for a function"));
+            }
+            _ => {
+                return Err(type_error(
+                    "a function's defaults must be a tuple, and its keyword defaults a dict",
+                ));
+            }
         }
         if let Some(Object::Function(function)) = self.heap.object_mut(function)? {
-            *(if are_positional { &mut function.defaults } else { &mut function.keyword_defaults }) = defaults;
+            *(if are_positional {
+                &mut function.defaults
+            } else {
+                &mut function.keyword_defaults
+            }) = defaults;
         }
         Ok(())
     }
@@ -236,10 +260,9 @@ impl Machine {
             (View::Other(Object::Class(_)), "__mro__" | "__base__" | "__dict__") => {
                 Err(raise(Type::AttributeError, format!("attribute '{name}' is not writable")))
             }
-            (
-                View::Other(Object::Function(_)),
-                "__code__" | "__dict__" | "__class__",
-            ) => Err(unassignable(name)),
+            (View::Other(Object::Function(_)), "__code__" | "__dict__" | "__class__") => {
+                Err(unassignable(name))
+            }
             (View::Other(Object::Function(_)), "__name__" | "__qualname__") => {
                 self.heap.str(&value.unwrap_or(Value::NONE)).map(drop)
             }

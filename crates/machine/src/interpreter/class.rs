@@ -3,6 +3,7 @@
 use super::dispatch::name_error;
 use super::inheritance::is_data;
 use super::price::FRAMES_PER_FUEL;
+use crate::bytecode::Origin;
 use crate::error::{Result, raise, type_error, unsupported};
 use crate::heap::{Class, Heap, Object, View};
 use crate::library::{self, Args, Native, NativeId};
@@ -56,6 +57,10 @@ pub const NATIVES: &[Native] = &[
     Native::method("object.__reduce_ex__", |machine, args| {
         machine.delegate("_object_reduce_ex", &args.exactly::<2>()?)
     }),
+    Native::method("object.__dir__", |machine, args| {
+        machine.delegate("_default_dir", &args.exactly::<1>()?)
+    }),
+    Native::getter("type.__flags__", flags),
     Native::method("object.__getstate__", |machine, args| {
         machine.delegate("_object_getstate", &args.exactly::<1>()?)
     }),
@@ -103,6 +108,12 @@ pub const NATIVES: &[Native] = &[
         }
         let Some(class) = machine.heap.class(class)? else { return Ok(Value::FALSE) };
         Ok(Value::bool(machine.heap.find(&class.attributes, name)?.is_some()))
+    }),
+    Native::getter("cell.cell_contents", |machine, args| {
+        match machine.heap.object(args.exactly::<1>()?[0])? {
+            Some(Object::Cell(value)) if !value.is_unbound() => Ok(*value),
+            _ => Err(raise(Type::ValueError, "Cell is empty")),
+        }
     }),
     Native::function("_cell_contents", |machine, args| {
         match machine.heap.object(args.exactly::<1>()?[0])? {
@@ -394,6 +405,20 @@ fn new_super(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
         return Err(type_error("super(type, obj): obj must be an instance or subtype of type"));
     }
     machine.heap.allocate(Object::Super { class, receiver })
+}
+
+/// Only the two bits that the standard library asks about.
+fn flags(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    const IS_HEAP_TYPE: u32 = 9;
+    const IS_ABSTRACT: u32 = 20;
+    let [class] = args.exactly()?;
+    if machine.program().module_of(machine.frame().routine).origin == Origin::Program {
+        return Err(unsupported("the attribute `type.__flags__`"));
+    }
+    let is_abstract = i64::from(machine.is_abstract(class)?);
+    Ok(Value::int(
+        i64::from(class.as_type().is_none()) << IS_HEAP_TYPE | is_abstract << IS_ABSTRACT,
+    ))
 }
 
 fn new_method(machine: &mut Machine, args: Args<'_>) -> Result<Value> {

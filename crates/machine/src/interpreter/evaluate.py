@@ -6,9 +6,10 @@
 
 class _Compiled:
     __stand_in__ = True
+    __getattr__ = _lacking
 
-    def __init__(self, function):
-        self._function = function
+    def __init__(self, function, filename):
+        self._function, self.co_filename = function, filename
 
 
 def compile(source, filename, mode, flags=0, dont_inherit=False, optimize=-1):
@@ -22,7 +23,7 @@ def compile(source, filename, mode, flags=0, dont_inherit=False, optimize=-1):
     # Text that does not compile becomes a module that only raises the `SyntaxError`.
     if not _describe_code(function)[1]:
         function()
-    return _Compiled(function)
+    return _Compiled(function, filename)
 
 
 def _evaluate(mode, code, globals, locals):
@@ -49,7 +50,7 @@ def exec(source, globals=None, locals=None, /):
 
 def _local_names():
     names = _frame_variables()
-    return _Globals(_calling_module()) if names is None else names
+    return _Globals(_calling_module()) if names is None else names.mapping if _class_of(names) is _Namespace else names
 
 
 def locals():

@@ -3,7 +3,7 @@
 //! A frame is described by a tuple, which is a snapshot: its module, its file, its code's name, its line, and its
 //! code's position in the module.
 
-use crate::bytecode::Origin;
+use crate::bytecode::{Constant, Op, Origin};
 use crate::error::Result;
 use crate::heap::{Exception, Object, Position};
 use crate::library::{Args, Native};
@@ -75,8 +75,15 @@ impl Machine {
         let routine = program.routine(position.routine);
         let file = self.heap.new_str(program.module(routine.module).file.as_str())?;
         let name = self.heap.new_str(routine.code.name.as_str())?;
-        let number = Value::int((position.routine.0 - program.module(routine.module).top_level.0).into());
-        self.heap.new_tuple([Value::module(routine.module), file, name, self.line_at(position), number])
+        let number =
+            Value::int((position.routine.0 - program.module(routine.module).top_level.0).into());
+        self.heap.new_tuple([
+            Value::module(routine.module),
+            file,
+            name,
+            self.line_at(position),
+            number,
+        ])
     }
 }
 
@@ -106,9 +113,12 @@ fn calling_module(machine: &mut Machine, _: Args<'_>) -> Result<Value> {
 fn frame_variables(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let frame = match args.bind([], [""])? {
         ([], [None]) => Some(caller(machine)?),
-        ([], [Some(index)]) => shown_frames(machine)?.get(index.as_int().unwrap_or(-1) as usize).copied(),
+        ([], [Some(index)]) => {
+            shown_frames(machine)?.get(index.as_int().unwrap_or(-1) as usize).copied()
+        }
     };
-    let (frame, program) = (frame.ok_or_else(|| args.error("needs a frame"))?, machine.program().clone());
+    let (frame, program) =
+        (frame.ok_or_else(|| args.error("needs a frame"))?, machine.program().clone());
     let routine = program.routine(frame.routine);
     if program.module(routine.module).top_level == frame.routine {
         return Ok(Value::NONE);
@@ -134,7 +144,8 @@ fn frame_variables(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 /// `_frames()`: the frames inside the innermost boundary, outermost first. Those of our own library are left
 /// out, as those of C functions are in CPython.
 fn frames(machine: &mut Machine, _: Args<'_>) -> Result<Value> {
-    let described = shown_frames(machine)?.into_iter().map(|it| machine.describe_position(it.position()));
+    let described =
+        shown_frames(machine)?.into_iter().map(|it| machine.describe_position(it.position()));
     let described = described.collect::<Result<_>>()?;
     machine.heap.new_list(described)
 }
@@ -165,8 +176,14 @@ fn describe_code(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     machine.heap.charge(code.ops.len())?;
     let shape = code.parameters;
     let (star, stars) = (u32::from(shape.has_star_args), u32::from(shape.has_star_keywords));
-    let is_generator = u32::from(code.ops.contains(&crate::bytecode::Op::MakeGenerator));
-    let flags = 0x3 | star << 2 | stars << 3 | is_generator << 5;
+    let is_generator = u32::from(code.ops.contains(&Op::MakeGenerator));
+    let makes = |class: &str| u32::from(code.constants.contains(&Constant::Builtin(class.into())));
+    let flags = 0x3
+        | star << 2
+        | stars << 3
+        | is_generator << 5
+        | makes("_Coroutine") << 7
+        | makes("_AsyncGenerator") << 9;
     let names =
         code.locals.iter().take((shape.positional + shape.keyword_only + star + stars) as usize);
     let names: Vec<Value> =

@@ -317,7 +317,7 @@ def _stub_getattr(module_name):
     made = {}
 
     def __getattr__(name):
-        if name.startswith("_") or _cpython_lacks(module_name, name):
+        if name.startswith("_" if module_name == "posix" else "__") or _cpython_lacks(module_name, name):
             raise AttributeError(f"module {module_name!r} has no attribute {name!r}")
         if name not in made:
             is_error = name.lower().endswith(("error", "exception", "timeout", "expired", "warning"))

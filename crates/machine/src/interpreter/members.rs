@@ -134,14 +134,27 @@ impl Machine {
                     _ => return Ok(None),
                 }
             }
-            (View::Native(native), "__qualname__") if native.owner().is_some() => self.heap.new_str(native.get().name)?,
-            (View::Native(native), "__qualname__") => self.heap.new_str(native.get().short_name())?,
-            (View::Native(native), "__module__") if native.owner().is_none() => {
-                self.heap.new_str(native.get().name.split_once('.').map_or("builtins", |it| it.0))?
+            (View::Native(native), "__qualname__") if native.owner().is_some() => {
+                self.heap.new_str(native.get().name)?
             }
+            (View::Native(native), "__qualname__") => {
+                self.heap.new_str(native.get().short_name())?
+            }
+            (View::Native(native), "__module__") if native.owner().is_none() => self
+                .heap
+                .new_str(native.get().name.split_once('.').map_or("builtins", |it| it.0))?,
+            (View::Native(native), "__self__") if native.get().name.ends_with(".__new__") => {
+                native.owner().map_or(Value::NONE, Value::builtin_type)
+            }
+            (View::Native(_), "__module__") => Value::NONE,
             (View::Native(_), "__doc__") => Value::NONE,
-            (View::Native(native), "__get__") if matches!(native.get().kind, NativeKind::Method | NativeKind::Slot) => {
-                self.heap.allocate(Object::Method { function: self.helper("_get_method")?, receiver: object })?
+            (View::Native(native), "__get__")
+                if matches!(native.get().kind, NativeKind::Method | NativeKind::Slot) =>
+            {
+                self.heap.allocate(Object::Method {
+                    function: self.helper("_get_method")?,
+                    receiver: object,
+                })?
             }
             (View::Native(_), "__objclass__") => return Err(unsupported("`__objclass__`")),
             (View::Other(Object::Property { get, .. }), "fget") => *get,
@@ -180,6 +193,8 @@ impl Machine {
             "__defaults__" => return Ok(Some(function.defaults)),
             "__kwdefaults__" => return Ok(Some(function.keyword_defaults)),
             "__dict__" | "__annotations__" => return self.function_dict(object, name).map(Some),
+            "__closure__" if function.cells.is_empty() => return Ok(Some(Value::NONE)),
+            "__closure__" => return self.heap.new_tuple(function.cells.clone()).map(Some),
             "__code__" => return self.ask("_code_of", &[object]).map(Some),
             "__globals__" => {
                 return self.ask("_globals_of", &[Value::module(routine.module)]).map(Some);

@@ -66,7 +66,7 @@ impl Machine {
         matches!(self.global_by_name(module, "__name__"), Ok(Some(_)))
     }
 
-    pub(super) fn global_by_name(&self, module: ModuleId, name: &str) -> Result<Option<Value>> {
+    pub(crate) fn global_by_name(&self, module: ModuleId, name: &str) -> Result<Option<Value>> {
         let linked = self.program().module(module);
         self.heap.charge_bytes(name.len())?;
         match (linked.globals.get(name), self.other_globals(module)) {
@@ -93,14 +93,20 @@ impl Machine {
     pub(super) fn module_attribute(&mut self, id: ModuleId, name: &str) -> Result<Found> {
         let object = Value::module(id);
         let found = match id {
-            ModuleId::PRELUDE if !name.starts_with("__") => self.program().public_builtin(name),
+            ModuleId::PRELUDE if name == "__build_class__" => Some(self.helper("_build_class")?),
+            ModuleId::PRELUDE if !name.starts_with("__") || name == "__import__" => {
+                self.program().public_builtin(name)
+            }
             _ => self.global_by_name(id, name)?,
         };
         if let Some(value) = found {
             return Ok(Found::Value(value));
         }
         if name == "__spec__" {
-            return Ok(Found::Computed { function: self.helper("_spec_of")?, arguments: vec![object] });
+            return Ok(Found::Computed {
+                function: self.helper("_spec_of")?,
+                arguments: vec![object],
+            });
         }
         if name == "__dict__" {
             return Ok(Found::Computed {
@@ -123,7 +129,7 @@ impl Machine {
             return Ok(Found::Computed { function, arguments: vec![self.heap.new_str(name)?] });
         }
         let may_be_a_gap = module.origin == Origin::Library
-            && name != "__path__"
+            && !matches!(name, "__path__" | "__warningregistry__" | "__wrapped__")
             // CPython's own modules try for what a private module may lack.
             && !module.name.starts_with('_')
             && !cpython_module_lacks(&module.name, name);

@@ -26,6 +26,10 @@ def _object_reduce(self, protocol=0):
         return cls, (bytes(self),), self.__getstate__()
     if cls is range or cls is slice:
         return cls, (self.start, self.stop, self.step)
+    if cls is _class_of(len) and self.__module__:
+        return self.__name__
+    if cls.__name__ == "method":
+        return getattr, (self.__self__, self.__func__.__name__)
     if self is ... or self is NotImplemented:
         return repr(self)
     if cls.__module__ == "builtins" and cls not in (object, list, dict, complex):

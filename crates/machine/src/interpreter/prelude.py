@@ -140,6 +140,10 @@ def dir(*value):
     [value] = value
     if _native("records.defines")(value, "__dir__"):
         return sorted(_special(value, "__dir__")())
+    return _default_dir(value)
+
+
+def _default_dir(value):
     if _class_of(value) is _class_of(_main_module()):
         listing = _module_global(value, "__dir__")
         return sorted(_module_names(value) if listing is _EXHAUSTED else listing())

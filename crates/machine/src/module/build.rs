@@ -68,6 +68,11 @@ impl Machine {
         Ok(())
     }
 
+    /// Whether the main module has defined a `main` to launch.
+    pub fn has_main(&self) -> bool {
+        matches!(self.global_by_name(self.program().main_module(), "main"), Ok(Some(_)))
+    }
+
     /// Whether the module's top level has begun to run.
     pub fn has_run(&self, module: &str) -> bool {
         self.program().module_named(module).is_some_and(|module| self.has_started(module))

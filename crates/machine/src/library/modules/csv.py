@@ -53,7 +53,7 @@ class Dialect:
         raise TypeError("cannot pickle 'Dialect' instances")
 
 
-def register_dialect(name, dialect=None, /, **options):
+def register_dialect(name, /, dialect=None, **options):
     if not isinstance(name, str):
         raise TypeError("dialect name must be a string")
     _dialects[name] = Dialect(dialect, **options)
@@ -84,7 +84,7 @@ def field_size_limit(new_limit=...):
 
 
 class reader:
-    def __init__(self, lines, dialect=None, /, **options):
+    def __init__(self, lines, /, dialect=None, **options):
         self._lines, self.dialect, self.line_num = iter(lines), Dialect(dialect, **options), 0
 
     def __iter__(self):
@@ -160,7 +160,7 @@ class reader:
 
 
 class writer:
-    def __init__(self, file, dialect=None, /, **options):
+    def __init__(self, file, /, dialect=None, **options):
         if not callable(write := getattr(file, "write", None)):
             raise TypeError('argument 1 must have a "write" method')
         self._write, self.dialect = write, (dialect := Dialect(dialect, **options))

@@ -31,13 +31,22 @@ class partial:
     keywords = property(lambda self: self._parts[2])
 
     def __reduce__(self):
-        return type(self), (self.func,), self.__dict__
+        attributes = {name: value for name, value in self.__dict__.items() if name != "_parts"}
+        return type(self), (self.func,), (*self._parts, attributes or None)
+
+    def __setstate__(self, state):
+        if not (isinstance(state, tuple) and len(state) == 4 and callable(state[0]) and isinstance(state[1], tuple)
+                and isinstance(state[2], dict | None)):
+            raise TypeError("invalid partial state")
+        self.__dict__ = {**(state[3] or {}), "_parts": (state[0], tuple(state[1]), dict(state[2] or {}))}
 
     def __call__(self, /, *args, **keywords):
         function, earlier, earlier_keywords = self._parts
         return function(*earlier, *args, **(earlier_keywords | keywords))
 
     def __repr__(self):
+        if _is_active(partial.__repr__, self):
+            return "..."
         function, args, keywords = self._parts
         shown = [*map(repr, (function, *args)), *[f"{name}={value!r}" for name, value in keywords.items()]]
         return f"{'functools.partial' if type(self) is partial else type(self).__name__}({', '.join(shown)})"

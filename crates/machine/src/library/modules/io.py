@@ -109,3 +109,6 @@ class StringIO(TextIOBase):
             raise ValueError(f"Negative size value {size}")
         self._text = self._open_text()[:size]
         return size
+
+
+_modules["_io"] = _modules["io"]

@@ -1,6 +1,6 @@
 """`_internals`: what our patches to CPython's own modules need from the machine."""
 
-cell, traceback, frame, slot = _native("cell"), _native("traceback"), _Frame, _ImplicitEntry
+traceback, frame, slot = _native("traceback"), _Frame, _ImplicitEntry
 is_building = _is_building
 
 
