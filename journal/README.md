@@ -23,9 +23,12 @@ New readers should start with 13 (the place), 11 (the node), 44 (one record for 
 | [10](10-conformance.md) | Measuring conformance with CPython's own test suite. | |
 | [36](36-the-cost-of-a-visit.md) | The CPU cost of restoring, running and saving an agent. | |
 | [73](73-keys-that-change.md) | A dict key that changed after it was inserted let a program observe a hop. | Extended in [84](84-custom-hashes.md). |
-| [82](82-module-state.md) | Each agent has its own module state, which is copied on write. | |
+| [82](82-module-state.md) | Each agent has its own module state, which is copied on write. | The order of top levels, by [100](100-top-levels-in-one-machine.md). |
 | [83](83-multiple-inheritance-and-metaclasses.md) | Multiple inheritance, metaclasses and `__getattribute__`. | |
 | [84](84-custom-hashes.md) | Dict keys whose class defines `__hash__`. | |
+| [100](100-top-levels-in-one-machine.md) | Packages: all top levels run in one machine, and its heap is divided among the modules. | |
+| [101](101-the-standard-library.md) | The standard library is CPython's own source, from a dependency. | |
+| [102](102-regular-expressions.md) | Why `re` has a matcher of our own. | |
 
 ## Places, hops and messages
 
