@@ -45,3 +45,17 @@ def test_threads_may_read_programs_at_once(tmp_path):
     finally:
         gc.callbacks.pop()
     assert warnings.filters == filters
+
+
+def test_a_package_beside_the_file_is_read_whole(tmp_path):
+    (tmp_path / "rules").mkdir()
+    sources = {
+        "main.py": "from rules.sea import RATE",
+        "rules/__init__.py": "",
+        "rules/sea.py": "from . import air\nimport units",
+        "rules/air.py": "",
+        "units.py": "",
+    }
+    for name, source in sources.items():
+        (tmp_path / name).write_text(source)
+    assert Program.from_file(tmp_path / "main.py").files == sources

@@ -35,16 +35,18 @@ class Program:
 
     @classmethod
     def from_file(cls, path: str | os.PathLike[str]) -> "Program":
-        """The file, and those beside it that it imports, directly or not."""
+        """The file, and the files and packages beside it that it imports, directly or not."""
         main = Path(path)
         files: dict[str, str] = {}
         wanted = [main]
         while wanted:
             file = wanted.pop()
-            if file.name not in files:
-                files[file.name] = _read(file)
-                siblings = (main.with_name(f"{name}.py") for name in _imports(files[file.name]))
-                wanted.extend(filter(Path.is_file, siblings))
+            if (relative := file.relative_to(main.parent).as_posix()) not in files:
+                files[relative] = _read(file)
+                for name in filter(str.isidentifier, _imports(files[relative])):
+                    wanted.extend(filter(Path.is_file, [main.with_name(f"{name}.py")]))
+                    if (main.with_name(name) / "__init__.py").is_file():
+                        wanted.extend(main.with_name(name).rglob("*.py"))
         return cls(main.name, files)
 
 
