@@ -9,8 +9,10 @@ script starts another from the next case. A case that needs the time or chance r
 """
 
 import argparse
+import ast
 import collections
 import os
+import re
 import shlex
 import shutil
 import subprocess
@@ -78,10 +80,15 @@ def compare(name, command):
     with tempfile.TemporaryDirectory() as folder:
         folder = Path(folder)
         shutil.copytree(Path(__file__).parent / "support", folder / "suite" / "support")
+        shutil.copytree(TESTS / "typinganndata", folder / "suite" / "typinganndata")
         for file in [f"{name}.py", *HELPERS]:
-            source = (TESTS / file).read_text().replace("from test.", "from suite.").replace("from test import", "from suite import")
-            source = source.replace("from tempfile import TemporaryFile", "from suite.support import TemporaryFile")
-            (folder / "suite" / file).write_text(source.replace("import test.", "import suite as test, suite."))
+            path = TESTS / file if (TESTS / file).exists() else TESTS / name / "__init__.py"
+            source = path.read_text()
+            if len(source) > 250_000:
+                # Waypoint limits the size of a file, so this drops the comments and narrows the indents.
+                source = re.sub(r"(?m)^(    )+", lambda it: " " * (len(it[0]) // 4), ast.unparse(ast.parse(source)))
+            source = re.sub(r"\b(from|import) test\b", r"\1 suite", source).replace("import suite.", "import suite as test, suite.")
+            (folder / "suite" / file).write_text(source.replace("from tempfile import Temp", "from suite.support import Temp", file == "test_csv.py"))
         expected = outcomes([sys.executable, "-B"], folder, f"suite.{name}")
         names = {name for name, end, _ in expected.values() if end == "passed"}
         actual = {name: (end, why) for name, end, why in outcomes(command, folder, f"suite.{name}").values()}

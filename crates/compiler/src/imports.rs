@@ -1,10 +1,8 @@
 //! Lists the modules that a file's `import` statements name, wherever they stand.
 
 use ruff_python_ast::statement_visitor::{self, StatementVisitor};
-use ruff_python_ast::{Stmt, StmtImportFrom};
+use ruff_python_ast::{Expr, Stmt, StmtImportFrom};
 use ruff_text_size::{Ranged, TextRange};
-
-use crate::markers::last_name;
 
 #[derive(Clone, Debug)]
 pub struct Import {
@@ -107,5 +105,23 @@ impl<'t> StatementVisitor<'t> for Finder<'t> {
         }
         statement_visitor::walk_stmt(self, statement);
         (self.class, self.function, self.is_guarded, self.is_conditional) = outer;
+    }
+}
+
+/// Whether the file has `from __future__ import annotations`, so that none of its annotations is evaluated.
+pub fn postpones_annotations(body: &[Stmt]) -> bool {
+    let is_future = |import: &&StmtImportFrom| {
+        import.level == 0 && import.module.as_deref() == Some("__future__")
+    };
+    let imports = body.iter().filter_map(Stmt::as_import_from_stmt).filter(is_future);
+    imports.flat_map(|import| &import.names).any(|alias| alias.name.as_str() == "annotations")
+}
+
+/// The `b` of `b` and of `a.b`.
+fn last_name(expression: &Expr) -> Option<&str> {
+    match expression {
+        Expr::Name(name) => Some(name.id.as_str()),
+        Expr::Attribute(attribute) => Some(attribute.attr.as_str()),
+        _ => None,
     }
 }

@@ -19,7 +19,6 @@ mod generate;
 mod generated;
 mod imports;
 mod load;
-mod markers;
 mod parse;
 mod prefetch;
 mod scope;

@@ -6,7 +6,7 @@ use waypoint_machine::bytecode::{Constant, Origin, Unit};
 
 use crate::diagnostic::Reporter;
 use crate::imports::{self, Import};
-use crate::{BuildError, Diagnostics, generate, markers, parse, scope, subset};
+use crate::{BuildError, Diagnostics, generate, parse, scope, subset};
 
 pub struct Compiled {
     pub unit: Unit,
@@ -73,9 +73,6 @@ pub fn compile(file: &File) -> Result<Compiled, BuildError> {
     let mut reporter = Reporter::new(file.name, &source);
     let body = parse::parse(&mut reporter, file.origin != Origin::Program)?.body;
     let gaps = subset::check(&body, &mut reporter);
-    if file.origin == Origin::Program {
-        markers::check(&body, &mut reporter);
-    }
     let scopes = scope::analyse(&body, file, &mut reporter);
     let unit = generate::unit(&body, file, &scopes, &gaps, &mut reporter);
     reporter.verdict()?;

@@ -77,8 +77,6 @@ fn a_sibling_fails_where_it_is_first_imported() {
 #[test]
 fn what_would_differ_from_cpython_is_unsupported() {
     for (main, construct) in [
-        ("from typing import ClassVar as Shared", "another name for `ClassVar`"),
-        ("import dataclasses\nSeed = dataclasses.InitVar[int]", "another name for `InitVar`"),
         ("import sys\nsys.getrefcount", "`sys.getrefcount`"),
         ("[*range(70), None].sort()", "64 or more items"),
         ("{range(10**20)}", "a range beyond 64 bits as a key"),

@@ -86,6 +86,6 @@ def ignore_warnings(*, category):
     return _unchanged
 
 
-os_helper = import_helper = warnings_helper = threading_helper = script_helper = hashlib_helper = sys.modules[__name__]
-for _name in "os import warnings threading script hashlib".split():
+os_helper = import_helper = warnings_helper = threading_helper = script_helper = hashlib_helper = socket_helper = sys.modules[__name__]
+for _name in "os import warnings threading script hashlib logging socket".split():
     sys.modules[f"{__name__}.{_name}_helper"] = os_helper

@@ -57,7 +57,7 @@ pub fn unit<'a>(
         file,
         scopes,
         gaps,
-        postpones_annotations: crate::markers::postpones_annotations(body),
+        postpones_annotations: crate::imports::postpones_annotations(body),
         reporter,
         unit,
         global_slots: HashMap::new(),

@@ -17,7 +17,7 @@ pub fn collect(body: &[Stmt], file: &File, reporter: &mut Reporter) -> Scopes {
         scopes,
         current: MODULE,
         origin: file.origin,
-        postpones_annotations: crate::markers::postpones_annotations(body),
+        postpones_annotations: crate::imports::postpones_annotations(body),
         reporter,
     };
     collector.open(ScopeKind::Module, "<module>");

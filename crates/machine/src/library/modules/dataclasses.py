@@ -107,6 +107,17 @@ def dataclass(cls=None, /, *, init=True, repr=True, eq=True, order=False, unsafe
     return decorate if cls is None else decorate(cls)
 
 
+def _named_by(text, cls):
+    """What the start of a quoted annotation means in the class's module. Like CPython, we look no further."""
+    words = text.partition("[")[0].replace(".", " . ").split()
+    value = _modules.get(cls.__module__)
+    for name in words[:3:2] if words[1:2] == ["."] else words[:1]:
+        if _class_of(value) is not _class_of(_main_module()):
+            return None
+        value = _Globals(value).get(name)
+    return value
+
+
 def _kind_of(annotation):
     if annotation is KW_ONLY:
         return "KW_ONLY"
@@ -114,8 +125,7 @@ def _kind_of(annotation):
         return "InitVar"
     if type(annotation).__module__ == "typing":
         return "ClassVar" if repr(getattr(annotation, "__origin__", annotation)) == "typing.ClassVar" else "field"
-    head = annotation.strip("\"' ").partition("[")[0].rpartition(".")[2].strip() if type(annotation) is str else ""
-    return head if head in ("ClassVar", "InitVar", "KW_ONLY") else "field"
+    return "field"
 
 
 def _declare(cls, name, kind, kw_only):
@@ -148,7 +158,7 @@ def _gather(cls, own, kw_only):
     annotations = _plain(own.get("__annotations__", {}))
     has_marker = False
     for name, annotation in annotations.items():
-        kind = _kind_of(annotation)
+        kind = _kind_of(_named_by(annotation, cls) if isinstance(annotation, str) else annotation)
         if kind != "KW_ONLY":
             gathered[name] = _declare(cls, name, kind, kw_only)
             if annotations is own["__annotations__"]:
