@@ -85,6 +85,9 @@ pub struct Condition {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Usage {
     pub cpu_seconds: f64,
+    /// How many cores it takes itself to have.
+    #[serde(default)]
+    pub cores: u32,
     /// Resident now.
     #[serde(default)]
     pub memory_bytes: u64,

@@ -176,6 +176,7 @@ impl Account {
         self.total.hops += sample.hops.saturating_sub(before.hops);
         self.total.code_fetches += sample.code_fetches.saturating_sub(before.code_fetches);
         self.total.peak_memory_bytes = self.total.peak_memory_bytes.max(sample.peak_memory_bytes);
+        self.total.cores = sample.cores;
         self.total.memory_bytes = sample.memory_bytes;
         self.total.disk_in_use_bytes = sample.disk_in_use_bytes;
     }

@@ -251,8 +251,11 @@ impl Scheduler {
             mailbox.inputs.retain(|it| !matches!(it, Input::Raft { from, .. } if *from == peer));
             mailbox.restarted.extend(mailbox.is_running.then_some(peer));
         }
+        let may_wait = matches!(input, Input::Synced(_)) && mailbox.summary.may_defer_sync;
         mailbox.inputs.push(input);
-        self.wake(id);
+        if !may_wait {
+            self.wake(id);
+        }
     }
 
     pub fn post_to_leaders(&mut self, input: impl Fn() -> Input) {
@@ -403,7 +406,8 @@ impl Scheduler {
         let before = replace(&mut mailbox.summary, summary);
         mailbox.is_running = false;
         mailbox.restarted.clear();
-        mailbox.is_woken |= summary.deadline.is_some_and(|due| due <= now);
+        mailbox.is_woken |= summary.deadline.is_some_and(|due| due <= now)
+            || (!summary.may_defer_sync && !mailbox.inputs.is_empty());
         if mailbox.is_woken {
             self.ready.push_back(id);
         } else if let Some(due) = summary.deadline {

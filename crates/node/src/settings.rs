@@ -109,6 +109,9 @@ pub struct Settings {
     pub batch_cost_min: usize,
     /// Bounds how long one batch takes, unless it has only one replica.
     pub batch_cost_max: usize,
+    /// How many turns a place with a backlog gets each time that its replica runs. A turn is a few dozen
+    /// steps.
+    pub turns_per_run_max: usize,
 }
 
 impl Settings {
@@ -118,6 +121,7 @@ impl Settings {
         let (one, threads) = (Settings::default(), if cores <= 2 { 1 } else { cores });
         Settings {
             replica_threads: threads,
+            turns_per_run_max: threads.min(4),
             agents_under_way_max: one.agents_under_way_max * threads.div_ceil(2),
             unsynced_bytes_max: one.unsynced_bytes_max * threads.div_ceil(4),
             retained_bytes_max: one.retained_bytes_max * threads.div_ceil(4),
@@ -179,6 +183,7 @@ impl Default for Settings {
             replica_threads: 1,
             batch_cost_min: 32,
             batch_cost_max: 512,
+            turns_per_run_max: 1,
         }
     }
 }

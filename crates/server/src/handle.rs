@@ -35,6 +35,7 @@ pub struct Parts {
     pub transport: Arc<Transport>,
     pub data_path: PathBuf,
     pub release: String,
+    pub cores: usize,
 }
 
 struct Shared {
@@ -79,6 +80,10 @@ impl NodeHandle {
         let system = tokio::task::spawn_blocking(move || rustix::fs::statvfs(&path));
         let system = system.await.ok()?.ok()?;
         Some((self.disk_in_use_bytes().await, system.f_bavail.saturating_mul(system.f_frsize)))
+    }
+
+    pub fn cores(&self) -> usize {
+        self.shared.parts.cores
     }
 
     pub fn release(&self) -> &str {

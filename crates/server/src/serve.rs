@@ -132,6 +132,7 @@ fn assemble(
         transport: Arc::clone(&transport),
         data_path: data.path().to_owned(),
         release: release.to_owned(),
+        cores,
     });
     let driver = Driver {
         removed: Arc::default(),

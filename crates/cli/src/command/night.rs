@@ -28,8 +28,9 @@ const DEFAULT_AGENTS_IN_TIME: u64 = 100_000_000;
 const DEFAULT_PLACES: usize = 12;
 const DEFAULT_NODES: usize = 3;
 /// Enough that each sync carries many hops. More would only lengthen the queues.
-const IN_FLIGHT_PER_NODE: usize = 256;
-const DEFAULT_IN_FLIGHT_MAX: usize = 16_384;
+const IN_FLIGHT_PER_CORE: u32 = 128;
+const IN_FLIGHT_PER_NODE_MIN: u32 = 256;
+const DEFAULT_IN_FLIGHT_MAX: u32 = 16_384;
 /// The checker needs a bit for each.
 const AGENTS_MAX: u64 = 1_000_000_000;
 /// A table is checked by one scan, which gives 512 MiB at most.
@@ -87,7 +88,7 @@ pub struct Night {
     /// Launch on a schedule, however the cluster is doing [default: as fast as it goes]
     #[arg(long, value_name = "HOPS_PER_S", value_parser = value_parser!(u64).range(1..))]
     rate: Option<u64>,
-    /// Agents to keep under way when there is no rate [default: 256 a node]
+    /// Agents to keep under way when there is no rate [default: 128 for each core of the nodes, and at least 256 a node]
     #[arg(long, value_name = "N", conflicts_with = "rate")]
     #[arg(value_parser = value_parser!(u32).range(1..))]
     in_flight: Option<u32>,
@@ -173,7 +174,7 @@ impl Night {
             workload: Arc::new(workload),
             is_confined: !self.only.is_empty(),
             settle: self.settle,
-            pace: self.pace(members.len()),
+            pace: self.pace(&client.usage().await?),
             crashes: CrashPlan {
                 every: self.crash_every,
                 freeze_every: self.freeze_every,
@@ -234,8 +235,11 @@ impl Night {
             .ok_or_else(|| Error::Input("a night needs a cluster of two places or more".to_owned()))
     }
 
-    fn pace(&self, nodes: usize) -> Pace {
-        let default = (nodes * IN_FLIGHT_PER_NODE).min(DEFAULT_IN_FLIGHT_MAX) as u32;
+    fn pace(&self, nodes: &[Option<waypoint_client::api::Usage>]) -> Pace {
+        let cores = nodes.iter().map(|usage| usage.map_or(0, |usage| usage.cores));
+        let shares =
+            cores.map(|cores| cores.saturating_mul(IN_FLIGHT_PER_CORE).max(IN_FLIGHT_PER_NODE_MIN));
+        let default = shares.fold(0, u32::saturating_add).min(DEFAULT_IN_FLIGHT_MAX);
         self.rate.map_or(Pace::InFlight(self.in_flight.unwrap_or(default)), Pace::Rate)
     }
 }

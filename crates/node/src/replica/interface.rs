@@ -150,6 +150,9 @@ pub enum Event {
 pub struct Summary {
     /// When `advance` must be called again if there is no input first.
     pub deadline: Option<Moment>,
+    /// Whether [`Input::Synced`] may wait until the replica runs for another reason. That is usual: a
+    /// follower's acknowledgement leaves without it, and a leader must also hear from a follower.
+    pub may_defer_sync: bool,
     /// The term in which the place acts as leader.
     pub leading_term: Option<u64>,
     /// Whether recovery is over. The disk can be relied on once the writes so far are synced too.

@@ -183,6 +183,9 @@ impl Replica {
         let deadlines = [recovery, election, transfer, tick, turn, followers, checkpoint, more];
         Summary {
             deadline: deadlines.into_iter().flatten().min(),
+            // A move waits for reports of what is synced.
+            may_defer_sync: !self.raft.is_held_up_by_sync()
+                && self.slots.assignment.arrival.is_none(),
             leading_term: self.leading_term(),
             has_caught_up: self.recovery.is_done(),
             retained_index: Some(applied.index).filter(|it| self.raft.log().base().index < *it),

@@ -193,6 +193,17 @@ impl Raft {
         self.synced >= self.written
     }
 
+    /// Whether the next sync can let the replica commit or apply anything before another message comes.
+    pub fn is_held_up_by_sync(&self) -> bool {
+        let raft = &self.raw.raft;
+        let mut followers = raft.prs().iter().filter(|(id, _)| **id != raft.id).peekable();
+        match self.is_leader() {
+            true if followers.peek().is_none() => true,
+            true => followers.any(|(_, it)| it.matched > raft.raft_log.persisted),
+            false => self.commit() > raft.raft_log.persisted,
+        }
+    }
+
     /// The entries that have been in a [`Ready`], and have not been trimmed.
     pub fn log(&self) -> &Log {
         &self.raw.store().log

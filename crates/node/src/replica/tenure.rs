@@ -80,16 +80,18 @@ impl Tenure {
         outbox: &mut Outbox,
         place: &mut Place,
     ) {
-        let is_due = || place.next_deadline(view.now).is_some_and(|due| due <= view.now);
-        if !std::mem::take(&mut self.wants_turn) && !is_due() {
-            return;
-        }
-        place.advance(view.context());
-        while let Some(proposal) = place.poll_proposal(view.now) {
-            let programs = proposal.programs;
-            raft.propose(&Entry { data: proposal.record, programs, index: 0, term: 0 });
-            self.timed.get_or_insert((raft.last_index(), view.now));
-            outbox.note(Event::Proposed);
+        for _ in 0..view.settings.turns_per_run_max {
+            let is_due = || place.next_deadline(view.now).is_some_and(|due| due <= view.now);
+            if !std::mem::take(&mut self.wants_turn) && !is_due() {
+                return;
+            }
+            place.advance(view.context());
+            while let Some(proposal) = place.poll_proposal(view.now) {
+                let programs = proposal.programs;
+                raft.propose(&Entry { data: proposal.record, programs, index: 0, term: 0 });
+                self.timed.get_or_insert((raft.last_index(), view.now));
+                outbox.note(Event::Proposed);
+            }
         }
     }
 

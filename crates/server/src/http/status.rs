@@ -98,6 +98,7 @@ pub async fn usage(Call { gateway, .. }: Call) -> Answered {
     let disk_in_use_bytes = gateway.disk_used_and_free_bytes().await.map_or(0, |(used, _)| used);
     let used = gateway.node.usage();
     Ok(json(&Usage {
+        cores: gateway.node.cores() as u32,
         disk_in_use_bytes,
         hops: view.counters.hops,
         code_fetches: view.counters.code_fetches,

@@ -122,6 +122,7 @@ impl World {
         // Machines differ in their cores. Small batches make even a light load use the other threads.
         let settings = Settings {
             replica_threads: self.random.pick(&[1, 2, 4]),
+            turns_per_run_max: self.random.pick(&[1, 4]),
             batch_cost_min: self.random.pick(&[1, 1, 4]),
             ..self.settings.clone()
         };
