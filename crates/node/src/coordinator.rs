@@ -11,11 +11,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use waypoint_map::{ClusterMap, Edit};
 use waypoint_place::{
     Command, Era, LossRecoveryOrder, Moment, Name, Phase, PlaceId, Reply, Standing,
 };
-
-use crate::map::{ClusterMap, Edit};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum CoordinatorTask {

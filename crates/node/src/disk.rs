@@ -5,9 +5,8 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::{ModuleHash, ProgramHash};
+use waypoint_map::{ClusterMap, NodeId, Position};
 use waypoint_place::{Place, PlaceId};
-
-use crate::map::{ClusterMap, NodeId, Position};
 
 /// Identifies a Raft group. A place's group has the same number as the place.
 #[derive(

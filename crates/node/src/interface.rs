@@ -5,23 +5,16 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use waypoint_machine::{Manifest, ProgramHash};
-use waypoint_place::{Command, Moment, PlaceId, Reply, Summary, Timestamp};
+use waypoint_map::{ClusterMap, Edit, EditError, NodeId};
+use waypoint_place::{Command, PlaceId, Reply};
 
 use crate::disk::{GroupId, Write, WriteNumber};
 use crate::job::Job;
-use crate::map::{ClusterMap, Edit, EditError, NodeId};
-use crate::metrics::NodeMetrics;
-use crate::packet::{Incarnation, Lane, Packet};
+use crate::metrics::{NodeMetrics, Status};
+use crate::packet::{Lane, Packet};
+use crate::request_id::RequestId;
 use crate::scheduler::Batch;
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Now {
-    /// The monotonic clock. It must never go backwards while the node runs.
-    pub moment: Moment,
-    pub wall_clock: Timestamp,
-}
 
 #[derive(Debug)]
 pub enum Output {
@@ -69,26 +62,6 @@ pub enum Output {
         id: RequestId,
         response: Response,
     },
-}
-
-/// Identifies a request. The host chooses the number, which must be below 2⁶³ and unique within one
-/// run.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
-pub struct RequestId(pub u64);
-
-impl RequestId {
-    const OWN: u64 = 1 << 63;
-
-    /// For a request that the node makes of itself.
-    pub(crate) fn own(number: u64) -> RequestId {
-        RequestId(RequestId::OWN | number)
-    }
-
-    pub(crate) fn is_own(self) -> bool {
-        self.0 >= RequestId::OWN
-    }
 }
 
 /// A request from the host. Each variant's comment names the [`Response`] that answers it.
@@ -140,84 +113,6 @@ pub enum Response {
     DiskHung,
     Map(Arc<ClusterMap>),
     EditRefused(EditError),
-}
-
-/// One node's report on itself.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Status {
-    pub node: NodeId,
-    pub incarnation: Incarnation,
-    pub map_version: u64,
-    pub replicas: u64,
-    /// How many of its replicas have yet to catch up and sync. Until then its disk counts as bad.
-    pub recovering: u64,
-    /// The groups whose recovering replicas started empty, and so may have lost their data.
-    pub emptied: Vec<PlaceId>,
-    /// The groups that the node leads, including the metadata group. If two nodes claim the same group,
-    /// the one with the higher term is right.
-    pub led: Vec<LedPlace>,
-    pub counters: Counters,
-    /// How many programs it holds.
-    pub programs: u64,
-    /// The size of the log entries that it holds in memory.
-    pub retained_bytes: u64,
-    pub is_congested: bool,
-    /// A node with a full disk answers no peer, so only its own clients can see this.
-    pub is_disk_full: bool,
-    /// Writes wait for its disk, which completes nothing. Its peers count it as down meanwhile.
-    pub is_disk_hung: bool,
-    pub is_stopping: bool,
-    /// The name of the binary that it runs.
-    pub release: String,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LedPlace {
-    pub place: PlaceId,
-    pub term: u64,
-    pub summary: Summary,
-}
-
-/// Counts of events since the node started. The first eight count what it committed as a leader.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Counters {
-    pub hops: u64,
-    pub refusals: u64,
-    pub steps: u64,
-    pub long_steps: u64,
-    pub letters: u64,
-    pub launches_ended: u64,
-    pub launches_failed: u64,
-    /// Records that it proposed.
-    pub records: u64,
-    /// Modules that it had to get from another node.
-    pub code_fetches: u64,
-    pub code_bytes: u64,
-    /// Elections that the node won.
-    pub elections: u64,
-    /// How often the node has declared a neighbour dead.
-    pub neighbours_lost: u64,
-    /// How often a lazy follower and the other follower swapped roles, because the other was slow.
-    pub partners_changed: u64,
-    pub snapshots_sent: u64,
-    pub snapshots_installed: u64,
-    pub checkpoints: u64,
-    pub packets_sent: u64,
-    pub packets_received: u64,
-    /// Items that it was given to pass on to other nodes.
-    pub relayed: u64,
-}
-
-impl Counters {
-    pub(crate) fn add_place(&mut self, place: waypoint_place::Counters) {
-        self.hops += place.hops;
-        self.refusals += place.refusals;
-        self.steps += place.steps;
-        self.long_steps += place.long_steps;
-        self.letters += place.letters;
-        self.launches_ended += place.launches_ended;
-        self.launches_failed += place.launches_failed;
-    }
 }
 
 /// Why a node cannot start.

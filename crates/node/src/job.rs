@@ -7,13 +7,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use waypoint_machine::{Module, ModuleError, Program, ProgramHash};
+use waypoint_map::NodeId;
 use waypoint_place::{Fault, LaunchKey, State, Step, Stepped};
 
 use crate::disk::GroupId;
-use crate::interface::RequestId;
-use crate::map::NodeId;
 use crate::packet::{Incarnation, MovedReplica, Snapshot};
 use crate::recovery::Position;
+use crate::request_id::RequestId;
 
 pub struct Job(pub(crate) Work);
 

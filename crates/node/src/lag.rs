@@ -7,9 +7,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use waypoint_map::NodeId;
 use waypoint_place::Moment;
-
-use crate::map::NodeId;
 
 /// The moving average covers about this many samples, or fewer if they add up to `AVERAGED_SPAN`.
 const AVERAGED_COUNT: u32 = 32;

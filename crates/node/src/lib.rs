@@ -44,12 +44,14 @@ mod lag;
 mod metrics;
 mod net;
 mod node;
+mod now;
 mod outputs;
 mod packet;
 mod random;
 pub mod recovery;
 mod replica;
 mod replica_sender;
+mod request_id;
 mod requests;
 mod schedule;
 mod scheduler;
@@ -61,20 +63,20 @@ pub use disk::{
     BlobKey, Checkpoint, Entry, GroupId, Room, Stored, StoredGroup, Write, WriteNumber,
 };
 pub use encoded::Encoded;
-pub use interface::{
-    Counters, LedPlace, Now, Output, Request, RequestId, Response, StartError, Status,
-};
+pub use interface::{Output, Request, Response, StartError};
 pub use job::{Job, JobDone};
-pub use map::{Access, AccessEdit, AccessError, Grant, Owner, TokenHash};
-pub use map::{
+pub use metrics::{
+    Counters, Histogram, HistoryPage, LedPlace, NodeMetrics, PlaceMetrics, STEP, STEPS_KEPT,
+    Status, Tally, Unreachable,
+};
+pub use node::Node;
+pub use now::Now;
+pub use packet::{Incarnation, Lane, MalformedPacket, PROTOCOL_VERSION, Packet};
+pub use request_id::RequestId;
+pub use scheduler::Batch;
+pub use settings::Settings;
+pub use waypoint_map::{Access, AccessEdit, AccessError, Grant, Owner, TokenHash};
+pub use waypoint_map::{
     Arrival, ClusterMap, Edit, EditError, Handover, LossRecovery, METADATA_GROUP, Membership,
     NodeEntry, NodeId, PlaceEntry, SlotAssignment,
 };
-pub use metrics::{
-    Histogram, HistoryPage, NodeMetrics, PlaceMetrics, STEP, STEPS_KEPT, Tally, Unreachable,
-};
-pub use node::Node;
-pub use packet::{Incarnation, Lane, MalformedPacket, PROTOCOL_VERSION, Packet};
-pub use scheduler::Batch;
-pub use settings::Settings;
-use waypoint_map as map;

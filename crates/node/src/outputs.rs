@@ -2,8 +2,9 @@
 
 use std::collections::VecDeque;
 
-use crate::interface::{Output, RequestId, Response};
+use crate::interface::{Output, Response};
 use crate::job::{Job, Work};
+use crate::request_id::RequestId;
 
 #[derive(Default)]
 pub struct Outputs {

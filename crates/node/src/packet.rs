@@ -3,15 +3,15 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use waypoint_machine::{Manifest, ModuleHash, ProgramHash};
+pub use waypoint_map::{Incarnation, PROTOCOL_VERSION};
+use waypoint_map::{NodeId, Report};
 use waypoint_place::{Body, Command, Hint, Message, Moment, PlaceId, Reply, Timestamp};
 
 use crate::balance::LoadReport;
 use crate::disk::{Entry, GroupId, StoredGroup};
-use crate::interface::{RequestId, Status};
-pub use crate::map::{Incarnation, PROTOCOL_VERSION};
-use crate::map::{NodeId, Report};
-use crate::metrics::NodeMetrics;
+use crate::metrics::{NodeMetrics, Status};
 use crate::recovery::{Answer, Position};
+use crate::request_id::RequestId;
 
 /// A guess at the encoded size of an item or an entry, without its payload.
 const HEADER_BYTES: usize = 24;
@@ -418,7 +418,7 @@ mod tests {
     use waypoint_formats::Format;
 
     use super::*;
-    use crate::map::ClusterMap;
+    use waypoint_map::ClusterMap;
 
     #[test]
     fn packets_are_as_pinned() {

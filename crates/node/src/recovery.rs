@@ -21,9 +21,8 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-
-use crate::map::NodeId;
-pub use crate::map::Position;
+use waypoint_map::NodeId;
+pub use waypoint_map::Position;
 
 /// What a peer has on its disk. A peer answers even while it is itself recovering.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -10,10 +10,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use waypoint_map::NodeId;
 use waypoint_place::Moment;
 
 use crate::disk::{GroupId, WriteNumber};
-use crate::map::NodeId;
 use crate::net::Peers;
 use crate::packet::Item;
 use crate::settings::Settings;

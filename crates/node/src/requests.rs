@@ -4,12 +4,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use waypoint_machine::ProgramHash;
+use waypoint_map::NodeId;
 use waypoint_place::{Command, Moment, PlaceId};
 
-use crate::interface::RequestId;
-use crate::map::NodeId;
 use crate::net::{Peers, Router};
 use crate::packet::{Call, Item};
+use crate::request_id::RequestId;
 use crate::schedule::{Timers, backoff};
 use crate::settings::Settings;
 

@@ -1,10 +1,11 @@
-//! The cluster as one node knows it: the map, the removals, and what follows from the two.
+//! The cluster as one node knows it: the map, the removals, and what follows from the two; and the
+//! state of each neighbour.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use waypoint_map::{ClusterMap, METADATA_GROUP, NodeId};
-use waypoint_place::Directory;
+use waypoint_map::{ClusterMap, Incarnation, METADATA_GROUP, NodeId};
+use waypoint_place::{Directory, Moment};
 
 /// A node makes a new one whenever its map or its removals change.
 pub struct Topology {
@@ -20,6 +21,17 @@ pub struct Topology {
     pub directory: Arc<Directory>,
     /// How many places each node is the first replica of.
     pub first_slots: BTreeMap<NodeId, usize>,
+}
+
+/// What the failure detector says of one node.
+#[derive(Clone, Copy, Default)]
+pub struct NodeState {
+    pub incarnation: Option<Incarnation>,
+    /// `None` while the node counts as dead. A node always counts itself as alive.
+    pub alive_since: Option<Moment>,
+    pub is_stopping: bool,
+    pub is_short_of_disk: bool,
+    pub is_disk_hung: bool,
 }
 
 impl Topology {

@@ -3,9 +3,9 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use waypoint_map::NodeId;
+
 use crate::disk::{GroupId, Write, WriteNumber};
-use crate::interface::Output;
-use crate::map::NodeId;
 use crate::packet::Item;
 
 /// An action that must wait for a sync, because it would claim something false if the node crashed
@@ -77,16 +77,16 @@ impl Writer {
         }
     }
 
-    pub fn flush(&mut self) -> Option<Output> {
-        (!self.open.is_empty()).then(|| self.issue())
+    pub fn has_open_batch(&self) -> bool {
+        !self.open.is_empty()
     }
 
     /// Issues the open batch, even if it is empty.
-    pub fn issue(&mut self) -> Output {
+    pub fn issue(&mut self) -> (WriteNumber, Vec<Write>) {
         self.issued = WriteNumber(self.issued.0 + 1);
         self.unsynced_bytes += self.open_bytes;
         self.unsynced.push_back((self.issued, std::mem::take(&mut self.open_bytes)));
-        Output::Store { number: self.issued, writes: std::mem::take(&mut self.open) }
+        (self.issued, std::mem::take(&mut self.open))
     }
 
     /// Records a sync, and returns the actions that waited for it, in the order in which they were

@@ -13,6 +13,11 @@ fn the_modules_of_place_have_no_import_cycle() {
 }
 
 #[test]
+fn the_modules_of_node_have_no_import_cycle() {
+    assert_eq!(find_cycle(&imports_of("node")), None);
+}
+
+#[test]
 fn a_cycle_is_found_through_any_form_of_path() {
     let sources = [
         ("a", "use crate::{b::{X, Y}, d};"),

@@ -28,13 +28,13 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use waypoint_map::NodeId;
 use waypoint_place::{Counters, Moment};
 
 use self::pause::Pauses;
 use self::slow_score::{EVEN_PERCENT, SlowScore};
 use crate::disk::GroupId;
 use crate::lag;
-use crate::map::NodeId;
 use crate::settings::Settings;
 
 /// A rate of work: roughly the microseconds of a node's thread that are used in each second.

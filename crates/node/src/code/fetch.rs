@@ -8,12 +8,12 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use waypoint_machine::{Manifest, Module, ModuleHash, ProgramHash};
+use waypoint_map::NodeId;
 use waypoint_place::Moment;
 
 use super::Code;
 use crate::disk::GroupId;
 use crate::job::Work;
-use crate::map::NodeId;
 use crate::net::Peers;
 use crate::outputs::Outputs;
 use crate::packet::Item;

@@ -13,16 +13,17 @@ use std::sync::Arc;
 use bytes::Bytes;
 use foldhash::HashMap;
 use waypoint_machine::{Manifest, Module, ModuleHash, Program, ProgramHash};
+use waypoint_map::NodeId;
 use waypoint_place::Moment;
 
 use self::fetch::Fetches;
 pub use self::fetch::Parked;
 use crate::disk::{BlobKey, Write};
-use crate::interface::{RequestId, Response};
+use crate::interface::Response;
 use crate::job::{Linked, Work};
-use crate::map::NodeId;
 use crate::net::Peers;
 use crate::outputs::Outputs;
+use crate::request_id::RequestId;
 use crate::settings::Settings;
 use crate::writer::Writer;
 

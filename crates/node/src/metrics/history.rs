@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use waypoint_place::{Counters, Moment, Timestamp};
 
 use super::Histogram;
-use crate::interface::Now;
+use crate::now::Now;
 
 pub const STEP: Duration = Duration::from_secs(5);
 pub const STEPS_KEPT: u64 = 720;

@@ -6,15 +6,16 @@
 mod histogram;
 mod history;
 mod rate;
+mod status;
 
 use serde::{Deserialize, Serialize};
+use waypoint_map::NodeId;
 use waypoint_place::{PlaceId, PlaceSummary};
 
 pub use self::histogram::Histogram;
 pub use self::history::{History, HistoryPage, STEP, STEPS_KEPT, Tally};
 pub use self::rate::Rate;
-use crate::interface::Counters;
-use crate::map::NodeId;
+pub use self::status::{Counters, LedPlace, Status};
 
 /// A node's metrics. Unlike a [`Status`](crate::Status), they are gathered without visiting any launch,
 /// so they can be requested often.

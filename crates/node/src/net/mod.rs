@@ -15,5 +15,5 @@ mod router;
 mod table;
 mod window;
 
-pub use self::peers::{News, NodeState, Peers};
+pub use self::peers::{News, Peers};
 pub use self::router::Router;

@@ -1,7 +1,8 @@
 //! The items that will be sent at the end of the round, already grouped into packets.
 
+use waypoint_map::NodeId;
+
 use super::table::NodeTable;
-use crate::map::NodeId;
 use crate::packet::{Item, Lane, Routed};
 
 /// A packet takes no more items once it is about this large.

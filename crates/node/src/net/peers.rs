@@ -15,6 +15,7 @@ use std::mem::take;
 use std::sync::Arc;
 use std::time::Duration;
 
+use waypoint_map::{ClusterMap, NodeId};
 use waypoint_place::{Moment, Timestamp};
 
 use super::outbox::{Contents, Outbox};
@@ -23,11 +24,11 @@ use super::table::NodeTable;
 use super::window::Window;
 use crate::balance::LoadReport;
 use crate::disk::Room;
-use crate::interface::{Now, Output};
-use crate::map::{ClusterMap, NodeId};
+use crate::interface::Output;
+use crate::now::Now;
 use crate::packet::{Envelope, Incarnation, Item, Lane, Packet, Routed, Timestamps};
 use crate::settings::Settings;
-use crate::topology::Topology;
+use crate::topology::{NodeState, Topology};
 
 /// Answers move from the control lane to the normal lane only if at most this many bytes are in flight
 /// there.
@@ -69,17 +70,6 @@ struct Neighbour {
     is_stopping: bool,
     load_report: LoadReport,
     window: Window,
-}
-
-/// What the failure detector says of one node.
-#[derive(Clone, Copy, Default)]
-pub struct NodeState {
-    pub incarnation: Option<Incarnation>,
-    /// `None` while the node counts as dead. A node always counts itself as alive.
-    pub alive_since: Option<Moment>,
-    pub is_stopping: bool,
-    pub is_short_of_disk: bool,
-    pub is_disk_hung: bool,
 }
 
 /// What an envelope revealed about its sender.

@@ -8,10 +8,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use waypoint_map::{ClusterMap, METADATA_GROUP, NodeId};
 use waypoint_place::{Moment, PlaceId};
 
 use super::Peers;
-use crate::map::{ClusterMap, METADATA_GROUP, NodeId};
 use crate::packet::Item;
 use crate::schedule::{Timers, backoff};
 

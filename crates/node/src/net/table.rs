@@ -1,6 +1,6 @@
 //! A map from nodes to values that is indexed directly, because it is consulted for every item.
 
-use crate::map::NodeId;
+use waypoint_map::NodeId;
 
 /// The values are boxed, because in a large cluster most nodes have none.
 pub struct NodeTable<T>(Vec<Option<Box<T>>>);

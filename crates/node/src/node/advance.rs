@@ -9,7 +9,8 @@ use waypoint_place::{Moment, PlaceId};
 use super::Node;
 use crate::balance::Lead;
 use crate::disk::Room;
-use crate::interface::Now;
+use crate::interface::Output;
+use crate::now::Now;
 use crate::replica::Input;
 
 impl Node {
@@ -35,9 +36,10 @@ impl Node {
         self.code.link_fetched(&mut self.outputs);
         self.replica_sender.forget(&self.topology.removed);
         self.replica_sender.advance(now, &self.settings, &self.writer, &mut self.peers);
-        self.outputs.for_host.extend(self.writer.flush());
-        if self.disk_watch.probe_at(&self.settings, &self.writer).is_some_and(|due| due <= now) {
-            self.outputs.push(self.writer.issue());
+        let probe_at = self.disk_watch.probe_at(&self.settings, &self.writer);
+        if self.writer.has_open_batch() || probe_at.is_some_and(|due| due <= now) {
+            let (number, writes) = self.writer.issue();
+            self.outputs.push(Output::Store { number, writes });
         }
         self.counters.packets_sent += self.peers.flush(now, &mut self.outputs.for_host);
     }

@@ -13,10 +13,10 @@ use std::collections::VecDeque;
 use std::mem::take;
 use std::time::Duration;
 
+use waypoint_map::NodeId;
 use waypoint_place::Moment;
 
 use super::Node;
-use crate::map::NodeId;
 use crate::packet::{Item, Packet};
 
 /// Beyond any of these limits a packet is dropped, and its sender repeats what was in it.

@@ -17,10 +17,10 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use waypoint_map::{METADATA_GROUP, NodeId};
 use waypoint_place::Moment;
 
 use super::Node;
-use crate::map::{METADATA_GROUP, NodeId};
 use crate::packet::Item;
 
 /// How many children each node has. In a cluster up to this size, the metadata group's leader notifies

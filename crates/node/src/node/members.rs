@@ -17,14 +17,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use waypoint_map::{ClusterMap, Edit, METADATA_GROUP, Membership, NodeId, Report, Survey};
 use waypoint_place::{Moment, PlaceId};
 
 use super::Node;
 use crate::disk::{BlobKey, GroupId, Write};
-use crate::interface::{Output, RequestId, Response};
-use crate::map::{ClusterMap, Edit, METADATA_GROUP, Membership, NodeId, Report, Survey};
+use crate::interface::{Output, Response};
 use crate::packet::{Item, Packet};
 use crate::replica::Input;
+use crate::request_id::RequestId;
 
 /// A larger cluster is surveyed less often, so that the coordinator's work does not grow with it.
 const REPORTS_PER_INTERVAL_MAX: usize = 64;

@@ -1,8 +1,9 @@
 //! Gathering the node's metrics from its parts.
 
+use waypoint_map::METADATA_GROUP;
+
 use super::Node;
 use crate::disk::Room;
-use crate::map::METADATA_GROUP;
 use crate::metrics::{NodeMetrics, Unreachable};
 
 impl Node {

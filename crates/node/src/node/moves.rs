@@ -9,13 +9,13 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use waypoint_machine::ProgramHash;
+use waypoint_map::NodeId;
 use waypoint_place::State;
 
 use super::Node;
 use crate::disk::{Checkpoint, GroupId, StoredGroup, Write};
 use crate::interface::StartError;
 use crate::job::Work;
-use crate::map::NodeId;
 use crate::packet::{Item, MovedReplica};
 use crate::replica::{Replica, View};
 

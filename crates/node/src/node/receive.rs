@@ -1,12 +1,13 @@
 //! Handles packets from other nodes, and passes each item to the part of the node that it is for.
 
+use waypoint_map::{METADATA_GROUP, NodeId};
 use waypoint_place::PlaceId;
 
 use super::Node;
 use crate::disk::{GroupId, Room};
-use crate::interface::{Now, Response};
-use crate::map::{METADATA_GROUP, NodeId};
+use crate::interface::Response;
 use crate::net::News;
+use crate::now::Now;
 use crate::packet::{Item, Packet};
 use crate::replica::Input;
 

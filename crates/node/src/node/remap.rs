@@ -10,14 +10,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use waypoint_map::{ClusterMap, Edit, METADATA_GROUP};
 use waypoint_place::{Command, Document, Moment, PlaceId, Reply};
 
 use super::Node;
 use crate::coordinator::{Coordinator, CoordinatorTask};
 use crate::disk::{BlobKey, Write};
-use crate::interface::{Output, RequestId, Response};
-use crate::map::{ClusterMap, Edit, METADATA_GROUP};
+use crate::interface::{Output, Response};
 use crate::replica::Input;
+use crate::request_id::RequestId;
 
 /// The commands that the node has sent on its own behalf, and that have no reply yet.
 #[derive(Default)]

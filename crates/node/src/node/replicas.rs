@@ -6,7 +6,8 @@ use waypoint_map::NodeId;
 
 use super::Node;
 use crate::disk::{GroupId, Room};
-use crate::interface::{self, Now};
+use crate::interface::{self};
+use crate::now::Now;
 use crate::packet::Item;
 use crate::replica::{Event, Input, Output, Pressure, View};
 use crate::scheduler::{Batch, Done};

@@ -8,11 +8,11 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use waypoint_map::NodeId;
 use waypoint_place::Moment;
 
 use super::Node;
-use crate::interface::Now;
-use crate::map::NodeId;
+use crate::now::Now;
 
 /// The node stops after this long in any case. Places that it still leads hold an election, as after a
 /// crash.

@@ -13,7 +13,7 @@ use waypoint_map::{NodeId, Position};
 
 use super::log::Log;
 use crate::disk::{Entry, StoredGroup};
-use crate::packet::RaftMessage;
+use crate::packet::{RaftMessage, Snapshot};
 use crate::settings::Settings;
 
 /// An upper bound on terms and indexes. No correct peer comes near it, and below it Raft's sums cannot
@@ -278,7 +278,7 @@ impl Raft {
 
     /// Returns whether the snapshot is accepted, and so will be in the next [`Ready`].
     pub fn handle_snapshot(&mut self, from: NodeId, term: u64, position: Position) -> bool {
-        let snapshot = crate::packet::Snapshot { position, ..Default::default() };
+        let snapshot = Snapshot { position, ..Default::default() };
         self.handle_message(from, term, RaftMessage::Snapshot(snapshot));
         let is_accepted =
             self.raw.snap().is_some_and(|it| it.get_metadata().index == position.index);

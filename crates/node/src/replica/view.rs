@@ -10,9 +10,8 @@ use waypoint_place::{Backstop, Context, Hints, MapFreshness, Moment, Timestamp};
 
 use crate::disk::Room;
 use crate::lag::Lags;
-use crate::net::NodeState;
 use crate::settings::Settings;
-use crate::topology::Topology;
+use crate::topology::{NodeState, Topology};
 
 /// A copy of the node's state as it was in one round. Replicas on many threads share it, and none
 /// changes it.

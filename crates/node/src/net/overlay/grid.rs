@@ -10,7 +10,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::map::{ClusterMap, NodeId};
+use waypoint_map::{ClusterMap, NodeId};
 
 #[derive(Default)]
 pub struct Grid {

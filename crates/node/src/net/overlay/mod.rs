@@ -27,6 +27,7 @@ use std::mem::take;
 use std::sync::Arc;
 use std::time::Duration;
 
+use waypoint_map::{ClusterMap, NodeId};
 use waypoint_place::{Body, Moment};
 
 use self::grid::Grid;
@@ -34,7 +35,6 @@ use self::relays::{Relays, Volume};
 use self::search::{Searches, Watch};
 use super::outbox::Outbox;
 use super::table::NodeTable;
-use crate::map::{ClusterMap, NodeId};
 use crate::packet::{Item, Lane, Path, Routed};
 use crate::settings::Settings;
 

@@ -8,10 +8,10 @@ use std::collections::BTreeMap;
 use std::mem::take;
 use std::time::Duration;
 
+use waypoint_map::NodeId;
 use waypoint_place::Moment;
 
 use super::grid::Grid;
-use crate::map::NodeId;
 use crate::packet::Timestamps;
 
 /// The second relay is chosen if the first one's excess delay is more than twice the second's plus

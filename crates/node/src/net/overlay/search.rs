@@ -16,11 +16,11 @@ use std::collections::BTreeSet;
 use std::mem::take;
 use std::time::Duration;
 
+use waypoint_map::NodeId;
 use waypoint_place::Moment;
 
 use super::{Outbox, Overlay};
 use crate::interface::Output;
-use crate::map::NodeId;
 use crate::packet::{Item, Lane, Path};
 use crate::schedule::Timers;
 

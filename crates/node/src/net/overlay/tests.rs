@@ -1,10 +1,10 @@
 //! Nine overlays in a square, in which n0 reaches n4 through n1 or n3. What the overlay achieves and
 //! costs in a whole cluster is tested in the simulator.
 
+use waypoint_map::NodeEntry;
 use waypoint_place::PlaceId;
 
 use super::*;
-use crate::map::NodeEntry;
 
 const N0: NodeId = NodeId(0);
 const N1: NodeId = NodeId(1);

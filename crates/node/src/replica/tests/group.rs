@@ -14,13 +14,12 @@ use waypoint_map::{ClusterMap, Incarnation, NodeEntry, NodeId, Position};
 use waypoint_place::{Command, Moment, PlaceId};
 
 use crate::disk::{Entry, Stored, Write};
-use crate::interface::RequestId;
 use crate::job::{Done, Job};
-use crate::net::NodeState;
 use crate::packet::{Call, Item, RaftMessage};
 use crate::replica::{Input, Output, Replica, Summary, View};
+use crate::request_id::RequestId;
 use crate::settings::Settings;
-use crate::topology::Topology;
+use crate::topology::{NodeState, Topology};
 
 pub const PLACE: PlaceId = PlaceId(0);
 
