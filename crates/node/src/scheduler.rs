@@ -33,7 +33,10 @@ pub struct Scheduler {
     /// By [`GroupId::slot`].
     mailboxes: Vec<Option<Box<Mailbox>>>,
     count: usize,
-    shards: Vec<Shard>,
+    /// The replicas that have a reason to run and are in no batch, oldest first.
+    ready: VecDeque<GroupId>,
+    /// The batches that have been given to other threads, by number.
+    running: BTreeMap<u64, Batch>,
     batches_made: u64,
     timers: Timers<GroupId>,
     /// By [`Permit`].
@@ -46,15 +49,6 @@ pub struct Scheduler {
     /// The replicas whose disk cannot be relied on yet. One that has caught up stays here until the
     /// given batch of writes is synced, because a power cut would lose its new entries.
     recovering: BTreeMap<GroupId, Option<WriteNumber>>,
-}
-
-/// The replicas that share a thread.
-#[derive(Default)]
-struct Shard {
-    /// Those that have a reason to run and are in no batch, oldest first.
-    ready: VecDeque<GroupId>,
-    /// The batch that the thread has been given.
-    running: Option<Batch>,
 }
 
 struct Mailbox {
@@ -83,8 +77,7 @@ struct Retained {
 /// Some replicas with their inputs. Clones refer to the same batch.
 #[derive(Clone)]
 pub struct Batch {
-    number: u64,
-    shard: usize,
+    pub(crate) number: u64,
     work: Arc<Mutex<Work>>,
 }
 
@@ -109,11 +102,6 @@ impl std::fmt::Debug for Batch {
 }
 
 impl Batch {
-    /// Which thread should run the batch. Its replicas have run there before.
-    pub fn shard(&self) -> usize {
-        self.shard
-    }
-
     /// Runs the replicas, unless that has been done. If another thread is doing it, this waits.
     pub fn run(&self) {
         let Work { view, waiting, done } = &mut *self.work.lock();
@@ -140,10 +128,11 @@ impl Scheduler {
             Permit::Transfer => Permits::new(settings.transfers_max),
         });
         Scheduler {
-            shards: (0..settings.replica_threads.max(1)).map(|_| Shard::default()).collect(),
             settings,
             mailboxes: Vec::new(),
             count: 0,
+            ready: VecDeque::new(),
+            running: BTreeMap::new(),
             batches_made: 0,
             timers: Timers::default(),
             permits,
@@ -189,7 +178,7 @@ impl Scheduler {
         self.load.replace(mailbox.summary.load, Load::default());
         self.led.remove(&id);
         self.recovering.remove(&id);
-        self.shard_of(id).ready.retain(|ready| *ready != id);
+        self.ready.retain(|ready| *ready != id);
         self.retained.retain(|retained| retained.group != id);
         writer.purge_persisted(id);
         for permit in Permit::ALL {
@@ -200,11 +189,6 @@ impl Scheduler {
 
     fn mailbox(&mut self, id: GroupId) -> Option<&mut Mailbox> {
         self.mailboxes.get_mut(id.slot())?.as_deref_mut()
-    }
-
-    fn shard_of(&mut self, id: GroupId) -> &mut Shard {
-        let shard = id.slot() % self.shards.len();
-        &mut self.shards[shard]
     }
 
     pub fn contains(&self, id: GroupId) -> bool {
@@ -250,7 +234,7 @@ impl Scheduler {
             && !replace(&mut mailbox.is_woken, true)
             && !mailbox.is_running
         {
-            self.shard_of(id).ready.push_back(id);
+            self.ready.push_back(id);
         }
     }
 
@@ -311,7 +295,7 @@ impl Scheduler {
     }
 
     pub fn can_start_batch(&self) -> bool {
-        self.shards.iter().any(|shard| shard.running.is_none() && !shard.ready.is_empty())
+        !self.ready.is_empty() && self.running.len() < self.settings.replica_threads.max(1)
     }
 
     /// A rough measure of how long the replica will run: one unit for the replica and one for each
@@ -323,59 +307,51 @@ impl Scheduler {
         1 + mailbox.inputs.len() + if is_behind { load.agents_under_way } else { 0 }
     }
 
-    /// Makes a batch for each shard that is free and has work. Gives `spawn` those that other threads
-    /// must run and return to [`Scheduler::take_batch`], and returns those that the caller must run now.
-    pub fn start_batches(&mut self, view: Arc<View>, mut spawn: impl FnMut(Batch)) -> Vec<Batch> {
-        let ready = self.shards.iter().flat_map(|shard| &shard.ready);
-        let cost: usize = ready.map(|id| self.cost(*id, view.now)).sum();
-        let is_quiet = cost < self.settings.batch_cost_min
-            && self.shards.iter().all(|it| it.running.is_none());
-        let mut own = Vec::new();
-        for shard in 0..self.shards.len() {
-            if self.shards[shard].running.is_some() || self.shards[shard].ready.is_empty() {
-                continue;
-            }
-            let batch = self.make_batch(shard, &view, self.settings.batch_cost_max);
-            if is_quiet || self.shards.len() == 1 {
-                own.push(batch);
-            } else {
-                self.shards[shard].running = Some(batch.clone());
-                spawn(batch);
-            }
+    /// Divides ready replicas into batches. Returns one that the caller must run now, or else gives
+    /// `spawn` those that other threads must run and return to [`Scheduler::take_batch`].
+    pub fn start_batches(&mut self, view: Arc<View>, spawn: impl FnMut(Batch)) -> Option<Batch> {
+        let &Settings { replica_threads, batch_cost_min, batch_cost_max, .. } = &*self.settings;
+        let cost: usize = self.ready.iter().map(|id| self.cost(*id, view.now)).sum();
+        if replica_threads <= 1 || cost < batch_cost_min {
+            return Some(self.make_batch(&view, batch_cost_max));
         }
-        own
+        let count = (cost / batch_cost_min).min(replica_threads - self.running.len());
+        let share = cost.div_ceil(count).min(batch_cost_max);
+        let batches = std::iter::from_fn(|| {
+            let batch = self.can_start_batch().then(|| self.make_batch(&view, share))?;
+            self.running.insert(batch.number, batch.clone());
+            Some(batch)
+        });
+        batches.for_each(spawn);
+        None
     }
 
-    pub fn batch_all(&mut self, view: Arc<View>) -> Vec<Batch> {
-        (0..self.shards.len()).map(|shard| self.make_batch(shard, &view, usize::MAX)).collect()
-    }
-
-    /// Makes a batch of the shard's replicas that have been ready for longest.
-    fn make_batch(&mut self, shard: usize, view: &Arc<View>, cost_max: usize) -> Batch {
+    /// Makes a batch of the replicas that have been ready for longest. It has at least one.
+    pub fn make_batch(&mut self, view: &Arc<View>, cost_max: usize) -> Batch {
         let (mut waiting, mut total) = (Vec::new(), 0usize);
-        while let Some(&id) = self.shards[shard].ready.front() {
+        while let Some(&id) = self.ready.front() {
             total += self.cost(id, view.now);
             if total > cost_max && !waiting.is_empty() {
                 break;
             }
-            self.shards[shard].ready.pop_front();
+            self.ready.pop_front();
             let mailbox = self.mailbox(id).expect("a ready replica has a mailbox");
             (mailbox.is_woken, mailbox.is_running) = (false, true);
             waiting.push((id, Arc::clone(&mailbox.replica), take(&mut mailbox.inputs)));
         }
         self.batches_made += 1;
         let work = Work { view: Arc::clone(view), waiting, done: Done::default() };
-        Batch { number: self.batches_made, shard, work: Arc::new(Mutex::new(work)) }
+        Batch { number: self.batches_made, work: Arc::new(Mutex::new(work)) }
     }
 
     /// Takes back a batch that another thread has run, unless it was recalled.
-    pub fn take_batch(&mut self, batch: Batch) -> Option<Batch> {
-        self.shards[batch.shard].running.take_if(|running| running.number == batch.number)
+    pub fn take_batch(&mut self, number: u64) -> Option<Batch> {
+        self.running.remove(&number)
     }
 
     /// Takes back any one batch, whether or not another thread has run it.
     pub fn recall(&mut self) -> Option<Batch> {
-        self.shards.iter_mut().find_map(|shard| shard.running.take())
+        Some(self.running.pop_first()?.1)
     }
 
     /// Whether the output concerns a Raft message to or from an incarnation of a peer that has ended
@@ -433,8 +409,7 @@ impl Scheduler {
         mailbox.is_woken |= summary.deadline.is_some_and(|due| due <= now)
             || (!summary.may_defer_sync && !mailbox.inputs.is_empty());
         if mailbox.is_woken {
-            let shard = id.slot() % self.shards.len();
-            self.shards[shard].ready.push_back(id);
+            self.ready.push_back(id);
         } else if let Some(due) = summary.deadline {
             self.timers.wake_by(id, due);
         }

@@ -42,7 +42,7 @@ const CHECKPOINT_THREADS_MAX: usize = 2;
 /// hang for some seconds.
 pub struct Workers {
     supervisor: &'static Supervisor,
-    shards: Vec<Pool>,
+    replicas: Pool,
     steps: Pool,
     isolated_steps: Pool,
     checkpoints: Pool,
@@ -57,7 +57,7 @@ impl Workers {
         let checkpoint_threads_max = step_threads_max.min(CHECKPOINT_THREADS_MAX);
         Workers {
             supervisor,
-            shards: (0..replica_threads).map(|_| Pool::new("replicas", 1, 0)).collect(),
+            replicas: Pool::new("replicas", replica_threads, 0),
             steps: Pool::new("step", step_threads_max, STEP_NICENESS),
             isolated_steps: Pool::new("isolated step", 1, STEP_NICENESS),
             checkpoints: Pool::new("checkpoint", checkpoint_threads_max, CHECKPOINT_NICENESS),
@@ -65,7 +65,7 @@ impl Workers {
     }
 
     fn run_batch(&self, batch: Batch, inbox: Arc<Inbox>) {
-        self.shards[batch.shard()].run(move || {
+        self.replicas.run(move || {
             batch.run();
             inbox.push(Input::BatchDone(batch));
         });

@@ -65,7 +65,7 @@ impl Node {
         }
         let view = Arc::new(self.view());
         let spawn = |batch| self.outputs.push(interface::Output::Run(batch));
-        for batch in self.scheduler.start_batches(view, spawn) {
+        if let Some(batch) = self.scheduler.start_batches(view, spawn) {
             self.finish_batch(batch);
         }
     }
@@ -73,7 +73,7 @@ impl Node {
     /// Takes back a batch that the host has run.
     pub fn handle_batch_done(&mut self, now: Now, batch: Batch) {
         self.note_input(now);
-        if let Some(batch) = self.scheduler.take_batch(batch) {
+        if let Some(batch) = self.scheduler.take_batch(batch.number) {
             self.finish_batch(batch);
         }
     }
@@ -85,9 +85,8 @@ impl Node {
         while let Some(batch) = self.scheduler.recall() {
             self.finish_batch(batch);
         }
-        for batch in self.scheduler.batch_all(Arc::new(self.view())) {
-            self.finish_batch(batch);
-        }
+        let batch = self.scheduler.make_batch(&Arc::new(self.view()), usize::MAX);
+        self.finish_batch(batch);
     }
 
     fn finish_batch(&mut self, batch: Batch) {
