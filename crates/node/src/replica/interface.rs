@@ -157,7 +157,7 @@ pub struct Summary {
     pub leading_term: Option<u64>,
     /// Whether recovery is over. The disk can be relied on once the writes so far are synced too.
     pub has_caught_up: bool,
-    /// The index of the last applied entry, if it is still in memory.
+    /// The index of the last entry in memory that [`Input::Trim`] could drop, if there is one.
     pub retained_index: Option<u64>,
     pub load: Load,
 }

@@ -187,7 +187,8 @@ impl Replica {
                 && self.slots.assignment.arrival.is_none(),
             leading_term: self.leading_term(),
             has_caught_up: self.recovery.is_done(),
-            retained_index: Some(applied.index).filter(|it| self.raft.log().base().index < *it),
+            retained_index: Some(self.trimmable_index())
+                .filter(|it| self.raft.log().base().index < *it),
             load: Load {
                 agents_under_way: self.place.agents_under_way(),
                 agent_bytes: self.place.state().load_bytes(),
@@ -355,10 +356,15 @@ impl Replica {
         self.followers.iter_mut().find(|follower| follower.node == node)
     }
 
+    /// A follower that is being sent a snapshot will need the entries after it, so those stay in memory.
+    fn trimmable_index(&self) -> u64 {
+        let snapshots = self.followers.iter().filter_map(Follower::snapshot_index);
+        snapshots.fold(self.raft.applied().index, u64::min)
+    }
+
     /// Drops applied entries from memory. They are useful only to a replica that lacks them.
     fn trim(&mut self, index: u64) {
-        let snapshots = self.followers.iter().filter_map(Follower::snapshot_index);
-        let index = snapshots.fold(index.min(self.raft.applied().index), u64::min);
+        let index = index.min(self.trimmable_index());
         self.raft.log_mut().trim(index);
         self.checkpoints.release_programs(self.raft.log().base().index);
     }
