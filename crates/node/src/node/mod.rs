@@ -178,8 +178,9 @@ impl Node {
             node.recover_group(group, stored)?;
         }
         node.regroup();
+        // No replica may run before this. One that is alone in the stored map would elect itself.
         if given.version > node.topology.map.version {
-            node.handle_map(&given.encode());
+            node.replace_map(given.clone(), &given.encode());
         }
         Ok(node)
     }

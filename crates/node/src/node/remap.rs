@@ -193,8 +193,12 @@ impl Node {
         else {
             return;
         };
-        let map = Arc::new(map);
         self.settle_replicas();
+        self.replace_map(Arc::new(map), bytes);
+    }
+
+    /// Adopts a newer map. No replica may be running.
+    pub(super) fn replace_map(&mut self, map: Arc<ClusterMap>, bytes: &Bytes) {
         let is_alone = |map: &ClusterMap, place| map.replicas(place) == [self.me];
         if self
             .topology
