@@ -78,8 +78,10 @@ New readers should start with 13 (the place), 11 (the node), 44 (one record for 
 
 | entry | subject | superseded? |
 |---|---|---|
-| [26](26-seats.md) | Replicas move between nodes through replica slots, not through Raft's membership changes. | In part by [66](66-removing-a-silent-node.md): removing a node that does not answer. |
-| [66](66-removing-a-silent-node.md) | Removing a node safely when it may be dead or only paused. | |
+| [26](26-seats.md) | Replicas move between nodes through replica slots, not through Raft's membership changes. | **Yes,** by [97](97-copy-first.md), except for forced removal. |
+| [97](97-copy-first.md) | A replica is copied to a learner first, and gets its slot through a joint configuration that the map names. | |
+| [98](98-replacing-a-node-that-stays-down.md) | Rebuilding the replicas of a node that stays down, without an operator. | |
+| [66](66-removing-a-silent-node.md) | Removing a node safely when it may be dead or only paused. | In part by [97](97-copy-first.md): a barrier has replaced the comparison of logs. |
 | [67](67-a-new-place-with-a-node-down.md) | Adding a place while a node is down. | |
 | [68](68-stale-maps.md) | A node with an old cluster map must not say that a place does not exist. | |
 | [22](22-retirement.md) | Retiring a place, and handing its records to a successor. | |

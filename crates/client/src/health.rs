@@ -47,8 +47,8 @@ fn describe_problem(Status { nodes, places, .. }: &Status) -> Option<String> {
         .or_else(|| awaited(idle.map(|place| &place.name), "to serve"))
 }
 
-/// Describes an unfinished membership change. A replica slot that is moving, or whose node was
-/// removed, counts as a replica that is down.
+/// Describes an unfinished membership change. A slot whose node was removed counts as a replica
+/// that is down, and a restarted replica must hear from a newcomer too.
 fn unfinished_change(map: &ClusterMap) -> Option<String> {
     let assigned = map.groups().flat_map(|group| map.replicas(group));
     let mut memberships = assigned.map(|node| map.membership(*node));

@@ -4,15 +4,14 @@
 //! The moves are, in order of urgency:
 //!
 //! 1. A removed node's slots are refilled.
-//! 2. A group with too few slots grows.
-//! 3. A leaving node's slots move to other nodes.
+//! 2. A node that is silent, and is either leaving or has been down for long, is replaced.
+//! 3. A group with too few slots grows, and a leaving node's slots move to other nodes.
 //! 4. A joining node takes slots until it has its share.
 //!
-//! A move makes one replica unavailable for a while, so only the first kind may begin while another of
-//! the group's nodes is down. A node that is leaving and silent therefore loses a slot only in a group
-//! whose other replicas are all *sound* (up and recovered), and it is removed only once no group needs
-//! its disk. No group loses its quorum, however many nodes are leaving and however wrong the
-//! coordinator is about which nodes are up.
+//! Except for the first kind, a move begins only if the group's other replicas are all *sound* (up and
+//! recovered). That only saves starting moves that could not finish. Safety comes from the barriers
+//! (`configuration.rs`), so it does not matter how old the reports are, or how wrong the coordinator is
+//! about which nodes are up. A leaving node is removed only once no group needs its disk.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,12 +20,17 @@ use serde::{Deserialize, Serialize};
 use waypoint_place::PlaceId;
 
 use super::{
-    Arrival, ClusterMap, METADATA_GROUP, Membership, NodeId, REPLICAS_MAX, SlotAssignment,
+    Arrival, ClusterMap, Configuration, METADATA_GROUP, Membership, NodeId, REPLICAS_MAX,
+    SlotAssignment, Stage,
 };
-use crate::Position;
 
 /// The most slots that move at once, not counting moves that wait for a node that is down.
-const ARRIVALS_MAX: usize = 32;
+const ARRIVALS_MAX: usize = 64;
+
+/// No node is marked as down while several are silent and they make up one part in this many of the
+/// cluster, or more. The cause is then probably a partition or a power cut, which copying cannot mend,
+/// and the other nodes may not have room for all the replicas.
+const MASS_OUTAGE_DIVISOR: usize = 3;
 
 /// How far the map's version jumps when the metadata group is founded again. Removed nodes may have
 /// held newer maps that the founder never saw, and the new version must be higher than theirs.
@@ -37,22 +41,21 @@ const FOUNDING_VERSION_GAP: u64 = 1000;
 pub struct Report {
     pub map_version: u64,
     pub removed: BTreeSet<NodeId>,
-    /// The groups in which the node has a slot and has not finished recovery.
+    /// The groups in which the node has a replica that has not finished recovery.
     pub unsettled: BTreeSet<PlaceId>,
-    /// Where the node's log ends, for each group in which it has recovered and in which a slot is
-    /// moving.
-    pub logs: BTreeMap<PlaceId, LogEnds>,
+    /// The groups that the node leads, and in which it has committed the barrier of the current epoch.
+    pub barriers: BTreeMap<PlaceId, Barrier>,
+    /// The node's neighbours that have been down for long enough to be replaced.
+    pub long_down: BTreeSet<NodeId>,
     /// Whether it has yet to report launches of a lost place, of which it may hold the only trace.
     pub has_salvage: bool,
 }
 
+/// A barrier that is committed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct LogEnds {
-    /// Where the replica's log ended at some time after it began to ignore the slot's old replica.
-    /// So this covers every entry that the two of them committed together.
-    pub fenced: Position,
-    /// Where the synced part of the log ends now.
-    pub synced: Position,
+pub struct Barrier {
+    /// Whether the newcomer has stored it, and so has a full copy.
+    pub is_at_newcomer: bool,
 }
 
 /// What the coordinator knows beyond the map.
@@ -61,6 +64,8 @@ pub struct Survey {
     pub removed: BTreeSet<NodeId>,
     /// The reports of the nodes that are up.
     pub reports: BTreeMap<NodeId, Report>,
+    /// The nodes that have had time to report, and have not. It is empty when a survey has just begun.
+    pub silent: BTreeSet<NodeId>,
 }
 
 /// How many of the places' slots a node has, and for how many places it is the preferred leader.
@@ -75,7 +80,7 @@ impl ClusterMap {
         let wanted = self.slots_wanted();
         let is_amiss = |place| {
             let replicas = self.replicas(place);
-            replicas.len() < wanted || replicas.iter().any(|node| !self.membership(*node).stays())
+            replicas.len() < wanted || replicas.iter().any(|node| self.must_give_up_slots(*node))
         };
         let is_passing = |it: Membership| it == Membership::Joining || it.is_leaving();
         self.arrivals().next().is_some()
@@ -84,28 +89,25 @@ impl ClusterMap {
     }
 
     pub(super) fn arrange(&mut self, survey: &Survey) {
+        let exiting = self.nodes_that_may_exit(survey);
         self.mark_removed(&survey.removed);
+        self.mark_removed(&exiting);
         self.note_returns(survey);
-        let removed = self.removed();
+        self.note_long_outages(survey);
         for (place, arrival) in self.arrivals().collect::<Vec<_>>() {
-            let is_over = self.is_sound(survey, place, arrival.node);
-            let mut ends = arrival.from.into_iter().chain([arrival.node]);
-            let may_start_empty = arrival.may_start_empty
-                || (ends.any(|node| self.is_leaving_in_silence(survey, node))
-                    && self.do_others_hold_everything(survey, place, arrival.node));
-            self.slot_assignments.entry(place.0).or_default().arrival =
-                (!is_over).then_some(Arrival { may_start_empty, ..arrival });
+            self.advance_move(survey, place, arrival);
         }
-        let mut loads = self.loads();
+        let (removed, mut loads) = (self.removed(), self.loads());
         let is_going = |(place, _): &(PlaceId, Arrival)| {
-            self.replicas(*place).iter().all(|node| survey.reports.contains_key(node))
+            let mut needed = self.members(*place).filter(|node| !self.must_give_up_slots(*node));
+            needed.all(|node| survey.reports.contains_key(&node))
         };
         for _ in self.arrivals().filter(is_going).count()..ARRIVALS_MAX {
-            let Some((place, arrival)) = self.next_arrival(survey, &removed, &loads) else { break };
-            self.slot(place, arrival);
+            let Some((place, first)) = self.next_move(survey, &removed, &loads) else { break };
+            self.configure(place, first);
             loads = self.loads();
         }
-        self.conclude_memberships(survey, &loads);
+        self.conclude_joins(&loads);
     }
 
     /// Returns a map with a new metadata group, which has one slot and then grows. `self` must be the
@@ -153,15 +155,33 @@ impl ClusterMap {
         }
     }
 
-    /// Notes which presumed-dead nodes have returned. Only a report with the current map's version
-    /// proves that the node was heard after it was presumed dead.
+    /// Notes which nodes have returned. For one that is presumed dead, only a report with the current
+    /// map's version proves that it was heard after it was presumed dead.
     fn note_returns(&mut self, survey: &Survey) {
         for (node, report) in &survey.reports {
-            if self.membership(*node) == Membership::PresumedDead
-                && report.map_version >= self.version
-            {
-                self.nodes[node.0 as usize].membership = Membership::Leaving;
-            }
+            let was_down = self.down.remove(node);
+            let next = match self.membership(*node) {
+                Membership::PresumedDead if report.map_version >= self.version => {
+                    Membership::Leaving
+                }
+                Membership::Member if was_down => Membership::Joining,
+                _ => continue,
+            };
+            self.nodes[node.0 as usize].membership = next;
+        }
+    }
+
+    /// Marks the nodes that a neighbour has found down for long, and that the coordinator cannot hear
+    /// either. Nodes that have been replaced already do not count towards a mass outage.
+    fn note_long_outages(&mut self, survey: &Survey) {
+        self.down = &self.down - &self.removed();
+        let is_replaced =
+            |it: &NodeId| self.down.contains(it) && self.groups_at(*it).next().is_none();
+        let in_use: BTreeSet<NodeId> = self.staying().filter(|it| !is_replaced(it)).collect();
+        let silent = &in_use & &survey.silent;
+        if silent.len() == 1 || silent.len() * MASS_OUTAGE_DIVISOR < in_use.len() {
+            let named = survey.reports.values().flat_map(|report| &report.long_down);
+            self.down.extend(named.filter(|node| silent.contains(node)));
         }
     }
 
@@ -175,14 +195,15 @@ impl ClusterMap {
 
     fn loads(&self) -> Vec<Load> {
         let mut loads = vec![Load::default(); self.nodes.len()];
-        for (slot, node) in self.places.iter().flat_map(|it| it.replicas.iter().enumerate()) {
+        let replicas = self.place_ids().map(|place| self.configuration(place).final_replicas());
+        for (slot, node) in replicas.flat_map(|replicas| replicas.into_iter().enumerate()) {
             loads[node.0 as usize].slots += 1;
             loads[node.0 as usize].leads += usize::from(slot == 0);
         }
         loads
     }
 
-    /// The node's report, if the node is up and knows the group's current replicas.
+    /// The node's report, if the node is up and knows the group's current configuration.
     fn report_on<'a>(
         &self,
         survey: &'a Survey,
@@ -199,76 +220,176 @@ impl ClusterMap {
         self.report_on(survey, place, node).is_some_and(|it| !it.unsettled.contains(&place))
     }
 
-    fn is_leaving_in_silence(&self, survey: &Survey, node: NodeId) -> bool {
-        self.membership(node).is_leaving() && !survey.reports.contains_key(&node)
+    fn are_others_sound(&self, survey: &Survey, place: PlaceId, except: Option<NodeId>) -> bool {
+        let mut others = self.replicas(place).iter().filter(|node| Some(**node) != except);
+        others.all(|node| self.is_sound(survey, place, *node))
     }
 
-    /// Whether each replica but the newcomer's holds every entry that the slot's old replica helped to
-    /// commit. Once that is true it stays true, so it does not matter how old the survey is.
-    fn do_others_hold_everything(&self, survey: &Survey, place: PlaceId, newcomer: NodeId) -> bool {
-        let others = self.replicas(place).iter().filter(|node| **node != newcomer);
-        let log_of = |node: &NodeId| self.report_on(survey, place, *node)?.logs.get(&place);
-        let Some(logs) = others.map(log_of).collect::<Option<Vec<_>>>() else { return false };
-        let needed = logs.iter().map(|log| log.fenced).max();
-        needed.is_some_and(|needed| logs.iter().all(|log| log.synced >= needed))
+    fn must_give_up_slots(&self, node: NodeId) -> bool {
+        !self.membership(node).stays() || self.down.contains(&node)
     }
 
-    fn can_lose_a_slot(&self, survey: &Survey, place: PlaceId) -> bool {
-        let is_sound = |node: &NodeId| self.is_sound(survey, place, *node);
-        self.slot_assignment(place).arrival.is_none() && self.replicas(place).iter().all(is_sound)
+    /// Whether the node's slots are to move without its help.
+    fn is_to_be_replaced(&self, survey: &Survey, node: NodeId) -> bool {
+        self.must_give_up_slots(node) && survey.silent.contains(&node)
     }
 
-    /// The slot of a node that is leaving and silent, if the group can go on without it.
-    fn silent_slot(&self, survey: &Survey, place: PlaceId) -> Option<usize> {
-        let replicas = self.replicas(place);
-        let slot = replicas.iter().position(|node| self.is_leaving_in_silence(survey, *node))?;
-        // Unless the new node may start empty, its replica may still be on the slot's previous node.
-        let is_free = (self.slot_assignment(place).arrival)
-            .is_none_or(|arrival| arrival.node == replicas[slot] && arrival.may_start_empty);
-        let is_sound =
-            |node: &NodeId| *node == replicas[slot] || self.is_sound(survey, place, *node);
-        (is_free && replicas.len() > 1 && replicas.iter().all(is_sound)).then_some(slot)
+    /// Takes a move to its next stage, or ends or cancels it, if the reports call for
+    /// that.
+    fn advance_move(&mut self, survey: &Survey, place: PlaceId, arrival: Arrival) {
+        let (current, epoch) = (self.configuration(place), self.next_epoch());
+        let cancelled = Configuration { epoch, arrival: None, ..current.clone() };
+        let Arrival { node, from, stage } = arrival;
+        let is_removed = |member| self.membership(member) == Membership::Removed;
+        let is_newcomer_sound = self.is_sound(survey, place, node);
+        let mut others = current.members().filter(|member| Some(*member) != from);
+        let next = match stage {
+            Stage::Recovering if is_newcomer_sound => {
+                Configuration { arrival: None, ..current.clone() }
+            }
+            Stage::Recovering => return,
+            _ if current.members().any(is_removed) || self.must_give_up_slots(node) => cancelled,
+            Stage::Learning if self.may_advance(survey, place, arrival) => {
+                current.at_stage(epoch, Stage::Joint)
+            }
+            Stage::Joint if self.may_advance(survey, place, arrival) => {
+                current.at_stage(epoch, Stage::Recovering)
+            }
+            // Another slot must move first.
+            _ if others.clone().any(|it| self.is_to_be_replaced(survey, it)) => cancelled,
+            // The newcomer cannot vote, so the old voters are better off without it.
+            Stage::Joint if !is_newcomer_sound && others.any(|it| survey.silent.contains(&it)) => {
+                cancelled
+            }
+            // A restarted voter would wait for the learner's answer.
+            _ if survey.silent.contains(&node) && !self.are_others_sound(survey, place, None) => {
+                cancelled
+            }
+            _ => return,
+        };
+        self.configure(place, next);
     }
 
-    fn next_arrival(
+    /// Whether the stage's barrier is committed, and either the newcomer has its copy or there is no
+    /// point in waiting for that, because the old replica is not in service.
+    fn may_advance(&self, survey: &Survey, place: PlaceId, arrival: Arrival) -> bool {
+        let is_old_replica_out = arrival.from.is_some_and(|it| self.is_to_be_replaced(survey, it))
+            && self.are_others_sound(survey, place, arrival.from)
+            && survey.reports.contains_key(&arrival.node);
+        let barrier_at = |node| self.report_on(survey, place, node)?.barriers.get(&place);
+        self.members(place).filter_map(barrier_at).any(|barrier| {
+            is_old_replica_out
+                || (barrier.is_at_newcomer && self.is_sound(survey, place, arrival.node))
+        })
+    }
+
+    fn may_begin_move(&self, survey: &Survey, place: PlaceId) -> bool {
+        self.slot_assignment(place).arrival.is_none() && self.are_others_sound(survey, place, None)
+    }
+
+    /// Chooses the next move, and returns its first configuration.
+    fn next_move(
         &self,
         survey: &Survey,
         removed: &BTreeSet<NodeId>,
         loads: &[Load],
-    ) -> Option<(PlaceId, Arrival)> {
-        let fill = |place, slot: usize| {
-            let mut others = self.replicas(place).to_vec();
-            let from = (slot < others.len()).then(|| others.remove(slot));
-            // A node that has not heard that it lost an earlier slot here would keep its old replica.
-            let up = self.staying().filter(|it| self.report_on(survey, place, *it).is_some());
-            let node = self.best_node(up, self.region_of_place(place), &others, slot, loads)?;
-            Some((place, Arrival::new(node, from)))
-        };
-        let refill = |place| {
-            let slot = self.replicas(place).iter().position(|node| removed.contains(node))?;
-            let arrival = self.slot_assignment(place).arrival;
-            let is_free = arrival.is_none_or(|it| it.node == self.replicas(place)[slot]);
-            (is_free && !self.is_beyond_repair(place, removed)).then(|| fill(place, slot))?
-        };
+    ) -> Option<(PlaceId, Configuration)> {
         let wanted = self.slots_wanted();
         let grow_or_hand_on = |place| {
             let replicas = self.replicas(place);
             let leaving = replicas.iter().position(|node| !self.membership(*node).stays());
-            fill(place, (replicas.len() < wanted).then_some(replicas.len()).or(leaving)?)
+            let slot = (replicas.len() < wanted).then_some(replicas.len()).or(leaving)?;
+            Some((place, self.move_slot(survey, place, slot, loads)?))
         };
-        let sound = || self.groups().filter(|place| self.can_lose_a_slot(survey, *place));
+        let sound = || self.groups().filter(|place| self.may_begin_move(survey, *place));
         let mut joining = self.node_ids().filter(|node| {
             self.membership(*node) == Membership::Joining && survey.reports.contains_key(node)
         });
-        (self.groups().find_map(refill))
-            .or_else(|| self.groups().find_map(|it| fill(it, self.silent_slot(survey, it)?)))
+        (self.groups().find_map(|it| Some((it, self.refill(survey, it, removed, loads)?))))
+            .or_else(|| {
+                self.groups().find_map(|it| Some((it, self.replace_silent(survey, it, loads)?)))
+            })
             .or_else(|| sound().find_map(grow_or_hand_on))
             .or_else(|| {
                 joining.find_map(|node| {
                     let known = sound().filter(|it| self.report_on(survey, *it, node).is_some());
-                    self.slot_to_take(node, known, loads)
+                    let (place, from) = self.slot_to_take(node, known, loads)?;
+                    Some((place, self.with_learner(place, node, Some(from))))
                 })
             })
+    }
+
+    /// The first slot whose node passes the test, unless another slot of the group is moving. A newcomer
+    /// that has its slot can be replaced before it has recovered.
+    fn free_slot(&self, place: PlaceId, test: impl Fn(NodeId) -> bool) -> Option<usize> {
+        let arrival = self.slot_assignment(place).arrival;
+        let is_free = |node: NodeId| arrival.is_none_or(|arrival| arrival.node == node);
+        self.replicas(place).iter().position(|node| is_free(*node) && test(*node))
+    }
+
+    /// Gives away a slot whose disk was given up by force. If its new node is replaced in turn before it
+    /// has recovered, the slot still lacks that disk.
+    fn refill(
+        &self,
+        survey: &Survey,
+        place: PlaceId,
+        removed: &BTreeSet<NodeId>,
+        loads: &[Load],
+    ) -> Option<Configuration> {
+        let is_second_try = |node| {
+            self.is_to_be_replaced(survey, node)
+                && self.configuration(place).lacks_a_removed_disk(node, removed)
+        };
+        let slot = self.free_slot(place, |node| removed.contains(&node) || is_second_try(node))?;
+        let first = self.move_slot(survey, place, slot, loads)?;
+        let mut last = first.at_stage(first.epoch, Stage::Recovering);
+        if is_second_try(self.replicas(place)[slot]) {
+            last.arrival.as_mut()?.from = self.slot_assignment(place).arrival?.from;
+        }
+        (!self.is_beyond_repair(place, removed)).then_some(last)
+    }
+
+    /// Moves a slot whose node is silent. A group of two could commit no barrier without that node, and
+    /// needs none, because each of its entries was committed by both replicas.
+    fn replace_silent(
+        &self,
+        survey: &Survey,
+        place: PlaceId,
+        loads: &[Load],
+    ) -> Option<Configuration> {
+        let replicas = self.replicas(place);
+        let slot = self.free_slot(place, |node| self.is_to_be_replaced(survey, node))?;
+        if replicas.len() == 1 || !self.are_others_sound(survey, place, Some(replicas[slot])) {
+            return None;
+        }
+        let first = self.move_slot(survey, place, slot, loads)?;
+        Some(if replicas.len() == 2 {
+            first.at_stage(first.epoch, Stage::Recovering)
+        } else {
+            first
+        })
+    }
+
+    /// Chooses a node for the slot, which may be a new one, and returns the move's first configuration.
+    fn move_slot(
+        &self,
+        survey: &Survey,
+        place: PlaceId,
+        slot: usize,
+        loads: &[Load],
+    ) -> Option<Configuration> {
+        let mut others = self.replicas(place).to_vec();
+        let from = (slot < others.len()).then(|| others.remove(slot));
+        // A node that does not know the current epoch may still have a replica from an earlier one,
+        // which would not recover before it took part.
+        let up = self.staying().filter(|it| self.report_on(survey, place, *it).is_some());
+        let node = self.best_node(up, self.region_of_place(place), &others, slot, loads)?;
+        Some(self.with_learner(place, node, from))
+    }
+
+    fn with_learner(&self, place: PlaceId, node: NodeId, from: Option<NodeId>) -> Configuration {
+        let arrival = Some(Arrival { node, from, stage: Stage::Learning });
+        Configuration { epoch: self.next_epoch(), arrival, ..self.configuration(place) }
     }
 
     fn best_node(
@@ -287,14 +408,15 @@ impl ClusterMap {
         })
     }
 
-    /// Chooses a slot for a joining node to take. Each such move makes the loads more even, or spreads
-    /// the metadata group over more regions, so the moves come to an end.
+    /// Chooses a slot for a joining node to take, and returns its group and its present node. Each such
+    /// move makes the loads more even, or spreads the metadata group over more regions, so the moves
+    /// come to an end.
     fn slot_to_take(
         &self,
         node: NodeId,
         among: impl Iterator<Item = PlaceId>,
         loads: &[Load],
-    ) -> Option<(PlaceId, Arrival)> {
+    ) -> Option<(PlaceId, NodeId)> {
         let own = loads[node.0 as usize];
         let is_near =
             |it| it == METADATA_GROUP || self.region_of_place(it) == self.region_of_node(node);
@@ -315,7 +437,7 @@ impl ClusterMap {
             let rank = (if slot == 0 { theirs.leads } else { 0 }, theirs.slots, Reverse(place));
             (is_fair && is_as_safe).then_some((rank, place, from))
         });
-        ranked.max().map(|(_, place, from)| (place, Arrival::new(node, Some(from))))
+        ranked.max().map(|(_, place, from)| (place, from))
     }
 
     /// Whether the node is leaving and has no replicas left. Such a node is never given a slot again.
@@ -335,19 +457,31 @@ impl ClusterMap {
         report.is_some_and(|it| it.has_salvage || it.map_version < self.directory_version)
     }
 
-    fn conclude_memberships(&mut self, survey: &Survey, loads: &[Load]) {
+    /// The drained nodes that can be removed. This map must first have reached a node that stays outside
+    /// the metadata group, or else every node that is up. If that group were lost just after a node had
+    /// exited, and nobody knew that it was drained, the others would wait for it to found a new group.
+    fn nodes_that_may_exit(&self, survey: &Survey) -> BTreeSet<NodeId> {
+        let has_map =
+            |node| survey.reports.get(&node).is_some_and(|it| it.map_version >= self.version);
+        let mut awaited = self.node_ids().filter(|it| self.membership(*it) != Membership::Removed);
+        let is_known =
+            self.staying().any(|it| has_map(it) && !self.metadata_replicas.contains(&it))
+                || awaited.all(|node| has_map(node) || survey.silent.contains(&node));
+        let may_exit =
+            |node: &NodeId| self.is_drained(*node) && !self.may_have_salvage(survey, *node);
+        self.node_ids().filter(|node| is_known && may_exit(node)).collect()
+    }
+
+    fn conclude_joins(&mut self, loads: &[Load]) {
         let is_growing = self.groups().any(|it| self.replicas(it).len() < self.slots_wanted());
         for node in self.node_ids() {
-            let has_its_share =
-                || !is_growing && self.slot_to_take(node, self.groups(), loads).is_none();
-            let next = match self.membership(node) {
-                Membership::Joining if self.is_still(node) && has_its_share() => Membership::Member,
-                _ if self.is_drained(node) && !self.may_have_salvage(survey, node) => {
-                    Membership::Removed
-                }
-                unchanged => unchanged,
-            };
-            self.nodes[node.0 as usize].membership = next;
+            if self.membership(node) == Membership::Joining
+                && !is_growing
+                && self.is_still(node)
+                && self.slot_to_take(node, self.groups(), loads).is_none()
+            {
+                self.nodes[node.0 as usize].membership = Membership::Member;
+            }
         }
     }
 }
@@ -357,8 +491,8 @@ mod tests {
     use super::*;
     use crate::{Edit, NodeEntry};
 
-    #[test]
-    fn a_node_that_answers_is_removed_only_once_it_has_reported_the_launches_of_lost_places() {
+    /// Nine nodes and two places. The metadata group is on n0, n3 and n6, and n8 has no replicas.
+    fn nine_nodes() -> ClusterMap {
         let entry = |number| NodeEntry {
             name: format!("n{number}"),
             host: format!("host-{number}"),
@@ -367,20 +501,41 @@ mod tests {
             membership: Membership::Member,
             region: None,
         };
-        // This node has no replicas, so nothing else holds up its removal.
-        let node = NodeId(8);
-        let mut map = ClusterMap::new((0..9).map(entry).collect(), 2, 1);
+        ClusterMap::new((0..9).map(entry).collect(), 2, 1)
+    }
+
+    #[test]
+    fn a_node_that_answers_is_removed_only_once_it_has_reported_the_launches_of_lost_places() {
+        let (node, mut map) = (NodeId(8), nine_nodes());
         for edit in [Edit::DrainNode(node), Edit::DeclareLost(PlaceId(0))] {
             map = map.edited(&edit).unwrap().unwrap();
         }
         let is_removed = |map_version, has_salvage| {
             let report = Report { map_version, has_salvage, ..Report::default() };
-            let mut next = map.clone();
-            next.arrange(&Survey { reports: [(node, report)].into(), ..Survey::default() });
+            let (mut next, silent) = (map.clone(), (0..8).map(NodeId).collect());
+            next.arrange(&Survey { reports: [(node, report)].into(), silent, ..Survey::default() });
             next.membership(node) == Membership::Removed
         };
         assert!(!is_removed(map.version, true));
         assert!(!is_removed(map.version - 1, false));
         assert!(is_removed(map.version, false));
+    }
+
+    #[test]
+    fn a_drained_node_is_removed_only_once_that_is_known_outside_the_metadata_group() {
+        let map = nine_nodes().edited(&Edit::DrainNode(NodeId(8))).unwrap().unwrap();
+        let is_removed = |informed: &[u32]| {
+            let map_version = |node: NodeId| map.version - u64::from(!informed.contains(&node.0));
+            let report =
+                |node| (node, Report { map_version: map_version(node), ..Report::default() });
+            let mut next = map.clone();
+            next.arrange(&Survey {
+                reports: map.node_ids().map(report).collect(),
+                ..Survey::default()
+            });
+            next.membership(NodeId(8)) == Membership::Removed
+        };
+        assert!(!is_removed(&[0, 3, 6, 8]));
+        assert!(is_removed(&[0, 1]));
     }
 }

@@ -5,6 +5,7 @@
 
 mod access;
 mod arrange;
+mod configuration;
 mod edit;
 mod ids;
 mod regions;
@@ -17,10 +18,11 @@ use serde::{Deserialize, Serialize};
 use waypoint_place::{Directory, Era, Listing, Name, PlaceId, Standing};
 
 pub use access::{Access, AccessEdit, AccessError, Grant, Owner, TokenHash};
-pub use arrange::{LogEnds, Report, Survey};
+pub use arrange::{Barrier, Report, Survey};
+pub use configuration::{Arrival, Configuration, Stage};
 pub use edit::{Edit, EditError};
 pub use ids::{Incarnation, NodeId, Position};
-pub use slots::{Arrival, SlotAssignment};
+pub use slots::SlotAssignment;
 
 /// Two processes, whether nodes or clients, talk only if they have the same version. It changes whenever
 /// the map, packets, frames or the code in them do. It is the first byte of an encoded packet.
@@ -68,6 +70,10 @@ pub struct ClusterMap {
     /// cluster was created has no entry.
     #[serde(default, rename = "seatings")]
     pub slot_assignments: BTreeMap<u32, SlotAssignment>,
+    /// The nodes that have been down for so long that their replicas are rebuilt elsewhere. They remain
+    /// in the cluster, and one that returns joins it again.
+    #[serde(default)]
+    pub down: BTreeSet<NodeId>,
 }
 
 /// A retiring place that is empty, and is handing over to its successor.
@@ -171,6 +177,7 @@ impl ClusterMap {
             loss_recovery,
             added_tables: Vec::new(),
             slot_assignments: BTreeMap::new(),
+            down: BTreeSet::new(),
         }
     }
 
@@ -187,10 +194,9 @@ impl ClusterMap {
         let handover =
             self.handover.iter().flat_map(|handover| [handover.place, handover.successor]);
         let mut places = self.place_ids().map(|place| directory.resolve(place)).chain(handover);
-        let mut nodes =
-            self.places.iter().flat_map(|place| &place.replicas).chain(&self.metadata_replicas);
+        let mut nodes = self.groups().flat_map(|place| self.members(place));
         places.all(|place| self.standing(place).is_some())
-            && nodes.all(|node| self.node(*node).is_some())
+            && nodes.all(|node| self.node(node).is_some())
     }
 
     pub fn standing(&self, place: PlaceId) -> Option<Standing> {
@@ -201,13 +207,13 @@ impl ClusterMap {
     pub fn groups_at(&self, node: NodeId) -> impl Iterator<Item = PlaceId> {
         self.place_ids()
             .chain([METADATA_GROUP])
-            .filter(move |place| self.replicas(*place).contains(&node))
+            .filter(move |place| self.members(*place).any(|member| member == node))
     }
 
     /// The nodes that share a group with this one.
     pub fn neighbours_of(&self, node: NodeId) -> BTreeSet<NodeId> {
-        let replicas = self.groups_at(node).flat_map(|place| self.replicas(place));
-        replicas.copied().filter(|other| *other != node).collect()
+        let members = self.groups_at(node).flat_map(|place| self.members(place));
+        members.filter(|other| *other != node).collect()
     }
 
     /// How many places each node is the first replica of.
@@ -258,7 +264,7 @@ impl ClusterMap {
         (0..self.places.len() as u32).map(PlaceId)
     }
 
-    /// Empty for a place that is not in the map.
+    /// The nodes that hold the group's slots. Empty for a place that is not in the map.
     pub fn replicas(&self, place: PlaceId) -> &[NodeId] {
         if place == METADATA_GROUP {
             return &self.metadata_replicas;

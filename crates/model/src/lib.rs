@@ -1,9 +1,9 @@
-//! Model checking of the two protocols that Waypoint's guarantees depend on.
+//! Model checking of the protocols that Waypoint's guarantees depend on.
 //!
 //! The simulator runs the real code through a sample of long histories. These models run an
 //! abstraction through *all* the short ones. [`handoff`] models agents that move between places.
 //! [`recovery`] runs the node's real `Recovery` type inside a minimal Raft whose disks can lose
-//! data.
+//! data, and whose replicas move through the map's real `Configuration` type.
 //!
 //! Liveness ("the protocol can always finish") is checked as an invariant: from each reachable
 //! state, a fixed script without faults must reach the end. That needs no assumption about

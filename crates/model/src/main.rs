@@ -23,6 +23,15 @@ enum Protocol {
     Handoff(handoff::Handoff),
     #[command(alias = "rejoin")]
     Recovery(recovery::RecoveryModel),
+    /// Takes random walks through the model of recovery, on one thread, instead of visiting every state.
+    Walk {
+        walks: u64,
+        /// The seed of the first walk.
+        #[arg(long, default_value_t = 0)]
+        from: u64,
+        #[command(flatten)]
+        model: recovery::RecoveryModel,
+    },
 }
 
 fn main() -> ExitCode {
@@ -30,6 +39,7 @@ fn main() -> ExitCode {
     let report = match protocol {
         Protocol::Handoff(model) => check(model, threads),
         Protocol::Recovery(model) => check(model, threads),
+        Protocol::Walk { walks, from, model } => model.walk(from..from.saturating_add(walks)),
     };
     println!("{} states in {:.1} s", report.states, began.elapsed().as_secs_f64());
     let Some(violation) = report.violation else { return ExitCode::SUCCESS };

@@ -8,14 +8,32 @@ const HANDOFF: Handoff = Handoff { places: 2, agents: 2, hops: 2, drafts: 1, fla
 
 const PROMPT: RecoveryModel = RecoveryModel {
     terms: 2,
+    campaigns: None,
     writes: 0,
     crashes: 0,
     bad_disks: 1,
     rollbacks: false,
     delayed: 0,
+    epochs: 0,
+    setbacks: false,
     flaw: None,
 };
 const DELAYED: RecoveryModel = RecoveryModel { terms: 1, delayed: 1, ..PROMPT };
+/// One whole move.
+const MOVE: RecoveryModel = RecoveryModel { epochs: 3, campaigns: Some(0), bad_disks: 0, ..PROMPT };
+/// Bounds for random walks.
+const WIDE: RecoveryModel = RecoveryModel {
+    terms: 6,
+    campaigns: None,
+    writes: 3,
+    crashes: 4,
+    bad_disks: 4,
+    rollbacks: true,
+    delayed: 1,
+    epochs: 9,
+    setbacks: true,
+    flaw: None,
+};
 
 #[track_caller]
 fn require_sound(report: Report) {
@@ -76,5 +94,29 @@ fn each_flaw_in_the_recovery_rule_is_found() {
     ] {
         let report = check(RecoveryModel { flaw: Some(flaw), ..bounds }, 1);
         assert_eq!(broken(report), Some(property), "{flaw:?}");
+    }
+}
+
+#[test]
+fn moving_a_replica_is_sound() {
+    require_sound(check(MOVE, 1));
+    require_sound(check(RecoveryModel { epochs: 1, bad_disks: 1, rollbacks: true, ..MOVE }, 1));
+    require_sound(WIDE.walk(0..500));
+}
+
+/// The test beside the model has one more flaw, which no short walk finds.
+#[test]
+fn each_flaw_in_moving_a_replica_is_found() {
+    use recovery::Flaw::*;
+    for flaw in [
+        NoBarrier,
+        OldQuorumOnly,
+        RaftAcrossEpochs,
+        AnswerAcrossEpochs,
+        LearnerSetsTheTarget,
+        NewcomerNeverCampaigns,
+    ] {
+        let report = RecoveryModel { flaw: Some(flaw), ..WIDE }.walk(0..10_000);
+        assert!(report.violation.is_some(), "{flaw:?}");
     }
 }

@@ -98,10 +98,6 @@ fn visit_strings(packet: &mut Packet, mut visit: impl FnMut(&mut Bytes)) {
             Item::Command { command: Command::Launch(launch), .. } => {
                 visit(&mut launch.arguments);
             }
-            Item::Replica(moved) => {
-                moved.stored.checkpoint.iter_mut().for_each(|it| visit(&mut it.data));
-                moved.stored.entries.iter_mut().for_each(|entry| visit(&mut entry.data));
-            }
             Item::Module(bytes) => visit(bytes),
             _ => {}
         }

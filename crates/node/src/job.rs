@@ -11,7 +11,7 @@ use waypoint_map::NodeId;
 use waypoint_place::{Fault, LaunchKey, State, Step, Stepped};
 
 use crate::disk::GroupId;
-use crate::packet::{Incarnation, MovedReplica, Snapshot};
+use crate::packet::{Incarnation, Snapshot};
 use crate::recovery::Position;
 use crate::request_id::RequestId;
 
@@ -23,26 +23,13 @@ pub enum Work {
     Step(GroupId, Box<Step>),
     Encode { group: GroupId, purpose: Purpose, position: Position, state: Box<State> },
     Decode { group: GroupId, origin: Origin, snapshot: Snapshot },
-    Pack { moved: Box<MovedReplica>, state: Box<State> },
-    Unpack(Box<MovedReplica>),
     Link { hash: ProgramHash, modules: Vec<Module>, request: Option<RequestId> },
 }
 
 pub enum Done {
     Stepped(GroupId, Box<Stepped>),
-    Encoded {
-        group: GroupId,
-        purpose: Purpose,
-        snapshot: Snapshot,
-    },
-    Decoded {
-        group: GroupId,
-        origin: Origin,
-        decoded: Option<Box<Decoded>>,
-    },
-    Packed(Box<MovedReplica>),
-    /// A received replica, with the decoded state of its checkpoint if it has a readable one.
-    Unpacked(Box<MovedReplica>, Option<Box<State>>),
+    Encoded { group: GroupId, purpose: Purpose, snapshot: Snapshot },
+    Decoded { group: GroupId, origin: Origin, decoded: Option<Box<Decoded>> },
     Linked(Linked),
 }
 
@@ -57,6 +44,7 @@ pub enum Purpose {
 pub struct Origin {
     pub node: NodeId,
     pub incarnation: Option<Incarnation>,
+    pub epoch: u64,
     pub term: u64,
 }
 
@@ -89,17 +77,6 @@ impl Job {
                     Box::new(Decoded { position, data, programs: state.programs(), state })
                 });
                 Done::Decoded { group, origin, decoded }
-            }
-            Work::Pack { mut moved, state } => {
-                if let Some(checkpoint) = &mut moved.stored.checkpoint {
-                    checkpoint.data = state.encode().into();
-                }
-                Done::Packed(moved)
-            }
-            Work::Unpack(moved) => {
-                let checkpoint = moved.stored.checkpoint.as_ref();
-                let state = checkpoint.and_then(|it| State::decode(&it.data).ok());
-                Done::Unpacked(moved, state.map(Box::new))
             }
             Work::Link { hash, modules, request } => {
                 let program = Program::link(&modules).map(Arc::new);
@@ -134,8 +111,6 @@ impl fmt::Debug for Job {
             Work::Step(group, _) => write!(formatter, "Step({group:?})"),
             Work::Encode { group, .. } => write!(formatter, "Encode({group:?})"),
             Work::Decode { group, .. } => write!(formatter, "Decode({group:?})"),
-            Work::Pack { moved, .. } => write!(formatter, "Pack({:?})", moved.group),
-            Work::Unpack(moved) => write!(formatter, "Unpack({:?})", moved.group),
             Work::Link { hash, .. } => write!(formatter, "Link({hash:?})"),
         }
     }
@@ -147,8 +122,6 @@ impl fmt::Debug for JobDone {
             Done::Stepped(group, _) => write!(formatter, "Stepped({group:?})"),
             Done::Encoded { group, .. } => write!(formatter, "Encoded({group:?})"),
             Done::Decoded { group, .. } => write!(formatter, "Decoded({group:?})"),
-            Done::Packed(moved) => write!(formatter, "Packed({:?})", moved.group),
-            Done::Unpacked(moved, _) => write!(formatter, "Unpacked({:?})", moved.group),
             Done::Linked(linked) => write!(formatter, "Linked({:?})", linked.hash),
         }
     }

@@ -19,7 +19,7 @@
 //! | `scheduler` | which replicas run, and on which thread |
 //! | `recovery` | when a replica whose disk may have lost data can take part again |
 //! | `net` | which neighbours are alive, which node leads each place, and how items get there |
-//! | `replica_sender` | when a snapshot or a moving replica is sent, and whether it was lost |
+//! | `replica_sender` | when a snapshot is sent, and whether it was lost |
 //! | `writer` | what waits for the disk |
 //! | `disk_watch` | whether the disk has hung |
 //! | `code` | which programs the node holds, and how it gets those that it lacks |

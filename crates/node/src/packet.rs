@@ -8,7 +8,7 @@ use waypoint_map::{NodeId, Report};
 use waypoint_place::{Body, Command, Hint, Message, Moment, PlaceId, Reply, Timestamp};
 
 use crate::balance::LoadReport;
-use crate::disk::{Entry, GroupId, StoredGroup};
+use crate::disk::{Entry, GroupId};
 use crate::metrics::{NodeMetrics, Status};
 use crate::recovery::{Answer, Position};
 use crate::request_id::RequestId;
@@ -141,6 +141,8 @@ pub struct Call {
 pub enum Item {
     Raft {
         group: GroupId,
+        /// The epoch in which the message was made. A replica in any other ignores it.
+        epoch: u64,
         term: u64,
         message: RaftMessage,
         /// The place's steady clock, if the sender knows it.
@@ -192,19 +194,15 @@ pub enum Item {
     WantMap,
     Map(Bytes),
 
-    /// The new node of a replica slot asks the old node for its replica.
-    WantReplica {
-        group: GroupId,
-        epoch: u64,
-    },
-    Replica(Box<MovedReplica>),
-    /// Follows a snapshot or a moving replica in the bulk lane. See `replica_sender`.
+    /// Follows a snapshot in the bulk lane. See `replica_sender`.
     WantReceipt {
         group: GroupId,
         number: u64,
     },
     /// The transfer with this number has been handled, or will never arrive.
     Receipt(u64),
+    /// Asks the coordinator to survey the nodes, because one has been down for long or has returned.
+    WantSurvey,
     WantReport,
     Report(Report),
     /// The only answer that a removed node gets.
@@ -279,15 +277,6 @@ pub enum RaftMessage {
 pub struct Snapshot {
     pub position: Position,
     pub data: Bytes,
-    pub programs: Vec<ProgramHash>,
-}
-
-/// Everything that a replica had stored when its slot moved to another node.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct MovedReplica {
-    pub group: GroupId,
-    pub epoch: u64,
-    pub stored: StoredGroup,
     pub programs: Vec<ProgramHash>,
 }
 
@@ -399,7 +388,7 @@ impl Item {
         match self {
             // Appends of all sizes share a lane, because one that overtook another would be rejected.
             Item::Raft { message: RaftMessage::Append { .. }, .. } => Lane::Normal,
-            Item::Raft { message: RaftMessage::Snapshot(_), .. } | Item::Replica(_) => Lane::Bulk,
+            Item::Raft { message: RaftMessage::Snapshot(_), .. } => Lane::Bulk,
             Item::WantReceipt { .. } => Lane::Bulk,
             Item::Place { message, .. } => match message.body {
                 Body::Offer { .. } | Body::Probe { .. } => by_size(message.cargo_bytes()),

@@ -84,6 +84,11 @@ impl Recovery {
         others.highest(|answer| answer.position)
     }
 
+    /// Whether any peer has reported that its log has entries.
+    pub fn has_heard_of_entries(&self) -> bool {
+        self.peers.values().filter_map(|heard| heard.answer()).any(|it| it.position.index > 0)
+    }
+
     /// Continues without the peer's answer, which is safe only if no other disk of the group is bad.
     /// Returns the same as [`Recovery::handle_answer`].
     #[must_use]

@@ -1,4 +1,4 @@
-//! Sends a place's whole state to another node: a snapshot, or a replica that is moving there.
+//! Sends snapshots, each of which is a place's whole state, to other nodes.
 //!
 //! Such a transfer may take a millisecond or many minutes, so no timeout can tell whether it was lost.
 //! Instead, the sender keeps asking for a receipt, in the same ordered lane as the transfer. When the
@@ -13,11 +13,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use waypoint_map::NodeId;
 use waypoint_place::Moment;
 
-use crate::disk::{GroupId, WriteNumber};
+use crate::disk::GroupId;
 use crate::net::Peers;
 use crate::packet::Item;
 use crate::settings::Settings;
-use crate::writer::Writer;
 
 #[derive(Default)]
 pub struct ReplicaSender {
@@ -32,17 +31,15 @@ struct Transfer {
     group: GroupId,
     to: NodeId,
     bytes: usize,
-    /// The transfer must not be sent before this batch is synced.
-    after: WriteNumber,
     /// `None` once it has been sent.
     item: Option<Item>,
 }
 
 impl ReplicaSender {
-    pub fn send(&mut self, group: GroupId, to: NodeId, after: WriteNumber, item: Item) {
+    pub fn send(&mut self, group: GroupId, to: NodeId, item: Item) {
         let (number, bytes) = (self.next_number, item.size_bytes());
         self.next_number += 1;
-        self.transfers.push(Transfer { number, group, to, bytes, after, item: Some(item) });
+        self.transfers.push(Transfer { number, group, to, bytes, item: Some(item) });
     }
 
     /// While this is true, another copy must not be sent.
@@ -71,21 +68,15 @@ impl ReplicaSender {
     }
 
     /// Sends the transfers whose turn has come, and asks for receipts when that is due.
-    pub fn advance(
-        &mut self,
-        now: Moment,
-        settings: &Settings,
-        writer: &Writer,
-        peers: &mut Peers,
-    ) {
+    pub fn advance(&mut self, now: Moment, settings: &Settings, peers: &mut Peers) {
         let is_time_to_ask = self.ask_at <= now;
         if is_time_to_ask {
             self.ask_at = now + settings.ask_again_after;
         }
         let mut bytes_ahead: BTreeMap<NodeId, usize> = BTreeMap::new();
-        for Transfer { number, group, to, bytes, after, item } in &mut self.transfers {
+        for Transfer { number, group, to, bytes, item } in &mut self.transfers {
             let ahead = bytes_ahead.entry(*to).or_default();
-            let may_leave = *ahead < settings.peer_flight_bytes_max && writer.is_synced(*after);
+            let may_leave = *ahead < settings.peer_flight_bytes_max;
             *ahead += *bytes;
             if let Some(item) = item.take_if(|_| may_leave) {
                 peers.send(*to, item);

@@ -37,7 +37,7 @@ pub struct Settings {
     pub presumed_dead_after: Duration,
     /// How long a node may be down before its replicas are rebuilt on other nodes.
     pub replace_after: Duration,
-    /// How often a silent neighbour is sent the cluster map.
+    /// How often a silent neighbour is sent the cluster map, and the coordinator is told of a long outage.
     pub introduction_interval: Duration,
     /// A place's replicas are asked who leads it no more often than this.
     pub search_interval: Duration,
@@ -49,8 +49,7 @@ pub struct Settings {
     pub append_bytes_max: usize,
     /// No append goes to a follower that has this many bytes of one group unacknowledged.
     pub group_flight_bytes_max: usize,
-    /// The same limit for all the groups that one peer follows. It applies separately to snapshots and
-    /// moving replicas.
+    /// The same limit for all the groups that one peer follows. It applies separately to snapshots.
     pub peer_flight_bytes_max: usize,
     /// Anything larger goes by the bulk lane.
     pub bulk_bytes_min: usize,

@@ -37,6 +37,9 @@ pub struct Features {
     /// Several operators add and remove nodes, and add, retire and lose places, all at once.
     #[arg(long)]
     pub overlapping_commands: bool,
+    /// Nodes that stay down for a few seconds are replaced, and come back with any disk.
+    #[arg(long, conflicts_with_all = ["timed", "lasting_cuts"])]
+    pub replacements: bool,
     /// Nodes are also stopped on purpose.
     #[arg(long)]
     pub planned_stops: bool,
@@ -120,6 +123,9 @@ impl Features {
         }
         if self.overlapping_commands {
             scenario.add_overlapping_commands(random);
+        }
+        if self.replacements {
+            scenario.add_replacements(random);
         }
         if self.hung_disks {
             scenario.add_hung_disks(random);

@@ -37,6 +37,8 @@ mod random;
 #[cfg(test)]
 mod regressions;
 #[cfg(test)]
+mod replacement;
+#[cfg(test)]
 mod replication;
 mod scenario;
 mod sim;

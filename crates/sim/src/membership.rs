@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join;
-use waypoint_node::{ClusterMap, Edit, EditError, METADATA_GROUP, Membership, NodeId, Stored};
+use waypoint_node::{
+    ClusterMap, Edit, EditError, METADATA_GROUP, Membership, NodeId, Settings, Stored,
+};
 use waypoint_place::{Command, PlaceId, Reply, Standing};
 
 use crate::Detail;
@@ -25,8 +27,16 @@ const N2: NodeId = NodeId(2);
 const PLACE: PlaceId = PlaceId(0);
 
 fn run(nodes: u32, script: impl AsyncFnOnce(&Sim, &mut Client<'_>) -> Checked) {
+    run_with(Settings::default(), nodes, script);
+}
+
+pub fn run_with(
+    settings: Settings,
+    nodes: u32,
+    script: impl AsyncFnOnce(&Sim, &mut Client<'_>) -> Checked,
+) {
     let map = ClusterMap::new((0..nodes).map(node_entry).collect(), 2 * nodes, ROOMY);
-    let scenario = Scenario { map: Arc::new(map), ..Scenario::calm(nodes) };
+    let scenario = Scenario { map: Arc::new(map), settings, ..Scenario::calm(nodes) };
     let sim = &Sim::of(scenario, Random::new(0), Detail::Nothing);
     let told = sim.drive(async {
         sim.nodes().into_iter().try_for_each(|node| sim.world().start(node))?;
@@ -37,7 +47,7 @@ fn run(nodes: u32, script: impl AsyncFnOnce(&Sim, &mut Client<'_>) -> Checked) {
 }
 
 /// Each session has a higher number than the last, unless the place has lost a write.
-async fn open_session(client: &mut Client<'_>, place: PlaceId) -> u64 {
+pub async fn open_session(client: &mut Client<'_>, place: PlaceId) -> u64 {
     match client.command(place, Command::OpenSession).await {
         Reply::Session(session) => session.0,
         reply => panic!("a session was answered with {reply:?}"),
@@ -58,7 +68,7 @@ async fn wait_until_removed(sim: &Sim, client: &mut Client<'_>, nodes: &[NodeId]
 }
 
 /// Commits a write that only n0 and n1 have. Then n0 stops, and n1 restarts from the given disk.
-async fn leave_a_write_on_n0_alone(sim: &Sim, disk: Stored) -> Result<u64, String> {
+pub async fn leave_a_write_on_n0_alone(sim: &Sim, disk: Stored) -> Result<u64, String> {
     sim.world().stop(N2, Stop::PowerLost)?;
     let session = open_session(&mut Client::new(sim), PLACE).await;
     [N0, N1].into_iter().try_for_each(|node| sim.world().stop(node, Stop::PowerLost))?;
@@ -103,6 +113,28 @@ fn a_node_that_dies_while_it_leaves_is_replaced_from_the_other_replicas() {
             wait_until_removed(sim, client, &[N0]).await;
             Ok(())
         });
+    }
+}
+
+/// The survivors get no help: the failed node stays down, and nobody removes it.
+#[test]
+fn a_place_survives_the_failure_of_any_one_node_at_any_moment_of_a_move() {
+    for victim in (0..4).map(NodeId) {
+        for delay in (0..1000).step_by(45).map(Duration::from_millis) {
+            run(4, async |sim, client| {
+                let session = open_session(client, PLACE).await;
+                client.edit_map(Edit::DrainNode(N0)).await?;
+                sim.sleep(delay).await;
+                sim.world().stop(victim, Stop::PowerLost)?;
+                sim.sleep(3 * SECOND).await;
+                for place in sim.map().place_ids() {
+                    let opened = sim.at_most(20 * SECOND, open_session(client, place)).await;
+                    require!(opened.is_some(), "{place:?} stalled without {victim}, at {delay:?}");
+                }
+                require!(open_session(client, PLACE).await > session + 1, "a write was lost");
+                Ok(())
+            });
+        }
     }
 }
 

@@ -145,6 +145,30 @@ fn a_snapshot_crosses_a_slow_link_once() {
 }
 
 #[test]
+fn a_place_keeps_three_copies_in_service_while_a_replica_crosses_a_slow_link() {
+    run(1, async |sim| {
+        fill(sim, PLACE, 24).await?;
+        let applied_at =
+            |node| sim.world().host(node).node()?.with_replica(PLACE, |index, _| index);
+        sim.world().network.bytes_per_second = SLOW_BYTES_PER_SECOND;
+        let (began, before, newcomer) = (sim.now(), megabytes_sent(sim), add_node(sim).await?);
+        sim.ask(LEADER, Request::EditMap(Edit::DrainNode(FOLLOWERS[1])), 5 * SECOND).await;
+        while sim.map().needs_arranging() {
+            require!(sim.now() < began + 25 * SECOND, "the move is too slow");
+            ask(sim, PLACE, Command::OpenSession).await?;
+            let written = applied_at(LEADER);
+            sim.sleep(SECOND).await;
+            let voters = sim.map().replicas(PLACE).to_vec();
+            require!(voters.iter().all(|it| applied_at(*it) >= written), "one of {voters:?} lags");
+        }
+        let sent = megabytes_sent(sim) - before;
+        require!(sim.map().replicas(PLACE).contains(&newcomer), "the replica did not move");
+        require!((24..=25).contains(&sent), "{sent} MB were sent for a place of 24 MB");
+        Ok(())
+    });
+}
+
+#[test]
 fn a_replica_that_is_lost_on_its_way_to_a_new_node_is_sent_again_soon() {
     run(2, async |sim| {
         for place in sim.places() {

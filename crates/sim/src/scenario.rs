@@ -118,7 +118,7 @@ impl Scenario {
     /// Adds hung disks. Failover has a time limit only with the default settings and no other
     /// faults.
     pub fn add_hung_disks(&mut self, random: &mut Random) {
-        let is_steady = self.member_changes == 0
+        let is_steady = !self.moves_replicas()
             && self.retiring.is_empty()
             && self.planned_stops_seed.is_none()
             && self.lasting_cuts_seed.is_none();
@@ -131,15 +131,31 @@ impl Scenario {
         }
     }
 
-    /// Adds concurrent operators, and enough nodes that several can leave.
-    pub fn add_overlapping_commands(&mut self, random: &mut Random) {
-        self.overlapping_operators = random.number(2..=4);
-        self.member_changes = random.number(1..=3);
+    pub fn moves_replicas(&self) -> bool {
+        self.member_changes > 0 || self.settings.replace_after < Settings::default().replace_after
+    }
+
+    /// Replaces nodes so soon that many of the ordinary faults cause a replacement too.
+    pub fn add_replacements(&mut self, random: &mut Random) {
+        self.add_spare_nodes(random);
+        self.settings.replace_after = random.millis(100..=3000) / self.haste;
+        self.faults.extend(faults::LONG_OUTAGES.repeat(self.faults.len().div_ceil(3)));
+        self.saboteurs = self.saboteurs.max(1);
+    }
+
+    fn add_spare_nodes(&mut self, random: &mut Random) {
         if self.map.region_of_node(NodeId(0)).is_none() {
             let nodes = (0..random.number(4..=7) as u32).map(node_entry).collect();
             let places = self.map.places.len() as u32;
             self.replace_map(ClusterMap::new(nodes, places, self.map.initial_capacity));
         }
+    }
+
+    /// Adds concurrent operators, and enough nodes that several can leave.
+    pub fn add_overlapping_commands(&mut self, random: &mut Random) {
+        self.overlapping_operators = random.number(2..=4);
+        self.member_changes = random.number(1..=3);
+        self.add_spare_nodes(random);
         match random.below(3) {
             0 if self.retiring.is_empty() => self.add_retirements(random),
             1 if self.retiring.is_empty() => self.add_losses(random),

@@ -58,6 +58,15 @@ fn nodes_that_come_and_go_break_no_promise() {
 }
 
 #[test]
+fn nodes_that_are_replaced_and_come_back_break_no_promise() {
+    let paths = [
+        "replacement: a node that stayed down was replaced",
+        "replacement: a node came back with a bad disk",
+    ];
+    check(&[(0..15, "--replacements"), (15..20, "--replacements --overlapping-commands")], &paths);
+}
+
+#[test]
 fn overlapping_commands_break_no_promise() {
     let paths = [
         "operators: two nodes of one group removed at once",

@@ -190,6 +190,37 @@ fn two_nodes_that_are_paused_while_they_are_removed_lose_nothing() {
 }
 
 #[test]
+fn a_node_that_stays_down_is_replaced_without_an_operator_and_can_come_back() {
+    let mut cluster = Cluster::stopped(5, 10);
+    std::fs::write(cluster.directory().join("waypoint.toml"), "replace_after = '2s'").unwrap();
+    cluster.start_nodes(0..5);
+    wait_until("all have recovered", || is_settled(&cluster.status()));
+    cluster.launch(TOUR, "tour", &launches(AGENTS, "depot-0"));
+    let replicas_at_n0 = |status: &Value| {
+        let slots = list(status, "places").iter().flat_map(|place| list(place, "replicas"));
+        slots.filter(|node| *node == "n0").count()
+    };
+
+    cluster.kill_nodes([0]);
+    wait_until("its replicas have been rebuilt", || {
+        let status = cluster.status();
+        let others = &list(&status, "nodes")[1..];
+        replicas_at_n0(&status) == 0 && others.iter().all(|node| node["recovering"] == 0)
+    });
+    // Before the replacement, this would have stalled the places that n1 shared with n0.
+    cluster.kill_nodes([1]);
+    std::fs::remove_dir_all(cluster.directory().join("n1")).unwrap();
+    cluster.start_nodes([1]);
+    wait_until("n1 has recovered", || list(&cluster.status(), "nodes")[1]["recovering"] == 0);
+    cluster.wait_until_serving();
+
+    cluster.start_nodes([0]);
+    wait_until("it has its share again", || replicas_at_n0(&cluster.status()) >= 5);
+    cluster.run(&["status", "--wait-healthy"], "").succeeds();
+    finish_touring(&cluster, &["n0", "n1", "n2", "n3", "n4"]);
+}
+
+#[test]
 fn a_place_that_is_added_while_a_node_is_down_serves_at_once() {
     let mut cluster = Cluster::start(3, 2);
     wait_until("all have recovered", || is_settled(&cluster.status()));

@@ -1,15 +1,18 @@
-//! One replica of a bare Raft. It consults `Recovery` at the points where the node's `Group` does.
+//! One replica of a bare Raft. It consults `Recovery` and `Configuration` at the points where the
+//! node's replica does.
 
-use waypoint_node::NodeId;
+use waypoint_map::{Configuration, NodeId};
 use waypoint_node::recovery::{Answer, Position, Recovery};
 
-use super::Flaw;
+use super::{Flaw, NODES_MAX};
 
 /// The term of each entry. With one leader a term, that and its index identify it.
 pub type Log = Vec<u8>;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Disk {
+    /// The epoch of the newest map that the node has stored.
+    pub epoch: u8,
     pub term: u8,
     pub vote: Option<u8>,
     pub log: Log,
@@ -63,6 +66,50 @@ pub struct Replica {
     unsynced: usize,
     pub role: Role,
     pub recovery: Recovery,
+    /// Which nodes have voted for this candidate.
+    votes: [bool; NODES_MAX],
+    /// How much of this leader's log each voter has acknowledged, or 0 if that much is committed.
+    matched: [u8; NODES_MAX],
+    /// The length of this leader's log at the barrier of its epoch, or 0 if it has proposed none.
+    pub barrier: u8,
+}
+
+/// What a replica is told by its node.
+#[derive(Clone, Copy)]
+pub struct Context<'a> {
+    pub configuration: &'a Configuration,
+    pub flaw: Option<Flaw>,
+}
+
+impl Context<'_> {
+    fn is_quorum(&self, counts: impl Fn(usize) -> bool) -> bool {
+        let counts = |node: NodeId| counts(node.0 as usize);
+        match self.flaw {
+            Some(Flaw::OldQuorumOnly) => {
+                Configuration { arrival: None, ..self.configuration.clone() }.is_quorum(counts)
+            }
+            _ => self.configuration.is_quorum(counts),
+        }
+    }
+
+    fn is_learner(&self, replica: u8) -> bool {
+        self.configuration.learner() == Some(node(replica))
+    }
+
+    /// A node that has no replica has nothing to recover.
+    fn new_recovery(&self, me: u8) -> Recovery {
+        let asked = match self.flaw {
+            _ if !self.configuration.has_member(node(me)) => 0,
+            Some(Flaw::NoAbstention) => 0,
+            Some(Flaw::AskOnePeer) => 1,
+            _ => NODES_MAX,
+        };
+        let is_skipped = |peer| {
+            self.flaw == Some(Flaw::LearnerNotAsked) && self.configuration.learner() == Some(peer)
+        };
+        let peers = self.configuration.members().filter(|it| *it != node(me) && !is_skipped(*it));
+        Recovery::new(peers.take(asked))
+    }
 }
 
 pub fn node(replica: u8) -> NodeId {
@@ -70,9 +117,50 @@ pub fn node(replica: u8) -> NodeId {
 }
 
 impl Replica {
-    pub fn start(me: u8, disk: Disk, peers: &[u8]) -> Replica {
-        let recovery = Recovery::new(peers.iter().copied().map(node));
-        Replica { me, disk, unsynced: 0, role: Role::Follower, recovery }
+    pub fn recovered(me: u8, disk: Disk) -> Replica {
+        let (role, recovery) = (Role::Follower, Recovery::new([]));
+        let (votes, matched) = Default::default();
+        Replica { me, disk, unsynced: 0, role, recovery, votes, matched, barrier: 0 }
+    }
+
+    pub fn start(me: u8, disk: Disk, context: Context<'_>) -> Replica {
+        Replica { recovery: context.new_recovery(me), ..Replica::recovered(me, disk) }
+    }
+
+    /// Adopts a newer map. `was_member` says whether the node had a replica in its previous one.
+    pub fn adopt(&mut self, was_member: bool, context: Context<'_>) {
+        let epoch = context.configuration.epoch as u8;
+        if !was_member || !context.configuration.has_member(node(self.me)) {
+            *self = Replica::start(self.me, Disk { epoch, ..Disk::default() }, context);
+            return;
+        }
+        (self.disk.epoch, self.unsynced) = (epoch, 0);
+        if !self.recovery.is_done() {
+            self.recovery = context.new_recovery(self.me);
+        }
+        match self.role == Role::Leader && !context.is_learner(self.me) {
+            true => self.take_role(Role::Leader),
+            false => self.take_role(Role::Follower),
+        }
+        if self.role == Role::Leader && context.configuration.pending().is_some() {
+            self.propose();
+            self.barrier = self.disk.log.len() as u8;
+        }
+    }
+
+    /// Votes and acknowledgements count only within one term and one epoch.
+    pub fn take_role(&mut self, role: Role) {
+        self.role = role;
+        (self.votes, self.matched, self.barrier) = Default::default();
+    }
+
+    pub fn may_campaign(&self, context: Context<'_>) -> bool {
+        let is_newcomer =
+            context.configuration.pending().is_some_and(|it| it.node == node(self.me));
+        context.configuration.has_member(node(self.me))
+            && self.recovery.is_done()
+            && !context.is_learner(self.me)
+            && !(is_newcomer && context.flaw == Some(Flaw::NewcomerNeverCampaigns))
     }
 
     pub fn synced(&self) -> Disk {
@@ -88,7 +176,8 @@ impl Replica {
 
     pub fn campaign(&mut self) {
         (self.disk.term, self.disk.vote) = (self.disk.term + 1, Some(self.me));
-        (self.role, self.unsynced) = (Role::Candidate, 0);
+        self.take_role(Role::Candidate);
+        (self.votes[usize::from(self.me)], self.unsynced) = (true, 0);
     }
 
     pub fn propose(&mut self) {
@@ -96,31 +185,62 @@ impl Replica {
         self.unsynced += 1;
     }
 
-    pub fn handle(&mut self, from: u8, message: Message, flaw: Option<Flaw>) -> Outcome {
+    pub fn handle(&mut self, from: u8, message: Message, context: Context<'_>) -> Outcome {
+        let flaw = context.flaw;
         // A replica syncs before it answers or counts any message.
         self.unsynced = 0;
         let outcome = match message {
             Message::Question => {
-                Outcome::Reply(Message::Answer { term: self.disk.term, last: self.last() })
+                let may_lead =
+                    !context.is_learner(self.me) || flaw == Some(Flaw::LearnerSetsTheTarget);
+                let last = if may_lead { self.last() } else { Position::default() };
+                Outcome::Reply(Message::Answer { term: self.disk.term, last })
             }
             Message::Answer { term, last } => self.handle_answer(from, term, last, flaw),
             _ if !self.recovery.may_acknowledge() => Outcome::Nothing,
             Message::WantVote { term, last } => self.handle_want_vote(from, term, last, flaw),
             Message::Vote { term } if self.is(Role::Candidate, term) => {
-                self.role = Role::Leader;
-                self.propose();
-                Outcome::Elected
+                self.count_vote(from, context)
             }
             Message::Append { term, log } if term >= self.disk.term => self.append(term, log, flaw),
             Message::Appended { term, length }
                 if self.is(Role::Leader, term) && self.disk.log.get(length - 1) == Some(&term) =>
             {
-                Outcome::Committed(self.disk.log[..length].to_vec())
+                self.count_acknowledgement(from, length as u8, context)
             }
             _ => Outcome::Nothing,
         };
         self.recovery.handle_own_position(self.last());
         outcome
+    }
+
+    fn count_vote(&mut self, from: u8, context: Context<'_>) -> Outcome {
+        self.votes[usize::from(from)] = !context.is_learner(from);
+        if !context.is_quorum(|voter| self.votes[voter]) {
+            return Outcome::Nothing;
+        }
+        self.take_role(Role::Leader);
+        self.propose();
+        if context.configuration.pending().is_some() {
+            self.barrier = self.disk.log.len() as u8;
+        }
+        Outcome::Elected
+    }
+
+    fn count_acknowledgement(&mut self, from: u8, length: u8, context: Context<'_>) -> Outcome {
+        if context.is_learner(from) {
+            return Outcome::Nothing;
+        }
+        let (me, matched) = (usize::from(self.me), &mut self.matched);
+        matched[usize::from(from)] = length.max(matched[usize::from(from)]);
+        let is_committed = |length: &u8| context.is_quorum(|it| it == me || matched[it] >= *length);
+        let Some(committed) =
+            matched.iter().copied().filter(|it| *it > 0).filter(is_committed).max()
+        else {
+            return Outcome::Nothing;
+        };
+        matched.iter_mut().filter(|it| **it <= committed).for_each(|it| *it = 0);
+        Outcome::Committed(self.disk.log[..committed.into()].to_vec())
     }
 
     fn is(&self, role: Role, term: u8) -> bool {
@@ -129,7 +249,8 @@ impl Replica {
 
     fn learn_term(&mut self, term: u8) {
         if term > self.disk.term {
-            (self.disk.term, self.disk.vote, self.role) = (term, None, Role::Follower);
+            (self.disk.term, self.disk.vote) = (term, None);
+            self.take_role(Role::Follower);
         }
     }
 
@@ -166,7 +287,7 @@ impl Replica {
 
     fn append(&mut self, term: u8, log: Log, flaw: Option<Flaw>) -> Outcome {
         self.learn_term(term);
-        self.role = Role::Follower;
+        self.take_role(Role::Follower);
         let length = log.len();
         if !self.disk.log.starts_with(&log) {
             self.disk.log = log;

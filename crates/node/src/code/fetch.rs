@@ -12,7 +12,6 @@ use waypoint_map::NodeId;
 use waypoint_place::Moment;
 
 use super::Code;
-use crate::disk::GroupId;
 use crate::job::Work;
 use crate::net::Peers;
 use crate::outputs::Outputs;
@@ -74,13 +73,6 @@ impl Code {
     pub fn programs_coming(&self) -> impl Iterator<Item = ProgramHash> {
         let fetches = self.fetches.by_program.iter();
         fetches.filter(|(_, fetch)| fetch.retries == 0).map(|(hash, _)| *hash)
-    }
-
-    /// Whether a moving replica of the group is parked for code that is coming soon.
-    pub fn is_replica_parked(&self, id: GroupId) -> bool {
-        let fetches = self.fetches.by_program.values().filter(|fetch| fetch.retries == 0);
-        let mut parked = fetches.flat_map(|fetch| &fetch.parked);
-        parked.any(|it| matches!(&it.item, Item::Replica(moved) if moved.group == id))
     }
 
     fn is_fetching(&self, hash: ProgramHash) -> bool {

@@ -35,7 +35,7 @@ impl Node {
         let now = self.now.moment;
         self.code.link_fetched(&mut self.outputs);
         self.replica_sender.forget(&self.topology.removed);
-        self.replica_sender.advance(now, &self.settings, &self.writer, &mut self.peers);
+        self.replica_sender.advance(now, &self.settings, &mut self.peers);
         let probe_at = self.disk_watch.probe_at(&self.settings, &self.writer);
         if self.writer.has_open_batch() || probe_at.is_some_and(|due| due <= now) {
             let (number, writes) = self.writer.issue();
@@ -71,7 +71,7 @@ impl Node {
 
     fn has_questions(&self) -> bool {
         let is_alone = self.scheduler.is_empty() && self.topology.map.nodes.len() > 1;
-        self.scheduler.recovering().len() > 0 || !self.moves.awaited.is_empty() || is_alone
+        self.scheduler.recovering().len() > 0 || is_alone
     }
 
     fn watch_disk(&mut self) {
@@ -94,11 +94,11 @@ impl Node {
         self.scheduler.advance(now);
         if self.has_questions() && self.ask_at <= now {
             self.ask_at = now + self.settings.ask_again_after;
-            self.ask_for_replicas();
             self.stop_waiting_for_the_dead();
             self.call_on_next_node();
         }
         self.introduce_self();
+        self.watch_for_long_outages();
         self.poll_metadata_group();
         self.code.retry_fetches(now, &mut self.peers);
         self.router.advance(now, &self.topology.map, &mut self.peers);
@@ -154,8 +154,7 @@ impl Node {
         }
         // A running replica could start to use any program that is in its view.
         self.settle_replicas();
-        let mut named: BTreeSet<_> =
-            self.moves.programs().chain(self.requests.programs()).collect();
+        let mut named: BTreeSet<_> = self.requests.programs().collect();
         for replica in self.scheduler.ids().filter_map(|id| self.scheduler.lock(id)) {
             named.extend(replica.programs());
         }

@@ -10,7 +10,7 @@
 //! - *Forced removal.* This gives up the node's disk permanently. It needs no quorum, because every
 //!   packet carries the news and each node stores it.
 //!
-//! While slots need to move, the coordinator runs a *survey*: it asks every node for a report, and
+//! While slots need to move, or a node asks for it (`outages.rs`), the coordinator runs a *survey*: it asks every node for a report, and
 //! edits the map according to the reports. If the metadata group itself has lost a quorum of its disks,
 //! the first remaining node runs the survey instead. Once all nodes have the same map and know of the
 //! removals, which silence the old metadata group, that node founds a new one.
@@ -41,6 +41,9 @@ pub struct Members {
     reports: BTreeMap<NodeId, (Moment, Report)>,
     survey_at: Moment,
     ask_for_reports_at: Moment,
+    surveying_since: Moment,
+    /// Another node has asked for a survey, which runs until this time even if no slot needs to move.
+    survey_wanted_until: Moment,
     /// How many nodes this one has contacted in search of a newer map.
     calls_paid: usize,
     calls_put_off: usize,
@@ -74,10 +77,9 @@ impl Node {
         }
         let groups =
             self.topology.map.groups().filter(|place| self.topology.map.depends_on(*place, node));
-        let peers: BTreeSet<&NodeId> =
-            groups.flat_map(|it| self.topology.map.replicas(it)).collect();
-        for peer in peers.into_iter().filter(|peer| **peer != node) {
-            self.peers.send(*peer, Item::PresumedDead(node));
+        let peers: BTreeSet<NodeId> = groups.flat_map(|it| self.topology.map.members(it)).collect();
+        for peer in peers.into_iter().filter(|peer| *peer != node) {
+            self.peers.send(peer, Item::PresumedDead(node));
         }
         self.begin_edit(Edit::PresumeDead(node), Some(id));
     }
@@ -98,7 +100,7 @@ impl Node {
 
     pub(super) fn emptied_replicas(&self) -> impl Iterator<Item = PlaceId> {
         let is_emptied =
-            |id: &GroupId| self.scheduler.lock(*id).is_some_and(|it| it.may_be_emptied(self.me));
+            |id: &GroupId| self.scheduler.lock(*id).is_some_and(|it| it.may_be_emptied());
         self.scheduler.recovering().filter(is_emptied).map(GroupId::place)
     }
 
@@ -180,18 +182,23 @@ impl Node {
         }
     }
 
+    /// The survey lasts until after the sender would have asked again.
+    pub(super) fn handle_want_survey(&mut self) {
+        self.members.survey_wanted_until =
+            self.now.moment + self.settings.introduction_interval * 2;
+    }
+
     pub(super) fn handle_want_report(&mut self, from: NodeId) {
         // A report waits for the writes so far, which must include all that it tells of.
         self.settle_replicas();
-        let log_of =
-            |(place, _)| Some((place, self.scheduler.lock(GroupId::from(place))?.log_ends()?));
-        let logs = self.topology.map.arrivals().filter_map(log_of).collect();
-        let unsettled = self.scheduler.recovering().chain(self.moves.awaited.keys().copied());
+        let barrier_of =
+            |(place, _)| Some((place, self.scheduler.lock(GroupId::from(place))?.barrier()?));
         let report = Report {
             map_version: self.topology.map.version,
             removed: self.topology.removed.clone(),
-            unsettled: unsettled.map(|group| group.place()).collect(),
-            logs,
+            unsettled: self.scheduler.recovering().map(GroupId::place).collect(),
+            barriers: self.topology.map.arrivals().filter_map(barrier_of).collect(),
+            long_down: self.long_down().collect(),
             has_salvage: !self.salvage.is_empty(),
         };
         self.send_once_synced(self.writer.latest(), from, Item::Report(report));
@@ -208,7 +215,8 @@ impl Node {
                     == Some(self.me)
             }
             false => {
-                self.topology.needs_arranging
+                (self.topology.needs_arranging
+                    || self.now.moment < self.members.survey_wanted_until)
                     && self.scheduler.led().contains(&METADATA_GROUP.into())
             }
         };
@@ -223,6 +231,10 @@ impl Node {
             self.learn_removals(&drained.collect::<Vec<_>>());
         }
         let (now, settings) = (self.now.moment, &self.settings);
+        // After a gap in the survey, the lack of a report says nothing about a node.
+        if now.since(self.members.survey_at) > settings.dead_after {
+            self.members.surveying_since = now;
+        }
         self.members.survey_at = now + settings.search_interval;
         let remaining: BTreeSet<NodeId> = self.topology.members().collect();
         let intervals = remaining.len().div_ceil(REPORTS_PER_INTERVAL_MAX) as u32;
@@ -233,8 +245,13 @@ impl Node {
         }
         let reports = &mut self.members.reports;
         reports.retain(|node, (at, _)| now.since(*at) < lifetime && remaining.contains(node));
-        let reports = reports.iter().map(|(node, (_, report))| (*node, report.clone())).collect();
-        let survey = Survey { removed: self.topology.removed.clone(), reports };
+        let have_had_time = now.since(self.members.surveying_since) >= lifetime;
+        let is_silent = |node: &NodeId| have_had_time && !reports.contains_key(node);
+        let survey = Survey {
+            removed: self.topology.removed.clone(),
+            silent: remaining.iter().copied().filter(is_silent).collect(),
+            reports: reports.iter().map(|(node, (_, report))| (*node, report.clone())).collect(),
+        };
         if self.topology.is_metadata_group_lost {
             return self.refound_metadata_group(&survey, remaining.len());
         }

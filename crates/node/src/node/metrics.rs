@@ -39,7 +39,6 @@ impl Node {
     }
 
     pub(super) fn count_recovering(&self) -> u64 {
-        (self.scheduler.recovering().len() + self.moves.awaited.len() + self.moves.leaving.len())
-            as u64
+        self.scheduler.recovering().len() as u64
     }
 }

@@ -9,8 +9,9 @@ mod early;
 mod gossip;
 mod members;
 mod metrics;
-mod moves;
+mod outages;
 mod receive;
+mod regroup;
 mod remap;
 mod replicas;
 mod salvage;
@@ -27,7 +28,7 @@ use waypoint_place::{Backstop, Command, Hints, Moment, PlaceId, Rejection, Reply
 use self::early::EarlyPackets;
 use self::gossip::Gossip;
 use self::members::Members;
-use self::moves::Moves;
+use self::outages::Outages;
 use self::remap::Tasks;
 use self::salvage::Salvage;
 use self::stop::Stopping;
@@ -89,7 +90,7 @@ pub struct Node {
     gossip: Gossip,
     tasks: Tasks,
     members: Members,
-    moves: Moves,
+    outages: Outages,
     salvage: Salvage,
     /// When to next look for what the recovering replicas lack.
     ask_at: Moment,
@@ -162,7 +163,7 @@ impl Node {
             gossip: Gossip::default(),
             tasks: Tasks::default(),
             members: Members::default(),
-            moves: Moves::default(),
+            outages: Outages::default(),
             ask_at: now.moment,
             balancer: Balancer::default(),
             lags: Lags::default(),
@@ -283,8 +284,6 @@ impl Node {
             Done::Decoded { group, origin, decoded } => {
                 self.scheduler.post(group, Input::Decoded(origin, decoded));
             }
-            Done::Packed(moved) => self.handle_packed(moved),
-            Done::Unpacked(moved, state) => self.handle_unpacked(*moved, state),
             Done::Linked(linked) => {
                 let (writer, outputs) = (&mut self.writer, &mut self.outputs);
                 for parked in self.code.handle_linked(now.moment, writer, outputs, linked) {

@@ -52,9 +52,6 @@ impl Node {
             if self.is_for_an_earlier_metadata_group(packet.map_version, &item) {
                 continue;
             }
-            if self.is_from_an_earlier_slot(from, packet.map_version, &item) {
-                continue;
-            }
             // A Raft message for an earlier incarnation relies on promises that this one may have
             // forgotten.
             if news.is_for_me || !item.is_raft() {
@@ -80,18 +77,6 @@ impl Node {
     fn is_for_an_earlier_metadata_group(&self, map_version: u64, item: &Item) -> bool {
         matches!(item, Item::Command { at: METADATA_GROUP, .. })
             && map_version < self.topology.map.slot_assignment(METADATA_GROUP).founded
-    }
-
-    /// Whether the item is from a replica that the sender had before it left the group and came back.
-    /// Its new replica neither leads nor holds what the old one did.
-    fn is_from_an_earlier_slot(&self, from: NodeId, map_version: u64, item: &Item) -> bool {
-        let map = &self.topology.map;
-        let Item::Raft { group, .. } = item else { return false };
-        map_version < map.version && {
-            let slot_assignment = map.slot_assignment(group.place());
-            map_version < slot_assignment.epoch
-                && slot_assignment.arrival.is_some_and(|it| it.node == from)
-        }
     }
 
     fn turn_away(&mut self, from: NodeId, packet: &Packet) {
@@ -122,7 +107,7 @@ impl Node {
     /// The groups that this node shares with the peer.
     fn groups_with(&self, peer: NodeId) -> Vec<GroupId> {
         let ids = self.scheduler.ids();
-        ids.filter(|id| self.topology.map.replicas(id.place()).contains(&peer)).collect()
+        ids.filter(|id| self.topology.map.members(id.place()).any(|node| node == peer)).collect()
     }
 
     fn post_to_replicas_with(&mut self, peer: NodeId, input: fn(NodeId) -> Input) {
@@ -132,8 +117,8 @@ impl Node {
     pub(super) fn handle_item(&mut self, from: NodeId, item: Item) {
         let now = self.now.moment;
         match item {
-            Item::Raft { group, term, message, clock } => {
-                self.scheduler.post(group, Input::Raft { from, term, message, clock });
+            Item::Raft { group, epoch, term, message, clock } => {
+                self.scheduler.post(group, Input::Raft { from, epoch, term, message, clock });
             }
             Item::Question { group, epoch, nonce } => {
                 self.scheduler.post(group, Input::Question { from, epoch, nonce });
@@ -186,14 +171,13 @@ impl Node {
             }
             Item::WantMap => self.peers.send(from, Item::Map(self.topology.map.encode())),
             Item::Map(bytes) => self.handle_map_from_peer(&bytes),
-            Item::WantReplica { group, epoch } => self.handle_want_replica(group, epoch),
-            Item::Replica(moved) => self.handle_replica(from, moved),
             Item::WantReceipt { group, number } => self.handle_want_receipt(from, group, number),
             Item::Receipt(number) => {
                 if let Some(group) = self.replica_sender.handle_receipt(from, number) {
                     self.report_if_settled(group, from);
                 }
             }
+            Item::WantSurvey => self.handle_want_survey(),
             Item::WantReport => self.handle_want_report(from),
             Item::Report(report) => self.handle_report(from, report),
             Item::Removed => self.learn_removals(&[self.me]),
@@ -217,11 +201,11 @@ impl Node {
         }
     }
 
-    /// The sender asks again if this node is still busy with the transfer.
+    /// The sender asks again if the replica is still busy with the snapshot.
     fn handle_want_receipt(&mut self, from: NodeId, id: GroupId, number: u64) {
         if self.scheduler.contains(id) {
             self.scheduler.post(id, Input::WantReceipt { from, number });
-        } else if self.moves.awaited.get(&id) != Some(&true) && !self.code.is_replica_parked(id) {
+        } else {
             self.peers.send(from, Item::Receipt(number));
         }
     }

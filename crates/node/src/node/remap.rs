@@ -177,7 +177,7 @@ impl Node {
             return;
         };
         let has_forked = |place| {
-            own.replicas(place) == [me]
+            own.is_alone_in(place, me)
                 && own.slot_assignment(place).founded == map.slot_assignment(place).founded
                 && map.has_needed(me, place)
         };
@@ -199,7 +199,7 @@ impl Node {
 
     /// Adopts a newer map. No replica may be running.
     pub(super) fn replace_map(&mut self, map: Arc<ClusterMap>, bytes: &Bytes) {
-        let is_alone = |map: &ClusterMap, place| map.replicas(place) == [self.me];
+        let is_alone = |map: &ClusterMap, place| map.is_alone_in(place, self.me);
         if self
             .topology
             .map

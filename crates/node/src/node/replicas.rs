@@ -127,7 +127,7 @@ impl Node {
                 }
             }
             Output::SendSnapshot(to, item) => {
-                self.replica_sender.send(id, to, Default::default(), item);
+                self.replica_sender.send(id, to, item);
             }
             Output::CancelSnapshot(to) => {
                 self.replica_sender.cancel(id, to);

@@ -56,6 +56,7 @@ impl Election {
         self.check_quorum(view, raft, slots);
         if living_leader(view, raft).is_some()
             || !recovery.is_done()
+            || slots.configuration.learner() == Some(view.me)
             || view.node(view.me).is_disk_hung
             || !slots.has_quorum(|node| view.is_alive(node))
         {
@@ -85,9 +86,8 @@ impl Election {
         if self.ignored_at.is_some_and(|at| view.now.since(at) < view.settings.election_retry) {
             return view.now;
         }
-        let before_me = slots.nodes.iter().take_while(|node| **node != view.me);
-        let newcomer = slots.assignment.arrival.map(|arrival| arrival.node);
-        let rank = before_me.filter(|it| view.is_alive(**it) && Some(**it) != newcomer).count();
+        let before_me = slots.configuration.members().take_while(|node| *node != view.me);
+        let rank = before_me.filter(|node| view.is_alive(*node)).count();
         let timeout = if raft.term() == 0 { FIRST_ELECTION_TIMEOUT } else { 1 };
         let stagger = view.settings.election_stagger * rank as u32 * timeout;
         view.now + stagger + self.random.jitter(stagger / 4)

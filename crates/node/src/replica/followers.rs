@@ -166,7 +166,8 @@ impl Follower {
         if sending.index == snapshot.position.index && !sending.is_encoded {
             (sending.is_encoded, self.is_snapshot_in_flight) = (true, true);
             let (group, message) = (outbox.group, RaftMessage::Snapshot(snapshot));
-            let item = Item::Raft { group, term: raft.term(), message, clock: None };
+            let item =
+                Item::Raft { group, epoch: outbox.epoch, term: raft.term(), message, clock: None };
             outbox.push(Output::SendSnapshot(self.node, item));
             outbox.note(Event::SnapshotSent);
         }

@@ -20,6 +20,7 @@ pub enum Input {
     /// The message must have been addressed to this incarnation of the node.
     Raft {
         from: NodeId,
+        epoch: u64,
         term: u64,
         message: RaftMessage,
         clock: Option<Timestamp>,
@@ -182,6 +183,8 @@ impl Load {
 /// The outputs that a replica's parts have made, and that its node has not polled yet.
 pub struct Outbox {
     pub group: GroupId,
+    /// The epoch of the replica's configuration, which every Raft message carries.
+    pub epoch: u64,
     /// The place's steady clock, once this replica has led or has heard from one that knows it. Every
     /// Raft message carries its reading.
     pub clock: Option<SteadyClock>,
@@ -198,8 +201,8 @@ enum PermitState {
 }
 
 impl Outbox {
-    pub fn new(group: GroupId) -> Outbox {
-        Outbox { group, clock: None, outputs: VecDeque::new(), permits: Default::default() }
+    pub fn new(group: GroupId, epoch: u64) -> Outbox {
+        Outbox { group, epoch, clock: None, outputs: VecDeque::new(), permits: Default::default() }
     }
 
     pub fn push(&mut self, output: Output) {
@@ -215,7 +218,13 @@ impl Outbox {
     }
 
     pub fn raft_item(&self, now: Moment, term: u64, message: RaftMessage) -> Item {
-        Item::Raft { group: self.group, term, message, clock: self.clock.map(|it| it.at(now)) }
+        Item::Raft {
+            group: self.group,
+            epoch: self.epoch,
+            term,
+            message,
+            clock: self.clock.map(|it| it.at(now)),
+        }
     }
 
     pub fn send_raft(&mut self, now: Moment, to: NodeId, term: u64, message: RaftMessage) {

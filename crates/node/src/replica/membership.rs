@@ -1,48 +1,32 @@
-//! What a replica does when one of its group's replica slots moves to another node. The module `slots`
-//! of `waypoint_map` explains the protocol.
+//! What a replica does when its group's configuration changes. The module `configuration` of
+//! `waypoint_map` explains the protocol.
 
-use waypoint_map::{ClusterMap, LogEnds, NodeId, Position};
+use waypoint_map::{Barrier, ClusterMap, NodeId};
 use waypoint_place::State;
 
 use super::Replica;
 use super::followers::Follower;
+use super::interface::Output;
 use super::slots::Slots;
 use super::view::View;
-use crate::disk::{Checkpoint, StoredGroup};
+use crate::disk::Entry;
+use crate::packet::RaftMessage;
 use crate::recovery::Recovery;
 
 impl Replica {
     pub fn is_founded_as_in(&self, map: &ClusterMap) -> bool {
-        self.slots.assignment.founded == map.slot_assignment(self.outbox.group.place()).founded
+        self.slots.founded == map.slot_assignment(self.outbox.group.place()).founded
     }
 
     /// Applies the view's map and removals to this replica, and returns whether it may have to recover
-    /// again. This node must still have a slot in the group.
+    /// again. This node must still be a member of the group.
     pub fn reassign_slots(&mut self, view: &View) -> bool {
         let slots = Slots::of(view, self.outbox.group.place());
         let earlier = std::mem::replace(&mut self.slots, slots);
-        let is_new_epoch = self.slots.assignment.epoch != earlier.assignment.epoch;
-        if !is_new_epoch && self.slots.recovery_peers == earlier.recovery_peers {
+        if self.slots.configuration.epoch != earlier.configuration.epoch {
+            self.enter_epoch(view);
+        } else if self.slots.recovery_peers == earlier.recovery_peers {
             return false;
-        }
-        self.fenced.take_if(|_| is_new_epoch);
-        // The roles name followers, and Raft is about to forget those that lose their slots.
-        self.lazy_follower.end(&mut self.raft, &self.place);
-        let nodes = self.slots.nodes.clone();
-        // Adding comes first, so that no quorum on the way is smaller than the true one.
-        for &node in nodes.iter().filter(|node| !earlier.nodes.contains(node)) {
-            self.raft.add_voter(node);
-            self.followers.push(Follower::new(node));
-            self.forget_peer(node);
-        }
-        for &node in earlier.nodes.iter().filter(|node| !nodes.contains(node)) {
-            self.forget_peer(node);
-            self.followers.retain(|follower| follower.node != node);
-            self.raft.remove_voter(node);
-        }
-        // The node left and came back in maps that this node skipped, so its replica is a new one.
-        if let Some(arrival) = self.slots.assignment.arrival.filter(|_| is_new_epoch) {
-            self.forget_peer(arrival.node);
         }
         // A replica that had no peers to ask may have been using an old map, so it recovers again too.
         if !self.recovery.is_done() || earlier.recovery_peers.is_empty() {
@@ -52,55 +36,82 @@ impl Replica {
         true
     }
 
-    /// Whether this replica is still recovering, and started empty although it may once have held data.
-    /// A new replica that did not take over an old one's data had nothing to lose.
-    pub fn may_be_emptied(&self, me: NodeId) -> bool {
-        let is_new = self.slots.assignment.arrival.is_some_and(|arrival| {
-            arrival.node == me && (arrival.may_start_empty || arrival.from.is_none())
-        });
-        self.started_empty && !self.recovery.is_done() && !is_new
+    /// Forgets all that the peers have said, because any of them may have left and come back with a new
+    /// replica in maps that this node skipped. A leader stays the leader.
+    fn enter_epoch(&mut self, view: &View) {
+        let Replica { raft, outbox, followers, .. } = self;
+        let configuration = &self.slots.configuration;
+        self.lazy_follower.end(raft, &self.place);
+        followers.iter_mut().for_each(|follower| follower.end_snapshot(outbox));
+        followers.retain(|follower| configuration.has_member(follower.node));
+        for node in configuration.members().filter(|node| *node != view.me) {
+            match followers.iter_mut().find(|follower| follower.node == node) {
+                Some(follower) => follower.expect_progress(),
+                None => followers.push(Follower::new(node)),
+            }
+        }
+        (outbox.epoch, self.barrier) = (configuration.epoch, None);
+        // If the newcomer led, that may have been its earlier replica.
+        let leader = raft.leader().filter(|it| configuration.has_member(*it));
+        let leader = leader.filter(|leader| configuration.newcomer() != Some(*leader));
+        if leader.is_none() {
+            raft.step_down();
+        }
+        raft.reconfigure(configuration);
+        // The leader may have entered the epoch first, and then its appends were ignored here. This makes
+        // it send them again at once.
+        if let Some(leader) = leader.filter(|it| *it != view.me && self.recovery.may_acknowledge())
+        {
+            let message = RaftMessage::HeartbeatHeard { commit: raft.commit() };
+            outbox.push(Output::Send(leader, outbox.raft_item(view.now, raft.term(), message)));
+        }
     }
 
-    /// Lets recovery continue without the answer of a dead node, or of the new node that is waiting for
-    /// the dead node's replica. Does nothing if there is any sign that the dead node holds the only
-    /// copy of some data.
-    pub(super) fn stop_waiting_for(&mut self, view: &View, dead: NodeId) {
-        let arrival = self.slots.assignment.arrival;
-        let waiting = arrival
-            .filter(|it| it.from == Some(dead) && !it.may_start_empty && view.is_alive(it.node));
-        let peer = waiting.map_or(dead, |arrival| arrival.node);
-        let Some(highest) = self.recovery.highest_position_without(peer) else { return };
+    /// Proposes the epoch's barrier, if this replica leads and has yet to do so in its term.
+    pub(super) fn propose_barrier(&mut self) {
+        if self.slots.configuration.pending().is_some()
+            && let Some(term) = self.leading_term()
+            && self.barrier.is_none_or(|barrier| barrier.term != term)
+            && self.raft.transferee().is_none()
+            && self.recovery.is_done()
+        {
+            self.raft.propose(&Entry::default());
+            self.barrier = Some(self.raft.last_position());
+        }
+    }
+
+    /// The barrier of the current epoch, if this replica leads and has committed it.
+    pub fn barrier(&self) -> Option<Barrier> {
+        let barrier = self.barrier.filter(|barrier| Some(barrier.term) == self.leading_term())?;
+        let newcomer = self.raft.progress(self.slots.configuration.pending()?.node);
+        (barrier.index <= self.raft.commit())
+            .then_some(Barrier { is_at_newcomer: newcomer.matched >= barrier.index })
+    }
+
+    /// Whether this replica is still recovering, and started empty although it may once have held data.
+    pub fn may_be_emptied(&self) -> bool {
+        self.started_empty && !self.recovery.is_done() && !self.slots.is_new
+    }
+
+    /// Lets recovery continue without the answer of a dead node. Does nothing if there is any sign that
+    /// the dead node holds the only copy of some data.
+    pub(super) fn stop_waiting_for(&mut self, dead: NodeId) {
+        let Some(highest) = self.recovery.highest_position_without(dead) else { return };
         let is_safe = match highest.index {
             _ if !self.started_empty => true,
             // Nobody has anything, as in a new cluster of which one node never started.
-            0 => arrival.is_none(),
-            _ => !self.may_be_emptied(view.me),
+            0 => {
+                self.slots.configuration.arrival.is_none() && !self.recovery.has_heard_of_entries()
+            }
+            _ => !self.may_be_emptied(),
         };
-        if is_safe && let Some(term) = self.recovery.excuse(peer) {
+        if is_safe && let Some(term) = self.recovery.excuse(dead) {
             self.raft.take_term_as_voted(term);
         }
     }
 
-    /// Where this replica's log ends. Returns `None` during recovery, because the disk may have lost
-    /// entries.
-    pub fn log_ends(&mut self) -> Option<LogEnds> {
-        let last = Some(self.raft.last_position()).filter(|_| self.recovery.is_done())?;
-        let synced = self.raft.synced_position()?;
-        Some(LogEnds { fenced: *self.fenced.get_or_insert(last), synced })
-    }
-
-    /// Everything that this replica has stored. The checkpoint's data is left empty, and the state is
-    /// returned in its place, not yet encoded.
-    pub fn stored_contents(&self) -> (StoredGroup, State) {
-        let (applied, (term, vote)) = (self.raft.applied(), self.raft.written_vote());
-        let (Position { index, .. }, data) = (applied, Default::default());
-        let stored = StoredGroup {
-            term,
-            vote,
-            commit: index,
-            checkpoint: (index > 0).then_some(Checkpoint { index, term: applied.term, data }),
-            entries: self.raft.log().entries_after(index),
-        };
-        (stored, self.place.state().clone())
+    /// The committed state, and the entries that come after it.
+    pub fn contents(&self) -> (State, Vec<Entry>) {
+        (self.place.state().clone(), self.raft.log().entries_after(self.raft.applied().index))
     }
 }

@@ -74,9 +74,8 @@ pub struct Replica {
     /// When to next ask the peers whose answers recovery still needs.
     ask_at: Moment,
     started_empty: bool,
-    /// See [`LogEnds::fenced`](waypoint_map::LogEnds::fenced). It is noted when first asked for in an
-    /// epoch.
-    fenced: Option<Position>,
+    /// The barrier that this replica last proposed in its epoch.
+    barrier: Option<Position>,
 
     /// Questions that are answered once everything before them has been handed to the disk.
     questions: Vec<(NodeId, Question)>,
@@ -118,21 +117,22 @@ impl Replica {
         seed: [u8; 32],
     ) -> Result<Replica, String> {
         let slots = Slots::of(view, id.place());
-        let raft = Raft::new(view.me, &slots.nodes, stored, &view.settings)?;
+        let raft = Raft::new(view.me, &slots.configuration, stored, &view.settings)?;
         let bytes = stored.checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.data.len());
         let mut checkpoints = Checkpoints::new(stored.base().index, bytes, state.programs());
         checkpoints.note_logged(&stored.entries);
         if let Some(hash) = checkpoints.programs().find(|hash| !view.has_program(*hash)) {
             return Err(format!("the program {hash} is missing"));
         }
-        let is_first_run = slots.assignment.first_runs.contains(&Some(view.incarnation));
+        let first_runs = view.topology.map.slot_assignment(id.place()).first_runs;
+        let is_first_run = first_runs.contains(&Some(view.incarnation));
         let to_ask = if is_first_run { &[] } else { &slots.recovery_peers[..] };
-        let peers = slots.nodes.iter().copied().filter(|node| *node != view.me);
+        let peers = slots.configuration.members().filter(|node| *node != view.me);
         let mut random = Random::new(seed);
         Ok(Replica {
             raft,
             place: Place::new(state),
-            outbox: Outbox::new(id),
+            outbox: Outbox::new(id, slots.configuration.epoch),
             election: Election::new(Random::new(random.bytes())),
             random,
             transfer: Transfer::default(),
@@ -143,7 +143,7 @@ impl Replica {
             recovery: Recovery::new(to_ask.iter().copied()),
             ask_at: view.now,
             started_empty: stored.term == 0,
-            fenced: None,
+            barrier: None,
             questions: Vec::new(),
             askers: BTreeSet::new(),
             announced: None,
@@ -165,6 +165,7 @@ impl Replica {
 
         // Commits are applied first, because they can give the place more to do in its turn.
         self.handle_ready(view);
+        self.propose_barrier();
         self.take_turn(view);
         let tick = self.advance_lazy_follower(view);
         self.handle_ready(view);
@@ -182,9 +183,7 @@ impl Replica {
         let deadlines = [recovery, election, transfer, tick, turn, followers, checkpoint, more];
         Summary {
             deadline: deadlines.into_iter().flatten().min(),
-            // A move waits for reports of what is synced.
-            may_defer_sync: !self.raft.is_held_up_by_sync()
-                && self.slots.assignment.arrival.is_none(),
+            may_defer_sync: !self.raft.is_held_up_by_sync(),
             leading_term: self.leading_term(),
             has_caught_up: self.recovery.is_done(),
             retained_index: Some(self.trimmable_index())
@@ -217,7 +216,7 @@ impl Replica {
         peers.peek()?;
         if self.ask_at <= view.now {
             self.ask_at = view.now + view.settings.ask_again_after;
-            let (group, epoch) = (self.outbox.group, self.slots.assignment.epoch);
+            let (group, epoch) = (self.outbox.group, self.outbox.epoch);
             for peer in peers {
                 let question = Item::Question { group, epoch, nonce: view.incarnation };
                 self.outbox.push(Output::Send(*peer, question));
@@ -232,9 +231,13 @@ impl Replica {
         for (from, question) in std::mem::take(&mut self.questions) {
             let is_busy = self.is_decoding || self.awaited_program(view).is_some();
             let answer = match question {
-                Question::Recovery { epoch, nonce } if epoch == self.slots.assignment.epoch => {
-                    let answer =
-                        Answer { term: self.raft.term(), position: self.raft.last_position() };
+                Question::Recovery { epoch, nonce } if epoch == self.outbox.epoch => {
+                    // A learner cannot lead, so a peer might never be able to catch up with it.
+                    let position = match self.slots.configuration.learner() == Some(view.me) {
+                        true => Position::default(),
+                        false => self.raft.last_position(),
+                    };
+                    let answer = Answer { term: self.raft.term(), position };
                     Item::Answer { group: self.outbox.group, epoch, nonce, answer }
                 }
                 Question::Receipt(number) if !is_busy => Item::Receipt(number),
@@ -293,7 +296,8 @@ impl Replica {
         for (Position { term, index }, record) in entries {
             self.checkpoints.note_applied(view.now, size_of::<Entry>() + record.len());
             if record.is_empty() {
-                if self.raft.is_leader() && term == self.raft.term() {
+                // An empty entry begins each term. Any later one is a barrier.
+                if self.raft.is_leader() && term == self.raft.term() && self.tenure.is_none() {
                     self.begin_tenure(view);
                 }
                 continue;
@@ -334,7 +338,7 @@ impl Replica {
         self.raft.update_held_by_all();
         let is_settled = self.tenure.is_some()
             && self.raft.transferee().is_none()
-            && self.slots.assignment.arrival.is_none();
+            && self.slots.configuration.arrival.is_none();
         let pair = match &self.followers[..] {
             [a, b] if is_settled => Some([a.node, b.node]),
             _ => None,
@@ -424,7 +428,7 @@ impl Replica {
     /// for the balancer, if its leadership may be transferred now.
     pub fn end_round(&mut self, view: &View, length: Duration) -> Option<Lead> {
         let load = self.tenure.as_mut()?.end_round(length)?;
-        let preferred_leader = *self.slots.nodes.first()?;
+        let preferred_leader = *self.slots.configuration.replicas.first()?;
         let is_settled =
             load == 0 && preferred_leader == view.me && view.pressure.disk == Room::Plenty;
         if is_settled || self.transfer.is_under_way() || self.transfer.is_resting(view.now) {

@@ -6,10 +6,13 @@
 //! upgrade it.
 
 use bytes::Bytes;
-use raft::eraftpb::{self, ConfChange, ConfChangeType, ConfState, Message, MessageType};
-use raft::{GetEntriesContext, INVALID_ID, ProgressState, RawNode, StateRole, StorageError};
+use raft::eraftpb::{self, ConfChangeSingle, ConfChangeType, Message, MessageType};
+use raft::{
+    Changer, GetEntriesContext, INVALID_ID, ProgressState, ProgressTracker, RawNode, StateRole,
+    StorageError,
+};
 use waypoint_machine::ProgramHash;
-use waypoint_map::{NodeId, Position};
+use waypoint_map::{Configuration, NodeId, Position};
 
 use super::log::Log;
 use crate::disk::{Entry, StoredGroup};
@@ -89,7 +92,7 @@ impl Raft {
     /// The error says what is wrong with the stored data.
     pub fn new(
         me: NodeId,
-        voters: &[NodeId],
+        configuration: &Configuration,
         stored: &StoredGroup,
         settings: &Settings,
     ) -> Result<Raft, String> {
@@ -103,8 +106,8 @@ impl Raft {
             commit: stored.commit.clamp(base.index, base.index + stored.entries.len() as u64),
             ..Default::default()
         };
-        let voters = voters.iter().copied().map(raft_id).collect();
-        let initial = raft::RaftState::new(hard_state, ConfState { voters, ..Default::default() });
+        let members = track(configuration, 1, 1).conf().to_conf_state();
+        let initial = raft::RaftState::new(hard_state, members);
         let mut log = Log::new(base);
         log.append(&stored.entries);
         let config = raft::Config {
@@ -134,11 +137,6 @@ impl Raft {
 
     pub fn term(&self) -> u64 {
         self.raw.raft.term
-    }
-
-    /// The term and the vote, as last written.
-    pub fn written_vote(&self) -> (u64, Option<NodeId>) {
-        (self.written_vote.0, node_id(self.written_vote.1))
     }
 
     pub fn leader(&self) -> Option<NodeId> {
@@ -182,11 +180,6 @@ impl Raft {
 
     pub fn last_position(&self) -> Position {
         Position { term: self.raw.raft.raft_log.last_term(), index: self.last_index() }
-    }
-
-    pub fn synced_position(&self) -> Option<Position> {
-        let log = &self.raw.raft.raft_log;
-        Some(Position { term: log.term(log.persisted).ok()?, index: log.persisted })
     }
 
     pub fn is_synced(&self) -> bool {
@@ -347,22 +340,24 @@ impl Raft {
         self.raw.raft.abort_leader_transfer();
     }
 
-    pub fn add_voter(&mut self, node: NodeId) {
-        self.change_voters(ConfChangeType::AddNode, node);
+    /// Replaces the configuration, which must include this replica. Acknowledgements, votes and unsent
+    /// messages of the old one are dropped, and a leader probes every follower again.
+    pub fn reconfigure(&mut self, configuration: &Configuration) {
+        let (next_index, raft) = (self.last_index() + 1, &mut self.raw.raft);
+        let mut tracker = track(configuration, self.appends_in_flight_max, next_index);
+        let own = raft.prs().get(raft.id).expect("a member has a progress");
+        *tracker.get_mut(raft.id).expect("this replica stays a member") = own.clone();
+        *raft.mut_prs() = tracker;
+        raft.msgs.clear();
+        raft.post_conf_change();
+        if self.is_leader() {
+            self.raw.raft.bcast_append();
+        }
     }
 
-    pub fn remove_voter(&mut self, node: NodeId) {
-        self.change_voters(ConfChangeType::RemoveNode, node);
-    }
-
-    fn change_voters(&mut self, change_type: ConfChangeType, node: NodeId) {
-        let change = ConfChange { change_type, node_id: raft_id(node), ..Default::default() };
-        self.raw.apply_conf_change(&change).expect("one voter comes or goes, and this one stays");
-    }
-
-    /// The node must be a voter.
+    /// The node must be a member.
     pub fn progress(&self, node: NodeId) -> Progress {
-        let progress = self.raw.raft.prs().get(raft_id(node)).expect("a voter has a progress");
+        let progress = self.raw.raft.prs().get(raft_id(node)).expect("a member has a progress");
         let flow = match progress.state {
             ProgressState::Probe => Flow::Probe,
             ProgressState::Replicate => Flow::Replicate,
@@ -373,7 +368,7 @@ impl Raft {
     }
 
     fn progress_mut(&mut self, node: NodeId) -> &mut raft::Progress {
-        self.raw.raft.mut_prs().get_mut(raft_id(node)).expect("a voter has a progress")
+        self.raw.raft.mut_prs().get_mut(raft_id(node)).expect("a member has a progress")
     }
 
     fn is_probing(&self, node: NodeId) -> bool {
@@ -509,8 +504,32 @@ impl Raft {
     }
 }
 
+/// Makes Raft's form of a configuration. The crate builds one only from a series of changes.
+fn track(configuration: &Configuration, in_flight_max: usize, next_index: u64) -> ProgressTracker {
+    use ConfChangeType::{AddLearnerNode, AddNode, RemoveNode};
+    let change = |change_type, node| ConfChangeSingle {
+        change_type,
+        node_id: raft_id(node),
+        ..Default::default()
+    };
+    let mut tracker = ProgressTracker::new(in_flight_max);
+    let voters = configuration.replicas.iter().map(|node| change(AddNode, *node));
+    for change in voters.chain(configuration.learner().map(|node| change(AddLearnerNode, node))) {
+        let (next, changes) = Changer::new(&tracker).simple(&[change]).expect("one node is added");
+        tracker.apply_conf(next, changes, next_index);
+    }
+    if let Some(arrival) = configuration.arrival.filter(|_| configuration.is_joint()) {
+        let mut changes = Vec::from_iter(arrival.from.map(|node| change(RemoveNode, node)));
+        changes.push(change(AddNode, arrival.node));
+        let (next, changes) =
+            Changer::new(&tracker).enter_joint(false, &changes).expect("the newcomer is a voter");
+        tracker.apply_conf(next, changes, next_index);
+    }
+    tracker
+}
+
 struct Storage {
-    /// The hard state and the voters, as they were when the replica was opened.
+    /// The hard state and the members, as they were when the replica was opened.
     initial: raft::RaftState,
     log: Log,
 }

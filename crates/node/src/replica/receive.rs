@@ -16,7 +16,8 @@ impl Replica {
     /// Call [`Replica::advance`] after any number of inputs.
     pub fn handle(&mut self, view: &View, input: Input) {
         match input {
-            Input::Raft { from, term, message, clock } => {
+            Input::Raft { epoch, .. } if epoch != self.outbox.epoch => {}
+            Input::Raft { from, term, message, clock, .. } => {
                 self.handle_raft(view, from, term, message, clock);
             }
             Input::Question { from, epoch, nonce } => {
@@ -24,7 +25,7 @@ impl Replica {
                 self.questions.push((from, Question::Recovery { epoch, nonce }));
             }
             Input::Answer { from, epoch, answer } => {
-                if epoch == self.slots.assignment.epoch
+                if epoch == self.outbox.epoch
                     && answer.term < NUMBER_MAX
                     && let Some(term) = self.recovery.handle_answer(from, answer)
                 {
@@ -64,7 +65,7 @@ impl Replica {
                 self.expect_progress(peer);
                 self.ask_at = view.now;
             }
-            Input::PresumedDead(node) => self.stop_waiting_for(view, node),
+            Input::PresumedDead(node) => self.stop_waiting_for(node),
             Input::Rerouted(places) => {
                 places.iter().for_each(|place| self.place.handle_rerouted(view.context(), *place));
                 self.request_turn();
@@ -90,7 +91,7 @@ impl Replica {
 
     /// Forgets what was known about a peer that has restarted, including that it was the leader and
     /// what it had acknowledged. Those entries may be gone from its disk.
-    pub(super) fn forget_peer(&mut self, peer: NodeId) {
+    fn forget_peer(&mut self, peer: NodeId) {
         let Some(follower) = self.followers.iter_mut().find(|it| it.node == peer) else { return };
         follower.end_snapshot(&mut self.outbox);
         self.recovery.handle_peer_restarted(peer);
@@ -149,7 +150,8 @@ impl Replica {
         self.hear_clock(view, term, &message, clock);
         if let Some(hash) = self.missing_program(view, &message) {
             self.awaited_program = Some((hash, view.now));
-            let item = Item::Raft { group: self.outbox.group, term, message, clock: None };
+            let (group, epoch) = (self.outbox.group, self.outbox.epoch);
+            let item = Item::Raft { group, epoch, term, message, clock: None };
             return self.park(hash, from, item);
         }
         match message {
@@ -165,9 +167,13 @@ impl Replica {
             }
             RaftMessage::Snapshot(snapshot) => {
                 if !std::mem::replace(&mut self.is_decoding, true) {
-                    let origin =
-                        Origin { node: from, incarnation: view.node(from).incarnation, term };
-                    let group = self.outbox.group;
+                    let (group, epoch) = (self.outbox.group, self.outbox.epoch);
+                    let origin = Origin {
+                        node: from,
+                        incarnation: view.node(from).incarnation,
+                        epoch,
+                        term,
+                    };
                     self.outbox.push(Output::Job(Work::Decode { group, origin, snapshot }));
                 }
             }
@@ -224,6 +230,7 @@ impl Replica {
         self.is_decoding = false;
         if let Some(decoded) = decoded
             && origin.incarnation == view.node(origin.node).incarnation
+            && origin.epoch == self.outbox.epoch
             && self.slots.trusted_peers.contains(&origin.node)
             && decoded.programs.iter().all(|hash| view.has_program(*hash))
             && self.raft.handle_snapshot(origin.node, origin.term, decoded.position)

@@ -1,15 +1,17 @@
-//! The nodes that hold a group's replicas, as one replica has adopted them from the cluster map. The
-//! module `slots` of `waypoint_map` explains how a replica slot moves.
+//! A group's members, as one replica has adopted them from the cluster map. The module `configuration` of
+//! `waypoint_map` explains how they change.
 
-use waypoint_map::{METADATA_GROUP, NodeId, SlotAssignment};
+use waypoint_map::{Configuration, METADATA_GROUP, NodeId};
 use waypoint_place::PlaceId;
 
 use super::view::View;
 
 pub struct Slots {
-    /// The first is the preferred leader.
-    pub nodes: Vec<NodeId>,
-    pub assignment: SlotAssignment,
+    pub configuration: Configuration,
+    /// See [`SlotAssignment::founded`](waypoint_map::SlotAssignment::founded).
+    pub founded: u64,
+    /// Whether this replica is a newcomer whose slot has lost no disk, so that being empty is no loss.
+    pub is_new: bool,
     /// The peers that this replica must hear from before it can finish its recovery.
     ///
     /// A removed node is left out, because its disk counts as the group's one bad disk. There are two
@@ -24,21 +26,23 @@ pub struct Slots {
 impl Slots {
     pub fn of(view: &View, place: PlaceId) -> Slots {
         let topology = &view.topology;
-        let nodes = topology.map.replicas(place).to_vec();
-        let peers = || nodes.iter().copied().filter(|node| *node != view.me);
+        let configuration = topology.map.configuration(place);
+        let peers = || configuration.members().filter(|node| *node != view.me);
         let remains = |node: &NodeId| !topology.removed.contains(node);
         let is_stopped = topology.map.is_stopped(place, &topology.removed);
         // The replicas of a stopped metadata group ignore each other, and a new group is founded.
         let is_silenced = is_stopped && place == METADATA_GROUP;
         Slots {
-            assignment: topology.map.slot_assignment(place),
+            founded: topology.map.slot_assignment(place).founded,
+            is_new: configuration.newcomer() == Some(view.me)
+                && !configuration.lacks_a_removed_disk(view.me, &topology.removed),
             recovery_peers: peers().filter(|node| is_stopped || remains(node)).collect(),
             trusted_peers: peers().filter(|node| !is_silenced && remains(node)).collect(),
-            nodes,
+            configuration,
         }
     }
 
     pub fn has_quorum(&self, counts: impl Fn(NodeId) -> bool) -> bool {
-        self.nodes.iter().filter(|node| counts(**node)).count() > self.nodes.len() / 2
+        self.configuration.is_quorum(counts)
     }
 }

@@ -82,7 +82,7 @@ impl Transfer {
 /// The other replicas that could take over now. A node that is short of disk could not, because it
 /// would refuse arrivals.
 pub fn fit_to_lead(view: &View, raft: &Raft, slots: &Slots) -> impl Iterator<Item = NodeId> {
-    slots.nodes.iter().copied().filter(|node| {
+    slots.configuration.replicas.iter().copied().filter(|node| {
         let (state, progress) = (view.node(*node), raft.progress(*node));
         let Some(alive_since) = state.alive_since.filter(|_| *node != view.me) else {
             return false;

@@ -58,7 +58,8 @@ impl EventLog {
 
     pub fn look(&mut self, now: Moment, node: &mut Node) {
         self.look_at = now + POLL_EVERY;
-        let outlook = self.outlook(now, node.metrics(u64::MAX));
+        let mut outlook = self.outlook(now, node.metrics(u64::MAX));
+        outlook.replaced.clone_from(&node.map().down);
         news::tell(&self.told, &outlook, node.map());
         self.told = outlook;
     }

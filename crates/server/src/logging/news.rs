@@ -25,6 +25,8 @@ pub struct Outlook {
     /// The unreachable peers that this node still hears from, which means that they do not hear
     /// this node.
     pub deaf: BTreeSet<NodeId>,
+    /// The nodes that the map marks as down for long.
+    pub replaced: BTreeSet<NodeId>,
     pub is_recovering: bool,
     pub is_disk_hung: bool,
 }
@@ -62,6 +64,10 @@ fn tell_of_peers(before: &Outlook, after: &Outlook, map: &ClusterMap) {
     }
     if let Some((count, peers)) = list(&before.unreachable - &after.unreachable) {
         info!(event = "peers_back", count, peers, "peers answer again, or are no longer needed");
+    }
+    if let Some((count, peers)) = list(&after.replaced - &before.replaced) {
+        let message = "nodes have been down for long, so their replicas are rebuilt elsewhere if there is room";
+        warn!(event = "nodes_replaced", count, peers, "{message}");
     }
 }
 

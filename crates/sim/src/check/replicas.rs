@@ -18,41 +18,6 @@ pub struct Replicas {
     checked: BTreeMap<(PlaceId, NodeId), (u64, u64)>,
     /// The places that some node's map, and so a committed map, shows as retired or lost.
     retired: BTreeSet<PlaceId>,
-    slots: BTreeMap<PlaceId, SlotHistory>,
-}
-
-/// The nodes that have held each of a group's replica slots, as of the newest epoch that any node
-/// has seen.
-struct SlotHistory {
-    epoch: u64,
-    /// For each slot, the nodes that have held it, oldest first.
-    replicas: Vec<Vec<NodeId>>,
-}
-
-impl SlotHistory {
-    fn new(map: &ClusterMap, place: PlaceId) -> SlotHistory {
-        let replicas = map.replicas(place).iter().map(|node| vec![*node]).collect();
-        SlotHistory { epoch: map.slot_assignment(place).epoch, replicas }
-    }
-
-    fn follow(&mut self, map: &ClusterMap, place: PlaceId) {
-        if map.slot_assignment(place).epoch <= self.epoch {
-            return;
-        }
-        self.epoch = map.slot_assignment(place).epoch;
-        let replicas = map.replicas(place);
-        for node in replicas {
-            if self.replicas.iter().any(|slot| slot.last() == Some(node)) {
-                continue;
-            }
-            let is_vacant =
-                |slot: &&mut Vec<NodeId>| slot.last().is_some_and(|last| !replicas.contains(last));
-            match self.replicas.iter_mut().find(is_vacant) {
-                Some(slot) => slot.push(*node),
-                None => self.replicas.push(vec![*node]),
-            }
-        }
-    }
 }
 
 impl Replicas {
@@ -69,9 +34,6 @@ impl Replicas {
             ) {
                 self.retired.insert(place);
             }
-            let slots =
-                self.slots.entry(place).or_insert_with(|| SlotHistory::new(node.map(), place));
-            slots.follow(node.map(), place);
             let Some(index) = node.with_replica(place, |index, _| index) else {
                 self.checked.remove(&(place, id));
                 continue;
@@ -82,13 +44,9 @@ impl Replicas {
             }
             require!(before < Some((life, index)), "{id} went back to {index} of {place:?}");
             if self.states.range((place, index)..=(place, u64::MAX)).next().is_none() {
-                let map = node.map();
-                match slots.epoch > 0 {
-                    true => check_was_durable(map, slots, hosts, place, index)?,
-                    false => {
-                        check_is_durable(map, hosts, place, index, self.retired.contains(&place))?
-                    }
-                }
+                let may_be_dropped =
+                    self.retired.contains(&place) || node.map().slot_assignment(place).epoch > 0;
+                check_is_durable(node.map(), hosts, place, index, may_be_dropped)?;
             }
             node.with_replica(place, |_, state| self.check_state(id, place, index, state))
                 .transpose()?;
@@ -131,45 +89,27 @@ fn check_agreement(
     Ok(())
 }
 
-/// Checks that an applied entry is on a majority of disks. A disk also counts if it has gone bad,
-/// or if it had the entry before it dropped a retired or lost place.
+/// Checks that an applied entry is on the disks of a majority of the slots that the applying node knows.
+/// A disk also counts if it has gone bad, or if it had the entry before it left the group, or dropped a
+/// retired or lost place. So does a newcomer that has yet to recover what a removed node had.
 fn check_is_durable(
     map: &ClusterMap,
     hosts: &[Host],
     place: PlaceId,
     index: u64,
-    has_retired: bool,
+    may_be_dropped: bool,
 ) -> Checked {
-    let disks = map.replicas(place).iter().map(|node| &hosts[node.0 as usize].disk);
-    let holders = disks
-        .filter(|disk| {
-            let was_dropped = has_retired && disk.last_index_kept(place.into()) >= index;
-            disk.is_bad || disk.last_index(place.into()) >= index || was_dropped
-        })
-        .count();
+    let arrival = map.slot_assignment(place).arrival;
+    let holds = |node: &&NodeId| {
+        let disk = &hosts[node.0 as usize].disk;
+        let from = arrival.filter(|it| it.node == **node).and_then(|arrival| arrival.from);
+        disk.is_bad
+            || disk.last_index(place.into()) >= index
+            || (may_be_dropped && disk.last_index_kept(place.into()) >= index)
+            || from.is_some_and(|from| hosts[from.0 as usize].is_written_off)
+    };
+    let holders = map.replicas(place).iter().filter(holds).count();
     let is_majority = 2 * holders > map.replicas(place).len();
     require!(is_majority, "entry {index} of {place:?} was applied while on {holders} disks");
-    Ok(())
-}
-
-/// The same check for a group whose slots have moved. A slot counts once if any node that has held
-/// it had the entry. The majority is taken over the slots that the applying node knows.
-fn check_was_durable(
-    map: &ClusterMap,
-    slots: &SlotHistory,
-    hosts: &[Host],
-    place: PlaceId,
-    index: u64,
-) -> Checked {
-    let has_held = |node: &NodeId| {
-        let disk = &hosts[node.0 as usize].disk;
-        disk.is_bad || disk.last_index_kept(place.into()) >= index
-    };
-    let holders = slots.replicas.iter().filter(|slot| slot.iter().any(has_held)).count();
-    // What was committed just before a slot was added may be applied just after.
-    let is_growing =
-        map.slot_assignment(place).arrival.is_some_and(|arrival| arrival.from.is_none());
-    let is_majority = 2 * holders > map.replicas(place).len() - usize::from(is_growing);
-    require!(is_majority, "entry {index} of {place:?} was applied while in {holders} slots");
     Ok(())
 }

@@ -29,6 +29,7 @@ pub async fn audit(sim: &Sim, ledger: &Ledger) -> Checked {
     if sim.scenario.has_losses {
         stop_orphans(sim).await?;
     }
+    wait_until(sim, |_| sim.map().down.is_empty() && !sim.map().needs_arranging()).await;
     sim.tell(format_args!("the audit waits for the places to empty"));
     wait_until(sim, |statuses| is_at_rest(sim, statuses)).await;
     if sim.scenario.is_watched {
@@ -59,7 +60,7 @@ pub async fn audit(sim: &Sim, ledger: &Ledger) -> Checked {
         .await;
     sim.tell(format_args!("the audit waits for retired places to leave every disk"));
     wait_until(sim, |_| sim.scenario.retiring.iter().all(|place| is_dropped(sim, *place))).await;
-    if sim.scenario.member_changes > 0 {
+    if sim.scenario.moves_replicas() {
         sim.tell(format_args!("the audit waits for removed nodes to stop, and old replicas to go"));
         sim.map().removed().into_iter().try_for_each(|node| sim.world().start(node))?;
         wait_until(sim, |_| sim.map().node_ids().all(|node| has_only_its_slots(sim, node))).await;

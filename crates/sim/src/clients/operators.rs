@@ -141,6 +141,11 @@ async fn remove(sim: &Sim, node: NodeId) -> bool {
             return false;
         }
         force_if_told_to(sim, &mut client, node, &statuses).await;
+        // Another operator's forced removal can leave this node's replicas with nowhere to go.
+        let map = sim.map();
+        if map.node_ids().filter(|it| map.membership(*it).stays()).count() < 3 {
+            let _ = add_node(sim, &mut client).await;
+        }
         // Sometimes the command is interrupted, and given again.
         is_first_request = (is_first_request && result.is_none()) || client.random.percent(25);
         sim.sleep(POLL_EVERY).await;

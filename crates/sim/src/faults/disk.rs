@@ -1,5 +1,7 @@
 //! Disk faults: a disk is slow, hangs, fills up, is wiped, or is rolled back to an old copy.
 
+use std::time::Duration;
+
 use waypoint_node::{Room, Stored};
 
 use super::Strike;
@@ -64,6 +66,39 @@ pub async fn roll_back(mut strike: Strike<'_>) -> Checked {
     replace_disk(strike, backup).await
 }
 
+/// The victim stays down until its replicas have been rebuilt, unless that takes too long. Its disk does
+/// not count as bad meanwhile, so another may be. It comes back with an intact, empty or old disk.
+pub async fn stay_down_until_replaced(mut strike: Strike<'_>) -> Checked {
+    const POLL_EVERY: Duration = Duration::from_millis(20);
+    let (sim, victim) = (strike.sim, strike.victim);
+    let backup = sim.world().host(victim).disk.durable.clone();
+    sim.sleep(strike.random.millis(5..=2000) / sim.scenario.haste).await;
+    if sim.world().host(victim).life().is_none() {
+        return Ok(());
+    }
+    sim.world().stop(victim, strike.random.pick(&[Stop::Killed, Stop::PowerLost]))?;
+    sim.tell(format_args!("{victim} stops for long"));
+    let is_replaced = || sim.map().groups_at(victim).next().is_none();
+    let replacement = async {
+        while !is_replaced() {
+            sim.sleep(POLL_EVERY).await;
+        }
+    };
+    sim.at_most(Duration::from_secs(12) / sim.scenario.haste, replacement).await;
+    if is_replaced() && sim.map().down.contains(&victim) {
+        sim.reach("replacement: a node that stayed down was replaced");
+    }
+    let is_still_down = sim.world().host(victim).life().is_none();
+    if is_still_down && is_within_the_fault_model(&strike) && strike.random.percent(60) {
+        let contents = if strike.random.percent(50) { backup } else { Stored::default() };
+        sim.world().host(victim).disk.durable = contents;
+        sim.world().host(victim).disk.is_bad = true;
+        sim.reach("replacement: a node came back with a bad disk");
+    }
+    sim.tell(format_args!("{victim} starts"));
+    sim.world().start(victim)
+}
+
 async fn replace_disk(mut strike: Strike<'_>, contents: Stored) -> Checked {
     let (sim, victim) = (strike.sim, strike.victim);
     if sim.world().host(victim).life().is_none() || !is_within_the_fault_model(&strike) {
@@ -87,7 +122,7 @@ async fn replace_disk(mut strike: Strike<'_>, contents: Stored) -> Checked {
 
 /// Of a place's three disks, only one at a time may be bad.
 fn is_within_the_fault_model(strike: &Strike<'_>) -> bool {
-    if strike.sim.scenario.member_changes > 0 {
+    if strike.sim.scenario.moves_replicas() {
         return strike.sim.may_lose_a_disk();
     }
     let map = &strike.sim.scenario.map;

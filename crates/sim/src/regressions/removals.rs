@@ -37,7 +37,8 @@ fn a_removed_newcomers_slot_goes_back_to_the_node_that_was_handing_it_over() {
 }
 
 /// n0 leads a place, hands its slot to a newcomer, and gets it back empty when the newcomer is removed.
-/// Its follower n2 is cut off meanwhile, so the place has the same replicas in every map that n2 sees.
+/// Its follower n2 is cut off as soon as the newcomer has its answer, so n0 is a voter in every map that
+/// n2 sees.
 #[test]
 fn a_follower_stops_following_a_leader_that_left_and_came_back_in_maps_that_it_skipped() {
     let scenario = || {
@@ -60,9 +61,12 @@ fn a_follower_stops_following_a_leader_that_left_and_came_back_in_maps_that_it_s
         let led_by_n0: Vec<PlaceId> =
             sim.places().into_iter().filter(|it| leads(sim, N0, *it)).collect();
 
-        isolate(sim, &[N2]);
-        let old_version = status(sim, N2).map_version;
         sim.world().start(newcomer)?;
+        let is_joint = |place: &PlaceId| sim.map().configuration(*place).is_joint();
+        wait_until(sim, "the newcomer gets a vote", || led_by_n0.iter().any(is_joint)).await?;
+        isolate(sim, &[N2]);
+        sim.sleep(SECOND / 100).await;
+        let old_version = status(sim, N2).map_version;
         let has_left = |place: &&PlaceId| !sim.map().replicas(**place).contains(&N0);
         wait_until(sim, "a leader leaves", || led_by_n0.iter().any(|it| has_left(&it))).await?;
         let place = *led_by_n0.iter().find(has_left).expect("it was there just now");

@@ -10,7 +10,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use expect_test::Expect;
-use waypoint_map::{ClusterMap, Incarnation, NodeEntry, NodeId, Position};
+use waypoint_map::{
+    ClusterMap, Configuration, Incarnation, NodeEntry, NodeId, Position, SlotAssignment,
+};
 use waypoint_place::{Command, Moment, PlaceId};
 
 use crate::disk::{Entry, Stored, Write};
@@ -26,7 +28,7 @@ pub const PLACE: PlaceId = PlaceId(0);
 pub struct Group {
     now: Moment,
     settings: Arc<Settings>,
-    pub map: ClusterMap,
+    map: ClusterMap,
     hosts: BTreeMap<NodeId, Host>,
     /// Links that lose everything, in both directions. Each end counts the other as dead.
     cuts: BTreeSet<(NodeId, NodeId)>,
@@ -38,6 +40,8 @@ pub struct Group {
 #[derive(Default)]
 struct Host {
     disk: Stored,
+    /// The map that the node has stored, if it is not the first.
+    map: Option<ClusterMap>,
     process: Option<Process>,
 }
 
@@ -102,6 +106,26 @@ impl Group {
     /// Cuts the node's power, so that it also loses its unsynced writes.
     pub fn kill(&mut self, node: u32) {
         self.host(node).process = None;
+    }
+
+    /// Makes the node store a map in which the place has this configuration, and opens, reconfigures or
+    /// deletes its replica to match. A node that is down and remains a member stays down.
+    pub fn adopt(&mut self, node: u32, configuration: &Configuration) {
+        let (id, mut map) = (NodeId(node), self.map.clone());
+        let was_member = self.view(id).topology.map.configuration(PLACE).has_member(id);
+        let Configuration { epoch, ref replicas, arrival } = *configuration;
+        map.places[0].replicas.clone_from(replicas);
+        map.slot_assignments
+            .insert(PLACE.0, SlotAssignment { epoch, arrival, ..Default::default() });
+        self.host(node).map = Some(map);
+        self.note(id, &format!("enters epoch {epoch}"));
+        if !configuration.has_member(id) {
+            (self.host(node).process, self.host(node).disk) = Default::default();
+        } else if !was_member {
+            self.start(node);
+        } else if self.host(node).process.is_some() {
+            self.update(node, Replica::reassign_slots);
+        }
     }
 
     pub fn disk(&mut self, node: u32) -> &mut Stored {
@@ -186,13 +210,14 @@ impl Group {
         };
         let nodes: Vec<_> =
             self.hosts.iter().map(|(id, host)| (*id, state_of(*id, host))).collect();
+        let map = self.hosts[&me].map.as_ref().unwrap_or(&self.map);
         View {
             me,
             incarnation: nodes[me.0 as usize].1.incarnation.unwrap_or_default(),
             now: self.now,
             wall_clock: Default::default(),
             settings: self.settings.clone(),
-            topology: Arc::new(Topology::new(Arc::new(self.map.clone()), BTreeSet::new())),
+            topology: Arc::new(Topology::new(Arc::new(map.clone()), BTreeSet::new())),
             map_freshness: Default::default(),
             backstop: &(),
             programs: Default::default(),
@@ -269,9 +294,10 @@ impl Group {
 
     fn send(&mut self, from: NodeId, to: NodeId, item: Item) {
         let (text, input) = match item {
-            Item::Raft { term, message, clock, .. } => {
-                (describe_message(term, &message), Input::Raft { from, term, message, clock })
-            }
+            Item::Raft { epoch, term, message, clock, .. } => (
+                describe_message(term, &message),
+                Input::Raft { from, epoch, term, message, clock },
+            ),
             Item::Question { epoch, nonce, .. } => {
                 ("recovery question".to_owned(), Input::Question { from, epoch, nonce })
             }

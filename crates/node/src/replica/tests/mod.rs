@@ -3,5 +3,6 @@
 
 mod elections;
 mod group;
+mod membership;
 mod recovery;
 mod replication;
