@@ -175,3 +175,30 @@ fn mutate(rng: &mut Rng, original: &[u8]) -> Vec<u8> {
     }
     bytes
 }
+
+#[test]
+fn the_mutated_code_of_a_regular_expression_runs_within_its_budget() {
+    let source = r#"import re
+PATTERN = re.compile(r"(?i)(a|é+?|[^\W\dā-ž]{2,5})*(?<=b)(?!\1)(?>x+)(?:y|z)*+(?(1)\b|$)")
+def main(edits):
+    code = bytearray(PATTERN._code)
+    for at, byte in edits:
+        code[at * 4 % len(code)] = byte
+    PATTERN._code = code
+    PATTERN.sub("-", "aéébbxxyz aāb" * 3)
+"#;
+    let modules = build(&Sources::single("test.py", source), Budget::default()).unwrap().modules;
+    let program = std::sync::Arc::new(waypoint_machine::Program::link(&modules).unwrap());
+    let mut guard = Guard::new(SMALL_BUDGET);
+    for (case, mut rng) in seeded_cases(ORIGINALS * 20) {
+        let edits = Vec::from_iter((0..rng.usize(1..6)).map(|_| [rng.u16(..), rng.u16(..45)]));
+        guard.case(&format!("pattern {case}"), || {
+            exercise(
+                Machine::launch(program.clone(), &format!("[{edits:?}]"), b"", SMALL_BUDGET)
+                    .unwrap(),
+            );
+            Ok(())
+        });
+    }
+    guard.finish();
+}

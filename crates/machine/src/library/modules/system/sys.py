@@ -7,7 +7,8 @@ byteorder = "little"
 maxsize = 2**63 - 1
 maxunicode = 0x10FFFF
 float_repr_style = "short"
-version = "3.11.7 (Waypoint)"
+# `platform` parses this.
+version = "3.11.7 (main, Jan  1 1970, 00:00:00) [Waypoint]"
 hexversion = 0x030B07F0
 builtin_module_names = ("builtins", "sys")
 warnoptions = []
