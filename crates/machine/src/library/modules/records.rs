@@ -8,6 +8,7 @@ use crate::error::{Result, fault, type_error};
 use crate::heap::{Heap, Instance, Object};
 use crate::library::{Args, Native};
 use crate::machine::Machine;
+use crate::types::Type;
 use crate::value::Value;
 
 /// Each field takes a few lookups.
@@ -17,6 +18,7 @@ pub const NATIVES: &[Native] = &[
     Native::function("records.bind", bind),
     Native::function("records.fill", fill),
     Native::function("records.store", store),
+    Native::function("records.instance", instance),
     Native::function("records.values", values),
     Native::function("records.namespace", namespace),
     Native::function("records.identity", identity),
@@ -94,6 +96,16 @@ fn fill(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
         heap.insert(instance.attributes, name, value)?;
     }
     Ok(Value::TRUE)
+}
+
+/// `instance(class, attributes)`: a new instance that takes the dict as its own. Setting slots one at a time is slow.
+fn instance(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+    let [class, attributes] = args.exactly()?;
+    let is_plain = machine.heap.builtin_ancestor(class)? == Type::Object;
+    if !is_plain || !matches!(machine.heap.object(attributes)?, Some(Object::Dict(_))) {
+        return Err(args.error("needs a plain class and a dict"));
+    }
+    machine.heap.allocate(Object::Instance(Instance { class, attributes, payload: Value::UNBOUND }))
 }
 
 /// The instance, unless its class would see its attributes being set.

@@ -1,6 +1,7 @@
 """`_internals`: what our patches to CPython's own modules need from the machine."""
 
 traceback, frame, slot = _native("traceback"), _Frame, _ImplicitEntry
+instance = _native("records.instance")
 is_building = _is_building
 
 
