@@ -270,7 +270,11 @@ impl Builder {
             let has_run = self.machine.has_run(name) || name.starts_with('<');
             let can_be_reached = |import: &&Import| match &import.function {
                 None => !has_run,
-                Some(_) if compiled.unit.origin == Origin::Program => true,
+                Some(_) if compiled.unit.origin == Origin::Program => {
+                    // One such import could bring in all of `setuptools`, for a case that never arises.
+                    let is_unlikely = import.is_fallback || !has_run;
+                    !(is_unlikely && is_between_packages(loader, name, &import.module))
+                }
                 Some(_) if ALWAYS_IMPORTED_EARLY.contains(&&*import.module) => true,
                 Some(function) => {
                     mentioned.contains(&**function) && !matches!(&**function, "main" | "test")
@@ -287,7 +291,11 @@ impl Builder {
             if reads_data(compiled) {
                 // It may read its own package's files, or those of one that it names.
                 let named = BTreeSet::from_iter(compiled.words().chain([&**name]).map(package_of));
-                for package in named.into_iter().filter(|it| loader.is_package(it)) {
+                let is_fallback =
+                    |name| compiled.imports.iter().any(|it| it.is_fallback && it.module == name);
+                for package in
+                    named.into_iter().filter(|it| loader.is_package(it) && !is_fallback(*it))
+                {
                     wanted.extend([
                         (package.to_owned(), true),
                         (generated::data_module(package), true),
@@ -332,6 +340,16 @@ impl Builder {
         }
         Ok(())
     }
+}
+
+/// Whether an installed package imports another.
+fn is_between_packages(loader: &Loader, importer: &str, imported: &str) -> bool {
+    let (from, to) = (package_of(importer), package_of(imported));
+    from != to
+        && importer != loader.main.unit.name
+        && !standard::owns(to)
+        && loader.is_installed(to)
+        && !loader.is_own(from)
 }
 
 fn computes_imports(compiled: &Compiled) -> bool {

@@ -1,7 +1,7 @@
 //! Lists the modules that a file's `import` statements name, wherever they stand.
 
 use ruff_python_ast::statement_visitor::{self, StatementVisitor};
-use ruff_python_ast::{Expr, Stmt, StmtImportFrom};
+use ruff_python_ast::{ExceptHandler, Expr, Stmt, StmtImportFrom};
 use ruff_text_size::{Ranged, TextRange};
 
 #[derive(Clone, Debug)]
@@ -17,6 +17,8 @@ pub struct Import {
     pub is_guarded: bool,
     /// It is in an `if`.
     pub is_conditional: bool,
+    /// It is in an `except`.
+    pub is_fallback: bool,
 }
 
 /// `package` is the one that relative imports start from.
@@ -28,6 +30,7 @@ pub fn list(body: &[Stmt], package: &str) -> Vec<Import> {
         function: None,
         is_guarded: false,
         is_conditional: false,
+        is_fallback: false,
     };
     finder.visit_body(body);
     finder.found
@@ -51,6 +54,7 @@ struct Finder<'t> {
     function: Option<&'t str>,
     is_guarded: bool,
     is_conditional: bool,
+    is_fallback: bool,
 }
 
 impl Finder<'_> {
@@ -63,11 +67,18 @@ impl Finder<'_> {
             function,
             is_guarded,
             is_conditional: self.is_conditional,
+            is_fallback: self.is_fallback,
         });
     }
 }
 
 impl<'t> StatementVisitor<'t> for Finder<'t> {
+    fn visit_except_handler(&mut self, handler: &'t ExceptHandler) {
+        let outer = std::mem::replace(&mut self.is_fallback, true);
+        statement_visitor::walk_except_handler(self, handler);
+        self.is_fallback = outer;
+    }
+
     fn visit_stmt(&mut self, statement: &'t Stmt) {
         let outer = (self.class, self.function, self.is_guarded, self.is_conditional);
         match statement {

@@ -1,5 +1,6 @@
 //! Finds a module by its name, and compiles it.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
@@ -48,6 +49,7 @@ pub struct Loader<'a> {
     pub sources: &'a Sources,
     pub main: Arc<Compiled>,
     pub bundled: Prefetcher,
+    installed: RefCell<BTreeMap<String, bool>>,
     /// The modules that are not bundled.
     compiled: BTreeMap<String, Arc<Compiled>>,
 }
@@ -61,8 +63,13 @@ impl<'a> Loader<'a> {
             if standard::owns(own_name) || own_name.contains('.') { "__main__" } else { own_name };
         let source = sources.read(&at)?;
         let main = Arc::new(unit::compile(&File { own_name, ..file(module, &at.path, &source) })?);
-        let loader =
-            Loader { sources, main, bundled: Prefetcher::default(), compiled: BTreeMap::new() };
+        let loader = Loader {
+            sources,
+            main,
+            bundled: Prefetcher::default(),
+            installed: RefCell::default(),
+            compiled: BTreeMap::new(),
+        };
         loader.refuse_hidden_modules(&loader.main)?;
         Ok(loader)
     }
@@ -87,7 +94,8 @@ impl<'a> Loader<'a> {
     pub fn is_installed(&self, module: &str) -> bool {
         match standard::owns(module) {
             true => standard::find(module).is_some(),
-            false => self.sources.locate(module).is_some(),
+            false => *(self.installed.borrow_mut().entry(module.to_owned()))
+                .or_insert_with(|| self.sources.locate(module).is_some()),
         }
     }
 

@@ -3,7 +3,9 @@
 //! The sources are constants of the binary, so they take no memory until a build reads them.
 
 use std::borrow::Cow;
+use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::LazyLock;
 
 use waypoint_machine::bytecode::Origin;
 use waypoint_machine::library_source;
@@ -31,7 +33,8 @@ pub fn owns(module: &str) -> bool {
 }
 
 pub fn is_in_cpython(module: &str) -> bool {
-    NAMES.split_whitespace().any(|name| name == module)
+    static SET: LazyLock<BTreeSet<&str>> = LazyLock::new(|| NAMES.split_whitespace().collect());
+    SET.contains(module)
 }
 
 pub fn find(module: &str) -> Option<Bundled> {
