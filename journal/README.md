@@ -94,9 +94,10 @@ New readers should start with 13 (the place), 11 (the node), 44 (one record for 
 | entry | subject | superseded? |
 |---|---|---|
 | [16](16-transport.md) | Connections between nodes. | For large clusters, by [45](45-relays.md). |
-| [45](45-relays.md) | Relays limit the number of connections in a large cluster. | |
-| [54](54-slow-and-silent-relays.md) | Avoiding slow or frozen relays. | |
-| [56](56-detours.md) | Detours around a network that has failed in part. | |
+| [45](45-relays.md) | Relays limit the number of connections in a large cluster. | In part by [91](91-one-overlay.md). |
+| [54](54-slow-and-silent-relays.md) | Avoiding slow or frozen relays. | By [91](91-one-overlay.md). |
+| [56](56-detours.md) | Detours around a network that has failed in part. | In part by [91](91-one-overlay.md). |
+| [91](91-one-overlay.md) | One overlay in place of relays and detours. | |
 | [48](48-wide-area.md) | Pacing over a wide area, and with one slow machine. | |
 
 ## Load, speed and scale
@@ -116,9 +117,11 @@ New readers should start with 13 (the place), 11 (the node), 44 (one record for 
 | [52](52-back-to-baseline.md) | How an idle node gives its memory back. | In part by [94](94-jemalloc.md): the allocator now does the trimming. |
 | [94](94-jemalloc.md) | `jemalloc` replaces our own allocator code. | |
 | [50](50-separate-machines.md) | What separate machines showed that one machine did not. | |
-| [57](57-six-hundred-machines.md) | A run on 600 machines. Longer rounds of work were tried, and not kept. | |
+| [57](57-six-hundred-machines.md) | A run on 600 machines. Longer rounds of work were tried, and not kept. | By [92](92-slowing-down.md). |
+| [92](92-slowing-down.md) | A node that is short of CPU stretches its timeouts, and idle nodes ping less often. | |
 | [64](64-what-the-features-cost.md) | What metrics, paths and logging cost in throughput. | |
-| [65](65-too-little-cpu.md) | Longer timeouts for nodes that are short of CPU were tried, and not kept. | |
+| [65](65-too-little-cpu.md) | Longer timeouts for nodes that are short of CPU were tried, and not kept. | By [92](92-slowing-down.md). |
+| [92](92-slowing-down.md) | A node that is short of CPU stretches its timeouts, and idle nodes ping less often. | |
 
 ## Clients, security and operating
 

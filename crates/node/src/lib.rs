@@ -21,7 +21,7 @@
 //! | `net` | which neighbours are alive, which node leads each place, and how items get there |
 //! | `replica_sender` | when a snapshot is sent, and whether it was lost |
 //! | `writer` | what waits for the disk |
-//! | `disk_watch` | whether the disk has hung |
+//! | `health` | whether the disk has hung, and whether the node is short of CPU |
 //! | `code` | which programs the node holds, and how it gets those that it lacks |
 //! | `balance` | which leaderships a busy node transfers to other nodes |
 //! | `coordinator` | which commands carry out retirements and loss recovery |
@@ -35,9 +35,9 @@ mod balance;
 mod code;
 mod coordinator;
 mod disk;
-mod disk_watch;
 mod encoded;
 mod freshness;
+mod health;
 mod interface;
 mod job;
 mod lag;

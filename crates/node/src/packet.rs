@@ -16,6 +16,9 @@ use crate::request_id::RequestId;
 /// A guess at the encoded size of an item or an entry, without its payload.
 const HEADER_BYTES: usize = 24;
 
+/// The largest slowdown that a node applies, or believes of a neighbour.
+pub const SLOWDOWN_MAX: u8 = 16;
+
 /// One of the three channels between two nodes. A lane delivers packets in order but may lose some, and
 /// there is no order between lanes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -122,6 +125,8 @@ pub struct Envelope {
     pub is_disk_hung: bool,
     /// Whether the sender is about to stop.
     pub is_stopping: bool,
+    /// How many times less often than usual the sender pings. See `health/cpu.rs`.
+    pub slowdown: u8,
     pub load_report: LoadReport,
     /// The bytes of appends sent to the receiver so far, or 0 in a lane that could overtake them.
     pub appends_sent: u64,

@@ -114,6 +114,31 @@ pub struct Settings {
 }
 
 impl Settings {
+    /// The settings for a node that is short of CPU, in which everything that waits for another node or
+    /// thread waits longer. See `health/cpu.rs`.
+    pub(crate) fn slowed_by(&self, slowdown: u8) -> Settings {
+        let mut settings = self.clone();
+        for time in [
+            &mut settings.dead_after,
+            &mut settings.disk_hung_after,
+            &mut settings.disk_probe_interval,
+            &mut settings.election_stagger,
+            &mut settings.election_retry,
+            &mut settings.election_retry_max,
+            &mut settings.heartbeat_interval,
+            &mut settings.transfer_timeout,
+            &mut settings.ask_again_after,
+            &mut settings.introduction_interval,
+            &mut settings.search_interval,
+            &mut settings.request_retry,
+            &mut settings.lazy_follower_tick,
+            &mut settings.partner_timeout_min,
+        ] {
+            *time = time.saturating_mul(slowdown.into());
+        }
+        settings
+    }
+
     /// The default settings for a node that has this many cores to itself. With one or two, the node's
     /// own thread runs all replicas, and the log and the network use the rest.
     pub fn for_cores(cores: usize) -> Settings {
@@ -136,8 +161,8 @@ impl Settings {
 impl Default for Settings {
     fn default() -> Settings {
         Settings {
-            ping_interval: Duration::from_millis(150),
-            dead_after: Duration::from_millis(600),
+            ping_interval: Duration::from_millis(250),
+            dead_after: Duration::from_millis(675),
             disk_hung_after: Duration::from_secs(2),
             disk_probe_interval: Duration::from_secs(1),
             election_stagger: Duration::from_millis(100),

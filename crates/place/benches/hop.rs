@@ -134,6 +134,7 @@ fn main() {
         is_short_of_disk: false,
         is_impaired: false,
         transit: Duration::ZERO,
+        slowdown: 1,
         backstop: &(),
     };
 

@@ -37,6 +37,8 @@ pub struct Context<'a> {
     pub is_impaired: bool,
     /// How long a verdict may take because of network distance alone, without any queueing.
     pub transit: Duration,
+    /// How many times longer than usual to wait for answers, because the node is short of CPU.
+    pub slowdown: u32,
     pub backstop: &'a dyn Backstop,
 }
 

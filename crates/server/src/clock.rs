@@ -16,7 +16,11 @@ impl Clock {
     }
 
     pub fn now(&self) -> Now {
-        Now { moment: Moment(self.started.elapsed().as_micros() as u64), wall_clock: wall_clock() }
+        Now { moment: self.moment(Instant::now()), wall_clock: wall_clock() }
+    }
+
+    pub fn moment(&self, instant: Instant) -> Moment {
+        Moment(instant.duration_since(self.started).as_micros() as u64)
     }
 
     /// Converts a moment to an `Instant`. Returns `None` if the moment is too far away to

@@ -196,7 +196,7 @@ mod tests {
     }
 
     #[test]
-    fn the_shortest_failure_timeout_outlasts_two_lost_pings() {
-        assert!(*FAILURE_TIMEOUTS.start() > 3 * Settings::default().ping_interval);
+    fn the_shortest_failure_timeout_allows_a_ping_to_be_late_by_a_whole_interval() {
+        assert!(*FAILURE_TIMEOUTS.start() >= 2 * Settings::default().ping_interval);
     }
 }

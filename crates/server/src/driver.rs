@@ -141,8 +141,14 @@ impl Driver {
             }
             self.pace.begin_round(Instant::now(), self.node.commit_time());
             let now = self.clock.now();
+            let mut moment = began.moment;
             for input in batch.drain(..) {
-                self.handle(now, input);
+                // The node's clock must never go back.
+                moment = match input {
+                    Input::RepeatedPing(_, arrived) => moment.max(self.clock.moment(arrived)),
+                    _ => now.moment,
+                };
+                self.handle(Now { moment, ..now }, input);
             }
         }
     }
@@ -163,6 +169,7 @@ impl Driver {
                 }
                 drop(receipt);
             }
+            Input::RepeatedPing(event, _) => self.handle(now, Input::Transport(event)),
             Input::Transport(Event::Unreachable(peer)) => self.node.handle_unreachable(now, peer),
             Input::Synced(number) => self.node.handle_synced(now, number),
             Input::BatchDone(batch) => self.node.handle_batch_done(now, batch),

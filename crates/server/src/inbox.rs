@@ -19,6 +19,8 @@ use crate::transport::Event;
 
 pub enum Input {
     Transport(Event),
+    /// A ping that did not wake the node, and when it arrived.
+    RepeatedPing(Event, Instant),
     Synced(WriteNumber),
     BatchDone(Batch),
     JobDone(JobDone),
@@ -44,10 +46,14 @@ pub struct Inbox {
 
 impl Inbox {
     pub fn push(&self, input: Input) {
-        let may_wait = matches!(&input, Input::Transport(event) if self.pings.may_wait(event));
-        self.queue.lock().push_back(input);
-        if !may_wait {
-            self.pushed.notify_one();
+        match input {
+            Input::Transport(event) if self.pings.may_wait(&event) => {
+                self.queue.lock().push_back(Input::RepeatedPing(event, Instant::now()));
+            }
+            input => {
+                self.queue.lock().push_back(input);
+                self.pushed.notify_one();
+            }
         }
     }
 

@@ -1,8 +1,9 @@
 //! Keeps a repeated ping from waking the node's thread.
 //!
-//! Most of an idle node's CPU time goes in wake-ups. The node measures a peer's silence in its own
-//! ticks, and handles all queued inputs before each tick. So a ping has the same effect at any time
-//! between two ticks, and can wait in the inbox. Only a ping that differs from the peer's previous
+//! Most of an idle node's CPU time goes in wake-ups. A ping only restarts a timeout that is
+//! longer than the time between the node's ticks, and the node handles all queued inputs before each
+//! tick. So a ping can wait in the inbox, with the time of its arrival.
+//! Only a ping that differs from the peer's previous
 //! one can require an answer or end a wait, and such a ping still wakes the node.
 
 use foldhash::HashMap;

@@ -31,7 +31,7 @@ use crate::writer::Writer;
 const SWEEPS_PER_GRACE: u32 = 4;
 
 pub struct Code {
-    settings: Arc<Settings>,
+    pub settings: Arc<Settings>,
     /// Never iterated, for its order differs from run to run.
     programs: Arc<HashMap<ProgramHash, Arc<Program>>>,
     /// When each program in `programs` was last used.

@@ -6,12 +6,12 @@
 //! other dead. A neighbour that reports a hung disk also counts as dead, unless our own disk has hung
 //! too.
 //!
-//! Silence is counted in *ticks*, one for each ping interval, and not by the clock. If this node is
-//! itself paused, the whole pause counts as one tick, so the node does not blame its neighbours for the
-//! silence.
+//! Pings leave at each *tick*. The time by which a tick is late does not count as silence, so a node
+//! that is itself paused does not blame its neighbours. If either of two neighbours is short of CPU
+//! (`health/cpu.rs`), each allows the other a longer silence.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::mem::take;
+use std::mem::{replace, take};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -26,7 +26,7 @@ use crate::balance::LoadReport;
 use crate::disk::Room;
 use crate::interface::Output;
 use crate::now::Now;
-use crate::packet::{Envelope, Incarnation, Item, Lane, Packet, Routed, Timestamps};
+use crate::packet::{Envelope, Incarnation, Item, Lane, Packet, Routed, SLOWDOWN_MAX, Timestamps};
 use crate::settings::Settings;
 use crate::topology::{NodeState, Topology};
 
@@ -50,6 +50,9 @@ pub struct Peers {
     /// The keys of `neighbours`, in order.
     neighbour_ids: Vec<NodeId>,
     next_tick: Moment,
+    /// No neighbour can be declared dead before this time.
+    next_expiry: Moment,
+    slowdown: u8,
     outbox: Outbox,
     /// Items that the node has sent to itself.
     local: VecDeque<Item>,
@@ -59,10 +62,11 @@ pub struct Peers {
 #[derive(Default)]
 struct Neighbour {
     incarnation: Option<Incarnation>,
-    /// For how many more ticks we tell this neighbour that we hear it.
-    hearing_ticks: u32,
-    /// For how many more ticks this neighbour counts as alive.
-    alive_ticks: u32,
+    /// When its last packet came, while we tell this neighbour that we hear it.
+    heard_at: Option<Moment>,
+    /// When it last said that it hears us, while it counts as alive.
+    confirmed_at: Option<Moment>,
+    slowdown: u8,
     alive_since: Moment,
     control_sent_at: Moment,
     is_short_of_disk: bool,
@@ -116,6 +120,8 @@ impl Peers {
             neighbours,
             neighbour_ids,
             next_tick,
+            next_expiry: next_tick,
+            slowdown: 1,
             outbox,
             local,
         }
@@ -158,7 +164,7 @@ impl Peers {
         };
         let state_of = |neighbour: &Neighbour| NodeState {
             incarnation: neighbour.incarnation,
-            alive_since: (neighbour.alive_ticks > 0).then_some(neighbour.alive_since),
+            alive_since: neighbour.confirmed_at.is_some().then_some(neighbour.alive_since),
             is_stopping: neighbour.is_stopping,
             is_short_of_disk: neighbour.is_short_of_disk,
             is_disk_hung: neighbour.is_disk_hung,
@@ -179,12 +185,12 @@ impl Peers {
     }
 
     pub fn hears(&self, peer: NodeId) -> bool {
-        self.neighbours.get(peer).is_some_and(|neighbour| neighbour.hearing_ticks > 0)
+        self.neighbours.get(peer).is_some_and(|neighbour| neighbour.heard_at.is_some())
     }
 
     pub fn alive_since(&self, peer: NodeId) -> Option<Moment> {
         let neighbour = self.neighbours.get(peer)?;
-        (neighbour.alive_ticks > 0).then_some(neighbour.alive_since)
+        neighbour.confirmed_at.is_some().then_some(neighbour.alive_since)
     }
 
     pub fn set_room(&mut self, room: Room) {
@@ -222,23 +228,17 @@ impl Peers {
         self.neighbour_ids.iter().for_each(|node| self.outbox.open(*node, Lane::Control));
     }
 
-    fn ticks_of_grace(&self) -> u32 {
-        let interval_us = self.settings.ping_interval.as_micros().max(1);
-        // The first tick may come at once.
-        self.settings.dead_after.as_micros().div_ceil(interval_us) as u32 + 1
-    }
-
     pub fn handle_envelope(&mut self, now: Moment, from: NodeId, envelope: Envelope) -> News {
-        let grace = self.ticks_of_grace();
         let Some(neighbour) = self.neighbours.get_mut(from) else { return News::default() };
         let has_restarted = neighbour.incarnation != Some(envelope.sender);
-        let is_new_to_us = has_restarted || neighbour.hearing_ticks == 0;
+        let is_new_to_us = has_restarted || neighbour.heard_at.is_none();
         if has_restarted {
             let (incarnation, window) = (Some(envelope.sender), neighbour.window.after_restart());
             *neighbour = Neighbour { incarnation, window, ..Neighbour::default() };
             self.outbox.drop_raft_messages(from);
         }
-        neighbour.hearing_ticks = grace;
+        neighbour.heard_at = Some(now);
+        neighbour.slowdown = envelope.slowdown.min(SLOWDOWN_MAX);
         neighbour.load_report = envelope.load_report;
         neighbour.is_short_of_disk = envelope.is_short_of_disk;
         neighbour.is_disk_hung = envelope.is_disk_hung;
@@ -249,12 +249,12 @@ impl Peers {
         // Disks that hang together usually respond again together, and that should cost no election.
         let is_worse_off = envelope.is_disk_hung && !self.is_disk_hung;
         let is_well = is_for_me && envelope.is_hearing && !is_worse_off;
-        let has_revived = is_well && neighbour.alive_ticks == 0;
+        let has_revived = is_well && neighbour.confirmed_at.is_none();
         if has_revived {
             neighbour.alive_since = now;
         }
         if is_well {
-            neighbour.alive_ticks = grace;
+            neighbour.confirmed_at = Some(now);
         }
         if is_for_me {
             neighbour.window.handle_envelope(&envelope);
@@ -288,37 +288,39 @@ impl Peers {
         self.overlay.handle_unreachable(now, peer, &mut self.outbox);
         let Some(neighbour) = self.neighbours.get_mut(peer) else { return false };
         neighbour.window.drop_waiting();
-        take(&mut neighbour.alive_ticks) > 0
+        neighbour.confirmed_at.take().is_some()
     }
 
     /// Whether this node has been paused for so long that its neighbours will have declared it dead.
     pub fn was_paused(&self, now: Moment) -> bool {
-        now.since(self.next_tick) >= self.settings.dead_after
+        now.since(self.next_tick) >= self.settings.dead_after * self.slowdown.into()
     }
 
-    /// Sends the pings that are due, and returns the neighbours that have just been declared dead.
-    pub fn tick(&mut self, Now { moment: now, wall_clock }: Now) -> Vec<NodeId> {
-        let mut dead = Vec::new();
-        if now < self.next_tick {
-            return dead;
-        }
-        let was_paused = self.was_paused(now);
-        let grace = self.ticks_of_grace();
-        self.next_tick = now + time_to_next_tick(wall_clock, self.settings.ping_interval);
+    pub fn slowdown(&self) -> u8 {
+        self.slowdown
+    }
+
+    /// How late the tick is, if one is due. A node without neighbours never wakes just to tick.
+    pub fn tick_lateness(&self, now: Moment) -> Option<Duration> {
+        let has_timer = !self.neighbour_ids.is_empty();
+        (self.next_tick <= now).then(|| now.since(self.next_tick) * has_timer.into())
+    }
+
+    /// Sends the pings that are due, and adopts a slowdown until the next tick.
+    pub fn tick(&mut self, Now { moment: now, wall_clock }: Now, slowdown: u8) {
+        let (late_by, interval) = (now.since(self.next_tick), self.settings.ping_interval);
+        self.next_tick = now + time_to_next_tick(wall_clock, interval);
+        self.next_expiry = now;
+        // Neighbours must hear of a greater slowdown before the first ping is left out.
+        let has_grown = replace(&mut self.slowdown, slowdown) < slowdown;
+        let ping_after = interval * slowdown.into() - interval * 7 / 8;
+        self.overlay.slowdown = slowdown.into();
         for &id in &self.neighbour_ids {
             let Some(neighbour) = self.neighbours.get_mut(id) else { continue };
-            neighbour.hearing_ticks = neighbour.hearing_ticks.saturating_sub(1);
-            match neighbour.alive_ticks {
-                0 => {}
-                _ if was_paused => neighbour.alive_ticks = grace,
-                1 => {
-                    neighbour.alive_ticks = 0;
-                    neighbour.window.drop_waiting();
-                    dead.push(id);
-                }
-                _ => neighbour.alive_ticks -= 1,
+            for at in [&mut neighbour.heard_at, &mut neighbour.confirmed_at].into_iter().flatten() {
+                *at = now.min(*at + late_by);
             }
-            if now.since(neighbour.control_sent_at) >= self.settings.ping_interval / 2 {
+            if has_grown || now.since(neighbour.control_sent_at) >= ping_after {
                 self.outbox.open(id, Lane::Control);
             }
             // If the appends that fill the window were lost, only a later packet in their lane can show
@@ -327,11 +329,31 @@ impl Peers {
                 self.outbox.open(id, Lane::Normal);
             }
         }
+    }
+
+    /// Returns the neighbours that have just been declared dead.
+    pub fn take_dead(&mut self, now: Moment) -> Vec<NodeId> {
+        let mut dead = Vec::new();
+        if now < self.next_expiry {
+            return dead;
+        }
+        self.next_expiry = self.next_tick;
+        for &id in &self.neighbour_ids {
+            let Some(neighbour) = self.neighbours.get_mut(id) else { continue };
+            let allowed = self.settings.dead_after * self.slowdown.max(neighbour.slowdown).into();
+            neighbour.heard_at.take_if(|at| *at + allowed <= now);
+            if neighbour.confirmed_at.take_if(|at| *at + allowed <= now).is_some() {
+                neighbour.window.drop_waiting();
+                dead.push(id);
+            }
+            let expiry = neighbour.confirmed_at.map(|at| at + allowed);
+            self.next_expiry = self.next_expiry.min(expiry.unwrap_or(self.next_tick));
+        }
         dead
     }
 
     pub fn next_deadline(&self) -> Option<Moment> {
-        let tick = (!self.neighbour_ids.is_empty()).then_some(self.next_tick);
+        let tick = (!self.neighbour_ids.is_empty()).then_some(self.next_expiry);
         tick.into_iter().chain(self.overlay.next_deadline()).min()
     }
 
@@ -344,7 +366,7 @@ impl Peers {
             let lane = item.lane(bytes, self.settings.bulk_bytes_min);
             self.overlay.send(to, lane, item, bytes, &mut self.outbox);
         } else if let Some(neighbour) = self.neighbours.get_mut(to)
-            && neighbour.alive_ticks > 0
+            && neighbour.confirmed_at.is_some()
             && let Some(append) = neighbour.window.admit(item, bytes, bytes_max)
         {
             self.outbox.push(to, Lane::Normal, append, bytes);
@@ -377,7 +399,8 @@ impl Peers {
     /// Turns everything that may be sent now into packets, and returns how many packets there are.
     pub fn flush(&mut self, now: Moment, outputs: &mut VecDeque<Output>) -> u64 {
         self.overlay.route(now, &mut self.outbox);
-        let is_alive = |id: &NodeId| self.neighbours.get(*id).is_some_and(|it| it.alive_ticks > 0);
+        let is_alive =
+            |id: &NodeId| self.neighbours.get(*id).is_some_and(|it| it.confirmed_at.is_some());
         let living = || self.neighbour_ids.iter().copied().filter(is_alive).collect();
         self.overlay.search(now, living, &mut self.outbox);
         outputs.extend(self.overlay.poll_report(now));
@@ -406,7 +429,8 @@ impl Peers {
     fn may_piggyback(&self, now: Moment, to: NodeId) -> bool {
         self.neighbours.get(to).is_some_and(|neighbour| {
             neighbour.window.bytes_in_flight() <= PIGGYBACK_FLIGHT_BYTES_MAX
-                && now.since(neighbour.control_sent_at) < self.settings.ping_interval / 2
+                && now.since(neighbour.control_sent_at)
+                    < self.settings.ping_interval / 2 * self.slowdown.into()
         })
     }
 
@@ -418,10 +442,11 @@ impl Peers {
             Envelope {
                 sender: self.incarnation,
                 receiver: neighbour.incarnation,
-                is_hearing: neighbour.hearing_ticks > 0,
+                is_hearing: neighbour.heard_at.is_some(),
                 is_short_of_disk: self.room != Room::Plenty,
                 is_disk_hung: self.is_disk_hung,
                 is_stopping: self.is_stopping,
+                slowdown: self.slowdown,
                 load_report: self.load_report,
                 appends_sent: if lane == Lane::Normal { neighbour.window.sent } else { 0 },
                 appends_seen: neighbour.window.seen,

@@ -174,8 +174,9 @@ impl Router {
             };
             route.search = Some(tries + 1);
             let factor = if peers.is_relayed(route.leader) { RELAYED_SEARCH_FACTOR } else { 1 };
-            route.next_search_at = now + self.search_interval * factor;
-            let pause = backoff(self.search_interval, tries / 4).max(self.search_interval * factor);
+            let interval = self.search_interval * peers.slowdown().into();
+            route.next_search_at = now + interval * factor;
+            let pause = backoff(interval, tries / 4).max(interval * factor);
             self.searches.set(place, now + pause);
             for &node in map.replicas(place) {
                 peers.send(node, Item::WhoLeads(place));

@@ -88,7 +88,15 @@ impl Node {
             self.freshness.suspect(now);
         }
         self.hints.expire(now);
-        for peer in self.peers.tick(self.now) {
+        if let Some(late_by) = self.peers.tick_lateness(now) {
+            let slowdown = self.cpu_watch.note_tick(late_by);
+            if slowdown != self.peers.slowdown() {
+                self.settings = Arc::new(self.configured.slowed_by(slowdown));
+                self.code.settings = self.settings.clone();
+            }
+            self.peers.tick(self.now, slowdown);
+        }
+        for peer in self.peers.take_dead(now) {
             self.handle_death(peer);
         }
         self.scheduler.advance(now);

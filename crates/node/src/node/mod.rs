@@ -36,8 +36,8 @@ use crate::balance::Balancer;
 use crate::code::Code;
 use crate::coordinator::Coordinator;
 use crate::disk::{BlobKey, GroupId, Room, Stored, Write, WriteNumber};
-use crate::disk_watch::DiskWatch;
 use crate::freshness::Freshness;
+use crate::health::{CpuWatch, DiskWatch};
 use crate::interface::{Output, Request, Response, StartError};
 use crate::job::{Done, JobDone};
 use crate::lag::{Lags, Promptness};
@@ -58,6 +58,8 @@ use crate::writer::{Held, Writer};
 
 pub struct Node {
     me: NodeId,
+    configured: Arc<Settings>,
+    /// The configured settings, with longer timeouts while the node is short of CPU.
     settings: Arc<Settings>,
     backstop: &'static dyn Backstop,
     release: String,
@@ -96,6 +98,7 @@ pub struct Node {
     ask_at: Moment,
 
     // Measurements.
+    cpu_watch: CpuWatch,
     balancer: Balancer,
     lags: Lags,
     promptness: Promptness,
@@ -165,11 +168,13 @@ impl Node {
             members: Members::default(),
             outages: Outages::default(),
             ask_at: now.moment,
+            cpu_watch: CpuWatch::default(),
             balancer: Balancer::default(),
             lags: Lags::default(),
             promptness: Promptness::default(),
             counters: Counters::default(),
             history: History::new(now),
+            configured: settings.clone(),
             settings,
         };
         node.spread_topology();

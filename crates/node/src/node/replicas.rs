@@ -22,6 +22,7 @@ impl Node {
             now: self.now.moment,
             wall_clock: self.now.wall_clock,
             settings: Arc::clone(&self.settings),
+            slowdown: self.peers.slowdown(),
             topology: Arc::clone(&self.topology),
             map_freshness: self.freshness.known(),
             backstop: self.backstop,

@@ -22,6 +22,8 @@ pub struct View {
     pub now: Moment,
     pub wall_clock: Timestamp,
     pub settings: Arc<Settings>,
+    /// The factor by which the timeouts in `settings` have been stretched. See `health/cpu.rs`.
+    pub slowdown: u8,
     pub topology: Arc<Topology>,
     pub map_freshness: MapFreshness,
     pub backstop: &'static dyn Backstop,
@@ -75,6 +77,7 @@ impl View {
             is_short_of_room: self.pressure.is_short_of_room,
             is_short_of_disk: self.pressure.disk != Room::Plenty,
             is_impaired: self.pressure.is_impaired,
+            slowdown: self.slowdown.into(),
             transit: match self.topology.map.region_of_node(self.me) {
                 Some(_) => self.settings.wide_area_transit,
                 None => Duration::ZERO,

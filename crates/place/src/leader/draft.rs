@@ -11,6 +11,7 @@ use bytes::Bytes;
 use waypoint_machine::ProgramHash;
 
 use crate::command::{Reply, Ticket};
+use crate::host::Context;
 use crate::host::{Counters, Proposal};
 use crate::ids::Moment;
 use crate::message::Message;
@@ -149,8 +150,8 @@ impl Draft {
     }
 
     /// For a change that nobody waits for.
-    pub fn change_at_leisure(&mut self, change: Change, now: Moment) {
-        self.due = self.due.or(Some(now + RIDE_WAIT));
+    pub fn change_at_leisure(&mut self, change: Change, context: Context<'_>) {
+        self.due = self.due.or(Some(context.now + RIDE_WAIT * context.slowdown));
         self.apply(change);
     }
 

@@ -175,16 +175,12 @@ impl Leader {
             // outbox.
             _ if message.to != committed.id => {}
             Body::Want { attempt } => {
-                self.outputs.extend(self.transmitter.handle_want(
-                    committed,
-                    context.now,
-                    from,
-                    sequence,
-                    attempt,
-                ));
+                self.outputs.extend(
+                    self.transmitter.handle_want(committed, context, from, sequence, attempt),
+                );
             }
             Body::Verdict { verdict, advice } => {
-                self.settle(context.now, from, sequence, verdict, advice)
+                self.settle(context, from, sequence, verdict, advice)
             }
         }
     }
@@ -255,7 +251,7 @@ impl Leader {
             self.draft.change(Change::HandOver);
         }
         self.announcer.advance(&mut self.draft, context, &mut self.outputs);
-        self.transmitter.retry(committed, context.now, &mut self.outputs);
+        self.transmitter.retry(committed, context, &mut self.outputs);
         self.answer_watchers(committed, context.now, false);
     }
 

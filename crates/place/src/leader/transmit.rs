@@ -70,6 +70,11 @@ impl Attempts {
     }
 }
 
+/// How long to wait for an answer after this many attempts.
+fn retry_after(context: Context<'_>, attempts: u32) -> Duration {
+    FIRST_RETRY_AFTER.saturating_mul(attempts).min(RETRY_AFTER_MAX) * context.slowdown
+}
+
 impl Transmitter {
     /// An earlier leader may or may not have sent what is in the outbox, so every item is probed at
     /// once.
@@ -141,7 +146,8 @@ impl Transmitter {
         // A first hop counts at once, or a home could start any number of launches in the transit time.
         let is_in_transit = !context.transit.is_zero()
             && matches!(&cargo, Cargo::Agent(traveller) if traveller.boundary.hops > 0);
-        let due = context.now + if is_in_transit { context.transit } else { FIRST_RETRY_AFTER };
+        let due =
+            context.now + if is_in_transit { context.transit } else { retry_after(context, 1) };
         self.untimed_due = Some(self.untimed_due.map_or(due, |earliest| earliest.min(due)));
         let (first, probes) = (Attempts::new(context.now, weight), u32::from(is_large));
         self.insert(key, Attempts { due, probes, is_in_transit, ..first });
@@ -153,7 +159,7 @@ impl Transmitter {
     pub fn handle_want(
         &mut self,
         committed: &State,
-        now: Moment,
+        context: Context<'_>,
         to: PlaceId,
         sequence: Sequence,
         attempt: u32,
@@ -167,7 +173,7 @@ impl Transmitter {
         self.track(
             key,
             Attempts {
-                due: now + FIRST_RETRY_AFTER,
+                due: context.now + retry_after(context, 1),
                 probes_before_cargo: attempts.probes,
                 ..attempts
             },
@@ -175,7 +181,13 @@ impl Transmitter {
         Some(Output::Send { message, is_retry: false })
     }
 
-    pub fn retry(&mut self, committed: &State, now: Moment, outputs: &mut VecDeque<Output>) {
+    pub fn retry(
+        &mut self,
+        committed: &State,
+        context: Context<'_>,
+        outputs: &mut VecDeque<Output>,
+    ) {
+        let now = context.now;
         if self.untimed_due.take_if(|due| *due <= now).is_some() {
             self.timers.extend(self.unsettled.iter().map(|(key, attempts)| (attempts.due, *key)));
         }
@@ -185,13 +197,16 @@ impl Transmitter {
             };
             let attempts = self.untrack(key).expect("each timer has its attempts");
             if attempts.is_in_transit {
-                self.track(key, Attempts { due: attempts.since + FIRST_RETRY_AFTER, ..attempts });
+                self.track(
+                    key,
+                    Attempts { due: attempts.since + retry_after(context, 1), ..attempts },
+                );
                 continue;
             }
             // A fence empties a channel without any verdicts.
             let Some(cargo) = cargo(committed, key) else { continue };
             let probes = attempts.probes.saturating_add(1);
-            let pause = FIRST_RETRY_AFTER.saturating_mul(probes).min(RETRY_AFTER_MAX);
+            let pause = retry_after(context, probes);
             self.destinations.hear_nothing(now, key.0, probes);
             self.track(key, Attempts { due: now + pause, probes, ..attempts });
             outputs.push_back(Output::Send {
@@ -252,12 +267,13 @@ impl Leader {
 
     pub(super) fn settle(
         &mut self,
-        now: Moment,
+        context: Context<'_>,
         to: PlaceId,
         sequence: Sequence,
         verdict: Verdict,
         advice: Advice,
     ) {
+        let now = context.now;
         let Some(attempts) = self.transmitter.untrack((to, sequence)) else { return };
         self.transmitter.destinations.hear_verdict(now, to, attempts.probes, advice.is_impaired);
         match self.draft.state().outbox.get(to, sequence) {
@@ -281,6 +297,6 @@ impl Leader {
         // This change is not urgent. If an agent waits for the verdict, its next step makes the record
         // urgent.
         let change = Change::Settle { to, sequence, verdict };
-        self.draft.change_at_leisure(change, now);
+        self.draft.change_at_leisure(change, context);
     }
 }

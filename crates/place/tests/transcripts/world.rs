@@ -83,6 +83,7 @@ impl Surroundings {
             load_percent: self.load_percent,
             is_impaired: false,
             transit: Duration::ZERO,
+            slowdown: 1,
             backstop: self.backstop,
             is_short_of_room: self.short_of_room == Some(at),
             is_short_of_disk: false,

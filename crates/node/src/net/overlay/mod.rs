@@ -45,6 +45,8 @@ const RETURN_PATH_LASTS: Duration = Duration::from_secs(3);
 pub struct Overlay {
     me: NodeId,
     settings: Settings,
+    /// The factor for all timeouts. See `health/cpu.rs`.
+    pub slowdown: u32,
     map: Arc<ClusterMap>,
     /// By [`NodeId`]: whether small items for the node use a relay, if the grid has one for it.
     is_relayed: Vec<bool>,
@@ -111,6 +113,7 @@ impl Overlay {
         Overlay {
             me,
             settings,
+            slowdown: 1,
             map,
             is_relayed,
             relays,
@@ -214,8 +217,9 @@ impl Overlay {
         if !is_relayed || is_busy {
             return direct;
         }
-        unexpired(&mut destination.preferred, now)
-            .unwrap_or_else(|| direct.via([self.relays.choose(now, self.me, to), None]))
+        unexpired(&mut destination.preferred, now).unwrap_or_else(|| {
+            direct.via([self.relays.choose(now, self.me, to, self.slowdown), None])
+        })
     }
 
     fn send_along(&self, path: Path, lane: Lane, item: Item, bytes: usize, outbox: &mut Outbox) {
@@ -271,7 +275,8 @@ impl Overlay {
         if role == Role::Answer {
             self.hear_answer(now, from);
         } else if let Some(destination) = self.destinations.get_or_default(from) {
-            destination.return_path = path.map(|path| (path.reversed(), now + RETURN_PATH_LASTS));
+            destination.return_path =
+                path.map(|path| (path.reversed(), now + RETURN_PATH_LASTS * self.slowdown));
         }
     }
 

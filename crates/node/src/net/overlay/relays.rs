@@ -81,12 +81,23 @@ impl Relays {
         recent.map(|(sender, _)| sender).filter(|sender| self.grid.has(*sender)).collect()
     }
 
-    /// Returns `None` if the grid has no relay for the pair, or both relays are unreachable.
-    pub fn choose(&mut self, now: Moment, from: NodeId, to: NodeId) -> Option<NodeId> {
+    /// Returns `None` if the grid has no relay for the pair, or both relays are unreachable. Round trips
+    /// vary widely on a node that is short of CPU, so only a far greater difference counts there.
+    pub fn choose(
+        &mut self,
+        now: Moment,
+        from: NodeId,
+        to: NodeId,
+        slowdown: u32,
+    ) -> Option<NodeId> {
         let relays = self.grid.relays(from, to)?;
         self.update_medians(now);
         let choice = match relays.map(|relay| self.excess_delay(relay)) {
-            [Some(first), Some(second)] if first > 2 * second + SLOWNESS_SLACK => 1,
+            [Some(first), Some(second)]
+                if first > 2 * second + SLOWNESS_SLACK * slowdown.pow(2) =>
+            {
+                1
+            }
             [Some(_), _] => 0,
             [None, Some(_)] => 1,
             [None, None] => 2,

@@ -43,6 +43,8 @@ const NEIGHBOURS_MAX: usize = 6;
 /// The bulk lane counts as in use for this long after its last item. Testing it in every search would
 /// open the direct connections that relays exist to avoid.
 const BULK_IN_USE_FOR: Duration = Duration::from_secs(30);
+/// The most times longer that timeouts become when the node is short of CPU.
+const STRETCH_MAX: u32 = 64;
 const REPORT_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
@@ -112,12 +114,18 @@ impl Overlay {
         self.searches.timers.next_deadline()
     }
 
+    /// The node's slowdown counts twice, because a path may still be connecting, which takes many more
+    /// wake-ups than a ping. Trying other paths would then add to the connections that are slow.
+    fn stretched(&self, timeout: Duration) -> Duration {
+        timeout * self.slowdown.pow(2).min(STRETCH_MAX)
+    }
+
     fn late_after(&self) -> Duration {
         self.searches.late_after.clamp(LATE_AFTER_MIN, LATE_AFTER_MAX)
     }
 
     pub(super) fn await_answer(&mut self, now: Moment, path: Path) {
-        let due = now + self.late_after();
+        let due = now + self.stretched(self.late_after());
         match self.destinations.get_mut(path.to).map(|it| &mut it.watch) {
             Some(watch @ Watch::Nothing) => {
                 *watch = Watch::Answers(1, path);
@@ -135,7 +143,7 @@ impl Overlay {
         self.searches.late_after = late_after - late_after / SHRINKAGE_PARTS;
         *count -= 1;
         if *count > 0 {
-            return self.searches.timers.set(from, now + late_after);
+            return self.searches.timers.set(from, now + self.stretched(late_after));
         }
         destination.watch = Watch::Nothing;
         self.searches.timers.cancel(from);
@@ -183,7 +191,7 @@ impl Overlay {
         let next_step = Step::TryOtherRelay;
         let search =
             Search { began_at: now, usual_path, silent_lanes, has_detour: false, next_step };
-        self.schedule(search, now + self.late_after());
+        self.schedule(search, now + self.stretched(self.late_after()));
     }
 
     fn is_bulk_in_use(&self, now: Moment, node: NodeId) -> bool {
@@ -207,6 +215,8 @@ impl Overlay {
         outbox: &mut Outbox,
     ) {
         let Search { began_at, usual_path, .. } = search;
+        // The same silence would make the failure detector take a neighbour for dead.
+        let detours_at = began_at + self.stretched(self.settings.dead_after);
         let (next_step, due) = match search.next_step {
             Step::End => return,
             Step::TryOtherRelay => {
@@ -214,9 +224,9 @@ impl Overlay {
                 for path in others.filter(|_| search.silent_lanes.contains(&Lane::Normal)) {
                     self.ping(path, began_at, Some(Lane::Normal), outbox);
                 }
-                // The same silence would make the failure detector take a neighbour for dead.
-                (Step::TryDetours, began_at + self.settings.dead_after)
+                (Step::TryDetours, detours_at)
             }
+            Step::TryDetours if now < detours_at => (Step::TryDetours, detours_at),
             _ if search.has_detour => {
                 self.searches.detoured.insert(usual_path.to);
                 (Step::End, now + PAUSE)
@@ -225,7 +235,7 @@ impl Overlay {
                 for path in self.detours_to(usual_path.to, living()) {
                     self.ping(path, began_at, None, outbox);
                 }
-                (Step::Conclude, now + DETOUR_TIMEOUT)
+                (Step::Conclude, now + self.stretched(DETOUR_TIMEOUT))
             }
             Step::Conclude => {
                 self.destinations.get_mut(usual_path.to).map(|it| it.detour.take());
@@ -334,7 +344,7 @@ impl Overlay {
         }
         if search.silent_lanes.is_empty() {
             (destination.watch, destination.detour) = (Watch::Nothing, None);
-            destination.next_search_at = now + LATE_AFTER_MAX;
+            destination.next_search_at = now + LATE_AFTER_MAX * self.slowdown;
             self.searches.timers.cancel(node);
         }
     }

@@ -225,7 +225,7 @@ fn a_lost_large_item_leads_to_a_detour_though_small_questions_are_being_answered
     square.overlay(N0).suspect(N4);
     square.ask();
     square.answer();
-    square.run(700);
+    square.run(Settings::default().dead_after.as_millis() as u64 + 100);
     assert!(square.send(N0, N4, Lane::Bulk, QUESTION).is_some_and(|path| path.is_detour));
 }
 
@@ -233,7 +233,7 @@ fn square_with_a_detour() -> (Square, Path) {
     let mut square = Square::new();
     square.cuts.extend([(N0, N1), (N0, N3), (N0, N4)]);
     square.ask();
-    square.run(700);
+    square.run(Settings::default().dead_after.as_millis() as u64 + 100);
     let detour = square.ask();
     assert!(detour.is_detour);
     (square, detour)

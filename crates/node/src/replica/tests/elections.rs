@@ -125,7 +125,7 @@ fn a_leader_that_is_cut_off_confirms_nothing_and_its_entry_is_replaced() {
         4000 ms: n2 -> n1: has 3
         4100 ms: n1 -> n2: heartbeat, commit 3
         4100 ms: n2 -> n1: heard
-        4600 ms: n0 steps down
+        4675 ms: n0 steps down
     "#]]);
     group.heal();
     group.run_for(300);

@@ -224,6 +224,7 @@ impl Group {
             programs_coming: Vec::new(),
             hints: Default::default(),
             nodes,
+            slowdown: 1,
             lags: Default::default(),
             usual_acknowledgement: Duration::ZERO,
             pressure: Default::default(),

@@ -104,7 +104,7 @@ fn a_learner_does_not_help_to_commit_and_never_campaigns() {
         5000 ms: n0 -> n2: append [1.3] after 1.2, commit 2 (lost)
         5000 ms: n3 syncs [1.3]
         5000 ms: n3 -> n0: has 3
-        5600 ms: n0 steps down
+        5675 ms: n0 steps down
     "#]]);
 }
 
