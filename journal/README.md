@@ -108,6 +108,7 @@ New readers should start with 13 (the place), 11 (the node), 44 (one record for 
 | [37](37-the-cost-around-a-place.md) | The CPU cost of the network, the log and the allocator. | The allocator, by [94](94-jemalloc.md). |
 | [90](90-what-a-hop-costs-its-places.md) | Where a hop's CPU goes within the places, and what did not reduce it. | |
 | [40](40-balance.md) | Moving leaders away from busy nodes. | In part by [50](50-separate-machines.md): slow machines now get less work. |
+| [93](93-one-health-tracker.md) | One tracker says whether a node is healthy, slow or overloaded. | |
 | [53](53-leads-and-clocks-that-keep-moving.md) | Slowing down leadership that moves back and forth, and a place's clock that runs ahead. | The part about clocks, by [72](72-a-steady-clock.md). |
 | [42](42-overload.md) | Admission control: under overload, launches wait and running agents do not. | In part by [80](80-launch-homes.md): launches wait where they start. Simplified in [88](88-one-admission-control.md). |
 | [88](88-one-admission-control.md) | One rule for admission: a gap between starts that grows with the load. | |

@@ -21,7 +21,7 @@
 //! | `net` | which neighbours are alive, which node leads each place, and how items get there |
 //! | `replica_sender` | when a snapshot is sent, and whether it was lost |
 //! | `writer` | what waits for the disk |
-//! | `health` | whether the disk has hung, and whether the node is short of CPU |
+//! | `health` | whether the node is healthy, slow or overloaded, and which neighbours are slow |
 //! | `code` | which programs the node holds, and how it gets those that it lacks |
 //! | `balance` | which leaderships a busy node transfers to other nodes |
 //! | `coordinator` | which commands carry out retirements and loss recovery |
@@ -40,7 +40,6 @@ mod freshness;
 mod health;
 mod interface;
 mod job;
-mod lag;
 mod metrics;
 mod net;
 mod node;

@@ -7,7 +7,6 @@ pub use waypoint_map::{Incarnation, PROTOCOL_VERSION};
 use waypoint_map::{NodeId, Report};
 use waypoint_place::{Body, Command, Hint, Message, Moment, PlaceId, Reply, Timestamp};
 
-use crate::balance::LoadReport;
 use crate::disk::{Entry, GroupId};
 use crate::metrics::{NodeMetrics, Status};
 use crate::recovery::{Answer, Position};
@@ -132,6 +131,17 @@ pub struct Envelope {
     pub appends_sent: u64,
     /// The highest such count that the sender has seen from the receiver.
     pub appends_seen: u64,
+}
+
+/// What a node tells its neighbours so that they can balance leadership. See `balance`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LoadReport {
+    pub load: u32,
+    /// The load at which the node last shed a place, unless it has been idle since.
+    pub ceiling: Option<u32>,
+    /// The node's slow score, minus the neutral 100%. `load` has already been multiplied by the score.
+    pub slow_score_percent: u16,
+    pub commit_time_ms: u16,
 }
 
 /// Identifies a client's request. The incarnation keeps a later run of the node from taking the reply

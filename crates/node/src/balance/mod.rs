@@ -18,23 +18,21 @@
 //!
 //! Load is estimated by counting work, not by timing it. A thread that works in batches looks busy at
 //! any load, and on a crowded machine its times mostly reflect the scheduler. If a node proves to be
-//! slow, its count is multiplied by its [`SlowScore`].
+//! slow, its count is multiplied by its slow score (see `health`).
 
 mod pause;
-mod slow_score;
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use waypoint_map::NodeId;
 use waypoint_place::{Counters, Moment};
 
 use self::pause::Pauses;
-use self::slow_score::{EVEN_PERCENT, SlowScore};
 use crate::disk::GroupId;
-use crate::lag;
+use crate::health::{Assessment, EVEN_PERCENT, Evidence, Status};
+use crate::packet::LoadReport;
 use crate::settings::Settings;
 
 /// A rate of work: roughly the microseconds of a node's thread that are used in each second.
@@ -47,9 +45,6 @@ const MARGIN_DIVISOR: u64 = 16;
 /// moments, so a surge or a stall of the whole cluster looks at first like a difference between them.
 const ROUNDS_BEFORE_SHEDDING: u32 = 3;
 const ROUNDS_BEFORE_RETURNING: u32 = 8;
-/// For how many rounds a node stays impaired. A node that is seldom used has rounds with no timed
-/// commit.
-const ROUNDS_IMPAIRED: u32 = 12;
 /// A node takes its places back up to this share of the load at which it shed them.
 const WELCOME_PERCENT: u64 = 67;
 /// A place with less than this fraction of its node's load is not worth an election.
@@ -93,17 +88,6 @@ impl Meter {
     }
 }
 
-/// What a node tells its neighbours.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct LoadReport {
-    load: u32,
-    /// The load at which the node last shed a place, unless it has been idle since.
-    ceiling: Option<u32>,
-    /// The node's slow score, minus the neutral 100%. `load` has already been multiplied by the score.
-    slow_score_percent: u16,
-    commit_time_ms: u16,
-}
-
 impl LoadReport {
     /// Scales a load that another node counted by this node's slow score.
     fn weigh(&self, load: Load) -> Load {
@@ -125,10 +109,8 @@ pub struct Lead {
 #[derive(Default)]
 pub struct Balancer {
     pub meter: Meter,
-    pub slow_score: SlowScore,
-    /// For how many more rounds the node counts as *impaired*: slow for some reason other than its
-    /// load.
-    impaired_rounds: u32,
+    /// The node's health in the last round.
+    pub health: Assessment,
     round_began_at: Moment,
     /// The load that has been transferred to each neighbour, and that its reports do not show yet.
     handed: BTreeMap<NodeId, Load>,
@@ -159,37 +141,29 @@ impl Balancer {
 
     pub fn load_report(&self) -> LoadReport {
         let narrow = |load| u32::try_from(load).unwrap_or(u32::MAX);
+        let commit_time_ms = self.health.commit_time.as_micros().div_ceil(1000);
         LoadReport {
             load: narrow(self.load()),
             ceiling: self.ceiling.map(narrow),
-            slow_score_percent: (self.slow_score.percent() - EVEN_PERCENT) as u16,
-            commit_time_ms: self
-                .slow_score
-                .commit_time()
-                .as_micros()
-                .div_ceil(1000)
-                .try_into()
-                .unwrap_or(u16::MAX),
+            slow_score_percent: (self.health.slow_score_percent - EVEN_PERCENT) as u16,
+            commit_time_ms: commit_time_ms.try_into().unwrap_or(u16::MAX),
         }
     }
 
-    pub fn is_impaired(&self) -> bool {
-        self.impaired_rounds > 0
-    }
-
-    /// Decides whether this node is impaired. An overloaded node also commits slowly, so a slow node
-    /// counts as impaired only if its load is light, or clearly below its neighbours'.
-    pub fn judge_self(&mut self, load_reports: &BTreeMap<NodeId, LoadReport>, settings: &Settings) {
+    /// What the health tracker needs to know of this node's load and of its neighbours.
+    pub fn evidence(
+        &self,
+        load_reports: &BTreeMap<NodeId, LoadReport>,
+        settings: &Settings,
+    ) -> Evidence {
         let times = load_reports.values().map(|it| Duration::from_millis(it.commit_time_ms.into()));
         let total: Load = load_reports.values().map(|it| Load::from(it.load)).sum();
         let mean = total / load_reports.len().max(1) as u64;
-        let is_light = self.meter.load < (settings.busy_load / 4).max(mean * 3 / 4);
-        self.impaired_rounds =
-            match (is_light, lag::is_outlier(self.slow_score.commit_time(), times)) {
-                (false, _) => 0,
-                (true, true) => ROUNDS_IMPAIRED,
-                (true, false) => self.impaired_rounds.saturating_sub(1),
-            };
+        Evidence {
+            has_queue: self.queue >= settings.busy_agents,
+            is_lightly_loaded: self.meter.load < (settings.busy_load / 4).max(mean * 3 / 4),
+            neighbours_commit_times: times.collect(),
+        }
     }
 
     fn load(&self) -> Load {
@@ -197,7 +171,7 @@ impl Balancer {
     }
 
     fn weigh(&self, load: Load) -> Load {
-        load * self.slow_score.percent() / EVEN_PERCENT
+        load * self.health.slow_score_percent / EVEN_PERCENT
     }
 
     /// Returns the places to transfer, each with its transferee. `load_reports` are the living
@@ -208,12 +182,10 @@ impl Balancer {
         load_reports: &BTreeMap<NodeId, LoadReport>,
         settings: &Settings,
     ) -> Vec<(GroupId, NodeId)> {
-        let times = load_reports.values().map(|it| Duration::from_millis(it.commit_time_ms.into()));
-        self.slow_score.end_round(times.collect(), self.queue >= settings.busy_agents);
         let mut loads = self.estimate(load_reports);
         let own = self.load();
         let mean = (own + loads.values().sum::<Load>()) / (loads.len() as u64 + 1);
-        let is_overloaded = self.queue >= settings.busy_agents
+        let is_overloaded = self.health.status != Status::Healthy
             && own > settings.busy_load.max(mean + mean / MARGIN_DIVISOR);
         self.rounds_overloaded =
             if is_overloaded { self.rounds_overloaded.saturating_add(1) } else { 0 };

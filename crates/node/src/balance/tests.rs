@@ -10,6 +10,11 @@ fn settings() -> Settings {
     Settings { busy_load: 100, busy_agents: 10, ..Settings::default() }
 }
 
+fn overloaded() -> Balancer {
+    let health = Assessment { status: Status::Overloaded, ..Assessment::default() };
+    Balancer { health, ..Balancer::default() }
+}
+
 fn load_report(load: Load) -> LoadReport {
     LoadReport { load: load as u32, ceiling: Some(500), ..LoadReport::default() }
 }
@@ -19,7 +24,7 @@ fn load_report(load: Load) -> LoadReport {
 fn plan(loads: [Load; 3], places: &[(Load, NodeId)], is_tied: bool) -> Vec<(u32, NodeId)> {
     let meter = Meter { cost: 0, load: loads[0] };
     let rounds_overloaded = ROUNDS_BEFORE_SHEDDING;
-    let mut balancer = Balancer { meter, rounds_overloaded, queue: 10, ..Balancer::default() };
+    let mut balancer = Balancer { meter, rounds_overloaded, ..overloaded() };
     let leads = places.iter().zip(0..).map(|(&(load, preferred_leader), number)| Lead {
         group: PlaceId(number).into(),
         load,
@@ -40,9 +45,9 @@ fn a_busy_node_sheds_its_excess_and_no_more() {
 #[test]
 fn a_passing_surge_moves_nothing_and_nor_does_a_load_without_a_queue() {
     let mut balancer = Balancer::default();
-    let surges = [600, 600, 300, 600, 600].map(|load| (load, 10));
-    for (load, queue) in surges.into_iter().chain([(600, 9); 5]) {
-        (balancer.meter.load, balancer.queue) = (load, queue);
+    let surges = [600, 600, 300, 600, 600].map(|load| (load, Status::Overloaded));
+    for (load, status) in surges.into_iter().chain([(600, Status::Healthy); 5]) {
+        (balancer.meter.load, balancer.health.status) = (load, status);
         let group = PlaceId(0).into();
         let lead =
             Lead { group, load: 100, transferees: vec![A], preferred_leader: ME, is_tied: false };
@@ -54,22 +59,18 @@ fn a_passing_surge_moves_nothing_and_nor_does_a_load_without_a_queue() {
 }
 
 #[test]
-fn a_node_is_impaired_if_it_is_far_slower_than_its_neighbours_and_not_from_work() {
-    let load_reports =
-        [A, B].map(|node| (node, LoadReport { commit_time_ms: 20, ..load_report(1000) })).into();
-    for (load, lag_ms, is_impaired) in [(500, 200, true), (1000, 200, false), (500, 40, false)] {
-        let mut balancer = Balancer { meter: Meter { cost: 0, load }, ..Balancer::default() };
-        balancer.slow_score.note_commit(Duration::from_millis(lag_ms));
-        balancer.slow_score.end_round(Vec::new(), false);
-        balancer.judge_self(&load_reports, &settings());
-        assert_eq!(balancer.is_impaired(), is_impaired, "{load}, {lag_ms}");
+fn a_load_is_light_if_it_is_clearly_below_the_neighbours() {
+    let load_reports = [A, B].map(|node| (node, load_report(1000))).into();
+    for (load, is_light) in [(500, true), (1000, false)] {
+        let balancer = Balancer { meter: Meter { cost: 0, load }, ..Balancer::default() };
+        assert_eq!(balancer.evidence(&load_reports, &settings()).is_lightly_loaded, is_light);
     }
 }
 
 /// Counts the sheddings in ten minutes at an overloaded node, if the place returns `rounds_away` rounds
 /// after each.
 fn count_sheddings(rounds_away: u32) -> u32 {
-    let mut balancer = Balancer { queue: 10, ..Balancer::default() };
+    let mut balancer = overloaded();
     let load_reports = BTreeMap::from([(A, load_report(100))]);
     let (mut count, mut back_in_round) = (0, 0);
     for round in 0..2400 {

@@ -1,7 +1,196 @@
-//! The node's health: whether its disk has hung, and whether it is short of CPU.
+//! The health tracker, which says whether this node is healthy, slow or overloaded, and which of its
+//! neighbours are slow.
+//!
+//! A node cannot know how fast its hardware should be, so it only ever compares. It times its own
+//! commits and its followers' acknowledgements (`latency.rs`), and neighbours tell each other their
+//! commit times. Neighbours are all in the same region, so these times should be alike, and one that is
+//! far above the median is *slow*.
+//!
+//! Two conditions need no comparison: a disk that has hung (`disk.rs`), and a lack of CPU (`cpu.rs`).
 
 mod cpu;
 mod disk;
+mod latency;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use waypoint_map::NodeId;
 
 pub use self::cpu::CpuWatch;
 pub use self::disk::DiskWatch;
+pub use self::latency::{FollowerLatencies, SAMPLE_MAX, Stopwatch};
+use self::latency::{Latency, is_slow, median};
+
+pub const EVEN_PERCENT: u64 = 100;
+const SLOW_SCORE_PERCENT_MAX: u64 = 1600;
+/// The slow score's change in each round. It doubles in under a second, and halves in about twenty,
+/// because the only way to learn that the node could handle more work is to give it more.
+const GROWTH_DIVISOR: u64 = 4;
+const FADING_DIVISOR: u64 = 100;
+/// The commit time is forgotten after this many rounds without a commit.
+const IDLE_ROUNDS_MAX: u32 = 12;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Status {
+    #[default]
+    Healthy,
+    /// Its commits are slow although its load is light, so its disk or its link is at fault. Starting
+    /// fewer launches would not help.
+    Slow,
+    /// Agents are queueing at it.
+    Overloaded,
+}
+
+/// What the tracker concluded at the end of the last balancing round.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Assessment {
+    pub status: Status,
+    /// The factor by which the node multiplies its load, so that a slow machine sheds leadership. It
+    /// grows while commits are slow and agents are queueing.
+    pub slow_score_percent: u64,
+    /// Zero if the node has lately committed nothing.
+    pub commit_time: Duration,
+}
+
+impl Default for Assessment {
+    fn default() -> Assessment {
+        let (status, commit_time) = Default::default();
+        Assessment { status, slow_score_percent: EVEN_PERCENT, commit_time }
+    }
+}
+
+/// What the rest of the node knows at the end of a balancing round.
+pub struct Evidence {
+    pub has_queue: bool,
+    /// Whether the node's load is low, or clearly below its neighbours'.
+    pub is_lightly_loaded: bool,
+    pub neighbours_commit_times: Vec<Duration>,
+}
+
+#[derive(Default)]
+pub struct Health {
+    pub cpu: CpuWatch,
+    pub disk: DiskWatch,
+    commits: Latency,
+    idle_rounds: u32,
+    acknowledgements: BTreeMap<NodeId, Latency>,
+    followers: Arc<FollowerLatencies>,
+    assessment: Assessment,
+}
+
+impl Health {
+    pub fn assessment(&self) -> Assessment {
+        self.assessment
+    }
+
+    pub fn followers(&self) -> &Arc<FollowerLatencies> {
+        &self.followers
+    }
+
+    pub fn note_commit(&mut self, taken: Duration) {
+        self.commits.note(taken);
+        self.idle_rounds = 0;
+    }
+
+    pub fn note_acknowledgement(&mut self, follower: NodeId, taken: Duration) {
+        self.acknowledgements.entry(follower).or_default().note(taken);
+    }
+
+    /// Forgets a dead follower's times, because it may return as another process or with another disk.
+    pub fn forget(&mut self, follower: NodeId) {
+        self.acknowledgements.remove(&follower);
+    }
+
+    pub fn end_round(&mut self, evidence: Evidence) -> Assessment {
+        let followers = self.acknowledgements.iter_mut().map(|(id, it)| (*id, it.end_round()));
+        self.followers = Arc::new(FollowerLatencies::new(followers.collect()));
+        self.idle_rounds = self.idle_rounds.saturating_add(1);
+        if self.idle_rounds > IDLE_ROUNDS_MAX {
+            self.commits = Latency::default();
+        }
+        let commit_time = self.commits.end_round();
+        let is_slow = is_slow(commit_time, median(evidence.neighbours_commit_times));
+        // An overloaded node commits slowly too.
+        let status = match (is_slow && evidence.is_lightly_loaded, evidence.has_queue) {
+            (true, _) => Status::Slow,
+            (false, true) => Status::Overloaded,
+            (false, false) => Status::Healthy,
+        };
+        let score = self.assessment.slow_score_percent;
+        let slow_score_percent = match is_slow && evidence.has_queue {
+            true => (score + score / GROWTH_DIVISOR).min(SLOW_SCORE_PERCENT_MAX),
+            false => (score - score / FADING_DIVISOR).max(EVEN_PERCENT),
+        };
+        self.assessment = Assessment { status, slow_score_percent, commit_time };
+        self.assessment
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LIGHT: (bool, bool) = (false, true);
+    const HEAVY: (bool, bool) = (false, false);
+    const QUEUEING: (bool, bool) = (true, false);
+
+    /// Each round has a hundred commits, or none if `own_ms` is zero.
+    fn after(
+        health: &mut Health,
+        rounds: u32,
+        (has_queue, is_lightly_loaded): (bool, bool),
+        own_ms: u64,
+        others_ms: [u64; 3],
+    ) -> Assessment {
+        for _ in 0..rounds {
+            for _ in 0..own_ms.min(1) * 100 {
+                health.note_commit(Duration::from_millis(own_ms));
+            }
+            let neighbours_commit_times = others_ms.map(Duration::from_millis).into();
+            health.end_round(Evidence { has_queue, is_lightly_loaded, neighbours_commit_times });
+        }
+        health.assessment()
+    }
+
+    #[test]
+    fn a_node_is_slow_if_it_is_far_slower_than_its_neighbours_and_not_from_work() {
+        let status = |load, own_ms| after(&mut Health::default(), 1, load, own_ms, [20; 3]).status;
+        assert_eq!(status(LIGHT, 200), Status::Slow);
+        assert_eq!(status(HEAVY, 200), Status::Healthy);
+        assert_eq!(status(QUEUEING, 200), Status::Overloaded);
+        assert_eq!(status(LIGHT, 40), Status::Healthy);
+    }
+
+    #[test]
+    fn a_slow_node_that_is_no_longer_used_is_given_another_chance() {
+        let health = &mut Health::default();
+        after(health, 1, LIGHT, 200, [20; 3]);
+        assert_eq!(after(health, IDLE_ROUNDS_MAX - 1, LIGHT, 0, [20; 3]).status, Status::Slow);
+        assert_eq!(after(health, 1, LIGHT, 0, [20; 3]), Assessment::default());
+    }
+
+    #[test]
+    fn the_slow_score_grows_only_while_the_node_lags_behind_most_of_its_neighbours() {
+        let health = &mut Health::default();
+        let mut score = |rounds, own_ms, others_ms| {
+            after(health, rounds, QUEUEING, own_ms, others_ms).slow_score_percent
+        };
+        assert_eq!(score(10, 300, [5, 200, 250]), EVEN_PERCENT);
+        assert_eq!(score(30, 300, [20, 30, 400]), SLOW_SCORE_PERCENT_MAX);
+        assert_eq!(score(400, 15, [2, 2, 2]), EVEN_PERCENT);
+    }
+
+    #[test]
+    fn a_follower_that_slows_down_does_not_change_the_usual_time() {
+        let (mut health, quick, slow) = (Health::default(), NodeId(1), NodeId(2));
+        health.note_acknowledgement(quick, Duration::from_millis(2));
+        health.note_acknowledgement(slow, Duration::from_millis(300));
+        after(&mut health, 1, LIGHT, 0, [0; 3]);
+        let followers = health.followers();
+        assert_eq!(followers.usual(), Duration::from_millis(2));
+        assert!(followers.is_slow(slow) && followers.is_slower(slow, quick));
+        assert!(!followers.is_slow(quick) && !followers.is_slower(quick, slow));
+    }
+}

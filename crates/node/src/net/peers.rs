@@ -22,11 +22,12 @@ use super::outbox::{Contents, Outbox};
 use super::overlay::Overlay;
 use super::table::NodeTable;
 use super::window::Window;
-use crate::balance::LoadReport;
 use crate::disk::Room;
 use crate::interface::Output;
 use crate::now::Now;
-use crate::packet::{Envelope, Incarnation, Item, Lane, Packet, Routed, SLOWDOWN_MAX, Timestamps};
+use crate::packet::{
+    Envelope, Incarnation, Item, Lane, LoadReport, Packet, Routed, SLOWDOWN_MAX, Timestamps,
+};
 use crate::settings::Settings;
 use crate::topology::{NodeState, Topology};
 

@@ -36,7 +36,7 @@ impl Node {
         self.code.link_fetched(&mut self.outputs);
         self.replica_sender.forget(&self.topology.removed);
         self.replica_sender.advance(now, &self.settings, &mut self.peers);
-        let probe_at = self.disk_watch.probe_at(&self.settings, &self.writer);
+        let probe_at = self.health.disk.probe_at(&self.settings, &self.writer);
         if self.writer.has_open_batch() || probe_at.is_some_and(|due| due <= now) {
             let (number, writes) = self.writer.issue();
             self.outputs.push(Output::Store { number, writes });
@@ -64,7 +64,7 @@ impl Node {
             self.router.next_deadline(now),
             self.code.next_fetch_retry(),
             self.code.next_sweep(),
-            Some(self.disk_watch.next_check(&self.settings, &self.writer)),
+            Some(self.health.disk.next_check(&self.settings, &self.writer)),
         ];
         deadlines.into_iter().flatten().min()
     }
@@ -75,7 +75,7 @@ impl Node {
     }
 
     fn watch_disk(&mut self) {
-        self.disk_watch.check(self.now.moment, &self.settings, &self.writer, self.room);
+        self.health.disk.check(self.now.moment, &self.settings, &self.writer, self.room);
         if self.is_disk_hung() != self.peers.is_disk_hung(self.me) {
             self.peers.announce_disk_hung(self.is_disk_hung());
             self.scheduler.wake_all();
@@ -89,7 +89,7 @@ impl Node {
         }
         self.hints.expire(now);
         if let Some(late_by) = self.peers.tick_lateness(now) {
-            let slowdown = self.cpu_watch.note_tick(late_by);
+            let slowdown = self.health.cpu.note_tick(late_by);
             if slowdown != self.peers.slowdown() {
                 self.settings = Arc::new(self.configured.slowed_by(slowdown));
                 self.code.settings = self.settings.clone();
@@ -119,12 +119,13 @@ impl Node {
         for mut replica in self.scheduler.led().iter().filter_map(|id| self.scheduler.lock(*id)) {
             // A commit that has been pending for a whole round counts without waiting for it to finish.
             if let Some(taken) = replica.pending_commit(now).filter(|taken| *taken >= length) {
-                self.balancer.slow_score.note_commit(taken);
+                self.health.note_commit(taken);
             }
             leads.extend(replica.end_round(&view, length));
         }
         let load_reports = self.peers.load_reports();
-        self.balancer.judge_self(&load_reports, &self.settings);
+        let evidence = self.balancer.evidence(&load_reports, &self.settings);
+        self.balancer.health = self.health.end_round(evidence);
         // A node that is short of disk refuses arrivals, so it transfers every leadership that it can.
         let moves = match self.room {
             Room::Plenty => self.balancer.plan(leads, &load_reports, &self.settings),

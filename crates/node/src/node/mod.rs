@@ -37,10 +37,9 @@ use crate::code::Code;
 use crate::coordinator::Coordinator;
 use crate::disk::{BlobKey, GroupId, Room, Stored, Write, WriteNumber};
 use crate::freshness::Freshness;
-use crate::health::{CpuWatch, DiskWatch};
+use crate::health::Health;
 use crate::interface::{Output, Request, Response, StartError};
 use crate::job::{Done, JobDone};
-use crate::lag::{Lags, Promptness};
 use crate::metrics::{Counters, History, Status};
 use crate::net::{Peers, Router};
 use crate::now::Now;
@@ -83,7 +82,6 @@ pub struct Node {
 
     // The disk.
     writer: Writer,
-    disk_watch: DiskWatch,
     room: Room,
 
     // The cluster.
@@ -98,10 +96,8 @@ pub struct Node {
     ask_at: Moment,
 
     // Measurements.
-    cpu_watch: CpuWatch,
+    health: Health,
     balancer: Balancer,
-    lags: Lags,
-    promptness: Promptness,
     counters: Counters,
     history: History,
 }
@@ -159,7 +155,6 @@ impl Node {
             replica_sender: ReplicaSender::default(),
             early: EarlyPackets::default(),
             writer,
-            disk_watch: DiskWatch::default(),
             room: Room::Plenty,
             topology,
             freshness: Freshness::default(),
@@ -168,10 +163,8 @@ impl Node {
             members: Members::default(),
             outages: Outages::default(),
             ask_at: now.moment,
-            cpu_watch: CpuWatch::default(),
+            health: Health::default(),
             balancer: Balancer::default(),
-            lags: Lags::default(),
-            promptness: Promptness::default(),
             counters: Counters::default(),
             history: History::new(now),
             configured: settings.clone(),
@@ -223,7 +216,7 @@ impl Node {
 
     /// How long the records of the places that it leads have lately taken to commit.
     pub fn commit_time(&self) -> Duration {
-        self.balancer.slow_score.commit_time()
+        self.health.assessment().commit_time
     }
 
     fn note_input(&mut self, now: Now) {
@@ -232,7 +225,7 @@ impl Node {
     }
 
     fn is_disk_hung(&self) -> bool {
-        self.disk_watch.is_hung(&self.settings)
+        self.health.disk.is_hung(&self.settings)
     }
 
     fn send_once_synced(&mut self, number: WriteNumber, to: NodeId, item: Item) {
@@ -268,7 +261,7 @@ impl Node {
     /// The disk has completed some work that finished no batch, such as a part of a very large one.
     pub fn handle_disk_progress(&mut self, now: Now) {
         self.note_input(now);
-        self.disk_watch.note_progress(now.moment);
+        self.health.disk.note_progress(now.moment);
     }
 
     /// Reports a change in free disk space. A node assumes [`Room::Plenty`] when it starts.

@@ -98,7 +98,7 @@ impl Node {
 
     pub(super) fn handle_death(&mut self, peer: NodeId) {
         self.counters.neighbours_lost += 1;
-        self.lags.forget(peer);
+        self.health.forget(peer);
         self.router.handle_unreachable(self.now.moment, peer);
         // Waking the replicas is enough, because their view shows which nodes are alive.
         self.groups_with(peer).into_iter().for_each(|id| self.scheduler.wake(id));

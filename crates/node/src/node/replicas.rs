@@ -6,6 +6,7 @@ use waypoint_map::NodeId;
 
 use super::Node;
 use crate::disk::{GroupId, Room};
+use crate::health::Status;
 use crate::interface::{self};
 use crate::now::Now;
 use crate::packet::Item;
@@ -30,13 +31,12 @@ impl Node {
             programs_coming: self.code.programs_coming().collect(),
             hints: self.hints.clone(),
             nodes: self.peers.states(),
-            lags: self.lags.clone(),
-            usual_acknowledgement: self.promptness.usual(),
+            followers: Arc::clone(self.health.followers()),
             pressure: Pressure {
                 disk: self.room,
                 load_percent: self.load_percent(),
                 is_short_of_room: self.is_short_of_room(),
-                is_impaired: self.balancer.is_impaired(),
+                is_impaired: self.health.assessment().status == Status::Slow,
                 retains_much: retained_bytes > self.settings.retained_bytes_max / 2,
             },
         }
@@ -165,9 +165,8 @@ impl Node {
                 self.counters.add_place(counters);
                 self.history.count_record(counters);
             }
-            Event::Committed(taken) => self.balancer.slow_score.note_commit(taken),
-            Event::Acknowledged(node, taken) => self.lags.note_acknowledgement(node, taken),
-            Event::AwaitedPartner(taken) => self.promptness.note(taken),
+            Event::Committed(taken) => self.health.note_commit(taken),
+            Event::Acknowledged(node, taken) => self.health.note_acknowledgement(node, taken),
             Event::Hopped(time) => self.history.count_hop_time(time),
             Event::PartnerChanged => self.counters.partners_changed += 1,
             Event::SnapshotSent => self.counters.snapshots_sent += 1,

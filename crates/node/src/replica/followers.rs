@@ -16,8 +16,8 @@ use super::interface::{Event, Outbox, Output, Permit};
 use super::lazy_follower::LazyFollower;
 use super::raft::{Flow, Raft};
 use super::view::View;
+use crate::health::{SAMPLE_MAX, Stopwatch};
 use crate::job::{Purpose, Work};
-use crate::lag::{self, Stopwatch};
 use crate::packet::{Item, RaftMessage, Snapshot};
 use crate::schedule::backoff;
 
@@ -86,7 +86,7 @@ impl Follower {
         if progress.flow != Flow::Replicate || outbox.group.place() == METADATA_GROUP {
             self.stopwatch = Stopwatch::default();
         } else if let Some(lap) =
-            self.stopwatch.lap(view.now, progress.sent, progress.matched, lag::TIME_MAX)
+            self.stopwatch.lap(view.now, progress.sent, progress.matched, SAMPLE_MAX)
         {
             outbox.note(Event::Acknowledged(self.node, lap.taken));
         }

@@ -137,8 +137,6 @@ pub enum Event {
     Committed(Duration),
     /// A follower took this long to acknowledge an entry.
     Acknowledged(NodeId, Duration),
-    /// A commit waited this long for the partner. See `lazy_follower`.
-    AwaitedPartner(Duration),
     Hopped(Duration),
     PartnerChanged,
     SnapshotSent,

@@ -21,7 +21,7 @@ use waypoint_place::{Moment, Place};
 use super::interface::{Event, Outbox};
 use super::raft::{Flow, Raft};
 use super::view::View;
-use crate::lag::Stopwatch;
+use crate::health::Stopwatch;
 
 /// The most ticks that an entry waits for its agents to leave. The lazy follower has the same time to
 /// acknowledge an entry.
@@ -86,7 +86,8 @@ impl LazyFollower {
             None => self.end(raft, place),
             Some([a, b]) if self.roles.is_none() => {
                 if [a, b].iter().all(|node| raft.progress(*node).sent >= raft.commit()) {
-                    let (partner, lazy) = if view.lags.is_slower(a, b) { (b, a) } else { (a, b) };
+                    let (partner, lazy) =
+                        if view.followers.is_slower(a, b) { (b, a) } else { (a, b) };
                     self.assign_roles(raft, Roles { partner, lazy });
                 }
             }
@@ -133,13 +134,11 @@ impl LazyFollower {
     ) -> Option<Moment> {
         let matched = raft.progress(self.roles?.partner).matched;
         let timeout =
-            (view.usual_acknowledgement * TIMEOUT_FACTOR).max(view.settings.partner_timeout_min);
-        if let Some(lap) = self.stopwatch.lap(view.now, raft.last_index(), matched, timeout) {
-            outbox.note(Event::AwaitedPartner(lap.taken));
-            if lap.is_overdue {
-                self.swap_roles(raft, outbox, place);
-                return self.watch_partner(view, raft, outbox, place);
-            }
+            (view.followers.usual() * TIMEOUT_FACTOR).max(view.settings.partner_timeout_min);
+        let lap = self.stopwatch.lap(view.now, raft.last_index(), matched, timeout);
+        if lap.is_some_and(|lap| lap.is_overdue) {
+            self.swap_roles(raft, outbox, place);
+            return self.watch_partner(view, raft, outbox, place);
         }
         self.stopwatch.started_at().map(|since| since + timeout)
     }
@@ -163,7 +162,7 @@ impl LazyFollower {
     }
 
     fn tick(&mut self, view: &View, raft: &mut Raft, outbox: &mut Outbox, place: &Place) {
-        if self.roles.is_some_and(|roles| view.lags.is_slower(roles.partner, roles.lazy)) {
+        if self.roles.is_some_and(|roles| view.followers.is_slower(roles.partner, roles.lazy)) {
             self.swap_roles(raft, outbox, place);
         }
         let is_full = self.marks.len() >= TICKS_MAX - 1;

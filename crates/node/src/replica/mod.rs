@@ -442,7 +442,7 @@ impl Replica {
         // A slow node gets little done, so its load can look low. Only an idle place may be transferred
         // to such a node, because an idle place has no way to measure that the node is fast again.
         let transferees = fit_to_lead(view, &self.raft, &self.slots)
-            .filter(|node| load == 0 || !view.lags.is_slow_peer(*node))
+            .filter(|node| load == 0 || !view.followers.is_slow(*node))
             .collect();
         Some(Lead { group, load, transferees, preferred_leader, is_tied })
     }

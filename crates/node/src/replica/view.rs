@@ -9,7 +9,7 @@ use waypoint_map::{Incarnation, NodeId};
 use waypoint_place::{Backstop, Context, Hints, MapFreshness, Moment, Timestamp};
 
 use crate::disk::Room;
-use crate::lag::Lags;
+use crate::health::FollowerLatencies;
 use crate::settings::Settings;
 use crate::topology::{NodeState, Topology};
 
@@ -33,9 +33,7 @@ pub struct View {
     pub hints: Hints,
     /// This node and its neighbours, in order of id.
     pub nodes: Vec<(NodeId, NodeState)>,
-    pub lags: Lags,
-    /// The average time that partners take to acknowledge. See `lazy_follower`.
-    pub usual_acknowledgement: Duration,
+    pub followers: Arc<FollowerLatencies>,
     pub pressure: Pressure,
 }
 

@@ -225,8 +225,7 @@ impl Group {
             hints: Default::default(),
             nodes,
             slowdown: 1,
-            lags: Default::default(),
-            usual_acknowledgement: Duration::ZERO,
+            followers: Default::default(),
             pressure: Default::default(),
         }
     }
