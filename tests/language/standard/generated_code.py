@@ -16,3 +16,5 @@ for text in "1 +", "unknown", "x = 1":
         eval(text, {})
     except (SyntaxError, NameError) as error:
         print(type(error).__name__)
+exec("from keyword import *", names)
+print(names["iskeyword"]("if"))

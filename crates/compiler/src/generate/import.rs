@@ -5,7 +5,8 @@ use waypoint_machine::bytecode::{Constant, Op};
 
 use super::Generator;
 use crate::imports::absolute_name;
-use crate::unit::package_of;
+use crate::scope::LOCALS;
+use crate::unit::{Mode, package_of};
 
 impl Generator<'_, '_> {
     pub fn import(&mut self, alias: &ast::Alias) {
@@ -35,7 +36,12 @@ impl Generator<'_, '_> {
             self.emit(Op::Copy(0));
             if alias.name.as_str() == "*" {
                 self.builtin("_import_all");
-                self.emit_all([Op::Swap(1), Op::Call(1), Op::Pop]);
+                self.emit(Op::Swap(1));
+                match self.file.mode {
+                    Mode::Module => self.push(Constant::None),
+                    Mode::Exec | Mode::Eval => self.load_mapping(LOCALS),
+                }
+                self.emit_all([Op::Call(2), Op::Pop]);
             } else {
                 self.take_name(&self.scope().mangle(&alias.name));
                 self.store(alias.asname.as_ref().unwrap_or(&alias.name));

@@ -114,9 +114,9 @@ def _import_name(module, name):
     return value
 
 
-def _import_all(module):
+def _import_all(module, importer):
     """`from module import *`"""
-    importer = _Globals(_calling_module())
+    importer = _Globals(_calling_module()) if importer is None else importer
     is_ours = _class_of(module) is _class_of(_main_module())
     names = _module_global(module, "__all__") if is_ours and _is_standard(module) else getattr(module, "__all__", _EXHAUSTED)
     if names is _EXHAUSTED:

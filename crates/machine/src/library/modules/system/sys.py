@@ -9,6 +9,7 @@ maxunicode = 0x10FFFF
 float_repr_style = "short"
 # `platform` parses this.
 version = "3.11.7 (main, Jan  1 1970, 00:00:00) [Waypoint]"
+_git = ("", "", "")
 hexversion = 0x030B07F0
 builtin_module_names = ("builtins", "sys")
 warnoptions = []
