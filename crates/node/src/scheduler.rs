@@ -28,6 +28,9 @@ use crate::schedule::{Permits, Timers};
 use crate::settings::Settings;
 use crate::writer::{Held, Writer};
 
+/// A guess that saves most batches from growing their list of outputs.
+const OUTPUTS_PER_INPUT: usize = 3;
+
 pub struct Scheduler {
     settings: Arc<Settings>,
     /// By [`GroupId::slot`].
@@ -38,6 +41,8 @@ pub struct Scheduler {
     /// The batches that have been given to other threads, by number.
     running: BTreeMap<u64, Batch>,
     batches_made: u64,
+    /// How many inputs all the mailboxes hold.
+    waiting_inputs: usize,
     timers: Timers<GroupId>,
     /// By [`Permit`].
     permits: [Permits; Permit::ALL.len()],
@@ -105,6 +110,8 @@ impl Batch {
     /// Runs the replicas, unless that has been done. If another thread is doing it, this waits.
     pub fn run(&self) {
         let Work { view, waiting, done } = &mut *self.work.lock();
+        done.outputs
+            .reserve(waiting.iter().map(|(.., inputs)| OUTPUTS_PER_INPUT * inputs.len()).sum());
         for (id, replica, inputs) in take(waiting) {
             let mut replica = replica.lock();
             inputs.into_iter().for_each(|input| replica.handle(view, input));
@@ -134,6 +141,7 @@ impl Scheduler {
             ready: VecDeque::new(),
             running: BTreeMap::new(),
             batches_made: 0,
+            waiting_inputs: 0,
             timers: Timers::default(),
             permits,
             retained: VecDeque::new(),
@@ -175,6 +183,7 @@ impl Scheduler {
         };
         assert!(!mailbox.is_running, "a replica that is running cannot be removed");
         self.count -= 1;
+        self.waiting_inputs -= mailbox.inputs.len();
         self.load.replace(mailbox.summary.load, Load::default());
         self.led.remove(&id);
         self.recovering.remove(&id);
@@ -245,6 +254,7 @@ impl Scheduler {
     /// Gives the replica an input, if this node has it.
     pub fn post(&mut self, id: GroupId, input: Input) {
         let Some(mailbox) = self.mailbox(id) else { return };
+        let count_before = mailbox.inputs.len();
         if let Input::PeerRestarted(peer) = input {
             // The peer's new incarnation is not bound by what the old one said, and must not get what
             // was meant for the old one. See `is_stale`.
@@ -253,6 +263,8 @@ impl Scheduler {
         }
         let may_wait = matches!(input, Input::Synced(_)) && mailbox.summary.may_defer_sync;
         mailbox.inputs.push(input);
+        let count = mailbox.inputs.len();
+        self.waiting_inputs = self.waiting_inputs + count - count_before;
         if !may_wait {
             self.wake(id);
         }
@@ -292,6 +304,11 @@ impl Scheduler {
         let expiry = self.retained.front().map(|it| it.since + self.settings.retained_age_max);
         let ready = self.can_start_batch().then_some(now);
         [ready, self.timers.next_deadline(), expiry].into_iter().flatten().min()
+    }
+
+    /// Whether the replicas have fallen so far behind that the node must take no more input for now.
+    pub fn is_backlogged(&self) -> bool {
+        self.waiting_inputs > self.count + self.settings.waiting_inputs_max
     }
 
     pub fn can_start_batch(&self) -> bool {
@@ -337,7 +354,9 @@ impl Scheduler {
             self.ready.pop_front();
             let mailbox = self.mailbox(id).expect("a ready replica has a mailbox");
             (mailbox.is_woken, mailbox.is_running) = (false, true);
-            waiting.push((id, Arc::clone(&mailbox.replica), take(&mut mailbox.inputs)));
+            let (replica, inputs) = (Arc::clone(&mailbox.replica), take(&mut mailbox.inputs));
+            self.waiting_inputs -= inputs.len();
+            waiting.push((id, replica, inputs));
         }
         self.batches_made += 1;
         let work = Work { view: Arc::clone(view), waiting, done: Done::default() };

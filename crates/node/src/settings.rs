@@ -108,6 +108,8 @@ pub struct Settings {
     pub batch_cost_min: usize,
     /// Bounds how long one batch takes, unless it has only one replica.
     pub batch_cost_max: usize,
+    /// The most inputs that may wait in the replicas' mailboxes at the end of a round.
+    pub waiting_inputs_max: usize,
     /// How many turns a place with a backlog gets each time that its replica runs. A turn is a few dozen
     /// steps.
     pub turns_per_run_max: usize,
@@ -207,6 +209,7 @@ impl Default for Settings {
             replica_threads: 1,
             batch_cost_min: 32,
             batch_cost_max: 512,
+            waiting_inputs_max: 1 << 15,
             turns_per_run_max: 1,
         }
     }

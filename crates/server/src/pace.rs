@@ -28,6 +28,9 @@ const BUSY_SENDERS_MIN: u32 = 4;
 const ROUNDS_PER_WINDOW: u32 = 8;
 
 pub struct Pace {
+    /// How many rounds an input takes to become outputs: two if other threads run the replicas, because
+    /// their results wait for the next round. The rounds are shorter in proportion.
+    rounds_per_input: u32,
     round_began_at: Instant,
     busy_round: Duration,
     window_began_at: Instant,
@@ -40,8 +43,9 @@ pub struct Pace {
 }
 
 impl Pace {
-    pub fn new(now: Instant) -> Pace {
+    pub fn new(now: Instant, replica_threads: usize) -> Pace {
         Pace {
+            rounds_per_input: if replica_threads > 1 { 2 } else { 1 },
             round_began_at: now,
             busy_round: BUSY_ROUND_MIN,
             window_began_at: now,
@@ -73,7 +77,11 @@ impl Pace {
     /// for nearly every millisecond. Such a timer may therefore fire one round late.
     pub fn pause(&self, now: Instant, deadline: Option<Instant>) -> Duration {
         let may_pause = self.is_busy && deadline.is_none_or(|deadline| deadline > now);
-        let due = if may_pause { self.round_began_at + self.busy_round } else { now };
+        let due = if may_pause {
+            self.round_began_at + self.busy_round / self.rounds_per_input
+        } else {
+            now
+        };
         due.saturating_duration_since(now)
     }
 }
@@ -92,7 +100,7 @@ mod tests {
 
     #[test]
     fn only_a_busy_node_pauses_and_never_when_it_has_work_due() {
-        let pace = &mut Pace::new(Instant::now());
+        let pace = &mut Pace::new(Instant::now(), 1);
         assert_eq!(pause_after_a_while_of(5, pace), Duration::ZERO);
         assert_eq!(pause_after_a_while_of(100, pace), BUSY_ROUND_MIN);
         assert_eq!(pace.pause(pace.round_began_at, Some(pace.round_began_at)), Duration::ZERO);

@@ -145,7 +145,7 @@ fn assemble(
         inbox,
         transport,
         workers: Workers::new(settings.replica_threads, cores.min(STEP_THREADS_MAX), supervisor),
-        pace: Pace::new(Instant::now()),
+        pace: Pace::new(Instant::now(), settings.replica_threads),
         responders: Default::default(),
     };
     Ok((driver, handle, api))

@@ -61,6 +61,10 @@ impl Node {
 
     /// Runs the replicas that are ready, on this thread or on others.
     pub(super) fn run_replicas(&mut self) {
+        // While this thread works off a backlog it reads no packets, which makes the senders slow down.
+        if self.scheduler.is_backlogged() {
+            self.settle_replicas();
+        }
         if !self.scheduler.can_start_batch() {
             return;
         }

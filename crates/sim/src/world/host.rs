@@ -123,6 +123,7 @@ impl World {
         let settings = Settings {
             replica_threads: self.random.pick(&[1, 2, 4]),
             turns_per_run_max: self.random.pick(&[1, 4]),
+            waiting_inputs_max: self.random.pick(&[8, self.settings.waiting_inputs_max]),
             batch_cost_min: self.random.pick(&[1, 1, 4]),
             ..self.settings.clone()
         };
