@@ -106,6 +106,7 @@ New readers should start with 13 (the place), 11 (the node), 44 (one record for 
 |---|---|---|
 | [15](15-baseline.md) | The first measurements, against which later ones are compared. | |
 | [37](37-the-cost-around-a-place.md) | The CPU cost of the network, the log and the allocator. | The allocator, by [94](94-jemalloc.md). |
+| [110](110-replicas-on-any-thread.md) | A node runs its replicas on any of its threads. Fixing each to one thread was tried and removed. | |
 | [90](90-what-a-hop-costs-its-places.md) | Where a hop's CPU goes within the places, and what did not reduce it. | |
 | [40](40-balance.md) | Moving leaders away from busy nodes. | In part by [50](50-separate-machines.md): slow machines now get less work. |
 | [93](93-one-health-tracker.md) | One tracker says whether a node is healthy, slow or overloaded. | |

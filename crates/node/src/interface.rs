@@ -14,7 +14,7 @@ use crate::job::Job;
 use crate::metrics::{NodeMetrics, Status};
 use crate::packet::{Lane, Packet};
 use crate::request_id::RequestId;
-use crate::scheduler::Batch;
+use crate::scheduler::ReplicaBatch;
 
 #[derive(Debug)]
 pub enum Output {
@@ -34,7 +34,7 @@ pub enum Output {
     /// Run a batch of replicas on another thread at once, and give it to
     /// [`Node::handle_batch_done`](crate::Node::handle_batch_done). There are no more of these at a
     /// time than [`Settings::replica_threads`](crate::Settings::replica_threads).
-    Run(Batch),
+    Run(ReplicaBatch),
     /// Run a job on another thread. The host must return the result of every job.
     Job(Job),
     /// The node has a newer map.

@@ -72,7 +72,7 @@ pub use node::Node;
 pub use now::Now;
 pub use packet::{Incarnation, Lane, MalformedPacket, PROTOCOL_VERSION, Packet};
 pub use request_id::RequestId;
-pub use scheduler::Batch;
+pub use scheduler::ReplicaBatch;
 pub use settings::Settings;
 pub use waypoint_map::{Access, AccessEdit, AccessError, Grant, Owner, TokenHash};
 pub use waypoint_map::{

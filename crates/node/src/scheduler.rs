@@ -1,10 +1,10 @@
 //! Runs a node's replicas, on several threads at once if the node is busy.
 //!
-//! Each replica has a *mailbox* of inputs. In each round, the scheduler takes the replicas that have
+//! Each replica has a queue of inputs. In each round, the scheduler takes the replicas that have
 //! inputs or a timer that is due, and divides them into *batches*. A batch carries its replicas' inputs
 //! and a [`View`] of the node, so it can run on any thread. It comes back with their outputs, which the
 //! node's own thread carries out. A replica is in one batch at a time, and what arrives for it meanwhile
-//! waits in its mailbox. The busier a replica is, the more inputs it therefore handles at once.
+//! waits in its queue. The busier a replica is, the more inputs it therefore handles at once.
 //!
 //! No replica belongs to a thread. A busy place ends up in a batch of its own, and the other replicas
 //! spread over the remaining threads. The design is that of TiKV's batch system.
@@ -23,7 +23,7 @@ use waypoint_map::NodeId;
 use waypoint_place::Moment;
 
 use crate::disk::{GroupId, WriteNumber};
-use crate::replica::{Input, Load, Output, Permit, Replica, Summary, View};
+use crate::replica::{Input, Output, Permit, Replica, RunSummary, Totals, View};
 use crate::schedule::{Permits, Timers};
 use crate::settings::Settings;
 use crate::writer::{Held, Writer};
@@ -34,14 +34,14 @@ const OUTPUTS_PER_INPUT: usize = 3;
 pub struct Scheduler {
     settings: Arc<Settings>,
     /// By [`GroupId::slot`].
-    mailboxes: Vec<Option<Box<Mailbox>>>,
+    queues: Vec<Option<Box<InputQueue>>>,
     count: usize,
     /// The replicas that have a reason to run and are in no batch, oldest first.
     ready: VecDeque<GroupId>,
     /// The batches that have been given to other threads, by number.
-    running: BTreeMap<u64, Batch>,
+    running: BTreeMap<u64, ReplicaBatch>,
     batches_made: u64,
-    /// How many inputs all the mailboxes hold.
+    /// How many inputs all the queues hold.
     waiting_inputs: usize,
     timers: Timers<GroupId>,
     /// By [`Permit`].
@@ -49,14 +49,14 @@ pub struct Scheduler {
     /// The replicas that have applied entries in memory, oldest first.
     retained: VecDeque<Retained>,
     /// The sum of all the replicas' loads.
-    load: Load,
+    load: Totals,
     led: BTreeSet<GroupId>,
     /// The replicas whose disk cannot be relied on yet. One that has caught up stays here until the
     /// given batch of writes is synced, because a power cut would lose its new entries.
     recovering: BTreeMap<GroupId, Option<WriteNumber>>,
 }
 
-struct Mailbox {
+struct InputQueue {
     /// Only one thread runs a replica at a time. The lock lets the node's thread look at it meanwhile.
     replica: Arc<Mutex<Replica>>,
     inputs: Vec<Input>,
@@ -65,7 +65,7 @@ struct Mailbox {
     is_running: bool,
     /// Peers that have restarted since the replica was put in its batch.
     restarted: Vec<NodeId>,
-    summary: Summary,
+    summary: RunSummary,
     is_in_retained: bool,
     /// The batch of writes that the replica's promises must wait for.
     last_write: WriteNumber,
@@ -81,7 +81,7 @@ struct Retained {
 
 /// Some replicas with their inputs. Clones refer to the same batch.
 #[derive(Clone)]
-pub struct Batch {
+pub struct ReplicaBatch {
     pub(crate) number: u64,
     work: Arc<Mutex<Work>>,
 }
@@ -96,17 +96,17 @@ struct Work {
 #[derive(Default)]
 pub struct Done {
     /// Each replica, with the number of its outputs and its state afterwards.
-    pub replicas: Vec<(GroupId, usize, Summary)>,
+    pub replicas: Vec<(GroupId, usize, RunSummary)>,
     pub outputs: Vec<Output>,
 }
 
-impl std::fmt::Debug for Batch {
+impl std::fmt::Debug for ReplicaBatch {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(formatter, "Batch({})", self.number)
+        write!(formatter, "ReplicaBatch({})", self.number)
     }
 }
 
-impl Batch {
+impl ReplicaBatch {
     /// Runs the replicas, unless that has been done. If another thread is doing it, this waits.
     pub fn run(&self) {
         let Work { view, waiting, done } = &mut *self.work.lock();
@@ -136,7 +136,7 @@ impl Scheduler {
         });
         Scheduler {
             settings,
-            mailboxes: Vec::new(),
+            queues: Vec::new(),
             count: 0,
             ready: VecDeque::new(),
             running: BTreeMap::new(),
@@ -145,21 +145,21 @@ impl Scheduler {
             timers: Timers::default(),
             permits,
             retained: VecDeque::new(),
-            load: Load::default(),
+            load: Totals::default(),
             led: BTreeSet::new(),
             recovering: BTreeMap::new(),
         }
     }
 
     pub fn insert(&mut self, id: GroupId, replica: Replica) {
-        self.mailboxes.resize_with(self.mailboxes.len().max(id.slot() + 1), || None);
-        let earlier = self.mailboxes[id.slot()].replace(Box::new(Mailbox {
+        self.queues.resize_with(self.queues.len().max(id.slot() + 1), || None);
+        let earlier = self.queues[id.slot()].replace(Box::new(InputQueue {
             replica: Arc::new(Mutex::new(replica)),
             inputs: Vec::new(),
             is_woken: false,
             is_running: false,
             restarted: Vec::new(),
-            summary: Summary::default(),
+            summary: RunSummary::default(),
             is_in_retained: false,
             last_write: WriteNumber::default(),
         }));
@@ -170,21 +170,21 @@ impl Scheduler {
     /// Notes that the replica may have to recover, and that it may promise nothing before everything
     /// written so far is synced. That includes its stored data, and the map that gives it its slot.
     pub fn begin_recovery(&mut self, id: GroupId, writer: &Writer) {
-        let Some(mailbox) = self.mailbox(id) else { return };
-        mailbox.last_write = writer.latest();
+        let Some(queue) = self.queue(id) else { return };
+        queue.last_write = writer.latest();
         self.recovering.insert(id, None);
         self.wake(id);
     }
 
     /// The replica must be in no batch.
     pub fn remove(&mut self, id: GroupId, writer: &mut Writer) {
-        let Some(mailbox) = self.mailboxes.get_mut(id.slot()).and_then(Option::take) else {
+        let Some(queue) = self.queues.get_mut(id.slot()).and_then(Option::take) else {
             return;
         };
-        assert!(!mailbox.is_running, "a replica that is running cannot be removed");
+        assert!(!queue.is_running, "a replica that is running cannot be removed");
         self.count -= 1;
-        self.waiting_inputs -= mailbox.inputs.len();
-        self.load.replace(mailbox.summary.load, Load::default());
+        self.waiting_inputs -= queue.inputs.len();
+        self.load.replace(queue.summary.load, Totals::default());
         self.led.remove(&id);
         self.recovering.remove(&id);
         self.ready.retain(|ready| *ready != id);
@@ -196,12 +196,12 @@ impl Scheduler {
         }
     }
 
-    fn mailbox(&mut self, id: GroupId) -> Option<&mut Mailbox> {
-        self.mailboxes.get_mut(id.slot())?.as_deref_mut()
+    fn queue(&mut self, id: GroupId) -> Option<&mut InputQueue> {
+        self.queues.get_mut(id.slot())?.as_deref_mut()
     }
 
     pub fn contains(&self, id: GroupId) -> bool {
-        self.mailboxes.get(id.slot()).is_some_and(Option::is_some)
+        self.queues.get(id.slot()).is_some_and(Option::is_some)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -209,13 +209,13 @@ impl Scheduler {
     }
 
     pub fn ids(&self) -> impl Iterator<Item = GroupId> {
-        (0..self.mailboxes.len()).map(GroupId::of_slot).filter(|id| self.contains(*id))
+        (0..self.queues.len()).map(GroupId::of_slot).filter(|id| self.contains(*id))
     }
 
     /// Locks a replica, which waits if another thread is running it. The replica may not have handled
     /// its latest inputs, and its latest outputs may not have been carried out.
     pub fn lock(&self, id: GroupId) -> Option<MutexGuard<'_, Replica>> {
-        Some(self.mailboxes.get(id.slot())?.as_ref()?.replica.lock())
+        Some(self.queues.get(id.slot())?.as_ref()?.replica.lock())
     }
 
     /// Changes a replica directly, and makes it run.
@@ -224,7 +224,7 @@ impl Scheduler {
         self.lock(id).map(|mut replica| change(&mut replica))
     }
 
-    pub fn load(&self) -> Load {
+    pub fn load(&self) -> Totals {
         self.load
     }
 
@@ -239,31 +239,31 @@ impl Scheduler {
 
     /// Makes the replica run, if this node has it.
     pub fn wake(&mut self, id: GroupId) {
-        if let Some(mailbox) = self.mailbox(id)
-            && !replace(&mut mailbox.is_woken, true)
-            && !mailbox.is_running
+        if let Some(queue) = self.queue(id)
+            && !replace(&mut queue.is_woken, true)
+            && !queue.is_running
         {
             self.ready.push_back(id);
         }
     }
 
     pub fn wake_all(&mut self) {
-        (0..self.mailboxes.len()).for_each(|slot| self.wake(GroupId::of_slot(slot)));
+        (0..self.queues.len()).for_each(|slot| self.wake(GroupId::of_slot(slot)));
     }
 
     /// Gives the replica an input, if this node has it.
     pub fn post(&mut self, id: GroupId, input: Input) {
-        let Some(mailbox) = self.mailbox(id) else { return };
-        let count_before = mailbox.inputs.len();
+        let Some(queue) = self.queue(id) else { return };
+        let count_before = queue.inputs.len();
         if let Input::PeerRestarted(peer) = input {
             // The peer's new incarnation is not bound by what the old one said, and must not get what
             // was meant for the old one. See `is_stale`.
-            mailbox.inputs.retain(|it| !matches!(it, Input::Raft { from, .. } if *from == peer));
-            mailbox.restarted.extend(mailbox.is_running.then_some(peer));
+            queue.inputs.retain(|it| !matches!(it, Input::Raft { from, .. } if *from == peer));
+            queue.restarted.extend(queue.is_running.then_some(peer));
         }
-        let may_wait = matches!(input, Input::Synced(_)) && mailbox.summary.may_defer_sync;
-        mailbox.inputs.push(input);
-        let count = mailbox.inputs.len();
+        let may_wait = matches!(input, Input::Synced(_)) && queue.summary.may_defer_sync;
+        queue.inputs.push(input);
+        let count = queue.inputs.len();
         self.waiting_inputs = self.waiting_inputs + count - count_before;
         if !may_wait {
             self.wake(id);
@@ -290,11 +290,11 @@ impl Scheduler {
             self.load.retained_bytes > self.settings.retained_bytes_max
                 || it.since + self.settings.retained_age_max <= now
         }) {
-            let mailbox = self.mailbox(group).expect("a removed replica retains nothing");
-            mailbox.is_in_retained = false;
+            let queue = self.queue(group).expect("a removed replica retains nothing");
+            queue.is_in_retained = false;
             // This estimate stands until the replica has run.
-            let freed = bytes.min(mailbox.summary.load.retained_bytes);
-            mailbox.summary.load.retained_bytes -= freed;
+            let freed = bytes.min(queue.summary.load.retained_bytes);
+            queue.summary.load.retained_bytes -= freed;
             self.load.retained_bytes -= freed;
             self.post(group, Input::Trim(index));
         }
@@ -318,15 +318,19 @@ impl Scheduler {
     /// A rough measure of how long the replica will run: one unit for the replica and one for each
     /// input. A replica that left work over in its last turn will probably use all of its next.
     fn cost(&self, id: GroupId, now: Moment) -> usize {
-        let mailbox = self.mailboxes[id.slot()].as_ref().expect("a ready replica has a mailbox");
-        let Summary { deadline, load, .. } = mailbox.summary;
+        let queue = self.queues[id.slot()].as_ref().expect("a ready replica has a queue");
+        let RunSummary { deadline, load, .. } = queue.summary;
         let is_behind = deadline.is_some_and(|due| due <= now);
-        1 + mailbox.inputs.len() + if is_behind { load.agents_under_way } else { 0 }
+        1 + queue.inputs.len() + if is_behind { load.agents_under_way } else { 0 }
     }
 
     /// Divides ready replicas into batches. Returns one that the caller must run now, or else gives
     /// `spawn` those that other threads must run and return to [`Scheduler::take_batch`].
-    pub fn start_batches(&mut self, view: Arc<View>, spawn: impl FnMut(Batch)) -> Option<Batch> {
+    pub fn start_batches(
+        &mut self,
+        view: Arc<View>,
+        spawn: impl FnMut(ReplicaBatch),
+    ) -> Option<ReplicaBatch> {
         let &Settings { replica_threads, batch_cost_min, batch_cost_max, .. } = &*self.settings;
         let cost: usize = self.ready.iter().map(|id| self.cost(*id, view.now)).sum();
         if replica_threads <= 1 || cost < batch_cost_min {
@@ -344,7 +348,7 @@ impl Scheduler {
     }
 
     /// Makes a batch of the replicas that have been ready for longest. It has at least one.
-    pub fn make_batch(&mut self, view: &Arc<View>, cost_max: usize) -> Batch {
+    pub fn make_batch(&mut self, view: &Arc<View>, cost_max: usize) -> ReplicaBatch {
         let (mut waiting, mut total) = (Vec::new(), 0usize);
         while let Some(&id) = self.ready.front() {
             total += self.cost(id, view.now);
@@ -352,24 +356,24 @@ impl Scheduler {
                 break;
             }
             self.ready.pop_front();
-            let mailbox = self.mailbox(id).expect("a ready replica has a mailbox");
-            (mailbox.is_woken, mailbox.is_running) = (false, true);
-            let (replica, inputs) = (Arc::clone(&mailbox.replica), take(&mut mailbox.inputs));
+            let queue = self.queue(id).expect("a ready replica has a queue");
+            (queue.is_woken, queue.is_running) = (false, true);
+            let (replica, inputs) = (Arc::clone(&queue.replica), take(&mut queue.inputs));
             self.waiting_inputs -= inputs.len();
             waiting.push((id, replica, inputs));
         }
         self.batches_made += 1;
         let work = Work { view: Arc::clone(view), waiting, done: Done::default() };
-        Batch { number: self.batches_made, work: Arc::new(Mutex::new(work)) }
+        ReplicaBatch { number: self.batches_made, work: Arc::new(Mutex::new(work)) }
     }
 
     /// Takes back a batch that another thread has run, unless it was recalled.
-    pub fn take_batch(&mut self, number: u64) -> Option<Batch> {
+    pub fn take_batch(&mut self, number: u64) -> Option<ReplicaBatch> {
         self.running.remove(&number)
     }
 
     /// Takes back any one batch, whether or not another thread has run it.
-    pub fn recall(&mut self) -> Option<Batch> {
+    pub fn recall(&mut self) -> Option<ReplicaBatch> {
         Some(self.running.pop_first()?.1)
     }
 
@@ -381,15 +385,15 @@ impl Scheduler {
             Output::Park(_, peer, item) => (peer, &**item),
             _ => return false,
         };
-        item.is_raft() && self.mailbox(id).is_some_and(|it| it.restarted.contains(peer))
+        item.is_raft() && self.queue(id).is_some_and(|it| it.restarted.contains(peer))
     }
 
     pub fn note_write(&mut self, id: GroupId, number: WriteNumber) {
-        self.mailbox(id).into_iter().for_each(|mailbox| mailbox.last_write = number);
+        self.queue(id).into_iter().for_each(|queue| queue.last_write = number);
     }
 
     pub fn last_write(&mut self, id: GroupId) -> WriteNumber {
-        self.mailbox(id).expect("only a replica of this node has outputs").last_write
+        self.queue(id).expect("only a replica of this node has outputs").last_write
     }
 
     pub fn await_sync(&mut self, id: GroupId, ready: u64, writer: &mut Writer) {
@@ -418,30 +422,30 @@ impl Scheduler {
         &mut self,
         now: Moment,
         id: GroupId,
-        summary: Summary,
+        summary: RunSummary,
         writer: &Writer,
     ) -> Option<u64> {
-        let mailbox = self.mailboxes[id.slot()].as_mut().expect("a running replica has a mailbox");
-        let before = replace(&mut mailbox.summary, summary);
-        mailbox.is_running = false;
-        mailbox.restarted.clear();
-        mailbox.is_woken |= summary.deadline.is_some_and(|due| due <= now)
-            || (!summary.may_defer_sync && !mailbox.inputs.is_empty());
-        if mailbox.is_woken {
+        let queue = self.queues[id.slot()].as_mut().expect("a running replica has a queue");
+        let before = replace(&mut queue.summary, summary);
+        queue.is_running = false;
+        queue.restarted.clear();
+        queue.is_woken |= summary.deadline.is_some_and(|due| due <= now)
+            || (!summary.may_defer_sync && !queue.inputs.is_empty());
+        if queue.is_woken {
             self.ready.push_back(id);
         } else if let Some(due) = summary.deadline {
             self.timers.wake_by(id, due);
         }
         self.load.replace(before.load, summary.load);
         if let Some(index) = summary.retained_index
-            && !replace(&mut mailbox.is_in_retained, true)
+            && !replace(&mut queue.is_in_retained, true)
         {
             let bytes = summary.load.retained_bytes;
             self.retained.push_back(Retained { group: id, index, bytes, since: now });
         }
         if summary.has_caught_up
             && let Some(write) = self.recovering.get_mut(&id)
-            && writer.is_synced(*write.get_or_insert(mailbox.last_write))
+            && writer.is_synced(*write.get_or_insert(queue.last_write))
         {
             self.recovering.remove(&id);
         }

@@ -108,7 +108,7 @@ pub struct Settings {
     pub batch_cost_min: usize,
     /// Bounds how long one batch takes, unless it has only one replica.
     pub batch_cost_max: usize,
-    /// The most inputs that may wait in the replicas' mailboxes at the end of a round.
+    /// The most inputs that may wait in the replicas' queues at the end of a round.
     pub waiting_inputs_max: usize,
     /// How many turns a place with a backlog gets each time that its replica runs. A turn is a few dozen
     /// steps.

@@ -13,7 +13,7 @@ use foldhash::HashMap;
 use tokio::sync::{Notify, oneshot, watch};
 use waypoint_config::Cluster;
 use waypoint_node::{
-    Batch, ClusterMap, Encoded, Job, Node, NodeId, Now, Output, RequestId, Response,
+    ClusterMap, Encoded, Job, Node, NodeId, Now, Output, ReplicaBatch, RequestId, Response,
 };
 use waypoint_place::Backstop;
 
@@ -37,8 +37,8 @@ const CHECKPOINT_THREADS_MAX: usize = 2;
 
 /// The thread pools that run the node's jobs.
 ///
-/// Steps and checkpoints have separate pools, so that agents in endless loops cannot keep the log
-/// from being trimmed. Isolated steps (see `backstop`) have their own thread, because each one may
+/// Replicas, long steps and checkpoints have separate pools, so that agents in endless loops can
+/// neither delay commits nor keep the log from being trimmed. Isolated steps (see `backstop`) have their own thread, because each one may
 /// hang for some seconds.
 pub struct Workers {
     supervisor: &'static Supervisor,
@@ -64,7 +64,7 @@ impl Workers {
         }
     }
 
-    fn run_batch(&self, batch: Batch, inbox: Arc<Inbox>) {
+    fn run_batch(&self, batch: ReplicaBatch, inbox: Arc<Inbox>) {
         self.replicas.run(move || {
             batch.run();
             inbox.push(Input::BatchDone(batch));

@@ -12,7 +12,9 @@ use std::time::Instant;
 
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::oneshot;
-use waypoint_node::{Batch, GroupId, JobDone, Request, RequestId, Response, Room, WriteNumber};
+use waypoint_node::{
+    GroupId, JobDone, ReplicaBatch, Request, RequestId, Response, Room, WriteNumber,
+};
 
 use crate::pings::Pings;
 use crate::transport::Event;
@@ -22,7 +24,7 @@ pub enum Input {
     /// A ping that did not wake the node, and when it arrived.
     RepeatedPing(Event, Instant),
     Synced(WriteNumber),
-    BatchDone(Batch),
+    BatchDone(ReplicaBatch),
     JobDone(JobDone),
     Request {
         id: RequestId,

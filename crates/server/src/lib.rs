@@ -10,7 +10,8 @@
 //! ```
 //!
 //! The node has one thread to itself, and the log has another. The transport and the HTTP API are
-//! tasks on a small `tokio` runtime. Long steps and checkpoints run in thread pools.
+//! tasks on a small `tokio` runtime. Thread pools run the replicas of a busy node, long steps
+//! and checkpoints, and prepare the log's frames.
 //!
 //! A clean stop transfers the node's leaderships, but saves no extra state. A node must survive
 //! being killed at any moment, so every start takes the same path as a start after a crash.

@@ -29,7 +29,7 @@ use crate::recovery::recover;
 use crate::transport::Transport;
 use crate::usage::Meters;
 
-/// More network threads would not help, because they all feed the node's single thread.
+/// With 32 cores, twice as many were no faster. One connection can use only one of them at a time.
 const NETWORK_THREADS_MAX: usize = 4;
 const STEP_THREADS_MAX: usize = 8;
 

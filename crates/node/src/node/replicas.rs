@@ -11,7 +11,7 @@ use crate::interface::{self};
 use crate::now::Now;
 use crate::packet::Item;
 use crate::replica::{Event, Input, Output, Pressure, View};
-use crate::scheduler::{Batch, Done};
+use crate::scheduler::{Done, ReplicaBatch};
 
 impl Node {
     /// What a replica may know of the node now.
@@ -76,7 +76,7 @@ impl Node {
     }
 
     /// Takes back a batch that the host has run.
-    pub fn handle_batch_done(&mut self, now: Now, batch: Batch) {
+    pub fn handle_batch_done(&mut self, now: Now, batch: ReplicaBatch) {
         self.note_input(now);
         if let Some(batch) = self.scheduler.take_batch(batch.number) {
             self.finish_batch(batch);
@@ -94,7 +94,7 @@ impl Node {
         self.finish_batch(batch);
     }
 
-    fn finish_batch(&mut self, batch: Batch) {
+    fn finish_batch(&mut self, batch: ReplicaBatch) {
         let Done { replicas, outputs } = batch.finish();
         let mut outputs = outputs.into_iter();
         for (id, count, summary) in replicas {

@@ -15,7 +15,7 @@ use waypoint_machine::ProgramHash;
 use waypoint_map::Position;
 use waypoint_place::{Moment, Place, State};
 
-use super::interface::{Event, Outbox, Output, Permit};
+use super::interface::{Event, Output, OutputQueue, Permit};
 use super::view::View;
 use crate::disk::{Entry, Room, Write};
 use crate::job::{Purpose, Work};
@@ -97,7 +97,7 @@ impl Checkpoints {
     pub fn advance(
         &mut self,
         view: &View,
-        outbox: &mut Outbox,
+        outputs: &mut OutputQueue,
         place: &mut Place,
         applied: Position,
     ) -> Option<Moment> {
@@ -119,13 +119,13 @@ impl Checkpoints {
         if let Some(copy) = self.copy.as_ref().filter(|copy| view.now < copy.write_at) {
             return Some(copy.write_at);
         }
-        if outbox.take_permit(Permit::Checkpoint) {
+        if outputs.take_permit(Permit::Checkpoint) {
             let StateCopy { position, mut state, .. } =
                 self.copy.take().unwrap_or_else(|| self.copy_state(place, applied, view.now));
             state.elide(place.state());
             self.is_encoding = true;
-            let (group, purpose) = (outbox.group, Purpose::Checkpoint);
-            outbox.push(Output::Job(Work::Encode { group, purpose, position, state }));
+            let (group, purpose) = (outputs.group, Purpose::Checkpoint);
+            outputs.push(Output::Job(Work::Encode { group, purpose, position, state }));
         }
         None
     }
@@ -154,7 +154,7 @@ impl Checkpoints {
     /// Writes an encoded checkpoint, and returns whether it did.
     pub fn handle_encoded(
         &mut self,
-        outbox: &mut Outbox,
+        outputs: &mut OutputQueue,
         snapshot: Snapshot,
         applied: u64,
     ) -> bool {
@@ -162,7 +162,7 @@ impl Checkpoints {
         if !std::mem::take(&mut self.is_encoding) {
             return false;
         }
-        outbox.push(Output::ReturnPermit(Permit::Checkpoint));
+        outputs.push(Output::ReturnPermit(Permit::Checkpoint));
         // A snapshot from the leader may have superseded this checkpoint, or an earlier replica on this
         // node may have started it.
         if !(self.index + 1..=applied).contains(&index) {
@@ -170,10 +170,10 @@ impl Checkpoints {
         }
         (self.index, self.bytes) = (index, data.len());
         self.programs = programs.into_iter().collect();
-        let group = outbox.group;
+        let group = outputs.group;
         let write = Write::Checkpoint { group, index, term, data, discards_log: false };
-        outbox.push(Output::WriteInBackground(write));
-        outbox.note(Event::Checkpointed);
+        outputs.push(Output::WriteInBackground(write));
+        outputs.note(Event::Checkpointed);
         true
     }
 

@@ -12,7 +12,7 @@
 use waypoint_map::{METADATA_GROUP, NodeId};
 use waypoint_place::{Moment, Place};
 
-use super::interface::{Event, Outbox, Output, Permit};
+use super::interface::{Event, Output, OutputQueue, Permit};
 use super::lazy_follower::LazyFollower;
 use super::raft::{Flow, Raft};
 use super::view::View;
@@ -75,20 +75,20 @@ impl Follower {
 
     /// Times the follower's acknowledgements, and gives up on its snapshot if it cannot take one now.
     /// Returns whether it is a living follower of this replica.
-    pub fn observe(&mut self, view: &View, raft: &mut Raft, outbox: &mut Outbox) -> bool {
+    pub fn observe(&mut self, view: &View, raft: &mut Raft, outputs: &mut OutputQueue) -> bool {
         if !raft.is_leader() || !view.is_alive(self.node) {
             self.stopwatch = Stopwatch::default();
-            self.abandon_snapshot(raft, outbox);
+            self.abandon_snapshot(raft, outputs);
             return false;
         }
         let progress = raft.progress(self.node);
         // The metadata group's replicas are far apart on purpose, so their times would mislead.
-        if progress.flow != Flow::Replicate || outbox.group.place() == METADATA_GROUP {
+        if progress.flow != Flow::Replicate || outputs.group.place() == METADATA_GROUP {
             self.stopwatch = Stopwatch::default();
         } else if let Some(lap) =
             self.stopwatch.lap(view.now, progress.sent, progress.matched, SAMPLE_MAX)
         {
-            outbox.note(Event::Acknowledged(self.node, lap.taken));
+            outputs.note(Event::Acknowledged(self.node, lap.taken));
         }
         true
     }
@@ -98,7 +98,7 @@ impl Follower {
         &mut self,
         view: &View,
         raft: &Raft,
-        outbox: &mut Outbox,
+        outputs: &mut OutputQueue,
         lazy_follower: &LazyFollower,
     ) -> Option<Moment> {
         if self.snapshot.is_some() || lazy_follower.is_lazy(self.node) {
@@ -117,38 +117,40 @@ impl Follower {
             view.settings.heartbeat_interval * if may_wait { COMMIT_NEWS_FACTOR } else { 1 };
         if self.sent_at + backoff(interval, self.stalls) <= view.now {
             self.stalls = self.stalls.saturating_add(1);
-            self.send_heartbeat(view, raft, outbox);
+            self.send_heartbeat(view, raft, outputs);
         }
         Some(self.sent_at + backoff(interval, self.stalls))
     }
 
-    pub fn send_heartbeat(&mut self, view: &View, raft: &Raft, outbox: &mut Outbox) {
+    pub fn send_heartbeat(&mut self, view: &View, raft: &Raft, outputs: &mut OutputQueue) {
         let commit = raft.progress(self.node).matched.min(raft.commit());
         let message = RaftMessage::Heartbeat { commit, held_by_all: raft.held_by_all() };
-        outbox.send_raft(view.now, self.node, raft.term(), message);
+        outputs.send_raft(view.now, self.node, raft.term(), message);
         self.sent_at = view.now;
     }
 
     /// Starts, ends or abandons a snapshot.
-    pub fn advance_snapshot(&mut self, raft: &mut Raft, outbox: &mut Outbox, place: &Place) {
+    pub fn advance_snapshot(&mut self, raft: &mut Raft, outputs: &mut OutputQueue, place: &Place) {
         let applied = raft.applied();
         match self.snapshot {
             None => {}
-            Some(_) if raft.progress(self.node).flow != Flow::Snapshot => self.end_snapshot(outbox),
+            Some(_) if raft.progress(self.node).flow != Flow::Snapshot => {
+                self.end_snapshot(outputs)
+            }
             // The follower has given a receipt but no acknowledgement, so the snapshot was lost.
             Some(Sending { is_encoded: true, .. }) if !self.is_snapshot_in_flight => {
-                self.abandon_snapshot(raft, outbox);
+                self.abandon_snapshot(raft, outputs);
             }
             Some(_) => return,
         }
         if raft.needs_snapshot(self.node)
             && !self.is_snapshot_in_flight
-            && outbox.take_permit(Permit::Snapshot)
+            && outputs.take_permit(Permit::Snapshot)
         {
             self.snapshot = Some(Sending { index: applied.index, is_encoded: false });
             raft.await_snapshot(self.node, applied.index);
-            outbox.push(Output::Job(Work::Encode {
-                group: outbox.group,
+            outputs.push(Output::Job(Work::Encode {
+                group: outputs.group,
                 purpose: Purpose::Snapshot { to: self.node },
                 position: applied,
                 state: Box::new(place.state().clone()),
@@ -159,17 +161,17 @@ impl Follower {
     pub fn handle_snapshot_encoded(
         &mut self,
         raft: &Raft,
-        outbox: &mut Outbox,
+        outputs: &mut OutputQueue,
         snapshot: Snapshot,
     ) {
         let Some(sending) = self.snapshot.as_mut().filter(|_| raft.is_leader()) else { return };
         if sending.index == snapshot.position.index && !sending.is_encoded {
             (sending.is_encoded, self.is_snapshot_in_flight) = (true, true);
-            let (group, message) = (outbox.group, RaftMessage::Snapshot(snapshot));
+            let (group, message) = (outputs.group, RaftMessage::Snapshot(snapshot));
             let item =
-                Item::Raft { group, epoch: outbox.epoch, term: raft.term(), message, clock: None };
-            outbox.push(Output::SendSnapshot(self.node, item));
-            outbox.note(Event::SnapshotSent);
+                Item::Raft { group, epoch: outputs.epoch, term: raft.term(), message, clock: None };
+            outputs.push(Output::SendSnapshot(self.node, item));
+            outputs.note(Event::SnapshotSent);
         }
     }
 
@@ -177,18 +179,18 @@ impl Follower {
         self.is_snapshot_in_flight = false;
     }
 
-    pub fn end_snapshot(&mut self, outbox: &mut Outbox) {
+    pub fn end_snapshot(&mut self, outputs: &mut OutputQueue) {
         if self.snapshot.take().is_some() {
-            outbox.push(Output::ReturnPermit(Permit::Snapshot));
-            outbox.push(Output::CancelSnapshot(self.node));
+            outputs.push(Output::ReturnPermit(Permit::Snapshot));
+            outputs.push(Output::CancelSnapshot(self.node));
         }
     }
 
     /// Gives up on a snapshot. It may have arrived anyway, so the follower is probed before another is
     /// sent.
-    fn abandon_snapshot(&mut self, raft: &mut Raft, outbox: &mut Outbox) {
+    fn abandon_snapshot(&mut self, raft: &mut Raft, outputs: &mut OutputQueue) {
         if self.snapshot.is_some() {
-            self.end_snapshot(outbox);
+            self.end_snapshot(outputs);
             raft.probe_again(self.node);
         }
     }

@@ -146,7 +146,7 @@ pub enum Event {
 
 /// The state of a replica after [`Replica::advance`](super::Replica::advance).
 #[derive(Clone, Copy, Default)]
-pub struct Summary {
+pub struct RunSummary {
     /// When `advance` must be called again if there is no input first.
     pub deadline: Option<Moment>,
     /// Whether [`Input::Synced`] may wait until the replica runs for another reason. That is usual: a
@@ -158,20 +158,20 @@ pub struct Summary {
     pub has_caught_up: bool,
     /// The index of the last entry in memory that [`Input::Trim`] could drop, if there is one.
     pub retained_index: Option<u64>,
-    pub load: Load,
+    pub load: Totals,
 }
 
 /// What a replica adds to the totals of its node.
 #[derive(Clone, Copy, Default)]
-pub struct Load {
+pub struct Totals {
     pub agents_under_way: usize,
     pub agent_bytes: usize,
     pub retained_bytes: usize,
 }
 
-impl Load {
+impl Totals {
     /// Updates a total when one of its terms changes.
-    pub fn replace(&mut self, old: Load, new: Load) {
+    pub fn replace(&mut self, old: Totals, new: Totals) {
         self.agents_under_way = self.agents_under_way + new.agents_under_way - old.agents_under_way;
         self.agent_bytes = self.agent_bytes + new.agent_bytes - old.agent_bytes;
         self.retained_bytes = self.retained_bytes + new.retained_bytes - old.retained_bytes;
@@ -179,14 +179,14 @@ impl Load {
 }
 
 /// The outputs that a replica's parts have made, and that its node has not polled yet.
-pub struct Outbox {
+pub struct OutputQueue {
     pub group: GroupId,
     /// The epoch of the replica's configuration, which every Raft message carries.
     pub epoch: u64,
     /// The place's steady clock, once this replica has led or has heard from one that knows it. Every
     /// Raft message carries its reading.
     pub clock: Option<SteadyClock>,
-    outputs: VecDeque<Output>,
+    queue: VecDeque<Output>,
     permits: [PermitState; Permit::ALL.len()],
 }
 
@@ -198,17 +198,23 @@ enum PermitState {
     Granted,
 }
 
-impl Outbox {
-    pub fn new(group: GroupId, epoch: u64) -> Outbox {
-        Outbox { group, epoch, clock: None, outputs: VecDeque::new(), permits: Default::default() }
+impl OutputQueue {
+    pub fn new(group: GroupId, epoch: u64) -> OutputQueue {
+        OutputQueue {
+            group,
+            epoch,
+            clock: None,
+            queue: VecDeque::new(),
+            permits: Default::default(),
+        }
     }
 
     pub fn push(&mut self, output: Output) {
-        self.outputs.push_back(output);
+        self.queue.push_back(output);
     }
 
     pub fn pop(&mut self) -> Option<Output> {
-        self.outputs.pop_front()
+        self.queue.pop_front()
     }
 
     pub fn note(&mut self, event: Event) {
@@ -256,6 +262,6 @@ impl Outbox {
     }
 
     pub fn shrink(&mut self) {
-        self.outputs.shrink_to_fit();
+        self.queue.shrink_to_fit();
     }
 }

@@ -18,7 +18,7 @@ use std::time::Duration;
 use waypoint_map::NodeId;
 use waypoint_place::{Moment, Place};
 
-use super::interface::{Event, Outbox};
+use super::interface::{Event, OutputQueue};
 use super::raft::{Flow, Raft};
 use super::view::View;
 use crate::health::Stopwatch;
@@ -72,7 +72,7 @@ impl LazyFollower {
         &mut self,
         view: &View,
         raft: &mut Raft,
-        outbox: &mut Outbox,
+        outputs: &mut OutputQueue,
         place: &Place,
         followers: Option<[NodeId; 2]>,
     ) -> Option<Moment> {
@@ -93,9 +93,9 @@ impl LazyFollower {
             }
             Some(_) => {}
         }
-        let timeout_ends_at = self.watch_partner(view, raft, outbox, place);
+        let timeout_ends_at = self.watch_partner(view, raft, outputs, place);
         if self.tick_at.take_if(|due| *due <= view.now).is_some() && raft.is_leader() {
-            self.tick(view, raft, outbox, place);
+            self.tick(view, raft, outputs, place);
         }
         self.plan_tick(view, raft);
         timeout_ends_at.into_iter().chain(self.tick_at).min()
@@ -106,9 +106,9 @@ impl LazyFollower {
         self.roles = Some(roles);
     }
 
-    fn swap_roles(&mut self, raft: &mut Raft, outbox: &mut Outbox, place: &Place) {
+    fn swap_roles(&mut self, raft: &mut Raft, outputs: &mut OutputQueue, place: &Place) {
         let Some(Roles { partner, lazy }) = self.roles else { return };
-        outbox.note(Event::PartnerChanged);
+        outputs.note(Event::PartnerChanged);
         self.end(raft, place);
         self.assign_roles(raft, Roles { partner: lazy, lazy: partner });
     }
@@ -129,7 +129,7 @@ impl LazyFollower {
         &mut self,
         view: &View,
         raft: &mut Raft,
-        outbox: &mut Outbox,
+        outputs: &mut OutputQueue,
         place: &Place,
     ) -> Option<Moment> {
         let matched = raft.progress(self.roles?.partner).matched;
@@ -137,8 +137,8 @@ impl LazyFollower {
             (view.followers.usual() * TIMEOUT_FACTOR).max(view.settings.partner_timeout_min);
         let lap = self.stopwatch.lap(view.now, raft.last_index(), matched, timeout);
         if lap.is_some_and(|lap| lap.is_overdue) {
-            self.swap_roles(raft, outbox, place);
-            return self.watch_partner(view, raft, outbox, place);
+            self.swap_roles(raft, outputs, place);
+            return self.watch_partner(view, raft, outputs, place);
         }
         self.stopwatch.started_at().map(|since| since + timeout)
     }
@@ -161,9 +161,9 @@ impl LazyFollower {
         }
     }
 
-    fn tick(&mut self, view: &View, raft: &mut Raft, outbox: &mut Outbox, place: &Place) {
+    fn tick(&mut self, view: &View, raft: &mut Raft, outputs: &mut OutputQueue, place: &Place) {
         if self.roles.is_some_and(|roles| view.followers.is_slower(roles.partner, roles.lazy)) {
-            self.swap_roles(raft, outbox, place);
+            self.swap_roles(raft, outputs, place);
         }
         let is_full = self.marks.len() >= TICKS_MAX - 1;
         let oldest = self.marks.pop_front_if(|_| is_full);
@@ -176,7 +176,7 @@ impl LazyFollower {
         let mut sent = 0;
         if let Some(Roles { lazy, .. }) = self.roles {
             let is_answering = raft.progress(lazy).matched >= oldest.map_or(0, |mark| mark.sent);
-            if is_answering && self.send_elided(view, raft, outbox, lazy) {
+            if is_answering && self.send_elided(view, raft, outputs, lazy) {
                 sent = raft.progress(lazy).sent;
             } else {
                 self.rests_until = view.now + REST;
@@ -201,11 +201,17 @@ impl LazyFollower {
     /// Sends the entries whose elision is finished, and returns whether all of them could be sent. Even
     /// an empty append is sent: it carries the commit index, and a rejection shows that an earlier one
     /// was lost.
-    fn send_elided(&self, view: &View, raft: &mut Raft, outbox: &mut Outbox, to: NodeId) -> bool {
+    fn send_elided(
+        &self,
+        view: &View,
+        raft: &mut Raft,
+        outputs: &mut OutputQueue,
+        to: NodeId,
+    ) -> bool {
         for _ in 0..view.settings.appends_in_flight_max() {
             let append = raft.next_append(to, self.elided, view.settings.append_bytes_max);
             let Some(append) = append else { return false };
-            outbox.send_raft(view.now, to, raft.term(), append);
+            outputs.send_raft(view.now, to, raft.term(), append);
             if raft.progress(to).sent >= self.elided {
                 return true;
             }

@@ -15,13 +15,13 @@ use crate::recovery::Recovery;
 
 impl Replica {
     pub fn is_founded_as_in(&self, map: &ClusterMap) -> bool {
-        self.slots.founded == map.slot_assignment(self.outbox.group.place()).founded
+        self.slots.founded == map.slot_assignment(self.outputs.group.place()).founded
     }
 
     /// Applies the view's map and removals to this replica, and returns whether it may have to recover
     /// again. This node must still be a member of the group.
     pub fn reassign_slots(&mut self, view: &View) -> bool {
-        let slots = Slots::of(view, self.outbox.group.place());
+        let slots = Slots::of(view, self.outputs.group.place());
         let earlier = std::mem::replace(&mut self.slots, slots);
         if self.slots.configuration.epoch != earlier.configuration.epoch {
             self.enter_epoch(view);
@@ -39,10 +39,10 @@ impl Replica {
     /// Forgets all that the peers have said, because any of them may have left and come back with a new
     /// replica in maps that this node skipped. A leader stays the leader.
     fn enter_epoch(&mut self, view: &View) {
-        let Replica { raft, outbox, followers, .. } = self;
+        let Replica { raft, outputs, followers, .. } = self;
         let configuration = &self.slots.configuration;
         self.lazy_follower.end(raft, &self.place);
-        followers.iter_mut().for_each(|follower| follower.end_snapshot(outbox));
+        followers.iter_mut().for_each(|follower| follower.end_snapshot(outputs));
         followers.retain(|follower| configuration.has_member(follower.node));
         for node in configuration.members().filter(|node| *node != view.me) {
             match followers.iter_mut().find(|follower| follower.node == node) {
@@ -50,7 +50,7 @@ impl Replica {
                 None => followers.push(Follower::new(node)),
             }
         }
-        (outbox.epoch, self.barrier) = (configuration.epoch, None);
+        (outputs.epoch, self.barrier) = (configuration.epoch, None);
         // If the newcomer led, that may have been its earlier replica.
         let leader = raft.leader().filter(|it| configuration.has_member(*it));
         let leader = leader.filter(|leader| configuration.newcomer() != Some(*leader));
@@ -63,7 +63,7 @@ impl Replica {
         if let Some(leader) = leader.filter(|it| *it != view.me && self.recovery.may_acknowledge())
         {
             let message = RaftMessage::HeartbeatHeard { commit: raft.commit() };
-            outbox.push(Output::Send(leader, outbox.raft_item(view.now, raft.term(), message)));
+            outputs.push(Output::Send(leader, outputs.raft_item(view.now, raft.term(), message)));
         }
     }
 

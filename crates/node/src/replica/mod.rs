@@ -40,8 +40,8 @@ use waypoint_place::{Moment, Place, State};
 use self::checkpoint::Checkpoints;
 use self::election::{Election, living_leader};
 use self::followers::Follower;
-use self::interface::Outbox;
-pub use self::interface::{Event, Input, Load, Output, Permit, Summary};
+use self::interface::OutputQueue;
+pub use self::interface::{Event, Input, Output, Permit, RunSummary, Totals};
 use self::lazy_follower::LazyFollower;
 use self::raft::{HardState, Outgoing, Raft};
 use self::slots::Slots;
@@ -60,7 +60,7 @@ pub struct Replica {
     slots: Slots,
     raft: Raft,
     place: Place,
-    outbox: Outbox,
+    outputs: OutputQueue,
     random: Random,
     election: Election,
     transfer: Transfer,
@@ -132,7 +132,7 @@ impl Replica {
         Ok(Replica {
             raft,
             place: Place::new(state),
-            outbox: Outbox::new(id, slots.configuration.epoch),
+            outputs: OutputQueue::new(id, slots.configuration.epoch),
             election: Election::new(Random::new(random.bytes())),
             random,
             transfer: Transfer::default(),
@@ -155,13 +155,13 @@ impl Replica {
     }
 
     /// Does whatever is due. The view must be no older than any that the replica has seen.
-    pub fn advance(&mut self, view: &View) -> Summary {
+    pub fn advance(&mut self, view: &View) -> RunSummary {
         self.recovery.handle_own_position(self.raft.last_position());
         let recovery = self.ask_peers(view);
         let election = self.election.advance(view, &mut self.raft, &self.slots, &self.recovery);
         self.end_tenure_if_deposed(view);
-        let Replica { raft, outbox, slots, tenure, .. } = self;
-        let transfer = self.transfer.advance(view, raft, outbox, slots, tenure.is_some());
+        let Replica { raft, outputs, slots, tenure, .. } = self;
+        let transfer = self.transfer.advance(view, raft, outputs, slots, tenure.is_some());
 
         // Commits are applied first, because they can give the place more to do in its turn.
         self.handle_ready(view);
@@ -173,22 +173,23 @@ impl Replica {
         let followers = self.advance_followers(view);
 
         let applied = self.raft.applied();
-        let checkpoint = self.checkpoints.advance(view, &mut self.outbox, &mut self.place, applied);
+        let checkpoint =
+            self.checkpoints.advance(view, &mut self.outputs, &mut self.place, applied);
         self.trim(self.raft.held_by_all());
         self.announce_leader(view);
         self.answer_questions(view);
-        self.outbox.return_unused_permits();
+        self.outputs.return_unused_permits();
 
         let more = self.raft.has_ready().then_some(view.now);
         let deadlines = [recovery, election, transfer, tick, turn, followers, checkpoint, more];
-        Summary {
+        RunSummary {
             deadline: deadlines.into_iter().flatten().min(),
             may_defer_sync: !self.raft.is_held_up_by_sync(),
             leading_term: self.leading_term(),
             has_caught_up: self.recovery.is_done(),
             retained_index: Some(self.trimmable_index())
                 .filter(|it| self.raft.log().base().index < *it),
-            load: Load {
+            load: Totals {
                 agents_under_way: self.place.agents_under_way(),
                 agent_bytes: self.place.state().load_bytes(),
                 retained_bytes: self.raft.log().size_bytes(),
@@ -197,13 +198,13 @@ impl Replica {
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
-        self.outbox.pop()
+        self.outputs.pop()
     }
 
     /// Steps down before the replica is dropped, so that the nodes which wait for replies look for the
     /// next leader at once.
     pub fn close(&mut self, view: &View) {
-        self.followers.iter_mut().for_each(|follower| follower.end_snapshot(&mut self.outbox));
+        self.followers.iter_mut().for_each(|follower| follower.end_snapshot(&mut self.outputs));
         self.raft.step_down();
         self.end_tenure_if_deposed(view);
     }
@@ -216,10 +217,10 @@ impl Replica {
         peers.peek()?;
         if self.ask_at <= view.now {
             self.ask_at = view.now + view.settings.ask_again_after;
-            let (group, epoch) = (self.outbox.group, self.outbox.epoch);
+            let (group, epoch) = (self.outputs.group, self.outputs.epoch);
             for peer in peers {
                 let question = Item::Question { group, epoch, nonce: view.incarnation };
-                self.outbox.push(Output::Send(*peer, question));
+                self.outputs.push(Output::Send(*peer, question));
             }
         }
         Some(self.ask_at)
@@ -231,46 +232,46 @@ impl Replica {
         for (from, question) in std::mem::take(&mut self.questions) {
             let is_busy = self.is_decoding || self.awaited_program(view).is_some();
             let answer = match question {
-                Question::Recovery { epoch, nonce } if epoch == self.outbox.epoch => {
+                Question::Recovery { epoch, nonce } if epoch == self.outputs.epoch => {
                     // A learner cannot lead, so a peer might never be able to catch up with it.
                     let position = match self.slots.configuration.learner() == Some(view.me) {
                         true => Position::default(),
                         false => self.raft.last_position(),
                     };
                     let answer = Answer { term: self.raft.term(), position };
-                    Item::Answer { group: self.outbox.group, epoch, nonce, answer }
+                    Item::Answer { group: self.outputs.group, epoch, nonce, answer }
                 }
                 Question::Receipt(number) if !is_busy => Item::Receipt(number),
                 // The sender will ask again.
                 _ => continue,
             };
-            self.outbox.push(Output::SendOnceSynced(from, answer));
+            self.outputs.push(Output::SendOnceSynced(from, answer));
         }
     }
 
     /// Writes, sends and applies whatever Raft has ready. Nothing here waits for the disk.
     fn handle_ready(&mut self, view: &View) {
         let Some(ready) = self.raft.poll_ready() else { return };
-        let group = self.outbox.group;
+        let group = self.outputs.group;
         if let Some(index) = ready.snapshot {
             self.install_snapshot(index);
         }
         if !ready.entries.is_empty() {
             self.checkpoints.note_logged(&ready.entries);
-            self.outbox.push(Output::Write(Write::Entries { group, entries: ready.entries }));
+            self.outputs.push(Output::Write(Write::Entries { group, entries: ready.entries }));
         }
         if let Some(HardState { term, vote, commit }) = ready.hard_state {
-            self.outbox.push(Output::Write(Write::HardState { group, term, vote, commit }));
+            self.outputs.push(Output::Write(Write::HardState { group, term, vote, commit }));
         }
         if let Some(number) = ready.number {
-            self.outbox.push(Output::AwaitSync(number));
+            self.outputs.push(Output::AwaitSync(number));
         }
         for Outgoing { to, term, message, awaits_sync } in ready.messages {
-            let item = self.outbox.raft_item(view.now, term, message);
+            let item = self.outputs.raft_item(view.now, term, message);
             if let Some(follower) = self.follower(to).filter(|_| item.is_append()) {
                 follower.note_append_sent(view.now);
             }
-            self.outbox.push(match awaits_sync {
+            self.outputs.push(match awaits_sync {
                 true => Output::SendOnceSynced(to, item),
                 false => Output::Send(to, item),
             });
@@ -285,10 +286,10 @@ impl Replica {
         assert!(self.tenure.is_none(), "only a follower takes a snapshot");
         self.place = Place::new(state);
         self.checkpoints.restart_at(index, data.len(), programs);
-        let (group, term) = (self.outbox.group, position.term);
+        let (group, term) = (self.outputs.group, position.term);
         let write = Write::Checkpoint { group, index, term, data, discards_log: true };
-        self.outbox.push(Output::Write(write));
-        self.outbox.note(Event::SnapshotInstalled);
+        self.outputs.push(Output::Write(write));
+        self.outputs.note(Event::SnapshotInstalled);
     }
 
     fn apply(&mut self, view: &View, entries: Vec<(Position, Bytes)>) {
@@ -305,17 +306,17 @@ impl Replica {
             // Skipping a record would make this replica differ from the others for ever.
             let counters =
                 self.place.handle_committed(view.context(), &record).unwrap_or_else(|error| {
-                    panic!("entry {index} of {:?} is committed, but {error}", self.outbox.group)
+                    panic!("entry {index} of {:?} is committed, but {error}", self.outputs.group)
                 });
             total += counters;
             cost += balance::replica_cost(record.len());
             if let Some(tenure) = &mut self.tenure {
                 let entry = (index, record.len());
-                cost += tenure.note_applied(view.now, &mut self.outbox, entry, counters);
+                cost += tenure.note_applied(view.now, &mut self.outputs, entry, counters);
             }
         }
         if cost > 0 {
-            self.outbox.note(Event::Applied { cost, counters: total });
+            self.outputs.note(Event::Applied { cost, counters: total });
         }
     }
 
@@ -323,14 +324,14 @@ impl Replica {
     /// place must never have one dropped.
     fn take_turn(&mut self, view: &View) {
         if let Some(tenure) = self.tenure.as_mut().filter(|_| self.raft.transferee().is_none()) {
-            tenure.take_turn(view, &mut self.raft, &mut self.outbox, &mut self.place);
+            tenure.take_turn(view, &mut self.raft, &mut self.outputs, &mut self.place);
         }
     }
 
     /// Passes on the place's outputs, and returns when it needs its next turn.
     fn end_turn(&mut self, view: &View) -> Option<Moment> {
         let tenure = self.tenure.as_mut()?;
-        tenure.send_outputs(&mut self.outbox, &mut self.place);
+        tenure.send_outputs(&mut self.outputs, &mut self.place);
         tenure.deadline(view.now, &self.place).filter(|_| self.raft.transferee().is_none())
     }
 
@@ -343,15 +344,15 @@ impl Replica {
             [a, b] if is_settled => Some([a.node, b.node]),
             _ => None,
         };
-        self.lazy_follower.advance(view, &mut self.raft, &mut self.outbox, &self.place, pair)
+        self.lazy_follower.advance(view, &mut self.raft, &mut self.outputs, &self.place, pair)
     }
 
     fn advance_followers(&mut self, view: &View) -> Option<Moment> {
-        let Replica { raft, outbox, place, lazy_follower, .. } = self;
+        let Replica { raft, outputs, place, lazy_follower, .. } = self;
         let heartbeats = self.followers.iter_mut().filter_map(|follower| {
-            follower.observe(view, raft, outbox).then_some(())?;
-            follower.advance_snapshot(raft, outbox, place);
-            follower.advance_heartbeat(view, raft, outbox, lazy_follower)
+            follower.observe(view, raft, outputs).then_some(())?;
+            follower.advance_snapshot(raft, outputs, place);
+            follower.advance_heartbeat(view, raft, outputs, lazy_follower)
         });
         heartbeats.min()
     }
@@ -374,8 +375,8 @@ impl Replica {
     }
 
     fn begin_tenure(&mut self, view: &View) {
-        let clock = self.place.lead(view.context(), self.random.bytes(), self.outbox.clock);
-        self.outbox.clock = Some(clock);
+        let clock = self.place.lead(view.context(), self.random.bytes(), self.outputs.clock);
+        self.outputs.clock = Some(clock);
         self.tenure = Some(Tenure::new(view.now, self.raft.term()));
         self.transfer.begin_tenure();
     }
@@ -390,7 +391,7 @@ impl Replica {
         if self.leading_term().is_none()
             && let Some(mut tenure) = self.tenure.take()
         {
-            tenure.send_outputs(&mut self.outbox, &mut self.place);
+            tenure.send_outputs(&mut self.outputs, &mut self.place);
             self.place.depose();
             // The place has just dropped these nodes' commands. A redirect saves them a timeout.
             tenure.callers().into_iter().for_each(|node| self.tell_leader(view, node, true));
@@ -404,13 +405,13 @@ impl Replica {
     }
 
     fn tell_leader(&mut self, view: &View, to: NodeId, is_redirect: bool) {
-        let (place, term) = (self.outbox.group.place(), self.raft.term());
+        let (place, term) = (self.outputs.group.place(), self.raft.term());
         let leader = self.serving_leader(view);
         if leader.is_none() {
             self.askers.insert(to);
         }
         if leader.is_some() || is_redirect {
-            self.outbox.push(Output::Send(to, Item::Leader { place, term, leader, is_redirect }));
+            self.outputs.push(Output::Send(to, Item::Leader { place, term, leader, is_redirect }));
         }
     }
 
@@ -436,7 +437,7 @@ impl Replica {
         }
         // A node that is the preferred leader of only one place is taken to be that depot's own
         // machine.
-        let group = self.outbox.group;
+        let group = self.outputs.group;
         let is_tied = group.place() == METADATA_GROUP
             || view.topology.first_slots.get(&preferred_leader) == Some(&1);
         // A slow node gets little done, so its load can look low. Only an idle place may be transferred
@@ -468,13 +469,13 @@ impl Replica {
     }
 
     pub fn led_place(&self) -> Option<LedPlace> {
-        let (place, term) = (self.outbox.group.place(), self.leading_term()?);
+        let (place, term) = (self.outputs.group.place(), self.leading_term()?);
         Some(LedPlace { place, term, summary: self.place.summary() })
     }
 
     pub fn metrics(&self, now: Moment) -> Option<PlaceMetrics> {
         Some(PlaceMetrics {
-            place: self.outbox.group.place(),
+            place: self.outputs.group.place(),
             term: self.leading_term()?,
             place_summary: self.place.place_summary(now),
             hops_per_second: self.tenure.as_ref()?.hops.per_second(now),

@@ -16,7 +16,7 @@ impl Replica {
     /// Call [`Replica::advance`] after any number of inputs.
     pub fn handle(&mut self, view: &View, input: Input) {
         match input {
-            Input::Raft { epoch, .. } if epoch != self.outbox.epoch => {}
+            Input::Raft { epoch, .. } if epoch != self.outputs.epoch => {}
             Input::Raft { from, term, message, clock, .. } => {
                 self.handle_raft(view, from, term, message, clock);
             }
@@ -25,7 +25,7 @@ impl Replica {
                 self.questions.push((from, Question::Recovery { epoch, nonce }));
             }
             Input::Answer { from, epoch, answer } => {
-                if epoch == self.outbox.epoch
+                if epoch == self.outputs.epoch
                     && answer.term < NUMBER_MAX
                     && let Some(term) = self.recovery.handle_answer(from, answer)
                 {
@@ -44,7 +44,7 @@ impl Replica {
             }
 
             Input::Synced(number) => self.raft.handle_synced(number),
-            Input::Permit(permit) => self.outbox.handle_permit(permit),
+            Input::Permit(permit) => self.outputs.handle_permit(permit),
             Input::SnapshotSettled(node) => {
                 self.follower(node).into_iter().for_each(|it| it.handle_snapshot_settled());
             }
@@ -55,7 +55,7 @@ impl Replica {
             Input::Encoded(Purpose::Checkpoint, snapshot) => self.handle_checkpoint(view, snapshot),
             Input::Encoded(Purpose::Snapshot { to }, snapshot) => {
                 if let Some(follower) = self.followers.iter_mut().find(|it| it.node == to) {
-                    follower.handle_snapshot_encoded(&self.raft, &mut self.outbox, snapshot);
+                    follower.handle_snapshot_encoded(&self.raft, &mut self.outputs, snapshot);
                 }
             }
             Input::Decoded(origin, decoded) => self.handle_decoded(view, origin, decoded),
@@ -93,7 +93,7 @@ impl Replica {
     /// what it had acknowledged. Those entries may be gone from its disk.
     fn forget_peer(&mut self, peer: NodeId) {
         let Some(follower) = self.followers.iter_mut().find(|it| it.node == peer) else { return };
-        follower.end_snapshot(&mut self.outbox);
+        follower.end_snapshot(&mut self.outputs);
         self.recovery.handle_peer_restarted(peer);
         self.raft.forget_peer(peer);
     }
@@ -129,7 +129,7 @@ impl Replica {
     }
 
     fn park(&mut self, hash: ProgramHash, from: NodeId, item: Item) {
-        self.outbox.push(Output::Park(hash, from, Box::new(item)));
+        self.outputs.push(Output::Park(hash, from, Box::new(item)));
     }
 
     fn handle_raft(
@@ -150,7 +150,7 @@ impl Replica {
         self.hear_clock(view, term, &message, clock);
         if let Some(hash) = self.missing_program(view, &message) {
             self.awaited_program = Some((hash, view.now));
-            let (group, epoch) = (self.outbox.group, self.outbox.epoch);
+            let (group, epoch) = (self.outputs.group, self.outputs.epoch);
             let item = Item::Raft { group, epoch, term, message, clock: None };
             return self.park(hash, from, item);
         }
@@ -158,7 +158,7 @@ impl Replica {
             RaftMessage::WantVote { is_pre_vote: true, .. } if self.raft.is_leader() => {
                 if let Some(follower) = self.followers.iter_mut().find(|it| it.node == from) {
                     follower.expect_progress();
-                    follower.send_heartbeat(view, &self.raft, &mut self.outbox);
+                    follower.send_heartbeat(view, &self.raft, &mut self.outputs);
                 }
             }
             RaftMessage::WantVote { is_pre_vote, last } => {
@@ -167,14 +167,14 @@ impl Replica {
             }
             RaftMessage::Snapshot(snapshot) => {
                 if !std::mem::replace(&mut self.is_decoding, true) {
-                    let (group, epoch) = (self.outbox.group, self.outbox.epoch);
+                    let (group, epoch) = (self.outputs.group, self.outputs.epoch);
                     let origin = Origin {
                         node: from,
                         incarnation: view.node(from).incarnation,
                         epoch,
                         term,
                     };
-                    self.outbox.push(Output::Job(Work::Decode { group, origin, snapshot }));
+                    self.outputs.push(Output::Job(Work::Decode { group, origin, snapshot }));
                 }
             }
             RaftMessage::TimeoutNow if !self.recovery.is_done() => {}
@@ -196,9 +196,9 @@ impl Replica {
         let is_from_leader = term >= self.raft.term()
             && matches!(message, Append { .. } | Heartbeat { .. } | TimeoutNow);
         if let Some(reading) = clock
-            && (is_from_leader || self.outbox.clock.is_none())
+            && (is_from_leader || self.outputs.clock.is_none())
         {
-            self.outbox.clock = Some(SteadyClock { reading, read_at: view.now });
+            self.outputs.clock = Some(SteadyClock { reading, read_at: view.now });
         }
     }
 
@@ -230,7 +230,7 @@ impl Replica {
         self.is_decoding = false;
         if let Some(decoded) = decoded
             && origin.incarnation == view.node(origin.node).incarnation
-            && origin.epoch == self.outbox.epoch
+            && origin.epoch == self.outputs.epoch
             && self.slots.trusted_peers.contains(&origin.node)
             && decoded.programs.iter().all(|hash| view.has_program(*hash))
             && self.raft.handle_snapshot(origin.node, origin.term, decoded.position)
@@ -242,13 +242,13 @@ impl Replica {
     /// Every period of activity ends with a checkpoint, so this is also the time to free unused memory.
     fn handle_checkpoint(&mut self, view: &View, snapshot: Snapshot) {
         let applied = self.raft.applied().index;
-        if self.checkpoints.handle_encoded(&mut self.outbox, snapshot, applied)
+        if self.checkpoints.handle_encoded(&mut self.outputs, snapshot, applied)
             && self.checkpoints.is_quiet(view)
         {
             self.checkpoints.repack(&mut self.place);
             self.raft.shrink();
             self.lazy_follower.shrink();
-            self.outbox.shrink();
+            self.outputs.shrink();
         }
     }
 }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use waypoint_map::NodeId;
 use waypoint_place::{Command, Counters, Moment, Place, PlaceId, Ticket};
 
-use super::interface::{Event, Outbox, Output};
+use super::interface::{Event, Output, OutputQueue};
 use super::raft::Raft;
 use super::view::View;
 use crate::balance::{self, Load, Meter};
@@ -77,7 +77,7 @@ impl Tenure {
         &mut self,
         view: &View,
         raft: &mut Raft,
-        outbox: &mut Outbox,
+        outputs: &mut OutputQueue,
         place: &mut Place,
     ) {
         for _ in 0..view.settings.turns_per_run_max {
@@ -90,7 +90,7 @@ impl Tenure {
                 let programs = proposal.programs;
                 raft.propose(&Entry { data: proposal.record, programs, index: 0, term: 0 });
                 self.timed.get_or_insert((raft.last_index(), view.now));
-                outbox.note(Event::Proposed);
+                outputs.note(Event::Proposed);
             }
         }
     }
@@ -104,13 +104,13 @@ impl Tenure {
     pub fn note_applied(
         &mut self,
         now: Moment,
-        outbox: &mut Outbox,
+        outputs: &mut OutputQueue,
         (index, bytes): (u64, usize),
         counters: Counters,
     ) -> u64 {
         self.request_turn();
         if let Some((_, since)) = self.timed.take_if(|(timed, _)| *timed <= index) {
-            outbox.note(Event::Committed(now.since(since)));
+            outputs.note(Event::Committed(now.since(since)));
         }
         self.hops.count(now, counters.hops);
         let cost = balance::leader_cost(bytes, counters);
@@ -130,7 +130,7 @@ impl Tenure {
         self.timed.map(|(_, since)| now.since(since))
     }
 
-    pub fn send_outputs(&mut self, outbox: &mut Outbox, place: &mut Place) {
+    pub fn send_outputs(&mut self, outputs: &mut OutputQueue, place: &mut Place) {
         use waypoint_place::Output as FromPlace;
         while let Some(output) = place.poll_output() {
             let output = match output {
@@ -142,12 +142,12 @@ impl Tenure {
                     self.calls.remove(&(to, call));
                     Output::Send(to, Item::Reply { call, reply })
                 }
-                FromPlace::Run(step) => Output::Job(Work::Step(outbox.group, step)),
+                FromPlace::Run(step) => Output::Job(Work::Step(outputs.group, step)),
                 FromPlace::ConfirmMap => Output::ConfirmMap,
                 FromPlace::Broadcast(hint) => Output::Broadcast(hint),
                 FromPlace::Hopped(time) => Output::Event(Event::Hopped(time)),
             };
-            outbox.push(output);
+            outputs.push(output);
         }
     }
 }

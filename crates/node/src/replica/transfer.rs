@@ -7,7 +7,7 @@
 use waypoint_map::NodeId;
 use waypoint_place::Moment;
 
-use super::interface::{Outbox, Output, Permit};
+use super::interface::{Output, OutputQueue, Permit};
 use super::raft::{Flow, Raft};
 use super::slots::Slots;
 use super::view::View;
@@ -52,7 +52,7 @@ impl Transfer {
         &mut self,
         view: &View,
         raft: &mut Raft,
-        outbox: &mut Outbox,
+        outputs: &mut OutputQueue,
         slots: &Slots,
         is_leading: bool,
     ) -> Option<Moment> {
@@ -63,7 +63,7 @@ impl Transfer {
             }
             raft.abort_transfer();
             self.ends_at = None;
-            outbox.push(Output::ReturnPermit(Permit::Transfer));
+            outputs.push(Output::ReturnPermit(Permit::Transfer));
             let earlier = if transferee.is_some() { self.timeouts } else { 0 };
             self.not_before = view.now + backoff(view.settings.stable_after, earlier);
             self.timeouts = earlier.saturating_add(u32::from(view.now >= ends_at));
@@ -71,7 +71,7 @@ impl Transfer {
         // A transferee can become unfit, or lose its slot, while the transfer waits for a permit.
         self.chosen
             .take_if(|node| !is_leading || !fit_to_lead(view, raft, slots).any(|it| it == *node));
-        if let Some(transferee) = self.chosen.take_if(|_| outbox.take_permit(Permit::Transfer)) {
+        if let Some(transferee) = self.chosen.take_if(|_| outputs.take_permit(Permit::Transfer)) {
             raft.transfer_leadership(transferee);
             self.ends_at = Some(view.now + view.settings.transfer_timeout);
         }

@@ -18,7 +18,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures_channel::oneshot;
 use waypoint_node::{
-    Batch, ClusterMap, Job, NodeId, Request, RequestId, Response, Room, Settings, WriteNumber,
+    ClusterMap, Job, NodeId, ReplicaBatch, Request, RequestId, Response, Room, Settings,
+    WriteNumber,
 };
 
 pub use self::forger::Forger;
@@ -87,7 +88,7 @@ enum Input {
     Packet(NodeId, Bytes),
     Unreachable(NodeId),
     Synced(WriteNumber),
-    Batch(Batch),
+    Batch(ReplicaBatch),
     Job(Job),
     Request(RequestId, Request),
     Cancel(RequestId),

@@ -18,7 +18,7 @@ use waypoint_place::{Command, Moment, PlaceId};
 use crate::disk::{Entry, Stored, Write};
 use crate::job::{Done, Job};
 use crate::packet::{Call, Item, RaftMessage};
-use crate::replica::{Input, Output, Replica, Summary, View};
+use crate::replica::{Input, Output, Replica, RunSummary, View};
 use crate::request_id::RequestId;
 use crate::settings::Settings;
 use crate::topology::{NodeState, Topology};
@@ -48,7 +48,7 @@ struct Host {
 struct Process {
     replica: Replica,
     incarnation: Incarnation,
-    summary: Summary,
+    summary: RunSummary,
     inputs: Vec<Input>,
     is_disk_stalled: bool,
     /// Writes that are not synced, and the outputs that wait for them, in order.
@@ -92,7 +92,7 @@ impl Group {
         self.host(node).process = Some(Process {
             replica: Replica::open(&view, PLACE.into(), &stored, state, seed).unwrap(),
             incarnation,
-            summary: Summary::default(),
+            summary: RunSummary::default(),
             inputs: Vec::new(),
             is_disk_stalled: false,
             unsynced: Vec::new(),
