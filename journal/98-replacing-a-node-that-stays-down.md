@@ -24,6 +24,10 @@ back with an intact, old or empty disk. Its disk does not count as bad while it 
 I had assumed that a node which returns always knows somebody. In one seed it came back with an empty disk and its first map, and every other node in that map had been
 removed. The usual remedy is that its neighbours send it their map, but a replaced node has no neighbours. Now the coordinator sends the map to each node that is marked as down, in turn.
 
+Two seeds in a thousand lost an entry when operators were removing nodes as well. In each, one disk of a place had been rolled back, and an operator removed a second of its nodes as dead
+during an outage of over 10 s. That is two bad disks, as [66](66-removing-a-silent-node.md) says, and no replacement was involved. The simulator's earlier outages were too short to show it. In these runs
+its operators now presume a node dead only if no other disk is bad.
+
 ## Figures
 
 One run on a busy machine, with 4 nodes, 600 small places, `WAYPOINT_REPLACE_AFTER=10s`, and a night at 1,000 hops/s that had no violation. I killed one node. Its 450 replicas had been

@@ -132,7 +132,11 @@ impl Scenario {
     }
 
     pub fn moves_replicas(&self) -> bool {
-        self.member_changes > 0 || self.settings.replace_after < Settings::default().replace_after
+        self.member_changes > 0 || self.has_replacements()
+    }
+
+    pub fn has_replacements(&self) -> bool {
+        self.settings.replace_after < Settings::default().replace_after
     }
 
     /// Replaces nodes so soon that many of the ordinary faults cause a replacement too.

@@ -127,7 +127,10 @@ async fn remove(sim: &Sim, node: NodeId) -> bool {
     while !is_replaced(&sim.map(), node) {
         let statuses = client.statuses().await;
         let is_down = statuses.iter().all(|status| status.node != node);
-        let edit = match is_down && is_first_request {
+        // A node that is presumed dead, and stays silent, counts as a bad disk. Outages last that long in
+        // a run with replacements, so there it is said only of a node that is the cluster's one bad disk.
+        let may_presume = !sim.scenario.has_replacements() || sim.world().host(node).is_written_off;
+        let edit = match is_down && is_first_request && may_presume {
             true => Edit::PresumeDead(node),
             false => Edit::DrainNode(node),
         };
