@@ -9,6 +9,7 @@ use super::{Flow, Resumption};
 use crate::bytecode::{Code, Op};
 use crate::error::{Interrupt, Result, fault, raise, value_error};
 use crate::heap::{Dict, Function, Object};
+use crate::library::modules::decimal;
 use crate::machine::Machine;
 use crate::program::{Routine, RoutineId};
 use crate::types::Type;
@@ -70,6 +71,14 @@ impl Machine {
 
             Op::Unary(operator) => self.unary(operator, self.peek(0))?,
             Op::Not => Value::bool(!self.truth(self.peek(0))?),
+            Op::Binary(_) | Op::InPlace(_) | Op::Compare(_)
+                if self.answers.is_empty()
+                    && decimal::is_decimal(&self.heap, self.peek(1))
+                    && let operands = [self.peek(1), self.peek(0)]
+                    && let Some(value) = decimal::operate(&mut self.heap, op, operands)? =>
+            {
+                value
+            }
             Op::Binary(operator) => self.binary(operator, self.peek(1), self.peek(0))?,
             Op::InPlace(operator) => self.in_place(operator, self.peek(1), self.peek(0))?,
             Op::Compare(comparison) => self.compare(comparison, self.peek(1), self.peek(0))?,

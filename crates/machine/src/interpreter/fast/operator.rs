@@ -6,7 +6,7 @@ use crate::bytecode::{BinaryOp, Comparison, Op, UnaryOp};
 use crate::heap::{Heap, Object};
 use crate::interpreter::callback::QUESTION_SLOTS;
 use crate::interpreter::operator::SPELLINGS;
-use crate::library::modules::length_of_deque;
+use crate::library::modules::{decimal, length_of_deque};
 use crate::library::number::small_binary;
 use crate::library::text::short_decimal;
 use crate::stack::{Frame, Role};
@@ -46,6 +46,9 @@ impl Sprint<'_> {
     #[inline(never)]
     pub(super) fn ask_overload(&mut self, op: Op) -> Option<()> {
         let (left, right) = (self.peek(1)?, self.peek(0)?);
+        if decimal::is_decimal(self.heap, left) {
+            return self.operate_on_decimals(op, [left, right]);
+        }
         let (name, method) = overload(self.heap, op, left, right)?;
         *self.stack.get_mut(self.top..)?.first_chunk_mut()? = [name, left];
         let anchor_at = self.top + QUESTION_SLOTS;
@@ -53,6 +56,19 @@ impl Sprint<'_> {
         self.enter(method, entry, Role::Answer)?;
         self.frames.iter_mut().nth_back(1)?.answers = QUESTION_SLOTS as u32;
         Some(())
+    }
+
+    #[inline(never)]
+    fn operate_on_decimals(&mut self, op: Op, operands: [Value; 2]) -> Option<()> {
+        let (fuel, rest) = (self.fuel, self.heap.fuel.rest.get());
+        let Some(value) = self.paying(|heap| decimal::operate(heap, op, operands))? else {
+            // The general path tries again, and pays for it.
+            self.fuel = fuel;
+            self.heap.fuel.rest.set(rest);
+            return None;
+        };
+        self.give(2, value);
+        self.unless_collection_is_due()
     }
 
     /// Returns from such a method, and runs the operator again with its answer.

@@ -3,7 +3,7 @@
 
 mod binary;
 mod collections;
-mod decimal;
+pub mod decimal;
 mod hashlib;
 pub mod itertools;
 pub mod json;

@@ -10,6 +10,7 @@ mod arithmetic;
 use num_bigint::BigUint;
 
 use self::arithmetic::{Coefficient, DIGITS_MAX, Finite, Loss, Precision, Rounding};
+use crate::bytecode::{BinaryOp, Op};
 use crate::error::Result;
 use crate::heap::{Dict, Heap, Instance, Object};
 use crate::library::number::spec::Spec;
@@ -28,7 +29,7 @@ pub const NATIVES: &[Native] = &[
     Native::function("decimal.minus", |m, args| calculate(m, args, Operation::Minus)),
     Native::function("decimal.quantize", |m, args| calculate(m, args, Operation::Quantize)),
     Native::function("decimal.round", |m, args| calculate(m, args, Operation::Round)),
-    Native::function("decimal.compare", compare),
+    Native::function("decimal.compare", |machine, args| compare(&machine.heap, args.exactly()?)),
     Native::function("decimal.parse", |machine, args| {
         let [class, value] = args.exactly()?;
         parse(&mut machine.heap, class, value)
@@ -225,7 +226,17 @@ fn calculate(machine: &mut Machine, args: Args<'_>, operation: Operation) -> Res
         [left, right, context, mode] => ([left, right], context, Some(mode)),
         _ => return Err(args.error("got the wrong number of arguments")),
     };
-    let heap = &mut machine.heap;
+    calculated(&mut machine.heap, operation, operands, context, mode)
+}
+
+#[inline]
+fn calculated(
+    heap: &mut Heap,
+    operation: Operation,
+    operands: [Value; 2],
+    context: Value,
+    mode: Option<Value>,
+) -> Result<Value> {
     heap.charge(SMALL_FUEL)?;
     let Some(mut context) = Context::read(heap, context, &operands) else { return Ok(Value::NONE) };
     if let Some(mode) = mode {
@@ -238,6 +249,39 @@ fn calculate(machine: &mut Machine, args: Args<'_>, operation: Operation) -> Res
     pay_for_large(heap, operands, context.precision.digits)?;
     let result = result_of::<BigUint>(heap, operation, operands, &context);
     result.map_or(Ok(Value::NONE), |result| finish(heap, &context, result))
+}
+
+/// Whether it is an instance of `Decimal` itself.
+#[inline]
+pub fn is_decimal(heap: &Heap, value: Value) -> bool {
+    let Some(Object::Instance(instance)) = heap.peek(value) else { return false };
+    let shared =
+        heap.inherited(instance.class, SHARED).ok().flatten().and_then(|shared| heap.peek(shared));
+    matches!(shared, Some(Object::Tuple(shared)) if shared.first() == Some(&instance.class))
+}
+
+/// The value of an operator's instruction, without running a special method. The left operand [`is_decimal`].
+pub fn operate(heap: &mut Heap, op: Op, operands: [Value; 2]) -> Result<Option<Value>> {
+    let class = |value| heap.instance(value).ok().flatten().map(|it| it.class);
+    if operands[1].as_int().is_none() && class(operands[1]) != class(operands[0]) {
+        return Ok(None);
+    }
+    let operation = match op {
+        Op::Binary(op) | Op::InPlace(op) => match op {
+            BinaryOp::Add => Operation::Add,
+            BinaryOp::Subtract => Operation::Subtract,
+            BinaryOp::Multiply => Operation::Multiply,
+            BinaryOp::Divide => Operation::Divide,
+            _ => return Ok(None),
+        },
+        Op::Compare(op) => {
+            return Ok(compare(heap, operands)?
+                .as_int()
+                .map(|order| Value::bool(op.holds(Some(order.cmp(&0))))));
+        }
+        _ => return Ok(None),
+    };
+    Ok(Some(calculated(heap, operation, operands, Value::NONE, None)?).filter(|it| !it.is_none()))
 }
 
 fn pay_for_large(heap: &Heap, operands: [Value; 2], precision: i64) -> Result<()> {
@@ -295,12 +339,11 @@ fn finish<C: Coefficient>(
     })
 }
 
-/// `compare(left, right)`: -1, 0 or 1.
-fn compare(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
+/// -1, 0 or 1.
+fn compare(heap: &Heap, operands: [Value; 2]) -> Result<Value> {
     fn order<C: Coefficient>(heap: &Heap, [left, right]: [Value; 2]) -> Option<Value> {
         Some(Value::int(read::<C>(heap, left)?.order(&read(heap, right)?)? as i64))
     }
-    let (heap, operands) = (&machine.heap, args.exactly()?);
     heap.charge(SMALL_FUEL)?;
     if let Some(order) = order::<u128>(heap, operands) {
         return Ok(order);
