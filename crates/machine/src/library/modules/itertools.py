@@ -13,8 +13,10 @@ class _Iterator:
     def __iter__(self):
         return self
 
-    def __reduce__(self):
+    def __reduce__(self, *state):
         _unsupported(f"copying or pickling an `itertools.{type(self).__name__}`")
+
+    __setstate__ = __reduce__
 
 
 def _count(number, name):
@@ -56,6 +58,11 @@ class repeat(_Native):
     def __init__(self, object, times=_ABSENT):
         self._state = [object, None if times is _ABSENT else len(range(times))]
         self._inner = _native_iterator(_REPEAT, self._state, ())
+
+    def __length_hint__(self):
+        if self._state[1] is None:
+            raise TypeError("len() of unsized object")
+        return self._state[1]
 
     def __repr__(self):
         item, left = self._state

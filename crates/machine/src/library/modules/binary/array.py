@@ -23,8 +23,10 @@ def _check_kind(model, other, action):
 
 def _comparison(symbol):
     def compare(self, other):
-        if isinstance(other, array) or (type(other) is memoryview and symbol in ("==", "!=")):
-            return _comparison_holds(symbol, array.tolist(self), memoryview(other).tolist())
+        if type(other) is memoryview and symbol in ("==", "!="):
+            return _comparison_holds(symbol, memoryview(self), other)
+        if isinstance(other, array):
+            return _comparison_holds(symbol, array.tolist(self), array.tolist(other))
         return NotImplemented
 
     return compare
@@ -47,7 +49,7 @@ class arrayiterator:
 
 
 class array:
-    __slots__ = ("_bytes", "_code")
+    __slots__ = ("_bytes", "_code", "__weakref__")
     __exports__ = True
 
     def __new__(cls, typecode, initializer=(), /, **keywords):
@@ -113,7 +115,7 @@ class array:
             self._bytes[:] = array(self._code, kept)._bytes
 
     def __contains__(self, value):
-        return value in array.tolist(self)
+        return value in memoryview(self)
 
     __eq__, __ne__, __lt__, __le__, __gt__, __ge__ = map(_comparison, ("==", "!=", "<", "<=", ">", ">="))
 

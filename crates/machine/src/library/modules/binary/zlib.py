@@ -76,6 +76,8 @@ class Compress:
             raise ValueError("Inconsistent stream state")
         return Compress(self._level, self._wbits, self._input.copy())
 
+    __copy__ = copy
+
 
 def compressobj(level=-1, method=DEFLATED, wbits=MAX_WBITS, memLevel=DEF_MEM_LEVEL, strategy=0, zdict=None):
     if not -1 <= _index(level) <= 9 or method != DEFLATED or wbits in (0, 16) or wbits >= 32:
@@ -91,7 +93,7 @@ class Decompress:
         self.eof, self.unused_data, self.unconsumed_tail = False, b"", b""
 
     def decompress(self, data, /, max_length=0):
-        if _index(max_length) < 0:
+        if (max_length := _index(max_length)) < 0:
             raise ValueError("max_length must be non-negative")
         input = self._input + data
         output, taken = _inflate(error, input, _window(self._wbits, input))

@@ -190,10 +190,12 @@ class deque:
         return self
 
     def __eq__(self, other):
-        return _items(self._ring) == _items(other._ring) if isinstance(other, deque) else NotImplemented
+        if not isinstance(other, deque):
+            return NotImplemented
+        return self._ring[_LENGTH] == other._ring[_LENGTH] and _items(self._ring) == _items(other._ring)
 
     def __ne__(self, other):
-        return _items(self._ring) != _items(other._ring) if isinstance(other, deque) else NotImplemented
+        return not deque.__eq__(self, other) if isinstance(other, deque) else NotImplemented
 
     def __lt__(self, other):
         return _items(self._ring) < _items(other._ring) if isinstance(other, deque) else NotImplemented
