@@ -25,10 +25,15 @@ New readers should start with 13 (the place), 11 (the node), 44 (one record for 
 | [73](73-keys-that-change.md) | A dict key that changed after it was inserted let a program observe a hop. | Extended in [84](84-custom-hashes.md). |
 | [82](82-module-state.md) | Each agent has its own module state, which is copied on write. | The order of top levels, by [100](100-top-levels-in-one-machine.md). |
 | [83](83-multiple-inheritance-and-metaclasses.md) | Multiple inheritance, metaclasses and `__getattribute__`. | |
-| [84](84-custom-hashes.md) | Dict keys whose class defines `__hash__`. | |
+| [84](84-custom-hashes.md) | Dict keys whose class defines `__hash__`. | `id` was added in [105](105-ids-and-buffers.md). |
 | [100](100-top-levels-in-one-machine.md) | Packages: all top levels run in one machine, and its heap is divided among the modules. | |
 | [101](101-the-standard-library.md) | The standard library is CPython's own source, from a dependency. | |
 | [102](102-regular-expressions.md) | Why `re` has a matcher of our own. | |
+| [105](105-ids-and-buffers.md) | Ids that survive a hop, and views of a buffer without reference counts. | |
+| [106](106-the-order-of-sets.md) | Sets of numbers iterate in CPython's order. | |
+| [107](107-decimal.md) | `decimal` is `_pydecimal` with a native fast path. | |
+| [108](108-modules-that-cpython-writes-in-c.md) | `struct`, `zlib`, `hashlib` and other modules that CPython writes in C. | |
+| [109](109-slow-spots-in-the-library.md) | Making `itertools`, `deque`, named tuples and caches faster. | |
 
 ## Places, hops and messages
 
