@@ -28,16 +28,16 @@ fn advance(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
         _ => Some(heap.buffer(data)?),
     };
     let (run, slowness): (Run, usize) = match heap.str(&name)? {
-        "md5" => (run::<md5::Md5>, 2),
-        "sha1" => (run::<sha1::Sha1>, 1),
-        "sha224" => (run::<sha2::Sha224>, 1),
-        "sha256" => (run::<sha2::Sha256>, 1),
-        "sha384" => (run::<sha2::Sha384>, 2),
-        "sha512" => (run::<sha2::Sha512>, 2),
-        "sha3_224" => (run::<sha3::Sha3_224>, 4),
-        "sha3_256" => (run::<sha3::Sha3_256>, 4),
-        "sha3_384" => (run::<sha3::Sha3_384>, 4),
-        "sha3_512" => (run::<sha3::Sha3_512>, 4),
+        "md5" => (run::<md5::Md5, 16, 8>, 2),
+        "sha1" => (run::<sha1::Sha1, 20, 8>, 1),
+        "sha224" => (run::<sha2::Sha224, 32, 8>, 1),
+        "sha256" => (run::<sha2::Sha256, 32, 8>, 1),
+        "sha384" => (run::<sha2::Sha384, 64, 16>, 2),
+        "sha512" => (run::<sha2::Sha512, 64, 16>, 2),
+        "sha3_224" => (run::<sha3::Sha3_224, 0, 0>, 4),
+        "sha3_256" => (run::<sha3::Sha3_256, 0, 0>, 4),
+        "sha3_384" => (run::<sha3::Sha3_384, 0, 0>, 4),
+        "sha3_512" => (run::<sha3::Sha3_512, 0, 0>, 4),
         _ => return Err(args.error("needs the name of a hash function")),
     };
     heap.charge(slowness * (FUEL_PER_CALL + data.map_or(0, <[u8]>::len) / BYTES_PER_FUEL))?;
@@ -47,7 +47,8 @@ fn advance(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
 
 type Run = fn(Option<&[u8]>, Option<&[u8]>) -> Option<Vec<u8>>;
 
-fn run<H: Digest + SerializableState>(
+/// The count of blocks so far is at `COUNT_AT` in the state, in `COUNT_BYTES` little-endian bytes.
+fn run<H: Digest + SerializableState, const COUNT_AT: usize, const COUNT_BYTES: usize>(
     state: Option<&[u8]>,
     data: Option<&[u8]>,
 ) -> Option<Vec<u8>> {
@@ -55,6 +56,8 @@ fn run<H: Digest + SerializableState>(
     if let Some(state) = state {
         let mut whole = SerializedState::<H>::default();
         whole.get_mut(..state.len())?.copy_from_slice(state);
+        // The crates' arithmetic would overflow on a count that no real hash reaches.
+        whole[COUNT_AT..][..COUNT_BYTES].iter().skip(6).all(|byte| *byte == 0).then_some(())?;
         hash = H::deserialize(&whole).ok()?;
     }
     let Some(data) = data else { return Some(hash.finalize().to_vec()) };
@@ -68,13 +71,19 @@ mod tests {
     use super::*;
 
     #[test]
+    fn a_state_with_an_impossible_count_is_refused() {
+        let state = [[0; 32].as_slice(), &[0xff; 8]].concat();
+        assert_eq!(run::<sha2::Sha256, 32, 8>(Some(&state), None), None);
+    }
+
+    #[test]
     fn the_states_that_images_hold_are_as_pinned() {
         let all: [Run; 5] = [
-            run::<md5::Md5>,
-            run::<sha1::Sha1>,
-            run::<sha2::Sha256>,
-            run::<sha2::Sha512>,
-            run::<sha3::Sha3_256>,
+            run::<md5::Md5, 16, 8>,
+            run::<sha1::Sha1, 20, 8>,
+            run::<sha2::Sha256, 32, 8>,
+            run::<sha2::Sha512, 64, 16>,
+            run::<sha3::Sha3_256, 0, 0>,
         ];
         let states = all.map(|run| run(None, Some(&[7; 300])).unwrap()).concat();
         assert_eq!(twox_hash::XxHash3_64::oneshot(&states), 10255416022270587286);
