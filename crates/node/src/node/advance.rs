@@ -14,6 +14,8 @@ use crate::now::Now;
 use crate::replica::Input;
 
 impl Node {
+    /// Does one round. A hop needs only the last steps: `run_replicas` runs the replicas that have work,
+    /// and `flush` passes on the writes and packets that have collected since the last round.
     pub fn advance(&mut self, now: Now) {
         self.now = now;
         self.has_input = false;
@@ -21,8 +23,8 @@ impl Node {
         self.watch_disk();
         self.fire_timers();
         self.balance();
-        self.hand_over_leads();
-        self.tend_map();
+        self.transfer_leaderships_if_stopping();
+        self.advance_map_and_tasks();
         self.release_early_packets();
         self.deliver_locally();
         self.run_replicas();
@@ -58,7 +60,7 @@ impl Node {
             self.freshness.next_deadline(),
             self.salvage_deadline(),
             self.stop_deadline(),
-            self.has_questions().then_some(self.ask_at),
+            self.is_recovering_or_has_no_replicas().then_some(self.ask_at),
             self.peers.next_deadline(),
             self.replica_sender.next_deadline(),
             self.router.next_deadline(now),
@@ -69,9 +71,10 @@ impl Node {
         deadlines.into_iter().flatten().min()
     }
 
-    fn has_questions(&self) -> bool {
-        let is_alone = self.scheduler.is_empty() && self.topology.map.nodes.len() > 1;
-        self.scheduler.recovering().len() > 0 || is_alone
+    /// In either case the node may be waiting in vain, because its map is old or a peer is dead.
+    fn is_recovering_or_has_no_replicas(&self) -> bool {
+        let has_no_replicas = self.scheduler.is_empty() && self.topology.map.nodes.len() > 1;
+        self.scheduler.recovering().len() > 0 || has_no_replicas
     }
 
     fn watch_disk(&mut self) {
@@ -100,10 +103,10 @@ impl Node {
             self.handle_death(peer);
         }
         self.scheduler.advance(now);
-        if self.has_questions() && self.ask_at <= now {
+        if self.is_recovering_or_has_no_replicas() && self.ask_at <= now {
             self.ask_at = now + self.settings.ask_again_after;
             self.stop_waiting_for_the_dead();
-            self.call_on_next_node();
+            self.contact_next_node();
         }
         self.introduce_self();
         self.watch_for_long_outages();
@@ -162,7 +165,7 @@ impl Node {
             return;
         }
         // A running replica could start to use any program that is in its view.
-        self.settle_replicas();
+        self.drain_replicas();
         let mut named: BTreeSet<_> = self.requests.programs().collect();
         for replica in self.scheduler.ids().filter_map(|id| self.scheduler.lock(id)) {
             named.extend(replica.programs());

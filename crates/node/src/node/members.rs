@@ -32,8 +32,8 @@ const REPORTS_PER_INTERVAL_MAX: usize = 64;
 /// The interval at which a node contacts others in search of a newer map grows by one step for this
 /// many nodes. Any one answer is usually enough, and when all nodes start together, each contact opens
 /// a new connection.
-const NODES_PER_CALL_INTERVAL: usize = 32;
-const CALL_INTERVALS_MAX: usize = 16;
+const NODES_PER_CONTACT_INTERVAL: usize = 32;
+const CONTACT_INTERVALS_MAX: usize = 16;
 
 #[derive(Default)]
 pub struct Members {
@@ -45,8 +45,9 @@ pub struct Members {
     /// Another node has asked for a survey, which runs until this time even if no slot needs to move.
     survey_wanted_until: Moment,
     /// How many nodes this one has contacted in search of a newer map.
-    calls_paid: usize,
-    calls_put_off: usize,
+    nodes_contacted: usize,
+    /// How many times `ask_again_after` has passed since the last of those contacts.
+    intervals_since_contact: usize,
     introduce_at: Moment,
     /// The nodes that the operator is removing as dead, and since when each has been silent.
     presumed_dead: BTreeMap<NodeId, Moment>,
@@ -122,7 +123,7 @@ impl Node {
         if news.is_empty() {
             return;
         }
-        self.settle_replicas();
+        self.drain_replicas();
         let removed: BTreeSet<NodeId> =
             self.topology.removed.iter().chain(&news).copied().collect();
         let data = postcard::to_stdvec(&removed).expect("writing to a vector cannot fail");
@@ -144,15 +145,16 @@ impl Node {
 
     /// Contacts the other nodes in turn. If this node's map is very old, none of the neighbours that it
     /// lists may be left to supply a newer one.
-    pub(super) fn call_on_next_node(&mut self) {
-        let intervals = self.topology.map.nodes.len().div_ceil(NODES_PER_CALL_INTERVAL);
-        self.members.calls_put_off += 1;
-        if self.members.calls_put_off < intervals.min(CALL_INTERVALS_MAX) {
+    pub(super) fn contact_next_node(&mut self) {
+        let intervals = self.topology.map.nodes.len().div_ceil(NODES_PER_CONTACT_INTERVAL);
+        self.members.intervals_since_contact += 1;
+        if self.members.intervals_since_contact < intervals.min(CONTACT_INTERVALS_MAX) {
             return;
         }
-        self.members.calls_put_off = 0;
-        self.members.calls_paid += 1;
-        let next = (self.me.0 as usize + self.members.calls_paid) % self.topology.map.nodes.len();
+        self.members.intervals_since_contact = 0;
+        self.members.nodes_contacted += 1;
+        let next =
+            (self.me.0 as usize + self.members.nodes_contacted) % self.topology.map.nodes.len();
         self.peers.greet(NodeId(next as u32));
     }
 
@@ -190,7 +192,7 @@ impl Node {
 
     pub(super) fn handle_want_report(&mut self, from: NodeId) {
         // A report waits for the writes so far, which must include all that it tells of.
-        self.settle_replicas();
+        self.drain_replicas();
         let barrier_of =
             |(place, _)| Some((place, self.scheduler.lock(GroupId::from(place))?.barrier()?));
         let report = Report {

@@ -92,7 +92,8 @@ pub struct Node {
     members: Members,
     outages: Outages,
     salvage: Salvage,
-    /// When to next look for what the recovering replicas lack.
+    /// When to next check for dead peers and a newer map, while the node is recovering or has no
+    /// replicas.
     ask_at: Moment,
 
     // Measurements.
@@ -184,7 +185,7 @@ impl Node {
         Ok(node)
     }
 
-    /// Adopts a new map or more removals. Call `settle_replicas` before this, so that no replica is
+    /// Adopts a new map or more removals. Call `drain_replicas` before this, so that no replica is
     /// still working with the old ones, and `regroup` afterwards.
     fn adopt(&mut self, map: Arc<ClusterMap>, removed: BTreeSet<NodeId>) {
         self.topology = Arc::new(Topology::new(map, removed));

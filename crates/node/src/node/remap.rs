@@ -69,7 +69,9 @@ impl Node {
         self.send_command(id, place, command);
     }
 
-    pub(super) fn tend_map(&mut self) {
+    /// Adopts a map that this node's replica of the metadata group has committed, handles the replies to
+    /// the node's own commands, and starts the tasks that are due.
+    pub(super) fn advance_map_and_tasks(&mut self) {
         let committed = self.with_replica(METADATA_GROUP, |_, state| {
             Some(state.document()).filter(|it| it.version > self.topology.map.version).cloned()
         });
@@ -193,7 +195,7 @@ impl Node {
         else {
             return;
         };
-        self.settle_replicas();
+        self.drain_replicas();
         self.replace_map(Arc::new(map), bytes);
     }
 

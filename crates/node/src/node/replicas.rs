@@ -63,7 +63,7 @@ impl Node {
     pub(super) fn run_replicas(&mut self) {
         // While this thread works off a backlog it reads no packets, which makes the senders slow down.
         if self.scheduler.is_backlogged() {
-            self.settle_replicas();
+            self.drain_replicas();
         }
         if !self.scheduler.can_start_batch() {
             return;
@@ -85,8 +85,9 @@ impl Node {
 
     /// Makes every replica handle the inputs that it has been given so far, and carries out all the
     /// outputs. No replica runs again before the next call of `advance`. This holds up the node's
-    /// thread, so it is only for rare changes that concern all replicas at once, such as a new map.
-    pub(super) fn settle_replicas(&mut self) {
+    /// thread, so it is only for a backlog, and for rare changes that concern all replicas at once, such
+    /// as a new map.
+    pub(super) fn drain_replicas(&mut self) {
         while let Some(batch) = self.scheduler.recall() {
             self.finish_batch(batch);
         }

@@ -16,7 +16,7 @@ use crate::now::Now;
 
 /// The node stops after this long in any case. Places that it still leads hold an election, as after a
 /// crash.
-const HANDING_OVER_MAX: Duration = Duration::from_secs(3);
+const STOPPING_TIME_MAX: Duration = Duration::from_secs(3);
 /// The node keeps running for this long after the last transfer, to vote for the transferee and to
 /// redirect messages that are already on their way.
 const LINGER: Duration = Duration::from_millis(150);
@@ -35,10 +35,10 @@ impl Node {
         self.note_input(now);
         let peers = &mut self.peers;
         peers.announce_stop();
-        let has_company = peers.neighbours().any(|node| peers.is_alive(node));
+        let has_living_neighbour = peers.neighbours().any(|node| peers.is_alive(node));
         self.stopping.get_or_insert(Stopping {
-            give_up_at: now.moment + HANDING_OVER_MAX,
-            stop_at: if has_company { now.moment + LINGER } else { now.moment },
+            give_up_at: now.moment + STOPPING_TIME_MAX,
+            stop_at: if has_living_neighbour { now.moment + LINGER } else { now.moment },
             handed: BTreeMap::new(),
         });
     }
@@ -52,7 +52,7 @@ impl Node {
         self.stopping.as_ref().map(|stopping| stopping.stop_at.min(stopping.give_up_at))
     }
 
-    pub(super) fn hand_over_leads(&mut self) {
+    pub(super) fn transfer_leaderships_if_stopping(&mut self) {
         let Some(view) = self.stopping.is_some().then(|| self.view()) else { return };
         let Some(stopping) = &mut self.stopping else { return };
         for id in self.scheduler.led().clone() {
