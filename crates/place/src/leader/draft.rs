@@ -24,19 +24,19 @@ use crate::tables::Tables;
 /// the busier the place is, the larger its records are.
 const RECORDS_AT_ONCE_MAX: usize = 4;
 /// When the replicas are far apart, a change should not have to wait for an earlier commit and then for
-/// its own. So further records are proposed at this interval, up to `RECORDS_UNDER_WAY_MAX`.
+/// its own. So further records are proposed at this interval, up to `UNCOMMITTED_RECORDS_MAX`.
 const RECORD_GAP: Duration = Duration::from_millis(5);
 /// The interval is shorter over a wide area, where it is most of the time that a hop takes beyond its
 /// network trips.
 const WIDE_AREA_RECORD_GAP: Duration = Duration::from_millis(3);
-const RECORDS_UNDER_WAY_MAX: usize = 16;
+const UNCOMMITTED_RECORDS_MAX: usize = 16;
 /// No more work is taken on while the open record is over either of these.
 const OPEN_BYTES_MAX: usize = 2 << 20;
 const OPEN_CHANGES_MAX: usize = 4096;
 /// Enough for one hop, and for a few verdicts in the same record.
 const USUAL_CHANGES: usize = 6;
 /// How long a change that is not urgent may wait to share a record with one that is.
-const RIDE_WAIT: Duration = Duration::from_millis(100);
+const NOT_URGENT_DELAY_MAX: Duration = Duration::from_millis(100);
 
 /// An output that reveals the speculative state, and so must wait for a commit.
 pub enum Held {
@@ -150,8 +150,8 @@ impl Draft {
     }
 
     /// For a change that nobody waits for.
-    pub fn change_at_leisure(&mut self, change: Change, context: Context<'_>) {
-        self.due = self.due.or(Some(context.now + RIDE_WAIT * context.slowdown));
+    pub fn change_without_urgency(&mut self, change: Change, context: Context<'_>) {
+        self.due = self.due.or(Some(context.now + NOT_URGENT_DELAY_MAX * context.slowdown));
         self.apply(change);
     }
 
@@ -192,7 +192,7 @@ impl Draft {
         let due = self.due?.max(now);
         match self.proposed.len() {
             ..RECORDS_AT_ONCE_MAX => Some(due),
-            RECORDS_AT_ONCE_MAX..RECORDS_UNDER_WAY_MAX => {
+            RECORDS_AT_ONCE_MAX..UNCOMMITTED_RECORDS_MAX => {
                 Some(due.max(self.proposed_at + self.record_gap))
             }
             _ => None,

@@ -196,7 +196,7 @@ impl Leader {
     }
 
     pub fn handle_rerouted(&mut self, context: Context<'_>, place: PlaceId) {
-        self.transmitter.hasten(context, place);
+        self.transmitter.retry_now(context, place);
     }
 
     /// Queues an input, and returns whether there was room for it.

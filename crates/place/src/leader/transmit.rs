@@ -24,9 +24,9 @@ use crate::resident::Wait;
 use crate::state::{Item, State};
 
 /// A larger cargo is preceded by a probe, so that a full place can refuse it without receiving it.
-const UNANNOUNCED_BYTES_MAX: usize = 256 << 10;
+const WITHOUT_PROBE_BYTES_MAX: usize = 256 << 10;
 /// The same limit, for an agent bound for a place that has just refused one as full.
-const UNANNOUNCED_TO_FULL_BYTES_MAX: usize = 1 << 10;
+const WITHOUT_PROBE_TO_FULL_BYTES_MAX: usize = 1 << 10;
 const FIRST_RETRY_AFTER: Duration = Duration::from_millis(500);
 const RETRY_AFTER_MAX: Duration = Duration::from_secs(2);
 const RETRIES_PER_TURN_MAX: usize = 256;
@@ -138,10 +138,10 @@ impl Transmitter {
         if let Cargo::Agent(traveller) = &cargo {
             assert!(!traveller.form.bytes().is_empty(), "an agent is offered without its image");
         }
-        let is_unwelcome = cargo.kind() == CargoKind::Hop && self.full.contains(&to);
-        let unannounced_max =
-            if is_unwelcome { UNANNOUNCED_TO_FULL_BYTES_MAX } else { UNANNOUNCED_BYTES_MAX };
-        let is_large = cargo.size_bytes() > unannounced_max;
+        let was_full = cargo.kind() == CargoKind::Hop && self.full.contains(&to);
+        let without_probe_max =
+            if was_full { WITHOUT_PROBE_TO_FULL_BYTES_MAX } else { WITHOUT_PROBE_BYTES_MAX };
+        let is_large = cargo.size_bytes() > without_probe_max;
         let weight = if cargo.kind() == CargoKind::Hop { weight(cargo.size_bytes()) } else { 0 };
         // A first hop counts at once, or a home could start any number of launches in the transit time.
         let is_in_transit = !context.transit.is_zero()
@@ -216,7 +216,7 @@ impl Transmitter {
         }
     }
 
-    pub fn hasten(&mut self, context: Context<'_>, place: PlaceId) {
+    pub fn retry_now(&mut self, context: Context<'_>, place: PlaceId) {
         let affected =
             self.unsettled.keys().filter(|(to, _)| context.directory.resolve(*to) == place);
         for key in affected.copied().collect::<Vec<Key>>() {
@@ -297,6 +297,6 @@ impl Leader {
         // This change is not urgent. If an agent waits for the verdict, its next step makes the record
         // urgent.
         let change = Change::Settle { to, sequence, verdict };
-        self.draft.change_at_leisure(change, context);
+        self.draft.change_without_urgency(change, context);
     }
 }

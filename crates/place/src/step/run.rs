@@ -95,17 +95,16 @@ pub(super) fn run(step: &AgentStep, allowance: u64) -> Result<(Effects, Reads), 
 fn start(step: &AgentStep, resident: &mut Resident, budget: Budget) -> Result<Machine, Dropped> {
     let (program, handle) = (step.program.clone(), resident.outermost().to_handle());
     // Starting copies no more than it was given, so it is not held against an inline attempt's fuel.
-    let unhurried = Budget { fuel: u64::MAX, ..budget };
+    let unlimited_fuel = Budget { fuel: u64::MAX, ..budget };
     let mut machine = match &resident.form {
         Form::Arguments(json) => {
-            Machine::launch(program, &String::from_utf8_lossy(json), &handle, unhurried)
+            Machine::launch(program, &String::from_utf8_lossy(json), &handle, unlimited_fuel)
                 .map_err(Dropped::Failed)?
         }
-        Form::Task(task) => {
-            Machine::spawn(program, task.clone(), &handle, unhurried).map_err(Dropped::Failed)?
-        }
+        Form::Task(task) => Machine::spawn(program, task.clone(), &handle, unlimited_fuel)
+            .map_err(Dropped::Failed)?,
         Form::Image(image) => {
-            Machine::restore(program, image.clone(), unhurried).map_err(unusable)?
+            Machine::restore(program, image.clone(), unlimited_fuel).map_err(unusable)?
         }
     };
     machine.refuel(budget.fuel);
