@@ -16,7 +16,7 @@ impl Client {
         let mut all = Batches::default();
         loop {
             let request = get(&["batches"], "after", all.next.take());
-            let page = self.look(&request, |it: &Batches| &it.unreachable).await?;
+            let page = self.call_to_inspect(&request, |it: &Batches| &it.unreachable).await?;
             all.batches.extend(page.batches);
             let mut unreachable = page.unreachable;
             unreachable.retain(|place| !all.unreachable.contains(place));
@@ -31,12 +31,13 @@ impl Client {
     pub async fn failures(&self, batch: &str) -> Result<Failures> {
         check_name("a batch's name", batch)?;
         let request = Request::new(Method::GET, &["batches", batch, "failures"]);
-        self.look(&request, |it: &Failures| &it.unreachable).await
+        self.call_to_inspect(&request, |it: &Failures| &it.unreachable).await
     }
 
     /// Lists a launch's agents, or only the agent whose id is given.
     pub async fn inspect(&self, batch: &str, id: &str, agent: Option<&str>) -> Result<Inspection> {
-        self.look(&get_agents(batch, id, agent)?, |it: &Inspection| &it.unreachable).await
+        self.call_to_inspect(&get_agents(batch, id, agent)?, |it: &Inspection| &it.unreachable)
+            .await
     }
 
     /// Like `inspect`, but includes the whole last durable state of each agent that has failed.
@@ -53,12 +54,12 @@ impl Client {
 
     pub async fn stuck(&self, older_than_seconds: Option<f64>) -> Result<Stuck> {
         let request = get(&["stuck"], "older_than", older_than_seconds);
-        self.look(&request, |it: &Stuck| &it.unreachable).await
+        self.call_to_inspect(&request, |it: &Stuck| &it.unreachable).await
     }
 
     /// Sends an inspection request. A node that reaches only a minority of the places may itself be
     /// cut off, so in that case the request is sent once more and the more complete answer is kept.
-    async fn look<T: DeserializeOwned>(
+    async fn call_to_inspect<T: DeserializeOwned>(
         &self,
         request: &Request,
         unreachable: fn(&T) -> &Vec<String>,

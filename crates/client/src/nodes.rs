@@ -245,8 +245,8 @@ impl Nodes {
         });
     }
 
-    fn with_health<T>(&self, node: NodeId, look: impl FnOnce(&mut Health) -> T) -> T {
-        look(self.health.lock().entry(node).or_default())
+    fn with_health<T>(&self, node: NodeId, action: impl FnOnce(&mut Health) -> T) -> T {
+        action(self.health.lock().entry(node).or_default())
     }
 }
 

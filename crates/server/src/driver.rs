@@ -158,7 +158,7 @@ impl Driver {
         if !self.node.status().is_disk_hung {
             self.log.finish();
         }
-        self.event_log.look(self.clock.now().moment, &mut self.node);
+        self.event_log.poll(self.clock.now().moment, &mut self.node);
     }
 
     fn handle(&mut self, now: Now, input: Input) {

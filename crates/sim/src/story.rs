@@ -65,7 +65,7 @@ async fn work(sim: &Sim, ledger: &Ledger) -> Checked {
         try_join_all((0..sim.scenario.table_clients).map(|_| clients::table_client(sim, ledger)));
     let batches = clients::run_batches(sim, ledger, &orders);
     let operators = try_join(clients::retire_places(sim), clients::change_members(sim));
-    let operators = try_join(operators, clients::look_all_along(sim, ledger, &orders));
+    let operators = try_join(operators, clients::inspect_throughout(sim, ledger, &orders));
     try_join4(owners, table_clients, batches, operators).await.map(drop)
 }
 

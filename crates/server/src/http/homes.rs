@@ -75,8 +75,8 @@ impl Call {
     async fn search_for_home(&self, launch: &LaunchKey) -> PlaceId {
         sleep(REGISTRAR_TIMEOUT).await;
         let ask = async |place| {
-            let look = InspectQuery::Launch { launch: launch.clone(), agents: Vec::new() };
-            self.ask(place, Command::Inspect(Box::new(look))).await.map(|_| place)
+            let query = InspectQuery::Launch { launch: launch.clone(), agents: Vec::new() };
+            self.ask(place, Command::Inspect(Box::new(query))).await.map(|_| place)
         };
         match select_ok(self.directory().places().map(|place| Box::pin(ask(place)))).await {
             Ok((home, _)) => home,

@@ -25,7 +25,7 @@ pub struct EventLog {
     /// at two polls in a row, so that a quick election is not reported.
     leaderless: BTreeSet<PlaceId>,
     greeted_at: Moment,
-    look_at: Moment,
+    poll_at: Moment,
     /// Whether the node has run a round since the last poll.
     is_behind: bool,
 }
@@ -37,27 +37,27 @@ impl EventLog {
             told,
             leaderless,
             greeted_at: now + GREETING_TIME,
-            look_at: now,
+            poll_at: now,
             is_behind: false,
         }
     }
 
     /// Polls the node if a poll is due. Call this after each round.
     pub fn note_round(&mut self, now: Moment, node: &mut Node) {
-        self.is_behind = now < self.look_at;
+        self.is_behind = now < self.poll_at;
         if !self.is_behind {
-            self.look(now, node);
+            self.poll(now, node);
         }
     }
 
     /// When the driver must wake for a poll. The deadline is late enough that a node with pings to
     /// send always wakes before it.
     pub fn next_deadline(&self) -> Option<Moment> {
-        self.is_behind.then(|| self.look_at + POLL_EVERY)
+        self.is_behind.then(|| self.poll_at + POLL_EVERY)
     }
 
-    pub fn look(&mut self, now: Moment, node: &mut Node) {
-        self.look_at = now + POLL_EVERY;
+    pub fn poll(&mut self, now: Moment, node: &mut Node) {
+        self.poll_at = now + POLL_EVERY;
         let mut outlook = self.outlook(now, node.metrics(u64::MAX));
         outlook.replaced.clone_from(&node.map().down);
         news::tell(&self.told, &outlook, node.map());

@@ -9,7 +9,7 @@ use waypoint_node::{METADATA_GROUP, NodeId, Request, Response, Status};
 use waypoint_place::{Command, PlaceId, Reply, Summary};
 
 use super::batches::{CANCELLED_BATCH, KEPT_BATCH};
-use super::inspector::look_at_rest;
+use super::inspector::inspect_at_rest;
 use super::table_client::read_counter;
 use super::{Client, Ledger};
 use crate::check::launch::Mark;
@@ -34,7 +34,7 @@ pub async fn audit(sim: &Sim, ledger: &Ledger) -> Checked {
     wait_until(sim, |statuses| is_at_rest(sim, statuses)).await;
     if sim.scenario.is_watched {
         wait_until(sim, |statuses| is_at_rest(sim, statuses) && has_committed_its_rest(sim)).await;
-        look_at_rest(sim, ledger).await?;
+        inspect_at_rest(sim, ledger).await?;
     }
     let mut client = Client::new(sim);
     let mut rows = Vec::new();

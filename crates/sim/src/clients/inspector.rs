@@ -25,8 +25,8 @@ struct Inspector<'a> {
     client: Client<'a>,
 }
 
-pub async fn look_all_along(sim: &Sim, ledger: &Ledger, orders: &[Order]) -> Checked {
-    let keep_looking = async |_| {
+pub async fn inspect_throughout(sim: &Sim, ledger: &Ledger, orders: &[Order]) -> Checked {
+    let keep_inspecting = async |_| {
         let mut inspector = Inspector::new(sim);
         while sim.is_stormy() {
             let random = &mut inspector.client.random;
@@ -42,17 +42,17 @@ pub async fn look_all_along(sim: &Sim, ledger: &Ledger, orders: &[Order]) -> Che
         Checked::Ok(())
     };
     let inspectors = if sim.scenario.is_watched { INSPECTORS } else { 0 };
-    try_join_all((0..inspectors).map(keep_looking)).await.map(drop)
+    try_join_all((0..inspectors).map(keep_inspecting)).await.map(drop)
 }
 
 /// Checks that no agent is shown as waiting, and that the homes' counts match the outcomes.
-pub async fn look_at_rest(sim: &Sim, ledger: &Ledger) -> Checked {
+pub async fn inspect_at_rest(sim: &Sim, ledger: &Ledger) -> Checked {
     let (mut inspector, mut counted) = (Inspector::new(sim), [0; 3]);
     for place in sim.scenario.map.place_ids() {
         let waiting = inspector.waits(place, Name::default()).await?;
         require!(waiting == 0, "{waiting} agents are shown to wait at {place:?}, which is empty");
-        let look = InspectQuery::Batches { prefix: Name::default(), after: Name::default() };
-        let Some(View::Batches { batches, .. }) = inspector.look(place, look).await? else {
+        let query = InspectQuery::Batches { prefix: Name::default(), after: Name::default() };
+        let Some(View::Batches { batches, .. }) = inspector.ask(place, query).await? else {
             continue;
         };
         for (_, it) in batches {
@@ -71,12 +71,12 @@ impl<'a> Inspector<'a> {
         Inspector { sim, client: Client::new(sim) }
     }
 
-    async fn look(&mut self, place: PlaceId, look: InspectQuery) -> Result<Option<View>, String> {
+    async fn ask(&mut self, place: PlaceId, query: InspectQuery) -> Result<Option<View>, String> {
         let is_passing = self.sim.scenario.retiring.contains(&place);
-        match self.client.command(place, Command::Inspect(Box::new(look.clone()))).await {
+        match self.client.command(place, Command::Inspect(Box::new(query.clone()))).await {
             Reply::View(view) => Ok(Some(*view)),
             Reply::Rejected(Rejection::NoSuchLaunch)
-                if matches!(look, InspectQuery::Launch { .. }) =>
+                if matches!(query, InspectQuery::Launch { .. }) =>
             {
                 Ok(None)
             }
@@ -84,18 +84,18 @@ impl<'a> Inspector<'a> {
                 self.sim.reach("look: at a place that is gone");
                 Ok(None)
             }
-            reply => Err(format!("{look:?} at {place:?} was answered with {reply:?}")),
+            reply => Err(format!("{query:?} at {place:?} was answered with {reply:?}")),
         }
     }
 
     /// Gives how many agents wait.
     async fn waits(&mut self, place: PlaceId, prefix: Name) -> Result<u64, String> {
         let (older_than, from) = (Duration::ZERO, Bookmark::Start);
-        let mut looks =
+        let mut queries =
             vec![(place, InspectQuery::Waits { prefix: prefix.clone(), older_than, from })];
         let mut count = 0;
-        while let Some((place, look)) = looks.pop() {
-            let Some(View::Waits { groups, undelivered, .. }) = self.look(place, look).await?
+        while let Some((place, query)) = queries.pop() {
+            let Some(View::Waits { groups, undelivered, .. }) = self.ask(place, query).await?
             else {
                 continue;
             };
@@ -104,7 +104,7 @@ impl<'a> Inspector<'a> {
                 require!(example.launch.batch.starts_with(&*prefix), "{prefix} shows {example:?}");
             }
             count += groups.iter().map(|group| group.count).sum::<u64>();
-            looks.extend(undelivered.first().map(|&(place, answer)| {
+            queries.extend(undelivered.first().map(|&(place, answer)| {
                 self.sim.reach("look: an answer that is undelivered");
                 (place, InspectQuery::Addressees { prefix: prefix.clone(), answers: vec![answer] })
             }));
@@ -114,17 +114,17 @@ impl<'a> Inspector<'a> {
 
     async fn inspect(&mut self, place: PlaceId, order: &Order, ledger: &Ledger) -> Checked {
         let launch = order.key.clone();
-        let look =
+        let query =
             InspectQuery::Agents { launch: launch.clone(), only: None, from: Bookmark::Start };
         let mut found = Vec::new();
-        if let Some(View::Agents { agents, program, .. }) = self.look(place, look).await? {
+        if let Some(View::Agents { agents, program, .. }) = self.ask(place, query).await? {
             found = agents;
             if let Some(program) = program {
-                self.look(place, InspectQuery::Sources(program)).await?;
+                self.ask(place, InspectQuery::Sources(program)).await?;
             }
         }
         let agents = found.iter().map(|seen| seen.agent).collect();
-        match self.look(order.home, InspectQuery::Launch { launch, agents }).await? {
+        match self.ask(order.home, InspectQuery::Launch { launch, agents }).await? {
             Some(View::Running { waiting, .. }) => found.extend(waiting),
             Some(View::Ended(outcome)) if !self.sim.scenario.may_lose(order.home) => {
                 self.sim.reach("look: an outcome");
@@ -150,15 +150,15 @@ impl<'a> Inspector<'a> {
     async fn progress(&mut self, order: &Order, orders: &[Order]) -> Checked {
         let (batch, home) = (&order.key.batch, order.home);
         let own = || orders.iter().filter(|it| it.key.batch == *batch && it.home == home);
-        let look = InspectQuery::Batches { prefix: batch.clone(), after: Name::default() };
-        if let Some(View::Batches { batches, .. }) = self.look(home, look).await? {
+        let query = InspectQuery::Batches { prefix: batch.clone(), after: Name::default() };
+        if let Some(View::Batches { batches, .. }) = self.ask(home, query).await? {
             for (name, it) in batches {
                 let is_possible = it.running + it.done + it.failed <= own().count() as u64;
                 require!(name == *batch && is_possible, "`{batch}` is shown as `{name}`, {it:?}");
             }
         }
         if let Some(View::Failures { first, .. }) =
-            self.look(home, InspectQuery::Failures(batch.clone())).await?
+            self.ask(home, InspectQuery::Failures(batch.clone())).await?
         {
             let stranger = first.iter().find(|failed| own().all(|it| it.key.id != failed.id));
             require!(stranger.is_none(), "`{batch}` is shown with {stranger:?}");

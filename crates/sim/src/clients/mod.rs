@@ -21,7 +21,7 @@ use waypoint_place::{Name, Outcome, PlaceId};
 pub use self::audit::audit;
 pub use self::batches::run_batches;
 pub use self::client::Client;
-pub use self::inspector::look_all_along;
+pub use self::inspector::inspect_throughout;
 pub use self::membership_operator::change_members;
 pub use self::owner::{draw_orders, own};
 pub use self::retirer::retire_places;

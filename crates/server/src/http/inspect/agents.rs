@@ -103,9 +103,9 @@ impl Search {
     }
 
     async fn ask_places(&mut self) -> Result<(), Problem> {
-        let look =
+        let query =
             |from| InspectQuery::Agents { launch: self.launch.clone(), only: self.only, from };
-        let sweep = self.call.sweep_everywhere(&self.silent, look).await?;
+        let sweep = self.call.sweep_everywhere(&self.silent, query).await?;
         self.silent.extend(sweep.silent);
         for (place, view) in sweep.views {
             let View::Agents { agents, program, .. } = view else { continue };
@@ -125,8 +125,8 @@ impl Search {
             return Ok(None);
         }
         let agents = self.found.keys().copied().collect();
-        let look = InspectQuery::Launch { launch: self.launch.clone(), agents };
-        let mut view = self.call.look(self.home, look).await?;
+        let query = InspectQuery::Launch { launch: self.launch.clone(), agents };
+        let mut view = self.call.inspect(self.home, query).await?;
         match &mut view {
             Some(View::Running { waiting, ended, .. }) => {
                 ended.iter().for_each(|agent| drop(self.found.remove(agent)));
@@ -145,7 +145,7 @@ impl Search {
     async fn sources(&self) -> Result<Vec<SourceFile>, Problem> {
         let Some((place, program)) = self.program else { return Ok(Vec::new()) };
         let Some(View::Sources(files)) =
-            self.call.look(place, InspectQuery::Sources(program)).await?
+            self.call.inspect(place, InspectQuery::Sources(program)).await?
         else {
             return Ok(Vec::new());
         };

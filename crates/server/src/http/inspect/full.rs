@@ -90,8 +90,9 @@ impl<'a> Reader<'a> {
         let mut bytes = Vec::new();
         loop {
             let (launch, from) = (self.launch.clone(), bytes.len() as u64);
-            let look = Command::Inspect(Box::new(InspectQuery::SavedState { launch, child, from }));
-            let Reply::View(view) = self.call.ask(self.home, look).await? else {
+            let query =
+                Command::Inspect(Box::new(InspectQuery::SavedState { launch, child, from }));
+            let Reply::View(view) = self.call.ask(self.home, query).await? else {
                 return Err(unexpected());
             };
             let View::SavedState(part) = *view else { return Err(unexpected()) };

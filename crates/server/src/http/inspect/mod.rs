@@ -48,8 +48,8 @@ impl Call {
     }
 
     /// Sends one query to a place. Returns `None` if the place does not answer.
-    async fn look(&self, place: PlaceId, look: InspectQuery) -> Result<Option<View>, Problem> {
-        match self.briefly().ask(place, Command::Inspect(Box::new(look))).await {
+    async fn inspect(&self, place: PlaceId, query: InspectQuery) -> Result<Option<View>, Problem> {
+        match self.briefly().ask(place, Command::Inspect(Box::new(query))).await {
             Ok(Reply::View(view)) => Ok(Some(*view)),
             Ok(_) => Err(unexpected()),
             Err(problem) if problem.code == Code::Unavailable => Ok(None),
@@ -60,10 +60,10 @@ impl Call {
     async fn sweep(
         &self,
         places: impl Iterator<Item = PlaceId>,
-        look: impl Fn(Bookmark) -> InspectQuery,
+        query: impl Fn(Bookmark) -> InspectQuery,
     ) -> Result<Sweep, Problem> {
         let mut sweep = Sweep::default();
-        for part in join_all(places.map(|place| self.walk(place, &look))).await {
+        for part in join_all(places.map(|place| self.walk(place, &query))).await {
             sweep.absorb(part?);
         }
         Ok(sweep)
@@ -74,20 +74,23 @@ impl Call {
     async fn sweep_everywhere(
         &self,
         skipped: &[PlaceId],
-        look: impl Fn(Bookmark) -> InspectQuery,
+        query: impl Fn(Bookmark) -> InspectQuery,
     ) -> Result<Sweep, Problem> {
         let (mut sweep, mut asked) = (Sweep::default(), skipped.iter().copied().collect());
         while let Some(places) = self.places_not_asked(&mut asked) {
-            sweep.absorb(self.sweep(places.into_iter(), &look).await?);
+            sweep.absorb(self.sweep(places.into_iter(), &query).await?);
         }
         Ok(sweep)
     }
 
     /// Queries every home, including homes that this node learns of from the answers.
-    async fn sweep_homes(&self, look: impl Fn(Bookmark) -> InspectQuery) -> Result<Sweep, Problem> {
+    async fn sweep_homes(
+        &self,
+        query: impl Fn(Bookmark) -> InspectQuery,
+    ) -> Result<Sweep, Problem> {
         let (mut sweep, mut asked) = (Sweep::default(), 0);
         while let Some(homes) = self.homes_not_asked(&mut asked) {
-            sweep.absorb(self.sweep(homes, &look).await?);
+            sweep.absorb(self.sweep(homes, &query).await?);
         }
         Ok(sweep)
     }
@@ -95,12 +98,12 @@ impl Call {
     async fn walk(
         &self,
         place: PlaceId,
-        look: &impl Fn(Bookmark) -> InspectQuery,
+        query: &impl Fn(Bookmark) -> InspectQuery,
     ) -> Result<Sweep, Problem> {
         let (mut sweep, deadline) = (Sweep::default(), Instant::now() + WALK_TIME_MAX);
         let mut next = Some(Bookmark::Start);
         while let Some(from) = next.take() {
-            match self.look(place, look(from)).await {
+            match self.inspect(place, query(from)).await {
                 Ok(Some(view)) if Instant::now() < deadline => {
                     if let View::Waits { next: more, .. } | View::Agents { next: more, .. } = &view
                     {

@@ -31,8 +31,8 @@ pub struct After {
     tag = "launches", params(After), responses((status = OK, body = Batches)))]
 pub async fn batches(call: Call, Query(After { after }): Query<After>) -> Answered {
     let after = after.map(|name| call.batch_name(&name)).transpose()?.unwrap_or_default();
-    let look = |_| InspectQuery::Batches { prefix: call.prefix(), after: after.clone() };
-    let sweep = call.sweep_homes(look).await?;
+    let query = |_| InspectQuery::Batches { prefix: call.prefix(), after: after.clone() };
+    let sweep = call.sweep_homes(query).await?;
     let (mut sums, mut cuts) = (BTreeMap::new(), Vec::new());
     for (_, view) in sweep.views {
         let View::Batches { batches, has_more } = view else { continue };

@@ -47,8 +47,8 @@ pub async fn list(call: Call, Query(threshold): Query<Threshold>) -> Answered {
     let seconds = threshold.older_than.unwrap_or(DEFAULT_OLDER_THAN_SECONDS);
     let older_than = Duration::try_from_secs_f64(seconds)
         .map_err(|_| Problem::new(Code::Invalid, "`older_than` must be seconds"))?;
-    let look = |from| InspectQuery::Waits { prefix: call.prefix(), older_than, from };
-    let mut sweep = call.sweep_everywhere(&[], look).await?;
+    let query = |from| InspectQuery::Waits { prefix: call.prefix(), older_than, from };
+    let mut sweep = call.sweep_everywhere(&[], query).await?;
     let addressees = find_addressees(&call, &sweep).await?;
     sweep.absorb(addressees);
     sweep.silent.sort_unstable();
@@ -90,9 +90,9 @@ async fn find_addressees(call: &Call, sweep: &Sweep) -> Result<Sweep, Problem> {
         answers.sort_unstable_by_key(|answer| answer.resident);
         answers.dedup_by_key(|answer| answer.resident);
         for answers in answers.chunks(Undelivered::COUNT_MAX) {
-            let look =
+            let query =
                 InspectQuery::Addressees { prefix: call.prefix(), answers: answers.to_vec() };
-            walks.push(call.sweep([*place].into_iter(), move |_| look.clone()));
+            walks.push(call.sweep([*place].into_iter(), move |_| query.clone()));
         }
     }
     let mut found = Sweep::default();
