@@ -26,8 +26,9 @@ pub struct Context<'a> {
     /// and command that is passed in.
     pub programs: &'a HashMap<ProgramHash, Arc<Program>>,
     pub hints: &'a Hints,
-    /// The sum of [`Place::agents_under_way`](crate::Place::agents_under_way) over the places that share this one's thread, as a
-    /// percentage of its limit. Homes start launches more slowly from 50, and at a trickle from 100.
+    /// The sum of [`Place::agents_under_way`](crate::Place::agents_under_way) over the places that this
+    /// node leads, as a percentage of its limit. A backlog of unsynced writes raises it too.
+    /// Homes start launches more slowly from 50, and at a trickle from 100.
     pub load_percent: usize,
     /// Whether the node is short of memory or disk. If so, the place accepts no new launches.
     pub is_short_of_room: bool,
@@ -35,7 +36,8 @@ pub struct Context<'a> {
     pub is_short_of_disk: bool,
     /// Whether the node's disk or link makes it far slower than its neighbours.
     pub is_impaired: bool,
-    /// How long a verdict may take because of network distance alone, without any queueing.
+    /// How long a verdict may take because of network distance alone, without any queueing. It is zero
+    /// unless the cluster spans a wide area.
     pub transit: Duration,
     /// How many times longer than usual to wait for answers, because the node is short of CPU.
     pub slowdown: u32,
@@ -90,7 +92,7 @@ pub struct Counters {
     /// Agents refused here.
     pub refusals: u64,
     pub steps: u64,
-    /// Steps that were too long for the place's own thread.
+    /// Steps that were too long to run inline.
     pub long_steps: u64,
     pub letters: u64,
     /// Launches that have ended with this place as their home.

@@ -1,4 +1,4 @@
-//! Work that takes too long for the place's own thread, and that the host runs on a worker thread: an
+//! Work that takes too long to do in the place's turn, and that the host runs on a worker thread: an
 //! agent's long step, a read of many rows, or an inspect query on large agents. Each piece of work has
 //! its own copy of the data that it reads, so it sees a consistent view however long it takes.
 

@@ -12,7 +12,7 @@ use crate::rows::Rows;
 
 /// The most that one scan may return.
 const SCAN_BYTES_MAX: usize = 512 << 20;
-/// A larger scan is too long for the place's own thread.
+/// A larger scan takes too long to run inline.
 pub const QUICK_SCAN_BYTES_MAX: usize = 128 << 10;
 /// A client's transaction may not go on once its answers have passed this.
 const ANSWERS_BYTES_MAX: usize = 64 << 20;

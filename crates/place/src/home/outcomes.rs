@@ -4,7 +4,7 @@
 //! all. So they are grouped into blocks, and a full block never changes. The first checkpoint that
 //! includes a full block compresses it in place, for every copy of the state that shares the block.
 //! That happens on the checkpoint's thread, and usually after the owner has read the outcomes, so the
-//! place's own thread rarely has to compress or decompress anything.
+//! thread that runs the replica rarely has to compress or decompress anything.
 //!
 //! Whether a block is compressed yet differs between replicas, so no behaviour may depend on it.
 

@@ -14,7 +14,7 @@ use crate::view::{AgentDump, View};
 const DUMPS_MAX: usize = 8;
 /// No more images are added to a dump once they reach this total.
 const IMAGES_BYTES_MAX: usize = 32 << 20;
-/// The most bytes of images and source code that are dumped on the place's own thread.
+/// The most bytes of images and source code that are dumped inline, and not on a worker thread.
 const QUICK_BYTES_MAX: usize = 64 << 10;
 /// Measuring this many values takes some tens of milliseconds.
 const MEASURED_VALUES_MAX: usize = 1 << 20;

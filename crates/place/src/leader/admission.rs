@@ -2,8 +2,8 @@
 //!
 //! A launch that has not started costs almost nothing, so overload is handled here, and running agents
 //! are never slowed. There is one rule: **a home leaves a gap between two starts, and the gap grows with
-//! the load.** The load is the number of agents that are *under way* at the places that share the home's
-//! thread. Each place counts its own, and the host adds them up ([`Context::load_percent`]).
+//! the load.** The load is the number of agents that are *under way* at the places that the home's node
+//! leads. Each place counts its own, and the host adds them up ([`Context::load_percent`]).
 //!
 //! An agent is under way while it waits to run, while the record that starts it is uncommitted, and while
 //! it waits for a verdict. A start therefore shows in the load at once, and a bottleneck anywhere soon
@@ -21,7 +21,7 @@ use crate::ids::{Moment, PlaceId};
 use crate::message::Advice;
 use crate::state::State;
 
-/// Below this load there is no gap. A thread with more is *saturated*: it has enough to keep it busy.
+/// Below this load there is no gap. A node with more is *saturated*: it has enough to keep it busy.
 pub const SATURATED_PERCENT: usize = 50;
 /// How many times the gap doubles between saturation and full load.
 const DOUBLINGS: usize = 16;
@@ -107,7 +107,7 @@ pub fn is_crowded(state: &State) -> bool {
 /// An agent counts as one more agent for each this many bytes. It takes fewer large agents to keep a
 /// thread busy, and the images of those that wait end up in checkpoints and at the lazy follower.
 const WEIGHT_STEP_BYTES: usize = 4 << 10;
-/// The weight is capped, so that a few very large agents do not saturate the thread.
+/// The weight is capped, so that a few very large agents do not saturate the node.
 const WEIGHT_MAX: usize = 16;
 
 /// How many agents one of this size counts as.

@@ -13,6 +13,7 @@ use crate::message::{Advice, Body, Cargo, CargoKind, Message};
 use crate::record::{Change, Lifecycle};
 use crate::state::State;
 
+/// What this place remembers about the offer with the message's sequence number.
 pub(super) fn known(state: &State, message: &Message) -> Option<Known> {
     Some(inbound(state, message)?.known(message.from, message.sequence))
 }
@@ -74,6 +75,8 @@ impl Leader {
         state.listens_to(offer.from) && known(state, offer) == Some(Known::New)
     }
 
+    /// Chooses the verdict, and changes nothing. `at` is the place that the offer names, which is not
+    /// this one if it has retired and this is its successor.
     fn judge(
         &self,
         context: Context<'_>,

@@ -144,12 +144,14 @@ impl Draft {
         self.events.drain(..)
     }
 
+    /// Adds a change to the open record, and applies it to the speculative state.
     pub fn change(&mut self, change: Change) {
         self.due = Some(Moment(0));
         self.apply(change);
     }
 
-    /// For a change that nobody waits for.
+    /// Makes a change that nobody waits for. It does not cause a proposal at once, so it usually shares
+    /// a record with a later change.
     pub fn change_without_urgency(&mut self, change: Change, context: Context<'_>) {
         self.due = self.due.or(Some(context.now + NOT_URGENT_DELAY_MAX * context.slowdown));
         self.apply(change);

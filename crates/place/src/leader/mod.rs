@@ -143,7 +143,7 @@ impl Leader {
     }
 
     /// See `admission.rs`. Offered launches are not counted. Otherwise enough of them would saturate
-    /// the thread and cause each other to be refused for ever.
+    /// the node and cause each other to be refused for ever.
     pub fn agents_under_way(&self) -> usize {
         let arrivals = self.queued_offers.len() - self.queued_launches;
         let to_run = self.scheduler.len() + arrivals;
@@ -209,6 +209,8 @@ impl Leader {
         has_room
     }
 
+    /// Takes one *turn*: a bounded amount of the work that is waiting. It alternates between deciding an
+    /// offer or a command, running a step, and starting a launch, so that none starves the others.
     pub fn advance(&mut self, committed: &State, context: Context<'_>) {
         self.waiting_clients.advance(context.now, &mut self.outputs);
         if self.is_halted() {
@@ -287,6 +289,8 @@ impl Leader {
         self.draft.poll_proposal(now)
     }
 
+    /// Applies a record to the committed state. Then sends the verdicts and replies that waited for it,
+    /// and offers whatever it added to the outbox.
     pub fn handle_committed(
         &mut self,
         committed: &mut State,
@@ -298,8 +302,9 @@ impl Leader {
         for held in held {
             self.outputs.push_back(match held {
                 Held::Verdict(mut message) => {
-                    let probe = arrive::answer(&message, Body::Want { attempt: 0 });
-                    let known = arrive::known(committed, &probe);
+                    // `known` takes a message from the source, and ignores its body.
+                    let from_source = arrive::answer(&message, Body::Want { attempt: 0 });
+                    let known = arrive::known(committed, &from_source);
                     assert_ne!(known, Some(Known::New), "a verdict leaves before it is committed");
                     // It may be this very commit that has shown the node to be slow.
                     if let Body::Verdict { advice, .. } = &mut message.body {

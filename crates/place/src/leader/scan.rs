@@ -1,6 +1,6 @@
 //! Reading tables for outside clients and for agents at other places.
 //!
-//! A read is first tried on the place's own thread. If it would scan too much, it runs on a worker
+//! A read is first tried inline, in the place's turn. If it would scan too much, it runs on a worker
 //! thread against a copy of the tables, and takes effect at the time of that copy. Its answer is held
 //! until a later record commits. That proves that everything it read was committed, and that this
 //! replica was still the leader.

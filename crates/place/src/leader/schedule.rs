@@ -1,6 +1,6 @@
 //! Scheduling agents' steps, and turning their effects into changes.
 //!
-//! A step is first tried *inline*, on the place's own thread, with a little fuel. That is enough for
+//! A step is first tried *inline*, as part of the place's turn, with a little fuel. That is enough for
 //! nearly all steps. A step that needs more is *long*: it runs again on a worker thread against a copy
 //! of the tables, while the place continues. A long step commits if its table calls would still get the
 //! same answers. Otherwise it runs once more while the place starts no other work, so that it cannot be
@@ -28,7 +28,7 @@ use crate::step::{AgentStep, AgentStepped, Effects, TableCall};
 
 /// The fuel for an inline attempt, which lasts about a third of a millisecond.
 const INLINE_FUEL: u64 = 100_000;
-/// Merely restoring and saving a larger image is too long for the place's own thread.
+/// Merely restoring and saving a larger image takes too long to do inline.
 const INLINE_BYTES_MAX: usize = 6 << 20;
 const LONG_STEPS_AT_ONCE_MAX: usize = 4;
 
@@ -178,7 +178,7 @@ impl Scheduler {
 
 impl Leader {
     /// Runs the first step of an agent that has arrived. If the step finishes inline, only the state
-    /// after it is stored.
+    /// after it is stored. Otherwise the agent is stored as it arrived, and its step runs later.
     pub(super) fn receive_agent(&mut self, context: Context<'_>, resident: Resident) {
         let id = self.draft.state().residents.next_id();
         let Some((reason, resident)) = self.try_step(context, id, resident) else { return };
@@ -352,6 +352,7 @@ impl Leader {
         self.record_step(stepped.id, stepped.effects);
     }
 
+    /// Turns the effects of a finished step into changes, all in the same record.
     fn record_step(&mut self, id: ResidentId, effects: Effects) {
         let Effects {
             writes,

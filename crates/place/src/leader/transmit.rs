@@ -39,7 +39,8 @@ pub struct Transmitter {
     timers: BTreeSet<(Moment, Key)>,
     /// The shared timer: no offer that lacks a timer of its own is due before this moment.
     untimed_due: Option<Moment>,
-    /// The agents that wait for a verdict, as admission control counts them.
+    /// The agents that wait for a verdict, as admission control counts them: in fractions of an agent
+    /// (see `PARTS_PER_AGENT`).
     parts: usize,
     destinations: Destinations,
     /// The places whose last verdict on an agent was that they are full.
@@ -58,8 +59,8 @@ struct Attempts {
     weight: u16,
     /// What it adds to the transmitter's count at present.
     parts: u16,
-    /// The offer is only crossing a wide area so far. When it is due, it begins to count, and is not
-    /// retried yet.
+    /// The offer was sent across a wide area so recently that no verdict could be back yet, so it does
+    /// not count as load. When `due` comes it begins to count, and its first retry is scheduled.
     is_in_transit: bool,
 }
 
@@ -203,7 +204,7 @@ impl Transmitter {
                 );
                 continue;
             }
-            // A fence empties a channel without any verdicts.
+            // The item is gone if its destination has been declared lost, which needs no verdict.
             let Some(cargo) = cargo(committed, key) else { continue };
             let probes = attempts.probes.saturating_add(1);
             let pause = retry_after(context, probes);
@@ -216,6 +217,7 @@ impl Transmitter {
         }
     }
 
+    /// Makes every offer to the place due, because earlier attempts may have gone to the wrong node.
     pub fn retry_now(&mut self, context: Context<'_>, place: PlaceId) {
         let affected =
             self.unsettled.keys().filter(|(to, _)| context.directory.resolve(*to) == place);
@@ -265,6 +267,7 @@ impl Leader {
         Some(OldestDoubt { to: *to, age: now.since(attempts.since) })
     }
 
+    /// Handles a verdict: stops retrying the offer, and records the verdict. A repeated one is ignored.
     pub(super) fn settle(
         &mut self,
         context: Context<'_>,

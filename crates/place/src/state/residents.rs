@@ -121,6 +121,7 @@ impl State {
         }
     }
 
+    /// Stores a resident and begins its wait. For a hop, that adds it to the outbox.
     pub(super) fn put(
         &mut self,
         id: ResidentId,
@@ -189,8 +190,8 @@ impl State {
         }
     }
 
-    /// Applies the verdict on a hop. Apart from a fence, this is the only way in which a hop stops
-    /// being in doubt.
+    /// Applies the verdict on a hop. A hop stops being in doubt only in this way, or when its
+    /// destination is declared lost (`fence.rs`).
     pub(super) fn settle_hop(&mut self, id: ResidentId, verdict: Verdict, events: &mut Vec<Event>) {
         let in_doubt = self.take(id).filter(|resident| matches!(resident.wait, Wait::Hop { .. }));
         let mut resident = in_doubt.expect("a verdict is for an agent in doubt");
@@ -199,6 +200,7 @@ impl State {
         }
         let wakeup = match verdict {
             Verdict::Refused(reason) => Wakeup::Answer(Answer::Refused(reason)),
+            // The innermost agent has left. The resident remains only if it holds that agent's caller.
             Verdict::Accepted => match resident.boundaries.pop() {
                 Some(traveller) if !resident.boundaries.is_empty() => {
                     Wakeup::Parted(traveller.agent)

@@ -16,7 +16,7 @@ use crate::resident::{Form, Wait};
 const HEAP_DIVISOR: u64 = 256;
 
 impl AgentStep {
-    /// [`AgentStep::attempt`] on the place's own thread, or `None` if it must not run there.
+    /// [`AgentStep::attempt`] inline, or `None` if the step must not run inline.
     pub(crate) fn watched_attempt(
         &self,
         backstop: &dyn Backstop,

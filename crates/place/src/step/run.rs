@@ -35,7 +35,7 @@ pub(super) struct Run<'a> {
     pub machine: Machine,
     fuel: u64,
     clock: AgentClock,
-    /// Whether it is on the place's own thread.
+    /// Whether this is an inline attempt, and not a long step on a worker thread.
     pub is_inline: bool,
     pub effects: Effects,
     transaction: Transaction<'a>,
@@ -406,6 +406,10 @@ impl Run<'_> {
 
     /// Begins a hop. This is the only point at which the source itself may refuse the hop, because it
     /// has not committed the departure yet.
+    ///
+    /// Usually the whole machine leaves, and its image is the resident's `form`. An agent that was
+    /// called through `agent(f)` leaves its caller behind, so the part that leaves, the *traveller*, gets
+    /// an image of its own.
     fn go(&mut self, name: &str) -> Result<Next, Dropped> {
         let refused = |reason| Ok(Next::Wait(Wait::Over(Wakeup::Answer(Answer::Refused(reason)))));
         let Some(to) = self.step.directory.find(name) else {

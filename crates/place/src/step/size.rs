@@ -3,7 +3,7 @@
 //!
 //! An untraced agent is not measured until it fails, and it fails only once. The measurement visits
 //! each object at most once, so it costs less than the fuel that created the objects. A long
-//! measurement never runs on the place's own thread.
+//! measurement never runs inline.
 
 use waypoint_machine::{Answer, Extent, Failure, ImageError, Machine, MemoryReport, RefusalReason};
 

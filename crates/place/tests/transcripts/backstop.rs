@@ -10,7 +10,7 @@ struct IsolatesAll;
 
 impl Backstop for IsolatesAll {
     fn watch(&self, _: &LaunchKey, _: Duration, _: &mut dyn FnMut()) {
-        panic!("the code of an isolated launch ran on the place's own thread");
+        panic!("the code of an isolated launch ran inline");
     }
 
     fn is_isolated(&self, _: &LaunchKey) -> bool {

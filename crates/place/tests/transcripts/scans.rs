@@ -1,4 +1,4 @@
-//! Scans that are too long for the place's own thread.
+//! Scans that are too long to run inline.
 
 use serde_json::{Value, json};
 use waypoint_machine::{Answer, TableOperation};
