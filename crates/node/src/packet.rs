@@ -152,6 +152,7 @@ pub struct Call {
     pub id: RequestId,
 }
 
+/// One message from a node to another. A packet carries many.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Item {
     Raft {

@@ -33,7 +33,7 @@ const OUTPUTS_PER_INPUT: usize = 3;
 
 pub struct Scheduler {
     settings: Arc<Settings>,
-    /// By [`GroupId::slot`].
+    /// Indexed by [`GroupId::slot`], which has nothing to do with a replica slot.
     queues: Vec<Option<Box<InputQueue>>>,
     count: usize,
     /// The replicas that have a reason to run and are in no batch, oldest first.
@@ -44,7 +44,7 @@ pub struct Scheduler {
     /// How many inputs all the queues hold.
     waiting_inputs: usize,
     timers: Timers<GroupId>,
-    /// By [`Permit`].
+    /// Indexed by [`Permit`].
     permits: [Permits; Permit::ALL.len()],
     /// The replicas that have applied entries in memory, oldest first.
     retained: VecDeque<Retained>,
@@ -67,7 +67,7 @@ struct InputQueue {
     restarted: Vec<NodeId>,
     summary: RunSummary,
     is_in_retained: bool,
-    /// The batch of writes that the replica's promises must wait for.
+    /// The batch of writes that must be synced before the replica's votes and acknowledgements are sent.
     last_write: WriteNumber,
 }
 
@@ -316,7 +316,8 @@ impl Scheduler {
     }
 
     /// A rough measure of how long the replica will run: one unit for the replica and one for each
-    /// input. A replica that left work over in its last turn will probably use all of its next.
+    /// input. A replica that did not finish its work in its last run also counts one for each agent
+    /// that it has under way.
     fn cost(&self, id: GroupId, now: Moment) -> usize {
         let queue = self.queues[id.slot()].as_ref().expect("a ready replica has a queue");
         let RunSummary { deadline, load, .. } = queue.summary;

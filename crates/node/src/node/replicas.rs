@@ -95,6 +95,7 @@ impl Node {
         self.finish_batch(batch);
     }
 
+    /// Runs the batch on this thread unless another has run it, and carries out its outputs.
     fn finish_batch(&mut self, batch: ReplicaBatch) {
         let Done { replicas, outputs } = batch.finish();
         let mut outputs = outputs.into_iter();
@@ -113,6 +114,7 @@ impl Node {
         }
     }
 
+    /// Acts on one output of a replica. Writes and items only collect here, until the round ends.
     pub(super) fn carry_out(&mut self, id: GroupId, output: Output) {
         if self.scheduler.is_stale(id, &output) {
             return;

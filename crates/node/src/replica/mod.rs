@@ -11,7 +11,8 @@
 //!    forgotten.
 //! 3. [`Replica::poll_output`] returns what the node must write and send.
 //!
-//! Each part below has its own state, and is given the other parts that it needs as arguments.
+//! Each submodule, such as `election`, has its own state. It gets the other parts of the replica that it
+//! needs as arguments.
 
 mod checkpoint;
 mod election;

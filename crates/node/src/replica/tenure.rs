@@ -72,7 +72,8 @@ impl Tenure {
         }
     }
 
-    /// Lets the place run its steps, if it has reason to, and proposes their records.
+    /// Lets the place run its steps, if it has reason to, and proposes their records. A *turn* is one
+    /// call of `Place::advance`, and a place with a backlog may get several.
     pub fn take_turn(
         &mut self,
         view: &View,
@@ -130,6 +131,7 @@ impl Tenure {
         self.timed.map(|(_, since)| now.since(since))
     }
 
+    /// Translates the place's outputs, such as offers and verdicts, into outputs for the node.
     pub fn send_outputs(&mut self, outputs: &mut OutputQueue, place: &mut Place) {
         use waypoint_place::Output as FromPlace;
         while let Some(output) = place.poll_output() {
