@@ -46,15 +46,16 @@ mod node;
 mod now;
 mod outputs;
 mod packet;
+mod permits;
 mod random;
 pub mod recovery;
 mod replica;
 mod replica_sender;
 mod request_id;
 mod requests;
-mod schedule;
 mod scheduler;
 mod settings;
+mod timers;
 mod topology;
 mod writer;
 

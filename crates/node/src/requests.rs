@@ -10,8 +10,8 @@ use waypoint_place::{Command, Moment, PlaceId};
 use crate::net::{Peers, Router};
 use crate::packet::{Call, Item};
 use crate::request_id::RequestId;
-use crate::schedule::{Timers, backoff};
 use crate::settings::Settings;
+use crate::timers::{Timers, backoff};
 
 #[derive(Default)]
 pub struct Requests {

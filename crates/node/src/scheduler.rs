@@ -23,9 +23,10 @@ use waypoint_map::NodeId;
 use waypoint_place::Moment;
 
 use crate::disk::{GroupId, WriteNumber};
+use crate::permits::Permits;
 use crate::replica::{Input, Output, Permit, Replica, RunSummary, Totals, View};
-use crate::schedule::{Permits, Timers};
 use crate::settings::Settings;
+use crate::timers::Timers;
 use crate::writer::{Held, Writer};
 
 /// A guess that saves most batches from growing their list of outputs.

@@ -16,7 +16,7 @@ use crate::job::Work;
 use crate::net::Peers;
 use crate::outputs::Outputs;
 use crate::packet::Item;
-use crate::schedule::{Timers, backoff};
+use crate::timers::{Timers, backoff};
 use crate::writer::Writer;
 
 const FETCHES_MAX: usize = 1024;

@@ -13,7 +13,7 @@ use waypoint_place::{Moment, PlaceId};
 
 use super::Peers;
 use crate::packet::Item;
-use crate::schedule::{Timers, backoff};
+use crate::timers::{Timers, backoff};
 
 /// A place to which nothing has been sent for this long is not searched for. It is longer than the
 /// pause between a place's retries.

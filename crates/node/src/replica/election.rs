@@ -19,7 +19,7 @@ use super::slots::Slots;
 use super::view::View;
 use crate::random::Random;
 use crate::recovery::Recovery;
-use crate::schedule::backoff;
+use crate::timers::backoff;
 
 /// In a group's first election, the other replicas wait this many times as long as usual for the
 /// preferred leader. That node is usually just slow to connect, and any other winner would only have to

@@ -19,7 +19,7 @@ use super::view::View;
 use crate::health::{SAMPLE_MAX, Stopwatch};
 use crate::job::{Purpose, Work};
 use crate::packet::{Item, RaftMessage, Snapshot};
-use crate::schedule::backoff;
+use crate::timers::backoff;
 
 /// Nothing depends on the partner learning the commit index quickly. The leader therefore waits this
 /// many heartbeat intervals, in case the next append carries it.

@@ -11,7 +11,7 @@ use super::interface::{Output, OutputQueue, Permit};
 use super::raft::{Flow, Raft};
 use super::slots::Slots;
 use super::view::View;
-use crate::schedule::backoff;
+use crate::timers::backoff;
 
 #[derive(Default)]
 pub struct Transfer {

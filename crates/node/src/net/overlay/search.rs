@@ -22,7 +22,7 @@ use waypoint_place::Moment;
 use super::{Outbox, Overlay};
 use crate::interface::Output;
 use crate::packet::{Item, Lane, Path};
-use crate::schedule::Timers;
+use crate::timers::Timers;
 
 /// The bounds of the time after which an answer is late. With a longer time, a place's own retry would
 /// be just as quick.

@@ -1,12 +1,10 @@
-//! Timers and permits. Their cost depends only on the groups that use them, so idle groups cost
+//! Timers, and the backoff between retries. Only a timer that is set has a cost, so idle groups cost
 //! nothing.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use waypoint_place::Moment;
-
-use crate::disk::GroupId;
 
 /// Retries slow down by doubling, this many times at most.
 const DOUBLINGS_MAX: u32 = 3;
@@ -56,41 +54,5 @@ impl<Key: Copy + Ord> Timers<Key> {
 
     pub fn next_deadline(&self) -> Option<Moment> {
         self.by_time.first().map(|(due, _)| *due)
-    }
-}
-
-/// Lets only a few groups at a time do something costly. They get their turns in the order in which
-/// they asked.
-pub struct Permits {
-    count: usize,
-    holders: Vec<GroupId>,
-    waiting: VecDeque<GroupId>,
-}
-
-impl Permits {
-    pub fn new(count: usize) -> Permits {
-        Permits { count: count.max(1), holders: Vec::new(), waiting: VecDeque::new() }
-    }
-
-    pub fn request(&mut self, group: GroupId) {
-        self.waiting.push_back(group);
-    }
-
-    /// Gives a free permit to the group that has waited longest.
-    pub fn poll_grant(&mut self) -> Option<GroupId> {
-        let group = self.waiting.pop_front_if(|_| self.holders.len() < self.count)?;
-        self.holders.push(group);
-        Some(group)
-    }
-
-    pub fn give_back(&mut self, group: GroupId) {
-        let position = self.holders.iter().position(|holder| *holder == group);
-        self.holders.swap_remove(position.expect("a permit is returned only by its holder"));
-    }
-
-    /// Takes back all the group's permits, and cancels its requests.
-    pub fn forget(&mut self, group: GroupId) {
-        self.holders.retain(|holder| *holder != group);
-        self.waiting.retain(|waiter| *waiter != group);
     }
 }
