@@ -51,3 +51,11 @@ We first chose 300 and 650 ms. The simulator refused that: its clocks run at 60 
 ## The price
 
 A node that freezes while it is short of CPU is noticed up to sixteen times later, which is 11 s. A killed node is still noticed at once. The slowdown ends within six seconds of the shortage.
+
+## What it does not cure
+
+A later run on two cores, with the rest of that day's changes, made 526 hops a second. But a night of 3,000 agents on **600 nodes and 32 cores**, of which builds took about half, made only 1,770 hops a second, at 5.3 ms of CPU each,
+where a quiet machine has made 16,000. In runs of 30 s beside it, no agent ended, with or without this change and the new overlay. We did not count its items. Our guess is that only the busiest depots' nodes were short of CPU, so that
+the others kept their usual timeouts when they sent to them. If so, the next step is to stretch a timeout by the destination's slowdown too, which its pongs could carry.
+
+Half a minute after that night the 600 processes idled at 1.0 cores, with 42 MB at the worst node, against a goal of 40.
