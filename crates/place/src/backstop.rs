@@ -4,7 +4,7 @@
 //! Fuel and the memory budget normally bound a step. If the machine has a bug, such as an operation that
 //! costs too little fuel, a step can hang or crash the process instead. Only the host can notice that,
 //! since a place has no clock and no threads. The place's part is to say whose code is running, to keep
-//! the steps that the host distrusts off the threads that run replicas, and to fail an agent when the host blames it.
+//! the steps that the host distrusts from running inline, and to fail an agent when the host blames it.
 
 use std::fmt;
 use std::time::Duration;
