@@ -4,6 +4,9 @@
 //! been idle for a while. So hundreds of quiet nodes on one host have no pool threads at all. Tasks
 //! start in the order of their arrival. The queue has no bound, because the node limits its
 //! outstanding jobs.
+//!
+//! The thread that became idle last is woken first. Its core's caches are the most likely to be still
+//! warm, and the threads that are not needed can end.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -27,33 +30,31 @@ struct Shared {
     max_threads: usize,
     niceness: i32,
     state: Mutex<State>,
-    task_queued: Condvar,
 }
 
 #[derive(Default)]
 struct State {
     tasks: VecDeque<Task>,
     threads: usize,
-    idle_threads: usize,
+    /// How to wake each idle thread, in the order in which they became idle.
+    idle: Vec<Arc<Condvar>>,
 }
 
 impl Pool {
     pub fn new(name: &'static str, max_threads: usize, niceness: i32) -> Pool {
-        let shared = Shared {
-            name,
-            max_threads,
-            niceness,
-            state: Mutex::default(),
-            task_queued: Condvar::new(),
-        };
+        let shared = Shared { name, max_threads, niceness, state: Mutex::default() };
         Pool { shared: Arc::new(shared) }
     }
 
     pub fn run(&self, task: impl FnOnce() + Send + 'static) {
         let mut state = self.shared.state.lock();
         state.tasks.push_back(Box::new(task));
-        self.shared.task_queued.notify_one();
-        if state.tasks.len() <= state.idle_threads || state.threads == self.shared.max_threads {
+        if let Some(idle) = state.idle.pop() {
+            drop(state);
+            idle.notify_one();
+            return;
+        }
+        if state.threads == self.shared.max_threads {
             return;
         }
 
@@ -72,22 +73,24 @@ impl Pool {
 impl Shared {
     fn work(&self) {
         process::lower_thread_priority(self.niceness);
-        while let Some(task) = self.next_task() {
+        let woken = Arc::new(Condvar::new());
+        while let Some(task) = self.next_task(&woken) {
             task();
         }
     }
 
-    fn next_task(&self) -> Option<Task> {
+    fn next_task(&self, woken: &Arc<Condvar>) -> Option<Task> {
         let mut state = self.state.lock();
-        state.idle_threads += 1;
-        self.task_queued.wait_while_for(&mut state, |state| state.tasks.is_empty(), MAX_IDLE_TIME);
-        state.idle_threads -= 1;
-
-        let task = state.tasks.pop_front();
-        if task.is_none() {
-            state.threads -= 1;
+        while state.tasks.is_empty() {
+            state.idle.push(Arc::clone(woken));
+            let has_timed_out = woken.wait_for(&mut state, MAX_IDLE_TIME).timed_out();
+            state.idle.retain(|idle| !Arc::ptr_eq(idle, woken));
+            if has_timed_out && state.tasks.is_empty() {
+                state.threads -= 1;
+                return None;
+            }
         }
-        task
+        state.tasks.pop_front()
     }
 }
 
