@@ -76,3 +76,38 @@ fn a_node_with_an_empty_disk_is_found_although_every_other_node_that_it_knows_is
         },
     );
 }
+
+async fn roll_back_to_when_alone(sim: &Sim, others_restart: bool) -> Checked {
+    write(sim, PLACE).await;
+    edit(sim, Edit::AddTable("so that the disk holds a map".into())).await?;
+    sim.sleep(SECOND).await;
+    let backup = sim.world().host(N0).disk.durable.clone();
+    grow_by(sim, 2).await?;
+    let mut before = 0;
+    for _ in 0..5 {
+        before = write(sim, PLACE).await;
+    }
+    sim.sleep(SECOND).await;
+    if others_restart {
+        [N1, N2].into_iter().try_for_each(|node| sim.world().stop(node, Stop::PowerLost))?;
+    }
+    restart_with(sim, N0, backup)?;
+    if others_restart {
+        [N1, N2].into_iter().try_for_each(|node| sim.world().start(node))?;
+    }
+    wait_until_recovered(sim, N0).await?;
+    require!(write(sim, PLACE).await > before, "a write was lost");
+    sim.sleep(10 * SECOND).await;
+    write(sim, PLACE).await;
+    Ok(())
+}
+
+#[test]
+fn a_rolled_back_only_replica_starts_no_term_before_it_adopts_the_newer_map() {
+    run(|| cluster(1, 1), async |sim| roll_back_to_when_alone(sim, false).await);
+}
+
+#[test]
+fn a_rolled_back_only_replica_starts_no_term_when_all_nodes_restart_together() {
+    run(|| cluster(1, 1), async |sim| roll_back_to_when_alone(sim, true).await);
+}
