@@ -60,6 +60,15 @@ Every saving of CPU came from larger batches, and was paid for in latency. We ke
 
 Flat out, these changed nothing that we could measure: batches of at most 128 inputs instead of 512, twice the agents in flight, huge pages, and eight network threads.
 
+Waking the thread that became idle last, instead of the one that had waited longest, gave 124,000 and 130,000 hops/s against 103,000 and 121,000, at the same CPU a hop in the
+second pair. The first pair ran while the host was busy. We kept it.
+
+## What went wrong
+
+- The first version made every replica finish its work before the node adopted a map. At a start, that ran a replica under the stored map before the newer one in `cluster.json`. A founding node
+  whose disk had been rolled back then elected itself, and could overwrite confirmed writes. It was found in review, and now has two scenarios in the simulator.
+- That same waiting also gave every place its turns, on the node's thread. A reviewer measured 2 to 3 s with 80 busy places on a crowded machine. It now runs no agent.
+
 ## Wrong guesses
 
 - We thought that three nodes would need far less CPU than sixteen, because they send a fifth of the packets and make a third of the syncs. The saving is real, but waking threads and

@@ -29,6 +29,8 @@ use crate::settings::Settings;
 use crate::timers::Timers;
 use crate::writer::{Held, Writer};
 
+/// About how many steps a place takes in a turn, if it has that many to take.
+const STEPS_PER_TURN: usize = 32;
 /// A guess that saves most batches from growing their list of outputs.
 const OUTPUTS_PER_INPUT: usize = 3;
 
@@ -317,13 +319,11 @@ impl Scheduler {
     }
 
     /// A rough measure of how long the replica will run: one unit for the replica and one for each
-    /// input. A replica that did not finish its work in its last run also counts one for each agent
-    /// that it has under way.
-    fn cost(&self, id: GroupId, now: Moment) -> usize {
+    /// input. A place with a backlog will probably use all its turns again, however few agents it has.
+    fn cost(&self, id: GroupId) -> usize {
         let queue = self.queues[id.slot()].as_ref().expect("a ready replica has a queue");
-        let RunSummary { deadline, load, .. } = queue.summary;
-        let is_behind = deadline.is_some_and(|due| due <= now);
-        1 + queue.inputs.len() + if is_behind { load.agents_under_way } else { 0 }
+        let turns = if queue.summary.has_backlog { self.settings.turns_per_run_max } else { 0 };
+        1 + queue.inputs.len() + turns * STEPS_PER_TURN
     }
 
     /// Divides ready replicas into batches. Returns one that the caller must run now, or else gives
@@ -334,7 +334,7 @@ impl Scheduler {
         spawn: impl FnMut(ReplicaBatch),
     ) -> Option<ReplicaBatch> {
         let &Settings { replica_threads, batch_cost_min, batch_cost_max, .. } = &*self.settings;
-        let cost: usize = self.ready.iter().map(|id| self.cost(*id, view.now)).sum();
+        let cost: usize = self.ready.iter().map(|id| self.cost(*id)).sum();
         if replica_threads <= 1 || cost < batch_cost_min {
             return Some(self.make_batch(&view, batch_cost_max));
         }
@@ -353,7 +353,7 @@ impl Scheduler {
     pub fn make_batch(&mut self, view: &Arc<View>, cost_max: usize) -> ReplicaBatch {
         let (mut waiting, mut total) = (Vec::new(), 0usize);
         while let Some(&id) = self.ready.front() {
-            total += self.cost(id, view.now);
+            total += self.cost(id);
             if total > cost_max && !waiting.is_empty() {
                 break;
             }

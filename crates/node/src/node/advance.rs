@@ -165,7 +165,7 @@ impl Node {
             return;
         }
         // A running replica could start to use any program that is in its view.
-        self.drain_replicas();
+        self.recall_replicas();
         let mut named: BTreeSet<_> = self.requests.programs().collect();
         for replica in self.scheduler.ids().filter_map(|id| self.scheduler.lock(id)) {
             named.extend(replica.programs());

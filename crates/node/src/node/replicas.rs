@@ -32,6 +32,7 @@ impl Node {
             hints: self.hints.clone(),
             nodes: self.peers.states(),
             followers: Arc::clone(self.health.followers()),
+            turns_max: self.settings.turns_per_run_max,
             pressure: Pressure {
                 disk: self.room,
                 load_percent: self.load_percent(),
@@ -83,15 +84,20 @@ impl Node {
         }
     }
 
-    /// Makes every replica handle the inputs that it has been given so far, and carries out all the
-    /// outputs. No replica runs again before the next call of `advance`. This holds up the node's
-    /// thread, so it is only for a backlog, and for rare changes that concern all replicas at once, such
-    /// as a new map.
-    pub(super) fn drain_replicas(&mut self) {
+    /// Waits for the replicas that are running, and carries out their outputs. No replica runs again
+    /// before the next call of `advance`.
+    pub(super) fn recall_replicas(&mut self) {
         while let Some(batch) = self.scheduler.recall() {
             self.finish_batch(batch);
         }
-        let batch = self.scheduler.make_batch(&Arc::new(self.view()), usize::MAX);
+    }
+
+    /// Also makes every replica handle the inputs that it has been given so far. This holds up the
+    /// node's thread, so it runs no agent, and is only for a backlog and for rare events such as a new map.
+    pub(super) fn drain_replicas(&mut self) {
+        self.recall_replicas();
+        let view = Arc::new(View { turns_max: 0, ..self.view() });
+        let batch = self.scheduler.make_batch(&view, usize::MAX);
         self.finish_batch(batch);
     }
 

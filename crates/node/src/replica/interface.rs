@@ -152,6 +152,8 @@ pub struct RunSummary {
     /// Whether [`Input::Synced`] may wait until the replica runs for another reason. That is usual: a
     /// follower's acknowledgement leaves without it, and a leader must also hear from a follower.
     pub may_defer_sync: bool,
+    /// Whether the place has used all its turns, and still has work to do.
+    pub has_backlog: bool,
     /// The term in which the place acts as leader.
     pub leading_term: Option<u64>,
     /// Whether recovery is over. The disk can be relied on once the writes so far are synced too.

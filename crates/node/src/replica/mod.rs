@@ -186,6 +186,7 @@ impl Replica {
         RunSummary {
             deadline: deadlines.into_iter().flatten().min(),
             may_defer_sync: !self.raft.is_held_up_by_sync(),
+            has_backlog: turn.is_some_and(|due| due <= view.now),
             leading_term: self.leading_term(),
             has_caught_up: self.recovery.is_done(),
             retained_index: Some(self.trimmable_index())

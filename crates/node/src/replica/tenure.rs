@@ -81,7 +81,7 @@ impl Tenure {
         outputs: &mut OutputQueue,
         place: &mut Place,
     ) {
-        for _ in 0..view.settings.turns_per_run_max {
+        for _ in 0..view.turns_max {
             let is_due = || place.next_deadline(view.now).is_some_and(|due| due <= view.now);
             if !std::mem::take(&mut self.wants_turn) && !is_due() {
                 return;

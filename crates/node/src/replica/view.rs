@@ -35,6 +35,8 @@ pub struct View {
     pub nodes: Vec<(NodeId, NodeState)>,
     pub followers: Arc<FollowerLatencies>,
     pub pressure: Pressure,
+    /// How many turns a place may take in one run. With none, the replica runs no agent.
+    pub turns_max: usize,
 }
 
 /// What the node is short of. [`Context`] explains the fields.

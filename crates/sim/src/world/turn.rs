@@ -124,6 +124,10 @@ impl World {
             }
             Output::Run(batch) => {
                 self.log.count("node: batch run on another thread", 1);
+                // The node may look at a replica before or after another thread has run it.
+                if self.random.percent(50) {
+                    batch.run();
+                }
                 let factor = if self.random.percent(2) { 20 } else { 1 };
                 let time = self.random.micros(1..=self.pace.turn_us * factor);
                 self.schedule_at(node, time, Local::Input(Input::Batch(batch)));

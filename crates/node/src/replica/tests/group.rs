@@ -227,6 +227,7 @@ impl Group {
             slowdown: 1,
             followers: Default::default(),
             pressure: Default::default(),
+            turns_max: 1,
         }
     }
 
