@@ -26,7 +26,18 @@ removed. The usual remedy is that its neighbours send it their map, but a replac
 
 Two seeds in a thousand lost an entry when operators were removing nodes as well. In each, one disk of a place had been rolled back, and an operator removed a second of its nodes as dead
 during an outage of over 10 s. That is two bad disks, as [66](66-removing-a-silent-node.md) says, and no replacement was involved. The simulator's earlier outages were too short to show it. In these runs
-its operators now presume a node dead only if no other disk is bad.
+its operators now presume a node dead only if it is the cluster's one bad disk. That is stricter than necessary: these runs hardly ever see such a node return, although the runs
+without replacements still do. The two seeds were not recorded, and a reviewer who undid the change found no failure in 2,200 seeds, so this diagnosis is unconfirmed.
+
+## What a review found
+
+Each of these was reproduced in the simulator, and has a test now. All were in the choice of moves, which the model does not cover.
+
+- **A group of two could lose data.** Its silent node was replaced without a barrier, came back, and deleted its copy. One wiped disk then emptied the place. A pair now waits, unless the operator
+  says that the node is dead.
+- **A replacement could leave two replicas on one host for good,** because the node that came back took only a fair share. It now also takes every slot that spreads a group over more hosts.
+- **A pause of under two seconds let a leaving node go before its copy was made.** A move now skips the copy only for a node that is marked as down, presumed dead, or silent for 10 s.
+- **Replicas were rebuilt on nodes that were short of disk.** Such nodes now get none.
 
 ## Figures
 

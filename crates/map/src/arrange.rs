@@ -49,6 +49,8 @@ pub struct Report {
     pub long_down: BTreeSet<NodeId>,
     /// Whether it has yet to report launches of a lost place, of which it may hold the only trace.
     pub has_salvage: bool,
+    /// Such a node is given no more replicas.
+    pub is_short_of_disk: bool,
 }
 
 /// A barrier that is committed.
@@ -66,6 +68,8 @@ pub struct Survey {
     pub reports: BTreeMap<NodeId, Report>,
     /// The nodes that have had time to report, and have not. It is empty when a survey has just begun.
     pub silent: BTreeSet<NodeId>,
+    /// Those of them that have been silent for too long to be merely paused or slow.
+    pub long_silent: BTreeSet<NodeId>,
 }
 
 /// How many of the places' slots a node has, and for how many places it is the preferred leader.
@@ -220,6 +224,12 @@ impl ClusterMap {
         self.report_on(survey, place, node).is_some_and(|it| !it.unsettled.contains(&place))
     }
 
+    /// A node that does not know the current epoch may still have a replica from an earlier one, which
+    /// would not recover before it took part.
+    fn can_take_replica(&self, survey: &Survey, place: PlaceId, node: NodeId) -> bool {
+        self.report_on(survey, place, node).is_some_and(|report| !report.is_short_of_disk)
+    }
+
     fn are_others_sound(&self, survey: &Survey, place: PlaceId, except: Option<NodeId>) -> bool {
         let mut others = self.replicas(place).iter().filter(|node| Some(**node) != except);
         others.all(|node| self.is_sound(survey, place, *node))
@@ -273,9 +283,16 @@ impl ClusterMap {
     /// Whether the stage's barrier is committed, and either the newcomer has its copy or there is no
     /// point in waiting for that, because the old replica is not in service.
     fn may_advance(&self, survey: &Survey, place: PlaceId, arrival: Arrival) -> bool {
-        let is_old_replica_out = arrival.from.is_some_and(|it| self.is_to_be_replaced(survey, it))
-            && self.are_others_sound(survey, place, arrival.from)
-            && survey.reports.contains_key(&arrival.node);
+        // A short pause must not cost the group its third copy.
+        let is_gone = |node| {
+            self.membership(node) == Membership::PresumedDead
+                || self.down.contains(&node)
+                || survey.long_silent.contains(&node)
+        };
+        let is_old_replica_out =
+            arrival.from.is_some_and(|it| self.is_to_be_replaced(survey, it) && is_gone(it))
+                && self.are_others_sound(survey, place, arrival.from)
+                && survey.reports.contains_key(&arrival.node);
         let barrier_at = |node| self.report_on(survey, place, node)?.barriers.get(&place);
         self.members(place).filter_map(barrier_at).any(|barrier| {
             is_old_replica_out
@@ -312,7 +329,7 @@ impl ClusterMap {
             .or_else(|| sound().find_map(grow_or_hand_on))
             .or_else(|| {
                 joining.find_map(|node| {
-                    let known = sound().filter(|it| self.report_on(survey, *it, node).is_some());
+                    let known = sound().filter(|it| self.can_take_replica(survey, *it, node));
                     let (place, from) = self.slot_to_take(node, known, loads)?;
                     Some((place, self.with_learner(place, node, Some(from))))
                 })
@@ -349,8 +366,9 @@ impl ClusterMap {
         (!self.is_beyond_repair(place, removed)).then_some(last)
     }
 
-    /// Moves a slot whose node is silent. A group of two could commit no barrier without that node, and
-    /// needs none, because each of its entries was committed by both replicas.
+    /// Moves a slot whose node is silent. A group of two can commit no barrier without that node, so it
+    /// waits, unless the operator has said that the node is dead. Its disk then counts as the group's one
+    /// bad disk, and the other replica has every committed entry.
     fn replace_silent(
         &self,
         survey: &Survey,
@@ -363,11 +381,11 @@ impl ClusterMap {
             return None;
         }
         let first = self.move_slot(survey, place, slot, loads)?;
-        Some(if replicas.len() == 2 {
-            first.at_stage(first.epoch, Stage::Recovering)
-        } else {
-            first
-        })
+        let is_dead = self.membership(replicas[slot]) == Membership::PresumedDead;
+        match replicas.len() {
+            2 => is_dead.then(|| first.at_stage(first.epoch, Stage::Recovering)),
+            _ => Some(first),
+        }
     }
 
     /// Chooses a node for the slot, which may be a new one, and returns the move's first configuration.
@@ -380,9 +398,7 @@ impl ClusterMap {
     ) -> Option<Configuration> {
         let mut others = self.replicas(place).to_vec();
         let from = (slot < others.len()).then(|| others.remove(slot));
-        // A node that does not know the current epoch may still have a replica from an earlier one,
-        // which would not recover before it took part.
-        let up = self.staying().filter(|it| self.report_on(survey, place, *it).is_some());
+        let up = self.staying().filter(|it| self.can_take_replica(survey, place, *it));
         let node = self.best_node(up, self.region_of_place(place), &others, slot, loads)?;
         Some(self.with_learner(place, node, from))
     }
@@ -409,8 +425,8 @@ impl ClusterMap {
     }
 
     /// Chooses a slot for a joining node to take, and returns its group and its present node. Each such
-    /// move makes the loads more even, or spreads the metadata group over more regions, so the moves
-    /// come to an end.
+    /// move spreads a group over more hosts or the metadata group over more regions, or else makes the
+    /// loads more even. None undoes a spread, so the moves come to an end.
     fn slot_to_take(
         &self,
         node: NodeId,
@@ -432,10 +448,15 @@ impl ClusterMap {
                 }
                 _ => theirs.slots > own.slots + 1 && (slot > 0 || theirs.leads > own.leads + 1),
             };
-            let is_as_safe =
-                self.sharers_of_host(node, &others) <= self.sharers_of_host(from, &others);
-            let rank = (if slot == 0 { theirs.leads } else { 0 }, theirs.slots, Reverse(place));
-            (is_fair && is_as_safe).then_some((rank, place, from))
+            let (sharers, sharers_now) =
+                (self.sharers_of_host(node, &others), self.sharers_of_host(from, &others));
+            // Of two replicas on one host, the one that is not the preferred leader moves.
+            let is_safer = sharers < sharers_now
+                && slot > 0
+                && self.sharers_of_region(node, &others) <= self.sharers_of_region(from, &others);
+            let leads = if slot == 0 { theirs.leads } else { 0 };
+            let rank = (is_safer, leads, theirs.slots, Reverse(place));
+            (is_safer || (is_fair && sharers <= sharers_now)).then_some((rank, place, from))
         });
         ranked.max().map(|(_, place, from)| (place, from))
     }

@@ -1,14 +1,18 @@
-//! Tests of what the cluster does by itself about nodes that stay down.
+//! Tests of what the cluster does by itself about nodes that stay down, and of moves that take long.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
-use waypoint_node::{NodeId, Settings, Stored};
-use waypoint_place::PlaceId;
+use waypoint_machine::TableOperation;
+use waypoint_node::{ClusterMap, Edit, NodeEntry, NodeId, Room, Settings, Stored};
+use waypoint_place::{Command, Once, PlaceId, Reply};
 
 use crate::check::{Checked, require};
 use crate::clients::Client;
 use crate::faults::restart;
 use crate::membership::{leave_a_write_on_n0_alone, open_session, run_with};
+use crate::scenario::{ROOMY, Scenario, node_entry};
 use crate::sim::Sim;
 use crate::world::Stop;
 
@@ -128,6 +132,129 @@ fn nodes_that_die_one_after_another_are_replaced_until_three_are_left() {
         sim.sleep(3 * REPLACE_AFTER).await;
         require!(replicas_at(sim, NodeId(3)) == before, "a replica had nowhere to go, and went");
         open_session(client, PLACE).await;
+        Ok(())
+    });
+}
+
+/// Fills the place with 24 MB and slows the network, so that a copy takes about 20 s.
+async fn make_copies_slow(sim: &Sim, client: &mut Client<'_>) {
+    for _ in 0..6 {
+        let Reply::Session(session) = client.command(PLACE, Command::OpenSession).await else {
+            panic!("a session is never refused");
+        };
+        let value = format!("\"{}\"", "x".repeat(1_000_000));
+        let put =
+            |row| TableOperation::Put { key: format!("{session:?} {row}"), value: value.clone() };
+        let (operations, once) = ((0..4).map(put).collect(), Some(Once { session, number: 1 }));
+        client.command(PLACE, Command::Table { name: "inventory".into(), operations, once }).await;
+    }
+    sim.sleep(2 * SECOND).await;
+    sim.world().network.bytes_per_second = 1_250_000;
+}
+
+async fn add_node(sim: &Sim, client: &mut Client<'_>, node: NodeId) -> Checked {
+    let map = client.edit_map(Edit::AddNode(node_entry(node.0))).await?;
+    sim.world().host(node).first_map = Some(map);
+    sim.world().start(node)
+}
+
+fn run_on(
+    nodes: impl Iterator<Item = NodeEntry>,
+    places: u32,
+    script: impl AsyncFnOnce(&Sim, &mut Client<'_>) -> Checked,
+) {
+    let map = Arc::new(ClusterMap::new(nodes.collect(), places, ROOMY));
+    let settings = Settings { replace_after: REPLACE_AFTER, ..Settings::default() };
+    let calm = Scenario::calm(map.nodes.len() as u32);
+    let sim = &Sim::unobserved(Scenario { map, settings, ..calm });
+    let outcome = sim.drive(async {
+        sim.nodes().into_iter().try_for_each(|node| sim.world().start(node))?;
+        sim.sleep(5 * SECOND).await;
+        sim.at_most(400 * SECOND, script(sim, &mut Client::new(sim))).await.ok_or("it is stuck")?
+    });
+    assert_eq!(outcome, Ok(()));
+}
+
+#[test]
+fn a_group_of_two_waits_for_its_node_and_so_survives_the_loss_of_the_other_disk() {
+    run_on((0..2).map(node_entry), 1, async |sim, client| {
+        make_copies_slow(sim, client).await;
+        let session = open_session(client, PLACE).await;
+        add_node(sim, client, N2).await?;
+        let is_last_move =
+            || sim.map().metadata_replicas.len() == 3 && sim.map().arrivals().count() == 1;
+        wait_until(sim, is_last_move).await;
+        sim.world().stop(N1, Stop::PowerLost)?;
+        wait_until(sim, || sim.map().down.contains(&N1)).await;
+        sim.sleep(2 * SECOND).await;
+        require!(sim.map().replicas(PLACE).contains(&N1), "n1 lost its slot without a barrier");
+
+        sim.world().start(N1)?;
+        sim.sleep(2 * SECOND).await;
+        sim.world().stop(N0, Stop::PowerLost)?;
+        sim.world().host(N0).disk.durable = Stored::default();
+        sim.world().start(N0)?;
+        require!(open_session(client, PLACE).await > session, "the place has lost its data");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_node_that_comes_back_spreads_the_groups_over_the_hosts_again() {
+    let entry = |id: u32| NodeEntry { host: format!("h{}", id % 3), ..node_entry(id) };
+    run_on((0..5).map(entry), 30, async |sim, _| {
+        sim.world().stop(N2, Stop::PowerLost)?;
+        wait_until_replaced(sim, N2).await;
+        sim.world().start(N2)?;
+        wait_until(sim, || sim.map().down.is_empty() && !sim.map().needs_arranging()).await;
+        let map = sim.map();
+        for group in map.groups() {
+            let hosts: BTreeSet<u32> = map.replicas(group).iter().map(|node| node.0 % 3).collect();
+            require!(hosts.len() == 3, "two replicas of {group:?} share a host");
+        }
+        Ok(())
+    });
+}
+
+#[test]
+fn a_node_that_is_short_of_disk_is_given_no_more_replicas() {
+    run_on((0..7).map(node_entry), 28, async |sim, _| {
+        let (short, before) = (NodeId(4), replicas_at(sim, NodeId(4)));
+        sim.world().set_room(short, Room::Short);
+        sim.world().stop(N1, Stop::PowerLost)?;
+        wait_until_replaced(sim, N1).await;
+        require!(replicas_at(sim, short) == before, "it was given more");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_leaving_node_that_pauses_briefly_keeps_its_replica_until_the_copy_is_made() {
+    run_on((0..3).map(node_entry), 1, async |sim, client| {
+        make_copies_slow(sim, client).await;
+        add_node(sim, client, NodeId(3)).await?;
+        client.edit_map(Edit::DrainNode(N2)).await?;
+        wait_until(sim, || sim.map().configuration(PLACE).learner().is_some()).await;
+        sim.sleep(2 * SECOND).await;
+        sim.world().pause(N2, SECOND * 3 / 2);
+        sim.sleep(4 * SECOND).await;
+        require!(sim.map().replicas(PLACE).contains(&N2), "the place is down to two copies");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_sole_voter_commits_promptly_while_its_learner_is_being_filled() {
+    run_on((0..1).map(node_entry), 1, async |sim, client| {
+        make_copies_slow(sim, client).await;
+        add_node(sim, client, N1).await?;
+        wait_until(sim, || sim.map().configuration(PLACE).learner().is_some()).await;
+        sim.sleep(3 * SECOND).await;
+        for _ in 0..5 {
+            let began = sim.now();
+            open_session(client, PLACE).await;
+            require!(sim.now() < began + SECOND / 10, "a write took {:?}", sim.now() - began);
+        }
         Ok(())
     });
 }

@@ -21,7 +21,7 @@ use waypoint_map::{ClusterMap, Edit, METADATA_GROUP, Membership, NodeId, Report,
 use waypoint_place::{Moment, PlaceId};
 
 use super::Node;
-use crate::disk::{BlobKey, GroupId, Write};
+use crate::disk::{BlobKey, GroupId, Room, Write};
 use crate::interface::{Output, Response};
 use crate::packet::{Item, Packet};
 use crate::replica::Input;
@@ -39,6 +39,8 @@ const CONTACT_INTERVALS_MAX: usize = 16;
 pub struct Members {
     /// The latest report from each node, and when it arrived.
     reports: BTreeMap<NodeId, (Moment, Report)>,
+    /// Since when each node has been silent in this survey.
+    silent_since: BTreeMap<NodeId, Moment>,
     survey_at: Moment,
     ask_for_reports_at: Moment,
     surveying_since: Moment,
@@ -202,6 +204,7 @@ impl Node {
             barriers: self.topology.map.arrivals().filter_map(barrier_of).collect(),
             long_down: self.long_down().collect(),
             has_salvage: !self.salvage.is_empty(),
+            is_short_of_disk: self.room != Room::Plenty,
         };
         self.send_once_synced(self.writer.latest(), from, Item::Report(report));
     }
@@ -249,9 +252,16 @@ impl Node {
         reports.retain(|node, (at, _)| now.since(*at) < lifetime && remaining.contains(node));
         let have_had_time = now.since(self.members.surveying_since) >= lifetime;
         let is_silent = |node: &NodeId| have_had_time && !reports.contains_key(node);
+        let earlier = std::mem::take(&mut self.members.silent_since);
+        let since = |node: &NodeId| (*node, earlier.get(node).copied().unwrap_or(now));
+        self.members.silent_since =
+            remaining.iter().filter(|it| is_silent(it)).map(since).collect();
+        let silent = &self.members.silent_since;
+        let is_long = |node: &NodeId| now.since(silent[node]) >= settings.presumed_dead_after;
         let survey = Survey {
             removed: self.topology.removed.clone(),
-            silent: remaining.iter().copied().filter(is_silent).collect(),
+            silent: silent.keys().copied().collect(),
+            long_silent: silent.keys().copied().filter(is_long).collect(),
             reports: reports.iter().map(|(node, (_, report))| (*node, report.clone())).collect(),
         };
         if self.topology.is_metadata_group_lost {

@@ -316,6 +316,12 @@ impl Node {
                     self.code.handle_get_program(now.moment, &mut self.peers, program, sources);
                 self.outputs.respond(id, response);
             }
+            // The map may not show a forced removal yet, and would count too few nodes without it.
+            Request::EditMap(Edit::DrainNode(node) | Edit::PresumeDead(node))
+                if self.topology.removed.contains(&node) =>
+            {
+                self.outputs.respond(id, Response::Map(self.topology.map.clone()));
+            }
             Request::EditMap(Edit::PresumeDead(node)) => self.presume_dead(id, node),
             Request::EditMap(edit) => self.begin_edit(edit, Some(id)),
             Request::ForceRemoval { node, may_lose } => {

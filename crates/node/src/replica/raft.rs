@@ -189,9 +189,9 @@ impl Raft {
     /// Whether the next sync can let the replica commit or apply anything before another message comes.
     pub fn is_held_up_by_sync(&self) -> bool {
         let raft = &self.raw.raft;
-        let mut followers = raft.prs().iter().filter(|(id, _)| **id != raft.id).peekable();
+        let mut followers = raft.prs().iter().filter(|(id, _)| **id != raft.id);
         match self.is_leader() {
-            true if followers.peek().is_none() => true,
+            true if raft.prs().is_singleton() => true,
             true => followers.any(|(_, it)| it.matched > raft.raft_log.persisted),
             false => self.commit() > raft.raft_log.persisted,
         }

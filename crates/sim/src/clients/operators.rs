@@ -139,14 +139,17 @@ async fn remove(sim: &Sim, node: NodeId) -> bool {
         }
         let editing = client.try_edit(&edit);
         let result = sim.at_most(Duration::from_secs(4), editing).await;
-        if let Some(Err(error)) = result {
+        // A node that has not heard of the forced removal yet may refuse to repeat it.
+        if let Some(Err(error)) = result.as_ref().filter(|_| !sim.world().host(node).is_forced_out)
+        {
             sim.tell(format_args!("{node} is not removed: {error}"));
             return false;
         }
         force_if_told_to(sim, &mut client, node, &statuses).await;
         // Another operator's forced removal can leave this node's replicas with nowhere to go.
         let map = sim.map();
-        if map.node_ids().filter(|it| map.membership(*it).stays()).count() < 3 {
+        let was_forced = sim.world().hosts.iter().any(|host| host.is_forced_out);
+        if was_forced && map.node_ids().filter(|it| map.membership(*it).stays()).count() < 3 {
             let _ = add_node(sim, &mut client).await;
         }
         // Sometimes the command is interrupted, and given again.
@@ -167,6 +170,7 @@ async fn force_if_told_to(sim: &Sim, client: &mut Client<'_>, node: NodeId, stat
     if is_dead && is_calm && looks_emptied {
         sim.tell(format_args!("{node} is to be removed by force, for the sake of {at_risk:?}"));
         sim.reach("operators: told to force the removal of a dead node");
+        sim.world().host(node).is_forced_out = true;
         let request = Request::ForceRemoval { node, may_lose: BTreeSet::new() };
         sim.ask(client.random.pick(&sim.nodes()), request, POLL_EVERY).await;
     }

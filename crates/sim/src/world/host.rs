@@ -20,6 +20,8 @@ pub struct Host {
     pub first_map: Option<Arc<ClusterMap>>,
     /// Whether the operator has decided to remove the node, and so starts it only by mistake.
     pub is_written_off: bool,
+    /// Whether an operator has asked for its removal by force, which the map may not show yet.
+    pub is_forced_out: bool,
     /// An extra delay for each job.
     pub job_slowness: Duration,
     pub sent: Traffic,
@@ -64,6 +66,7 @@ impl Host {
         Host {
             first_map,
             is_written_off: false,
+            is_forced_out: false,
             disk: Disk::default(),
             clock: Clock::new(random),
             job_slowness: Duration::ZERO,
