@@ -12,7 +12,7 @@ pub const SMALL_BUDGET: Budget = Budget { fuel: 100_000, memory_bytes: 4 << 20 }
 /// The prelude and the main modules of the library.
 pub static LIBRARY: LazyLock<Vec<Module>> = LazyLock::new(|| {
     built(
-        "import array, collections, dataclasses, decimal, hashlib, json, math, random, re, typing, waypoint",
+        "import array, collections, dataclasses, decimal, hashlib, json, math, random, re, struct, typing, waypoint",
     )
 });
 

@@ -4,6 +4,7 @@ import hashlib
 import itertools
 import json
 import math
+import struct
 from collections import Counter, defaultdict, deque
 from dataclasses import asdict, dataclass
 

@@ -121,6 +121,8 @@ fn pack(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     }
     machine.heap.reserve(layout.size)?;
     machine.heap.charge(count * FUEL_PER_FIELD)?;
+    // The bytes are filled even if a later item then turns out to be wrong.
+    machine.heap.charge_bytes(layout.size)?;
     let mut bytes = vec![0; layout.size];
     for (index, (packing, range)) in layout.items().enumerate() {
         let value = machine.heap.items(values)?[index];
