@@ -198,3 +198,17 @@ fn an_edit_changes_an_importer_only_if_it_changes_the_importers_values() {
     assert_eq!(hash(old), hash(new));
     assert_ne!(hash(old), hash(&old.replace("* 2", "* 3")));
 }
+
+#[test]
+fn two_builds_of_one_source_give_the_same_modules() {
+    let source = "import dataclasses, decimal, enum, logging, re, typing\n\
+        class Box: pass\n\
+        boxes = {Box() for _ in range(50)}\n\
+        ids = [id(it) for it in (boxes, Box, re, re.compile('a+'), decimal.getcontext())]\n\
+        hashes = [hash(it) for it in (*boxes, typing.List[int], logging.getLogger('a'))]\n";
+    let bytes = || {
+        let modules = built(&[("main.py", source)]).unwrap().modules;
+        modules.iter().map(|module| module.bytes().clone()).collect::<Vec<_>>()
+    };
+    assert!(bytes() == bytes());
+}
