@@ -127,6 +127,25 @@ fn an_agent_that_wakes_with_its_paused_nodes_sees_a_place_that_was_added_meanwhi
 }
 
 #[test]
+fn a_node_that_is_short_of_cpu_still_notices_that_it_was_paused() {
+    run(async |sim| {
+        let key = launch_explorer(sim, 6, "list").await;
+        let pause = |duration| {
+            sim.map().replicas(UNAWARE).iter().for_each(|node| sim.world().pause(*node, duration))
+        };
+        // These pauses are too short to cause an election, but they give the greatest slowdown.
+        for _ in 0..4 {
+            sim.sleep(SECOND).await;
+            pause(Duration::from_millis(380));
+        }
+        sim.sleep(SECOND).await;
+        pause(5 * SECOND);
+        add_annex(sim).await?;
+        require_result(sim, &key, Some("true")).await
+    });
+}
+
+#[test]
 fn agents_list_places_and_hop_while_the_metadata_group_is_down() {
     run(async |sim| {
         let map = sim.map();

@@ -34,6 +34,9 @@ use crate::topology::{NodeState, Topology};
 /// Answers move from the control lane to the normal lane only if at most this many bytes are in flight
 /// there.
 const PIGGYBACK_FLIGHT_BYTES_MAX: u64 = 512 << 10;
+/// A longer pause always counts as one, whatever the failure timeout is. This must be well below the
+/// 2 s for which `place add` waits for a place that does not answer.
+const PAUSE_UNNOTICED_MAX: Duration = Duration::from_secs(1);
 
 pub struct Peers {
     me: NodeId,
@@ -292,9 +295,10 @@ impl Peers {
         neighbour.confirmed_at.take().is_some()
     }
 
-    /// Whether this node has been paused for so long that its neighbours will have declared it dead.
+    /// Whether this node has been paused for so long that a command may have stopped waiting for it.
+    /// Commands do not know the node's slowdown, so it plays no part here.
     pub fn was_paused(&self, now: Moment) -> bool {
-        now.since(self.next_tick) >= self.settings.dead_after * self.slowdown.into()
+        now.since(self.next_tick) >= self.settings.dead_after.min(PAUSE_UNNOTICED_MAX)
     }
 
     pub fn slowdown(&self) -> u8 {
