@@ -163,7 +163,7 @@ impl Settings {
 impl Default for Settings {
     fn default() -> Settings {
         Settings {
-            ping_interval: Duration::from_millis(250),
+            ping_interval: Duration::from_millis(220),
             dead_after: Duration::from_millis(675),
             disk_hung_after: Duration::from_secs(2),
             disk_probe_interval: Duration::from_secs(1),

@@ -23,7 +23,7 @@ const REPLACE_AFTER_VARIABLE: &str = "WAYPOINT_REPLACE_AFTER";
 
 const SECOND: Duration = Duration::from_secs(1);
 const FAILURE_TIMEOUTS: RangeInclusive<Duration> =
-    Duration::from_millis(500)..=Duration::from_mins(1);
+    Duration::from_millis(675)..=Duration::from_mins(1);
 const DISK_TIMEOUTS: RangeInclusive<Duration> = SECOND..=Duration::from_mins(10);
 /// The longest is a year.
 const REPLACEMENT_DELAYS: RangeInclusive<Duration> = SECOND..=Duration::from_secs(31_557_600);
@@ -183,7 +183,7 @@ mod tests {
             ("failure_timeout = 10", "", "line 1: a duration is a number and a unit"),
             ("failure_timeout = '10'", "", "line 1: a duration is a number and a unit"),
             ("failure_timeout = 10s", "", "line 1: "),
-            ("failure_timeout = '1ms'", "", "failure_timeout is 1ms, and must be from 500ms to 1m"),
+            ("failure_timeout = '1ms'", "", "failure_timeout is 1ms, and must be from 675ms to 1m"),
             ("replace_after = '900y'", "", "must be from 1s to 1year"),
             ("failure_timeout = '20s'", "10s", "must be longer than failure_timeout, which is 20s"),
             ("agent_memory = 512", "", "agent_memory is 512 B, and must be at least 64.0 MiB"),
@@ -196,7 +196,7 @@ mod tests {
     }
 
     #[test]
-    fn the_shortest_failure_timeout_allows_a_ping_to_be_late_by_a_whole_interval() {
-        assert!(*FAILURE_TIMEOUTS.start() >= 2 * Settings::default().ping_interval);
+    fn the_shortest_failure_timeout_outlasts_two_lost_pings() {
+        assert!(*FAILURE_TIMEOUTS.start() > 3 * Settings::default().ping_interval);
     }
 }
