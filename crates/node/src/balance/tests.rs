@@ -67,6 +67,14 @@ fn a_load_is_light_if_it_is_clearly_below_the_neighbours() {
     }
 }
 
+#[test]
+fn a_few_waiting_agents_are_not_a_queue() {
+    for (queue, has_queue) in [(9, false), (10, true)] {
+        let balancer = Balancer { queue, ..Balancer::default() };
+        assert_eq!(balancer.evidence(&BTreeMap::new(), &settings()).has_queue, has_queue);
+    }
+}
+
 /// Counts the sheddings in ten minutes at an overloaded node, if the place returns `rounds_away` rounds
 /// after each.
 fn count_sheddings(rounds_away: u32) -> u32 {

@@ -1,6 +1,9 @@
 //! Long conversations between agents, at their home and away from it.
 
+use std::mem::{replace, take};
+
 use serde_json::json;
+use waypoint_machine::{Answer, TableOperation};
 use waypoint_place::{
     Body, Command, Era, Limits, LossRecoveryOrder, Message, Phase, PlaceId, Reply, Standing,
 };
@@ -114,6 +117,42 @@ def main():
         world.deliver(&message);
     }
     world.ask(HOME, Command::Cancel(the_launch()));
+    assert_eq!(failures(&world.finish()), ["Cancelled"]);
+}
+
+#[test]
+fn an_agent_that_talks_for_ever_at_its_home_does_not_hold_it() {
+    let source = "
+def main():
+    while True:
+        send(me(), 1)
+        stock.add('turns', receive())
+";
+    let mut world = World::new();
+    let launch = world.new_launch(Limits::default(), source, "[]");
+    // The home never runs out of work, so it is given one turn and one commit at a time.
+    let ticket = world.tell(HOME, Command::Launch(launch));
+    let reply_to = |world: &mut World, ticket| {
+        (0..3).find_map(|_| {
+            take(&mut world.wire).iter().for_each(|message| world.hand(HOME, message));
+            world.take_turn(HOME);
+            world.reply(ticket)
+        })
+    };
+    assert_eq!(reply_to(&mut world, ticket), Some(Reply::Done));
+    let mut turns = 0;
+    for _ in 0..20 {
+        world.take_turn(HOME);
+        let operations = vec![TableOperation::Get { key: "turns".into() }];
+        let read = Command::Table { name: "stock".into(), operations, once: None };
+        let ticket = world.tell(HOME, read);
+        let Some(Reply::Answers(answers)) = reply_to(&mut world, ticket) else { panic!() };
+        let [Answer::Json(count)] = &answers[..] else { panic!("{answers:?}") };
+        let earlier = replace(&mut turns, count.parse::<u64>().unwrap());
+        assert!(turns > earlier, "the agent has stopped at turn {turns}");
+    }
+    let ticket = world.tell(HOME, Command::Cancel(the_launch()));
+    assert!(reply_to(&mut world, ticket).is_some());
     assert_eq!(failures(&world.finish()), ["Cancelled"]);
 }
 

@@ -225,14 +225,19 @@ impl World {
     pub fn work(&mut self, at: PlaceId) {
         self.think(at);
         while self.deadline(at).is_some_and(|due| due <= self.around.now) {
-            let (place, context) = (&mut self.places[at.0 as usize], self.around.context(at));
-            if let Some(proposal) = place.poll_proposal(context.now) {
-                place.handle_committed(context, &proposal.record).unwrap();
-                self.followers[at.0 as usize].handle_committed(context, &proposal.record).unwrap();
-                self.records.push((at, proposal.record));
-            }
-            self.think(at);
+            self.take_turn(at);
         }
+    }
+
+    /// The place commits one record, if it has one ready, and thinks once.
+    pub fn take_turn(&mut self, at: PlaceId) {
+        let (place, context) = (&mut self.places[at.0 as usize], self.around.context(at));
+        if let Some(proposal) = place.poll_proposal(context.now) {
+            place.handle_committed(context, &proposal.record).unwrap();
+            self.followers[at.0 as usize].handle_committed(context, &proposal.record).unwrap();
+            self.records.push((at, proposal.record));
+        }
+        self.think(at);
     }
 
     pub fn stored_bytes(&self) -> usize {

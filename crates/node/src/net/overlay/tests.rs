@@ -2,7 +2,7 @@
 //! costs in a whole cluster is tested in the simulator.
 
 use waypoint_map::NodeEntry;
-use waypoint_place::PlaceId;
+use waypoint_place::{Message, PlaceId, Sequence, Verdict};
 
 use super::*;
 
@@ -145,6 +145,19 @@ fn an_answer_returns_by_the_path_of_its_question_and_leaves_nothing_to_do() {
     assert_eq!(square.ask(), via(N3));
     assert_eq!(square.answer(), via(N3).reversed());
     assert_eq!(square.overlay(N0).next_deadline(), None);
+}
+
+/// A source counts all the time until a verdict comes as the time of its hop.
+#[test]
+fn neither_its_sender_nor_its_relay_holds_a_verdict() {
+    let body = Body::Verdict { verdict: Verdict::Accepted, advice: Default::default() };
+    let message = Message { from: PlaceId(4), to: PlaceId(0), sequence: Sequence(1), body };
+    let verdict = Item::Place { term: 1, message };
+    let square = &mut Square::new();
+    let path = square.ask();
+    square.send(N4, N0, Lane::Control, verdict.clone());
+    let arrived = square.delivered.pop().unwrap();
+    assert_eq!((arrived.path, arrived.item), (path.reversed(), verdict));
 }
 
 #[test]
