@@ -59,3 +59,16 @@ where a quiet machine has made 16,000. In runs of 30 s beside it, no agent ended
 the others kept their usual timeouts when they sent to them. If so, the next step is to stretch a timeout by the destination's slowdown too, which its pongs could carry.
 
 Half a minute after that night the 600 processes idled at 1.0 cores, with 42 MB at the worst node, against a goal of 40.
+
+## What a review found
+
+- **A wrong answer.** A node noticed that it had been paused only if the pause was longer than its stretched timeout. But `place add` waits just 2 s for a place, so a node that was short of CPU could sleep through
+  the command, and then leave the new place out of `places()`. A long `failure_timeout` had the same effect. Now any tick that is a second late counts as a pause.
+- **Too little slack.** With pings every 250 ms, the timeout no longer outlasted two lost pings. Pings now leave every 220 ms, and `failure_timeout` cannot be set below 675 ms. A longer timeout would have made failover slower.
+- **Slower failover on a crowded machine,** which we have not cured. These are the longest stalls after a freeze in three flat-out nights of 14 s, alternating with 74ffb90, on 8 cores that other work also used.
+  Pings left every 250 ms, and the binaries differ in much besides the slowdown.
+
+| | before | after |
+|---|--:|--:|
+| 3 nodes, 4 KiB | 0.81, 0.81, 0.97 s | 0.85, 0.94, 0.80 s |
+| 16 nodes, the mix | 2.0, 2.2, 1.5 s | 4.5, 4.4, 2.0 s |
