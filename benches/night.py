@@ -147,7 +147,7 @@ def parse_options():
     parser.add_argument("names", nargs="*", help=f"any of: {' '.join(MEASUREMENTS)}")
     binary = Path(__file__).resolve().parent.parent / "target/release/waypoint"
     parser.add_argument("--binary", default=str(binary))
-    parser.add_argument("--nodes", type=int, default=16)
+    parser.add_argument("--nodes", type=int, default=3)
     parser.add_argument("--places", type=int, default=600)
     parser.add_argument("--seconds", type=int, default=20, help="of launching, in each night")
     parser.add_argument("--held-seconds", type=int, default=300, help="in 4k-held and 4k-batches")
