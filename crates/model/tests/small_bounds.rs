@@ -7,6 +7,7 @@ use waypoint_model::{Report, check};
 const HANDOFF: Handoff = Handoff { places: 2, agents: 2, hops: 2, drafts: 1, flaw: None };
 
 const PROMPT: RecoveryModel = RecoveryModel {
+    replicas: 3,
     terms: 2,
     campaigns: None,
     writes: 0,
@@ -16,13 +17,21 @@ const PROMPT: RecoveryModel = RecoveryModel {
     delayed: 0,
     epochs: 0,
     setbacks: false,
+    deaths: false,
+    removal: false,
+    removal_first: false,
     flaw: None,
 };
 const DELAYED: RecoveryModel = RecoveryModel { terms: 1, delayed: 1, ..PROMPT };
 /// One whole move.
 const MOVE: RecoveryModel = RecoveryModel { epochs: 3, campaigns: Some(0), bad_disks: 0, ..PROMPT };
+/// Growth from one replica to two.
+const LONE: RecoveryModel = RecoveryModel { replicas: 1, epochs: 3, rollbacks: true, ..PROMPT };
+/// A pair, and one change of its configuration.
+const PAIR: RecoveryModel = RecoveryModel { replicas: 2, epochs: 1, ..PROMPT };
 /// Bounds for random walks.
 const WIDE: RecoveryModel = RecoveryModel {
+    replicas: 3,
     terms: 6,
     campaigns: None,
     writes: 3,
@@ -32,6 +41,9 @@ const WIDE: RecoveryModel = RecoveryModel {
     delayed: 1,
     epochs: 9,
     setbacks: true,
+    deaths: false,
+    removal: true,
+    removal_first: false,
     flaw: None,
 };
 
@@ -104,7 +116,7 @@ fn moving_a_replica_is_sound() {
     require_sound(WIDE.walk(0..500));
 }
 
-/// The test beside the model has one more flaw, which no short walk finds.
+/// The histories beside the model have more flaws, which no short walk finds.
 #[test]
 fn each_flaw_in_moving_a_replica_is_found() {
     use recovery::Flaw::*;
@@ -118,5 +130,52 @@ fn each_flaw_in_moving_a_replica_is_found() {
     ] {
         let report = RecoveryModel { flaw: Some(flaw), ..WIDE }.walk(0..10_000);
         assert!(report.violation.is_some(), "{flaw:?}");
+    }
+}
+
+#[test]
+fn growth_is_sound() {
+    require_sound(check(RecoveryModel { crashes: 1, ..LONE }, 1));
+    require_sound(check(RecoveryModel { replicas: 2, campaigns: Some(0), ..LONE }, 1));
+    require_sound(RecoveryModel { replicas: 1, deaths: true, ..WIDE }.walk(0..500));
+}
+
+#[test]
+fn presuming_a_node_dead_is_sound() {
+    require_sound(check(
+        RecoveryModel { deaths: true, crashes: 1, terms: 1, bad_disks: 2, ..PROMPT },
+        1,
+    ));
+    require_sound(check(RecoveryModel { deaths: true, campaigns: Some(1), ..PAIR }, 1));
+    require_sound(RecoveryModel { deaths: true, ..WIDE }.walk(0..500));
+}
+
+#[test]
+fn a_forced_removal_is_sound() {
+    require_sound(check(RecoveryModel { removal: true, crashes: 1, terms: 1, ..PROMPT }, 1));
+    let pair = RecoveryModel { campaigns: Some(0), crashes: 1, ..PAIR };
+    require_sound(check(RecoveryModel { removal: true, ..pair }, 1));
+    // The slot is refilled, and then a replica makes a whole move.
+    require_sound(check(RecoveryModel { removal_first: true, epochs: 4, ..MOVE }, 1));
+}
+
+#[test]
+fn each_flaw_in_growth_and_in_giving_up_a_node_is_found() {
+    use recovery::Flaw::*;
+    let two_disks = RecoveryModel { bad_disks: 2, ..PROMPT };
+    for (flaw, bounds, property) in [
+        (NoBarrier, LONE, NOTHING_LOST),
+        (
+            NoBarrier,
+            RecoveryModel { removal_first: true, epochs: 4, bad_disks: 2, ..MOVE },
+            NOTHING_LOST,
+        ),
+        (FounderForgetsItsPeers, LONE, ONE_LEADER),
+        (PairReplacesASilentNode, PAIR, NOTHING_LOST),
+        (BadDiskBesideTheDead, RecoveryModel { deaths: true, ..two_disks }, ONE_LEADER),
+        (BadDiskBesideTheRemoved, RecoveryModel { removal: true, ..two_disks }, CAN_RECOVER),
+    ] {
+        let report = check(RecoveryModel { flaw: Some(flaw), ..bounds }, 1);
+        assert_eq!(broken(report), Some(property), "{flaw:?}");
     }
 }

@@ -1,25 +1,54 @@
-//! A model of recovery and of membership changes. Three replicas crash and restart, and one at a time
-//! may come back with an empty or an old disk. With `--epochs`, replicas also move, to and from a
-//! fourth node.
+//! A model of recovery and of membership changes. Replicas crash and restart, and one at a time may
+//! come back with an empty or an old disk. Options add the rest of the protocol:
+//!
+//! | option | what may happen |
+//! |---|---|
+//! | `--epochs` | Replicas move, and a group that begins with one or two (`--replicas`) grows to three. |
+//! | `--setbacks` | A move or a growth is cancelled. |
+//! | `--deaths` | A node is presumed dead. Recovering replicas stop waiting for it, and a pair replaces it without barriers. |
+//! | `--removal` | One node is removed by force, at any stage of a move. Its peers drop it from their recovery as each hears of that, its slot is refilled without barriers, and other moves may follow. |
 //!
 //! The model's coordinator is more reckless than the real one. It begins or cancels a move
 //! at any time, and goes on to the next stage as soon as the barrier is committed, whether or not the
 //! newcomer has anything. Each node learns of each map at any later time, or skips it. Moves multiply
 //! the states, so such a run begins with an elected leader, sends a whole log in one append, and rolls a
-//! disk back to any earlier epoch and any prefix of its log instead of keeping a backup.
+//! disk back to any earlier epoch and any prefix of its log instead of keeping a backup. Replicas are
+//! more reckless too: any of them may stop waiting for the dead, whereas a real one that finds its disk
+//! empty usually does not.
 //!
 //! To keep the number of states small, a message and its reply usually arrive in one action. But
 //! either may be lost, and a bounded number may be *delayed*. A delayed message can arrive at any
 //! later time and any number of times, even after its sender has restarted.
 //!
-//! The model assumes two things about the node. A message that was addressed to an earlier
-//! incarnation of a replica is dropped. And a disk counts as good again once its replica has
-//! recovered and synced.
+//! # What counts as the one bad disk
 //!
-//! The model leaves out pre-votes (which only prevent elections), snapshots, groups of fewer than
-//! three, a replica that stops waiting for a dead or removed peer, and a commit by the followers
-//! before the leader's own sync.
+//! - An empty or old disk, until its replica has recovered and synced. A group's only voter has none.
+//! - A node that is presumed dead, for as long as any node presumes so.
+//! - A node that was removed by force, until the newcomer in its slot has recovered.
+//! - A pair's node that was replaced without barriers, until the newcomer has recovered **and the old
+//!   node has the new map or has stopped for good**. Otherwise the other node can be rolled back, and
+//!   the two can serve as a second group.
+//!
+//! # What the model assumes about the node
+//!
+//! - A message that was addressed to an earlier incarnation of a replica is dropped.
+//! - A node never goes back to a map in which its replica was alone, or to any before it.
+//! - A node hears of a removal only once it has the configuration in which that happened. The real node
+//!   takes such news only if its map is as new as the sender's. That is the same, unless the operator
+//!   gave the command to a node with an old map.
+//!
+//! # What it leaves out
+//!
+//! - Pre-votes (which only prevent elections), snapshots, and a commit by the followers before the
+//!   leader's own sync.
+//! - How the real coordinator chooses moves, and the founding of a new metadata group.
+//! - A second removal, the removal of a node that has already left the group, and the replacement of a
+//!   newcomer that was given its slot without barriers and has not recovered.
+//! - Whether a group can go on while a node that is presumed dead stays silent. The check of liveness
+//!   does without a removed node, but lets that one answer.
 
+#[cfg(test)]
+mod histories;
 mod replica;
 mod walk;
 
@@ -35,10 +64,13 @@ pub const NOTHING_LOST: &str = "no committed entry is lost";
 pub const CAN_RECOVER: &str = "the group can always recover";
 pub const SURVIVES_ONE: &str = "the group can go on without any one node";
 
-const NODES_MAX: usize = 4;
+const NODES_MAX: usize = 5;
 
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct RecoveryModel {
+    /// How many replicas the group begins with. With `--epochs`, it may grow to three.
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u8).range(1..=3))]
+    pub replicas: u8,
     #[arg(long, default_value_t = 2)]
     pub terms: u8,
     /// How many times replicas may campaign, in all.
@@ -50,7 +82,7 @@ pub struct RecoveryModel {
     /// Restarts with the disk intact.
     #[arg(long, default_value_t = 1)]
     pub crashes: u8,
-    /// Restarts with a bad disk, one after another.
+    /// Bad disks, one after another. A node that is presumed dead or removed by force counts as one.
     #[arg(long, default_value_t = 1)]
     pub bad_disks: u8,
     /// Whether a bad disk may be an old copy, as well as empty.
@@ -62,9 +94,18 @@ pub struct RecoveryModel {
     /// How many times the configuration may change. A whole move takes three.
     #[arg(long, default_value_t = 0)]
     pub epochs: u8,
-    /// Whether a move may be cancelled, and a node be removed by force.
+    /// Whether a move may be cancelled.
     #[arg(long)]
     pub setbacks: bool,
+    /// Whether a node may be presumed dead.
+    #[arg(long)]
+    pub deaths: bool,
+    /// Whether one node may be removed by force.
+    #[arg(long)]
+    pub removal: bool,
+    /// Whether the run begins with that removal, which leaves far fewer states for the moves after it.
+    #[arg(long, requires = "epochs")]
+    pub removal_first: bool,
     #[arg(long)]
     pub flaw: Option<Flaw>,
 }
@@ -98,6 +139,18 @@ pub enum Flaw {
     LearnerSetsTheTarget,
     /// The newcomer does not campaign in the joint stage.
     NewcomerNeverCampaigns,
+    /// A node whose replica was once alone can go back to the map of that time.
+    FounderForgetsItsPeers,
+    /// A pair replaces a node without barriers although it is not presumed dead.
+    PairReplacesASilentNode,
+    /// Another disk is bad while a node is presumed dead.
+    BadDiskBesideTheDead,
+    /// Another disk is bad before a removed node's slot has been refilled and has recovered.
+    BadDiskBesideTheRemoved,
+    /// Another disk is bad while the replaced node of a pair still runs with its old map.
+    BadDiskBesideTheReplaced,
+    /// A node takes news of a removal from a peer whose map is newer than its own.
+    RemovalAheadOfTheMap,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -115,8 +168,16 @@ pub struct State {
     replicas: [Replica; NODES_MAX],
     /// By epoch.
     configurations: Vec<Configuration>,
-    /// Whether a node has been removed by force. No node is then left for another move.
-    has_forced: bool,
+    /// The node that is presumed dead. It keeps running, because the operator may be wrong.
+    dead: Option<u8>,
+    /// The node that was removed by force. It keeps running too.
+    removed: Option<u8>,
+    /// The epoch in which it was removed.
+    removed_in: u8,
+    /// A newcomer that was given its slot without barriers, and has yet to recover.
+    refilling: Option<u8>,
+    /// The node of a pair that lost its slot in that way, until it has the newest map.
+    replaced: Option<u8>,
     delayed: BTreeSet<Packet>,
     backup: Option<(u8, Disk)>,
     bad: Option<u8>,
@@ -157,9 +218,18 @@ pub enum Action {
     Adopt(u8, u8),
     /// Begins to move this node's replica.
     Move(u8),
+    Grow,
     SkipBarrier,
     Cancel,
+    PresumeDead(u8),
+    /// This replica stops waiting for the node that is presumed dead.
+    Excuse(u8),
+    /// No node presumes it dead any more.
+    EndPresumption,
     Force(u8),
+    LearnRemoval(u8),
+    /// Gives this node's slot to a newcomer, without barriers.
+    Refill(u8),
 }
 
 impl State {
@@ -179,29 +249,58 @@ impl State {
         &self.configurations[usize::from(self.at(replica).disk.epoch)]
     }
 
+    /// The members that this one talks to, itself included.
     fn peers(&self, me: u8) -> Vec<u8> {
         let is_member = self.known_to(me).has_member(node(me));
-        members(self.known_to(me)).filter(|it| is_member && *it != me).collect()
+        members(self.known_to(me)).filter(|_| is_member).collect()
     }
 
-    /// The one node that has no slot.
+    /// The node that is given the next slot. While a removed node's slot waits, a node that has never had
+    /// a replica is preferred, so that one which has left may still have an old map afterwards.
     fn spare(&self) -> u8 {
-        (0..).find(|it| !self.newest().replicas.contains(&node(*it))).expect("the range is endless")
+        let is_free =
+            |it: &u8| !self.newest().replicas.contains(&node(*it)) && self.removed != Some(*it);
+        let is_used = |it: u8| self.configurations.iter().any(|each| each.has_member(node(it)));
+        let free = (0..NODES_MAX as u8).filter(is_free);
+        free.min_by_key(|it| self.removed_member().is_some() && is_used(*it)).expect("one is free")
+    }
+
+    /// The removed node, if it is still a member.
+    fn removed_member(&self) -> Option<u8> {
+        self.removed.filter(|it| self.newest().has_member(node(*it)))
     }
 
     fn configure(&mut self, next: Configuration) {
         self.configurations.push(Configuration { epoch: self.configurations.len() as u64, ..next });
     }
 
-    fn with_learner_for(&self, from: u8) -> Configuration {
-        let (node, from) = (node(self.spare()), Some(node(from)));
+    fn with_learner_for(&self, from: Option<u8>) -> Configuration {
+        let (node, from) = (node(self.spare()), from.map(node));
         let arrival = Some(Arrival { node, from, stage: Stage::Learning });
         Configuration { arrival, ..self.newest().clone() }
     }
 
-    fn rollbacks(&self, me: u8) -> impl Iterator<Item = Action> {
+    /// A removed node that learns that it has no replica only falls silent, which adds no history unless
+    /// it lets another disk be bad.
+    fn is_worth_adopting(&self, me: u8, epoch: u8) -> bool {
+        self.removed != Some(me)
+            || self.configurations[usize::from(epoch)].has_member(node(me))
+            || [self.bad, self.replaced].contains(&Some(me))
+    }
+
+    fn cancel(&mut self) {
+        self.configure(Configuration { arrival: None, ..self.newest().clone() });
+    }
+
+    fn refill(&mut self, from: u8) {
+        self.refilling = Some(self.spare());
+        self.replaced = Some(from).filter(|_| self.newest().replicas.len() == 2);
+        self.configure(self.with_learner_for(Some(from)).at_stage(0, Stage::Recovering));
+    }
+
+    fn rollbacks(&self, me: u8, oldest: u8) -> impl Iterator<Item = Action> {
         let disk = &self.at(me).disk;
-        (0..=disk.epoch).flat_map(move |epoch| {
+        (oldest..=disk.epoch).flat_map(move |epoch| {
             let was_member = self.configurations[usize::from(epoch)].has_member(node(me));
             let length_max = if was_member { disk.log.len() } else { 0 };
             (0..=length_max).map(move |length| Action::Forget(me, epoch, length))
@@ -219,7 +318,14 @@ impl State {
     fn next_packet(&self, from: u8, to: u8) -> Option<Packet> {
         let sender = self.at(from);
         let Disk { epoch, term, ref log, .. } = sender.disk;
+        let is_only_voter = self.known_to(from).is_quorum(|it| it == node(from));
         let message = match sender.role {
+            // A replica that is a quorum by itself needs only its own sync.
+            Role::Candidate if from == to && is_only_voter => Message::Vote { term },
+            Role::Leader if from == to && is_only_voter => {
+                Message::Appended { term, length: log.len() }
+            }
+            _ if from == to => return None,
             _ if sender.recovery.wants_answer_from(node(to)) => Message::Question,
             Role::Follower => return None,
             Role::Candidate => Message::WantVote { term, last: sender.last() },
@@ -257,19 +363,24 @@ impl RecoveryModel {
         self.flaw == Some(flaw)
     }
 
-    fn nodes(&self) -> std::ops::Range<u8> {
-        0..if self.epochs == 0 { 3 } else { NODES_MAX as u8 }
+    /// The nodes that have had a replica, and the one that is given the next.
+    fn nodes(&self, state: &State) -> std::ops::Range<u8> {
+        let spare = (self.epochs > 0).then(|| state.spare());
+        0..state.configurations.iter().flat_map(members).chain(spare).max().unwrap_or(0) + 1
     }
 
     fn may_campaign(&self, state: &State, me: u8) -> bool {
-        state.at(me).may_campaign(Context { configuration: state.known_to(me), flaw: self.flaw })
+        state.at(me).may_campaign(self.context(state.known_to(me)))
+    }
+
+    fn context<'a>(&self, configuration: &'a Configuration) -> Context<'a> {
+        Context { configuration, flaw: self.flaw }
     }
 
     fn adopt(&self, state: &mut State, me: u8, epoch: u8) {
-        let was_member = state.known_to(me).has_member(node(me));
-        let configuration = &state.configurations[usize::from(epoch)];
-        state.replicas[usize::from(me)]
-            .adopt(was_member, Context { configuration, flaw: self.flaw });
+        let [earlier, context] = [state.at(me).disk.epoch, epoch]
+            .map(|epoch| self.context(&state.configurations[usize::from(epoch)]));
+        state.replicas[usize::from(me)].adopt(earlier, context);
     }
 
     /// The coordinator acts at once. That loses no history, because nodes may hear of it late.
@@ -297,8 +408,8 @@ impl RecoveryModel {
 
     fn restart(&self, state: &mut State, me: u8, disk: Disk) {
         let configuration = &state.configurations[usize::from(disk.epoch)];
-        *state.at_mut(me) = Replica::start(me, disk, Context { configuration, flaw: self.flaw });
-        self.nodes().for_each(|peer| self.tell_of_restart(state, peer, me));
+        *state.at_mut(me) = Replica::start(me, disk, self.context(configuration));
+        self.nodes(state).for_each(|peer| self.tell_of_restart(state, peer, me));
         for mut packet in std::mem::take(&mut state.delayed) {
             packet.is_from_earlier_life |= packet.from == me;
             if packet.to != me || self.has(Flaw::NoNonce) {
@@ -328,7 +439,7 @@ impl RecoveryModel {
         }
         let epoch = state.at(to).disk.epoch;
         let configuration = &state.configurations[usize::from(epoch)];
-        let context = Context { configuration, flaw: self.flaw };
+        let context = self.context(configuration);
         let outcome = state.replicas[usize::from(to)].handle(from, message, context);
         if let Outcome::Committed(log) = &outcome
             && (1..=log.len()).contains(&state.at(to).barrier.into())
@@ -359,7 +470,7 @@ impl RecoveryModel {
     }
 
     fn talk(&self, state: &mut State, from: u8, among: &[u8]) {
-        for to in among.iter().filter(|to| **to != from) {
+        for to in among {
             if let Some(packet) = state.next_packet(from, *to) {
                 self.send(state, packet, Fate::Arrives);
             }
@@ -391,7 +502,18 @@ impl RecoveryModel {
         state.committed.last() > Some(&self.terms) && among.iter().all(|me| is_level(state.at(*me)))
     }
 
+    /// A removed node does not help, so the coordinator first takes it out of the group.
     fn can_recover(&self, state: &State) -> bool {
+        if let Some(removed) = state.removed_member() {
+            let mut state = state.clone();
+            state.cancel();
+            if state.removed_member().is_some() {
+                let (spare, newest) = (state.spare(), state.newest().epoch as u8);
+                self.adopt(&mut state, spare, newest);
+                state.refill(removed);
+            }
+            return self.can_recover(&state);
+        }
         self.can_go_on(state, &members(state.newest()).collect::<Vec<_>>())
     }
 
@@ -404,30 +526,79 @@ impl RecoveryModel {
             |me| state.known_to(me).has_member(node(me)) && state.at(me).recovery.is_done();
         let without = |failed| voters().filter(|it| *it != failed).collect::<Vec<_>>();
         self.epochs == 0
+            || newest.replicas.len() < 3
+            || state.removed_member().is_some()
             || !voters().all(has_recovered)
             || voters().all(|it| self.can_go_on(state, &without(it)))
     }
 
     fn changes(&self, state: &State, actions: &mut Vec<Action>) {
         let newest = state.newest();
-        if newest.epoch == u64::from(self.epochs) || state.has_forced {
+        if newest.epoch == u64::from(self.epochs) || state.refilling.is_some() {
             return;
         }
-        match newest.pending() {
-            Some(_) if self.has(Flaw::NoBarrier) => actions.push(Action::SkipBarrier),
-            Some(_) => {}
-            None => actions.extend(members(newest).map(Action::Move)),
+        if newest.pending().is_some() {
+            actions.extend(self.has(Flaw::NoBarrier).then_some(Action::SkipBarrier));
+            let may_cancel = self.setbacks || state.removed_member().is_some();
+            actions.extend(may_cancel.then_some(Action::Cancel));
+            return;
         }
-        let may_force = state.bad.is_none()
-            && state.bad_disks < self.bad_disks
-            && state.known_to(state.spare()) == newest;
-        match newest.pending() {
-            Some(_) if self.setbacks => actions.push(Action::Cancel),
-            None if self.setbacks && may_force => {
-                actions.extend(members(newest).map(Action::Force))
-            }
-            _ => {}
+        let size = newest.replicas.len();
+        if !self.removal_first || state.removed_member().is_none() {
+            actions.extend((size < 3).then_some(Action::Grow));
+            actions.extend(members(newest).filter(|_| size > 1).map(Action::Move));
         }
+        let may_refill = |it: &u8| {
+            let is_dead = state.dead == Some(*it) || self.has(Flaw::PairReplacesASilentNode);
+            state.removed == Some(*it) || (size == 2 && is_dead)
+        };
+        if state.known_to(state.spare()) == newest {
+            actions.extend(members(newest).filter(may_refill).map(Action::Refill));
+        }
+    }
+
+    /// What follows once a node is presumed dead or is removed.
+    fn absences(&self, state: &State, actions: &mut Vec<Action>) {
+        if let Some(dead) = state.dead {
+            let is_waiting =
+                |me: &u8| state.at(*me).recovery.highest_position_without(node(dead)).is_some();
+            actions.extend(self.nodes(state).filter(is_waiting).map(Action::Excuse));
+            actions.push(Action::EndPresumption);
+        }
+        if let Some(removed) = state.removed {
+            let is_news = |me: &u8| {
+                let is_peer = *me != removed && state.peers(*me).contains(&removed);
+                let Disk { epoch, removed: known, .. } = state.at(*me).disk;
+                let has_map = epoch >= state.removed_in || self.has(Flaw::RemovalAheadOfTheMap);
+                is_peer && has_map && known.is_none()
+            };
+            actions.extend(self.nodes(state).filter(is_news).map(Action::LearnRemoval));
+        }
+    }
+
+    /// Whether this node's disk may be bad now, which it may if no other is, and it is not the only copy.
+    fn may_be_bad(&self, state: &State, me: u8) -> bool {
+        let counts = |node: Option<u8>, unless| node.filter(|_| !self.has(unless));
+        let refill_flaw = match state.removed {
+            Some(_) => Flaw::BadDiskBesideTheRemoved,
+            None => Flaw::PairReplacesASilentNode,
+        };
+        let bad = [
+            counts(state.bad, Flaw::TwoBadDisks),
+            counts(state.dead, Flaw::BadDiskBesideTheDead),
+            counts(state.removed_member(), Flaw::BadDiskBesideTheRemoved),
+            counts(state.refilling, refill_flaw),
+            counts(state.replaced, Flaw::BadDiskBesideTheReplaced),
+        ];
+        state.newest().replicas != [node(me)] && bad.into_iter().flatten().all(|it| it == me)
+    }
+
+    /// The oldest epoch that a bad disk can take the node back to. Before a lone replica lets another
+    /// join, its node writes the map to the cluster directory, which is not on that disk.
+    fn oldest_epoch(&self, state: &State, me: u8) -> u8 {
+        let alone = state.configurations.iter().rposition(|it| members(it).eq([me]));
+        let alone = alone.filter(|_| !self.has(Flaw::FounderForgetsItsPeers));
+        alone.map_or(0, |epoch| epoch as u8 + 1)
     }
 
     fn faults(&self, state: &State, me: u8, actions: &mut Vec<Action>) {
@@ -436,18 +607,27 @@ impl RecoveryModel {
         }
         // Without moves the replicas are symmetric, so the first bad disk may as well be the first's.
         let is_like_the_first = self.epochs == 0 && state.bad_disks == 0 && me != 0;
-        if state.bad_disks == self.bad_disks || is_like_the_first {
+        if state.bad_disks >= self.bad_disks || is_like_the_first {
             return;
         }
         if self.rollbacks && self.epochs == 0 && state.backup.is_none() {
             actions.push(Action::BackUp(me));
         }
-        if state.bad.is_none_or(|bad| bad == me) || self.has(Flaw::TwoBadDisks) {
-            match state.backup {
-                Some((of, _)) if of == me => actions.push(Action::RollBack(me)),
-                _ if self.rollbacks && self.epochs > 0 => actions.extend(state.rollbacks(me)),
-                _ => actions.push(Action::Wipe(me)),
+        if !self.may_be_bad(state, me) {
+            return;
+        }
+        match (&state.backup, self.oldest_epoch(state, me)) {
+            (Some((of, _)), _) if *of == me => actions.push(Action::RollBack(me)),
+            (_, oldest) if self.rollbacks && self.epochs > 0 => {
+                actions.extend(state.rollbacks(me, oldest))
             }
+            (_, 0) => actions.push(Action::Wipe(me)),
+            (_, oldest) => actions.push(Action::Forget(me, oldest, 0)),
+        }
+        if state.newest().has_member(node(me)) && state.refilling.is_none() {
+            actions
+                .extend((self.deaths && state.dead.is_none()).then_some(Action::PresumeDead(me)));
+            actions.extend((self.removal && state.removed.is_none()).then_some(Action::Force(me)));
         }
     }
 }
@@ -461,10 +641,14 @@ impl Model for RecoveryModel {
             replicas: std::array::from_fn(|me| Replica::recovered(me as u8, Disk::default())),
             configurations: vec![Configuration {
                 epoch: 0,
-                replicas: (0..3).map(node).collect(),
+                replicas: (0..self.replicas).map(node).collect(),
                 arrival: None,
             }],
-            has_forced: false,
+            dead: None,
+            removed: None,
+            removed_in: 0,
+            refilling: None,
+            replaced: None,
             delayed: BTreeSet::new(),
             backup: None,
             bad: None,
@@ -476,21 +660,33 @@ impl Model for RecoveryModel {
             committed: Log::new(),
             has_forked: false,
         };
-        // The last replica is about to move, and either it or another leads.
         let led_by = |leader| {
-            let mut state = first.clone();
+            let (mut state, all) = (first.clone(), Vec::from_iter(0..self.replicas));
             state.at_mut(leader).campaign();
-            (0..2).for_each(|_| self.talk(&mut state, leader, &[0, 1, 2]));
-            state.configure(state.with_learner_for(2));
+            (0..2).for_each(|_| self.talk(&mut state, leader, &all));
             state
         };
-        if self.epochs == 0 { vec![first] } else { vec![led_by(0), led_by(2)] }
+        if self.epochs == 0 {
+            return vec![first];
+        }
+        if self.removal_first {
+            // Either the leader is removed, or another.
+            let force = |me| self.next_state(&led_by(0), Action::Force(me));
+            return (0..2).filter_map(force).collect();
+        }
+        if self.replicas < 3 || self.removal {
+            return vec![led_by(0)];
+        }
+        // Only a move can come first. The last replica moves, and either it or another leads.
+        let mut states = vec![led_by(0), led_by(2)];
+        states.iter_mut().for_each(|state| state.configure(state.with_learner_for(Some(2))));
+        states
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         let fates = [Fate::Arrives, Fate::ReplyLost, Fate::ReplyDelayed, Fate::Delayed];
         let fates = if state.delayed.len() < self.delayed { &fates[..] } else { &fates[..2] };
-        for (me, replica) in self.nodes().zip(&state.replicas) {
+        for (me, replica) in self.nodes(state).zip(&state.replicas) {
             if self.may_campaign(state, me)
                 && replica.disk.term < self.terms
                 && self.campaigns != Some(state.campaigns)
@@ -504,10 +700,12 @@ impl Model for RecoveryModel {
                 actions.extend(fates.iter().map(|fate| Action::Send(packet.clone(), *fate)));
             }
             let newer = replica.disk.epoch + 1..state.configurations.len() as u8;
+            let newer = newer.filter(|epoch| state.is_worth_adopting(me, *epoch));
             actions.extend(newer.map(|epoch| Action::Adopt(me, epoch)));
             self.faults(state, me, actions);
         }
         self.changes(state, actions);
+        self.absences(state, actions);
         for packet in &state.delayed {
             actions.extend(fates.iter().map(|fate| Action::Deliver(packet.clone(), *fate)));
             actions.push(Action::Lose(packet.clone()));
@@ -542,21 +740,32 @@ impl Model for RecoveryModel {
             Action::Forget(me, epoch, length) => {
                 let log = before.at(me).disk.log[..length].to_vec();
                 let term = log.last().copied().unwrap_or(0);
-                self.spoil(&mut state, me, Disk { epoch, term, vote: None, log });
+                self.spoil(&mut state, me, Disk { epoch, term, log, ..Disk::default() });
             }
             Action::Adopt(me, epoch) => self.adopt(&mut state, me, epoch),
-            Action::Move(from) => state.configure(before.with_learner_for(from)),
+            Action::Move(from) => state.configure(before.with_learner_for(Some(from))),
+            Action::Grow => state.configure(before.with_learner_for(None)),
             Action::SkipBarrier => self.enter_next_stage(&mut state),
-            Action::Cancel => {
-                state.configure(Configuration { arrival: None, ..before.newest().clone() })
+            Action::Cancel => state.cancel(),
+            Action::PresumeDead(me) => {
+                (state.dead, state.bad_disks) = (Some(me), state.bad_disks + 1)
             }
-            Action::Force(from) => {
-                state.configure(before.with_learner_for(from).at_stage(0, Stage::Recovering));
-                (state.bad, state.bad_disks) = (Some(before.spare()), state.bad_disks + 1);
-                state.has_forced = true;
+            Action::Excuse(me) => {
+                state.at_mut(me).excuse(before.dead?, self.context(before.known_to(me)));
             }
+            Action::EndPresumption => state.dead = None,
+            Action::Force(me) => {
+                (state.removed, state.removed_in) = (Some(me), before.newest().epoch as u8);
+                state.bad_disks += 1;
+            }
+            Action::LearnRemoval(me) => {
+                state.at_mut(me).learn_removal(before.removed?, self.context(before.known_to(me)));
+            }
+            Action::Refill(from) => state.refill(from),
         }
         state.bad = state.bad.filter(|bad| !state.is_good_again(*bad));
+        state.refilling = state.refilling.filter(|newcomer| !state.is_good_again(*newcomer));
+        state.replaced = state.replaced.filter(|it| state.known_to(*it) != state.newest());
         Some(state)
     }
 
@@ -567,44 +776,5 @@ impl Model for RecoveryModel {
             Property::always(CAN_RECOVER, RecoveryModel::can_recover),
             Property::always(SURVIVES_ONE, RecoveryModel::survives_one_failure),
         ]
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// Node 1 votes for the newcomer, is rolled back to when that was a learner, and votes again. This
-    /// history is too long for a search, and too unlikely for a walk.
-    #[test]
-    fn a_voter_that_does_not_ask_the_learner_can_vote_twice() {
-        for flaw in [None, Some(Flaw::LearnerNotAsked)] {
-            let model = RecoveryModel {
-                terms: 2,
-                campaigns: None,
-                writes: 0,
-                crashes: 0,
-                bad_disks: 1,
-                rollbacks: true,
-                delayed: 0,
-                epochs: 2,
-                setbacks: false,
-                flaw,
-            };
-            let state = &mut model.init_states().remove(0);
-            (0..4).for_each(|me| model.adopt(state, me, 1));
-            [3, 0].into_iter().for_each(|me| model.talk(state, me, &[0, 1, 2, 3]));
-            assert!(state.newest().is_joint() && state.at(3).recovery.is_done());
-            [1, 3].into_iter().for_each(|me| model.adopt(state, me, 2));
-            state.at_mut(3).campaign();
-            model.talk(state, 3, &[1]);
-            *state = model.next_state(state, Action::Forget(1, 1, 2)).unwrap();
-            model.talk(state, 1, &[0, 2, 3]);
-            state.at_mut(0).campaign();
-            model.talk(state, 0, &[1]);
-            model.adopt(state, 2, 2);
-            model.talk(state, 3, &[2]);
-            assert_eq!(state.has_one_leader_a_term(), flaw.is_none());
-        }
     }
 }

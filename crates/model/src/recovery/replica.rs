@@ -13,6 +13,8 @@ pub type Log = Vec<u8>;
 pub struct Disk {
     /// The epoch of the newest map that the node has stored.
     pub epoch: u8,
+    /// The member of that epoch's configuration that the node knows to be removed.
+    pub removed: Option<u8>,
     pub term: u8,
     pub vote: Option<u8>,
     pub log: Log,
@@ -96,8 +98,20 @@ impl Context<'_> {
         self.configuration.learner() == Some(node(replica))
     }
 
+    /// The peers that a recovering replica asks, as in the node's `Slots`.
+    fn recovery_peers(&self, me: u8, removed: Option<u8>) -> impl Iterator<Item = NodeId> {
+        let configuration = self.configuration;
+        let is_stopped_without = move |gone: &NodeId| {
+            let needs = |voters: &[NodeId]| voters.len() <= 2 && voters.contains(gone);
+            needs(&configuration.replicas)
+                || (configuration.is_joint() && needs(&configuration.final_replicas()))
+        };
+        let dropped = removed.map(node).filter(|it| !is_stopped_without(it));
+        configuration.members().filter(move |it| *it != node(me) && Some(*it) != dropped)
+    }
+
     /// A node that has no replica has nothing to recover.
-    fn new_recovery(&self, me: u8) -> Recovery {
+    fn new_recovery(&self, me: u8, removed: Option<u8>) -> Recovery {
         let asked = match self.flaw {
             _ if !self.configuration.has_member(node(me)) => 0,
             Some(Flaw::NoAbstention) => 0,
@@ -107,7 +121,7 @@ impl Context<'_> {
         let is_skipped = |peer| {
             self.flaw == Some(Flaw::LearnerNotAsked) && self.configuration.learner() == Some(peer)
         };
-        let peers = self.configuration.members().filter(|it| *it != node(me) && !is_skipped(*it));
+        let peers = self.recovery_peers(me, removed).filter(|it| !is_skipped(*it));
         Recovery::new(peers.take(asked))
     }
 }
@@ -124,27 +138,57 @@ impl Replica {
     }
 
     pub fn start(me: u8, disk: Disk, context: Context<'_>) -> Replica {
-        Replica { recovery: context.new_recovery(me), ..Replica::recovered(me, disk) }
+        Replica { recovery: context.new_recovery(me, disk.removed), ..Replica::recovered(me, disk) }
     }
 
-    /// Adopts a newer map. `was_member` says whether the node had a replica in its previous one.
-    pub fn adopt(&mut self, was_member: bool, context: Context<'_>) {
+    /// Adopts a newer map in place of the `earlier` one.
+    pub fn adopt(&mut self, earlier: Context<'_>, context: Context<'_>) {
         let epoch = context.configuration.epoch as u8;
-        if !was_member || !context.configuration.has_member(node(self.me)) {
+        if [earlier, context].iter().any(|it| !it.configuration.has_member(node(self.me))) {
             *self = Replica::start(self.me, Disk { epoch, ..Disk::default() }, context);
             return;
         }
+        let was_alone = earlier.recovery_peers(self.me, self.disk.removed).next().is_none();
         (self.disk.epoch, self.unsynced) = (epoch, 0);
-        if !self.recovery.is_done() {
-            self.recovery = context.new_recovery(self.me);
+        self.disk.removed.take_if(|it| !context.configuration.has_member(node(*it)));
+        if !self.recovery.is_done() || was_alone {
+            self.recovery = context.new_recovery(self.me, self.disk.removed);
         }
         match self.role == Role::Leader && !context.is_learner(self.me) {
             true => self.take_role(Role::Leader),
             false => self.take_role(Role::Follower),
         }
-        if self.role == Role::Leader && context.configuration.pending().is_some() {
+        self.propose_barrier(context);
+    }
+
+    fn propose_barrier(&mut self, context: Context<'_>) {
+        if self.role == Role::Leader
+            && context.configuration.pending().is_some()
+            && self.barrier == 0
+            && self.recovery.is_done()
+        {
             self.propose();
             self.barrier = self.disk.log.len() as u8;
+        }
+    }
+
+    /// A removal travels by gossip, so a node may learn of it in any epoch.
+    pub fn learn_removal(&mut self, removed: u8, context: Context<'_>) {
+        self.disk.removed = Some(removed);
+        let is_dropped =
+            context.recovery_peers(self.me, Some(removed)).all(|it| it != node(removed));
+        if is_dropped && !self.recovery.is_done() {
+            self.recovery = context.new_recovery(self.me, Some(removed));
+            self.propose_barrier(context);
+        }
+    }
+
+    /// Goes on without the answer of a peer that is presumed dead.
+    pub fn excuse(&mut self, dead: u8, context: Context<'_>) {
+        if let Some(highest) = self.recovery.excuse(node(dead)) {
+            self.take_term_as_voted(highest as u8, context.flaw);
+            self.recovery.handle_own_position(self.last());
+            self.propose_barrier(context);
         }
     }
 
@@ -197,7 +241,8 @@ impl Replica {
                 Outcome::Reply(Message::Answer { term: self.disk.term, last })
             }
             Message::Answer { term, last } => self.handle_answer(from, term, last, flaw),
-            _ if !self.recovery.may_acknowledge() => Outcome::Nothing,
+            _ if self.disk.removed == Some(from) => Outcome::Nothing,
+            _ if from != self.me && !self.recovery.may_acknowledge() => Outcome::Nothing,
             Message::WantVote { term, last } => self.handle_want_vote(from, term, last, flaw),
             Message::Vote { term } if self.is(Role::Candidate, term) => {
                 self.count_vote(from, context)
@@ -211,6 +256,7 @@ impl Replica {
             _ => Outcome::Nothing,
         };
         self.recovery.handle_own_position(self.last());
+        self.propose_barrier(context);
         outcome
     }
 
@@ -221,7 +267,7 @@ impl Replica {
         }
         self.take_role(Role::Leader);
         self.propose();
-        if context.configuration.pending().is_some() {
+        if context.configuration.pending().is_some() && self.recovery.is_done() {
             self.barrier = self.disk.log.len() as u8;
         }
         Outcome::Elected
@@ -257,13 +303,16 @@ impl Replica {
     fn handle_answer(&mut self, from: u8, term: u8, last: Position, flaw: Option<Flaw>) -> Outcome {
         let answer = Answer { term: term.into(), position: last };
         if let Some(highest) = self.recovery.handle_answer(node(from), answer) {
-            let term = highest as u8;
-            self.learn_term(term);
-            if self.disk.term == term && term > 0 && flaw != Some(Flaw::VoteAgain) {
-                self.disk.vote.get_or_insert(self.me);
-            }
+            self.take_term_as_voted(highest as u8, flaw);
         }
         Outcome::Nothing
+    }
+
+    fn take_term_as_voted(&mut self, term: u8, flaw: Option<Flaw>) {
+        self.learn_term(term);
+        if self.disk.term == term && term > 0 && flaw != Some(Flaw::VoteAgain) {
+            self.disk.vote.get_or_insert(self.me);
+        }
     }
 
     fn handle_want_vote(

@@ -73,7 +73,8 @@ impl Action {
 
     fn draw_weight(&self, random: &mut Rng) -> f64 {
         let usual = match self {
-            Action::Send(..) | Action::Adopt(..) | Action::Move(_) => 1.0,
+            Action::Send(..) | Action::Adopt(..) | Action::Move(_) | Action::Grow => 1.0,
+            Action::Excuse(_) | Action::LearnRemoval(_) | Action::Refill(_) => 1.0,
             Action::Campaign(_) | Action::Deliver(..) | Action::Propose(_) => 0.1,
             _ => 0.01,
         };

@@ -1,0 +1,117 @@
+//! Histories that are too long for a quick search, and too unlikely for a walk.
+
+use super::Action::*;
+use super::*;
+
+const BOUNDS: RecoveryModel = RecoveryModel {
+    replicas: 3,
+    terms: 2,
+    campaigns: None,
+    writes: 1,
+    crashes: 0,
+    bad_disks: 2,
+    rollbacks: true,
+    delayed: 0,
+    epochs: 4,
+    setbacks: false,
+    deaths: false,
+    removal: true,
+    removal_first: false,
+    flaw: None,
+};
+
+impl RecoveryModel {
+    /// Takes the action if the model allows it, and returns whether it does.
+    fn try_action(&self, state: &mut State, action: Action) -> bool {
+        let mut allowed = Vec::new();
+        self.actions(state, &mut allowed);
+        let is_allowed = allowed.contains(&action);
+        if is_allowed {
+            *state = self.next_state(state, action).unwrap();
+        }
+        is_allowed
+    }
+
+    #[track_caller]
+    fn play(&self, state: &mut State, actions: &[Action]) {
+        for action in actions {
+            assert!(self.try_action(state, action.clone()), "{action:?}");
+        }
+    }
+
+    /// These nodes adopt the newest map, and then each sends twice to each of the others.
+    fn exchange(&self, state: &mut State, among: &[u8]) {
+        for me in among {
+            self.try_action(state, Adopt(*me, state.newest().epoch as u8));
+        }
+        for from in among.iter().chain(among) {
+            for to in among {
+                if let Some(packet) = state.next_packet(*from, *to) {
+                    self.play(state, &[Send(packet, Fate::Arrives)]);
+                }
+            }
+        }
+    }
+}
+
+/// Node 1 votes for the newcomer, is rolled back to when that was a learner, and votes again.
+#[test]
+fn a_voter_that_does_not_ask_the_learner_can_vote_twice() {
+    for flaw in [None, Some(Flaw::LearnerNotAsked)] {
+        let model = RecoveryModel { epochs: 2, bad_disks: 1, removal: false, flaw, ..BOUNDS };
+        let state = &mut model.init_states().remove(0);
+        (0..4).for_each(|me| model.adopt(state, me, 1));
+        [3, 0].into_iter().for_each(|me| model.talk(state, me, &[0, 1, 2, 3]));
+        assert!(state.newest().is_joint() && state.at(3).recovery.is_done());
+        [1, 3].into_iter().for_each(|me| model.adopt(state, me, 2));
+        state.at_mut(3).campaign();
+        model.talk(state, 3, &[1]);
+        *state = model.next_state(state, Action::Forget(1, 1, 2)).unwrap();
+        model.talk(state, 1, &[0, 2, 3]);
+        state.at_mut(0).campaign();
+        model.talk(state, 0, &[1]);
+        model.adopt(state, 2, 2);
+        model.talk(state, 3, &[2]);
+        assert_eq!(state.has_one_leader_a_term(), flaw.is_none());
+    }
+}
+
+/// Node 1 loses its slot in a pair and never hears of that. Once the newcomer has recovered, node 0 is
+/// rolled back, and the old pair elects a leader. No rule of the node prevents this.
+#[test]
+fn a_replaced_node_of_a_pair_and_an_old_disk_make_a_second_group() {
+    for flaw in [None, Some(Flaw::BadDiskBesideTheReplaced)] {
+        for loss in [&[Force(1), Refill(1)][..], &[PresumeDead(1), Refill(1), EndPresumption]] {
+            let model = RecoveryModel { replicas: 2, deaths: true, flaw, ..BOUNDS };
+            let state = &mut model.init_states().remove(0);
+            model.play(state, loss);
+            model.play(state, &[Propose(0)]);
+            model.exchange(state, &[0, 2]);
+            model.try_action(state, Forget(0, 0, 1));
+            model.talk(state, 0, &[1]);
+            model.play(state, &[Campaign(1)]);
+            model.talk(state, 1, &[0]);
+            assert_eq!(state.has_lost_nothing(), flaw.is_none());
+        }
+    }
+}
+
+/// Node 2 is replaced while it is cut off, and then node 1 is removed. Node 0 is rolled back to the first
+/// map. If it hears of the removal there, it asks only node 2, and the two are a quorum.
+#[test]
+fn news_of_a_removal_must_not_come_before_the_map() {
+    for flaw in [None, Some(Flaw::RemovalAheadOfTheMap)] {
+        let model = RecoveryModel { flaw, ..BOUNDS };
+        let state = &mut model.init_states().remove(0);
+        model.play(state, &[Move(2)]);
+        (0..3).for_each(|_| model.exchange(state, &[0, 1, 3]));
+        model.play(state, &[Force(1), Adopt(4, 3), Refill(1)]);
+        model.exchange(state, &[0, 3, 4]);
+        model.play(state, &[Forget(0, 0, 1)]);
+        model.try_action(state, LearnRemoval(0));
+        model.talk(state, 0, &[2]);
+        model.play(state, &[Campaign(2)]);
+        model.talk(state, 2, &[0]);
+        assert_eq!(state.has_lost_nothing(), flaw.is_none());
+    }
+}
