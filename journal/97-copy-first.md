@@ -55,11 +55,51 @@ My first version began from an empty group, and had 663,800 states with one term
 | `waypoint-model recovery` | states |
 |---|---:|
 | `--epochs 3 --campaigns 1` (a whole move, with an election and a bad disk) | 85,372,091 |
-| `--epochs 4 --campaigns 0 --setbacks` (cancelled moves and forced removal) | 60,106,246 |
+| `--epochs 4 --campaigns 0 --setbacks` (cancelled moves, and the first, simpler model of forced removal) | 60,106,246 |
 | `--epochs 3 --campaigns 0 --bad-disks 2` | 3,452,268 |
 
 Those bounds are small, so I added random walks. 200,000 walks with nine epochs, six terms, four crashes, four bad disks and a delayed message found nothing. Walks find six of the seven new
 flaws within about two seconds each. They did not find the second wrong guess above in 400,000 walks, so a test spells that history out. That shows how much the walks can miss.
+
+### Growth, dead nodes and forced removal
+
+A review noted that the model left out the parts of the protocol that skip a barrier or an answer. They are in it now:
+
+- **Growth** from one replica to two and from two to three (`--replicas`).
+- **A node that is presumed dead** (`--deaths`). It keeps running, because the operator may be wrong. Any recovering replica may stop waiting for it, and a pair may replace it without barriers.
+- **One forced removal** (`--removal`), at any stage of a move. Each peer hears of it separately, and drops the node from its recovery. The slot is refilled without barriers, and other moves may follow.
+
+All these runs have `--delayed 0` and two terms, and none has a violation. Unless a row says otherwise, it has no crash and one bad disk, and a dead or removed node uses that up.
+
+| `waypoint-model recovery` | what it covers | states |
+|---|---|---:|
+| `--replicas 1 --epochs 6 --campaigns 0 --rollbacks` | growth from one to three | 113,567 |
+| `--replicas 1 --epochs 4 --campaigns 1 --rollbacks --setbacks --deaths` | growth to two, finished or cancelled, with an election | 365,908 |
+| `--replicas 2 --epochs 3 --campaigns 1 --rollbacks` | a pair grows or moves, with an election | 1,515,791 |
+| `--replicas 2 --epochs 1 --deaths --bad-disks 2 --rollbacks` | a pair replaces its dead node, before or after a bad disk | 786,287 |
+| `--deaths --crashes 1` | a restarted replica stops waiting for the dead | 309,843 |
+| `--deaths --epochs 3 --campaigns 0` | a newcomer does so during a whole move | 277,779 |
+| `--removal --crashes 1` | a restarted replica drops a removed peer | 415,562 |
+| `--removal --epochs 2 --campaigns 0` | a removal during the first two stages of a move | 1,853,427 |
+| `--removal --replicas 2 --epochs 1 --campaigns 1 --bad-disks 2 --rollbacks` | a pair's slot is refilled, before or after a bad disk | 2,357,098 |
+| `--removal-first --epochs 4 --campaigns 1` | a refill and then a whole move, with an election | 1,943,648 |
+| `--removal-first --epochs 4 --campaigns 0 --bad-disks 2` | the same, with an emptied disk instead | 514,339 |
+
+Larger bounds did not finish in a few minutes and 5 GB. One was a crash together with a dead node during a move, so only walks cover that. I took 50,000 walks from each of the three
+sizes of group, with all the options and the bounds above, and they found nothing.
+
+There are six new flaws. A search finds four at once: a pair that replaces a node which is merely silent (the fault of [98](98-replacing-a-node-that-stays-down.md)), a lone replica's node that goes back to its first map,
+and a bad disk beside a dead node or beside a removed one. The other two need long histories, which tests spell out:
+
+- **News of a removal must not come before the map.** A rolled-back replica could otherwise drop one old peer, and form a quorum with another that was replaced while it was cut off. The node already had this rule.
+- **A pair's replaced node stays dangerous after the newcomer has recovered.** B is removed from the pair of A and B, by force or as dead, and never hears of it. C takes its slot, and recovers. A is then rolled back to the
+  time of the pair, and B runs again. They answer each other and elect a leader, which lacks what A and C committed. In a group of three, A would also need an answer from the third replica, which has left that epoch.
+  **The node has no rule against this.** The model counts B as the bad disk until it has the new map, and [the limits](../docs/membership.md#limits) say what the operator must do. A remedy would be for A to write that
+  map to its `cluster.json`, as a lone replica's node does. It has not been built, and the history has not been reproduced outside the model.
+
+**What is still not covered.** The model has one group, and not the real coordinator's choice of moves or the founding of a new metadata group. It has no second removal, no removal of a node that has already left the group, no removal
+that is given to a node with an old map, and no second try at a refill. It does not have the rule that an emptied replica goes on waiting for the dead, which matters only with two bad disks. And it does not check that a group
+can go on while a dead node stays silent, although it checks that for a removed one.
 
 ## What the simulator found
 
