@@ -75,3 +75,14 @@ second pair. The first pair ran while the host was busy. We kept it.
   moving data between cores take most of it back.
 - A hop takes 25 ms at saturation while a third of the cores are idle, so we looked for one slow stage. There is none. A hop passes about a dozen stages, and each works in bursts of 1 to 5 ms.
   Sixteen nodes leave the same share idle.
+
+## What is left
+
+[The measurements](../docs/performance.md) show that the rebuilt node is slower than `6868646` where it cannot use more threads: by 17% on two cores, and by 5% for one agent alone. We have not
+yet divided that among its causes. Two pairs of short nights on two cores of a busy machine give two leads:
+
+- `74ffb90`, from before the rebuild, already took 103 to 105 µs a hop where `6868646` took 76 to 89. So part of the loss is older than this design.
+- With `_RJEM_MALLOC_CONF=thp:always`, a build of the new node without link-time optimisation took 135 to 141 µs instead of 162 to 180. Giving up huge pages ([94](94-jemalloc.md)) may
+  cost a small machine far more than it cost a large one.
+
+The mix is no faster on three nodes than it was on sixteen. A quarter of its CPU is in the network's threads, so the next design to try is not to send an image to a node that already has most of it.
