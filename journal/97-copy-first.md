@@ -94,8 +94,8 @@ and a bad disk beside a dead node or beside a removed one. The other two need lo
 - **News of a removal must not come before the map.** A rolled-back replica could otherwise drop one old peer, and form a quorum with another that was replaced while it was cut off. The node already had this rule.
 - **A pair's replaced node stays dangerous after the newcomer has recovered.** B is removed from the pair of A and B, by force or as dead, and never hears of it. C takes its slot, and recovers. A is then rolled back to the
   time of the pair, and B runs again. They answer each other and elect a leader, which lacks what A and C committed. In a group of three, A would also need an answer from the third replica, which has left that epoch.
-  **The node has no rule against this.** The model counts B as the bad disk until it has the new map, and [the limits](../docs/membership.md#limits) say what the operator must do. A remedy would be for A to write that
-  map to its `cluster.json`, as a lone replica's node does. It has not been built, and the history has not been reproduced outside the model.
+  The simulator reproduced this. A now writes the map that replaces B to its `cluster.json`, as a lone replica's node does, and so never starts from the pair's map again. The model does not have that rule,
+  and counts B as the bad disk until it has the new map.
 
 **What is still not covered.** The model has one group, and not the real coordinator's choice of moves or the founding of a new metadata group. It has no second removal, no removal of a node that has already left the group, no removal
 that is given to a node with an old map, and no second try at a refill. It does not have the rule that an emptied replica goes on waiting for the dead, which matters only with two bad disks. And it does not check that a group

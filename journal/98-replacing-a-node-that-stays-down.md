@@ -31,7 +31,8 @@ without replacements still do. The two seeds were not recorded, and a reviewer w
 
 ## What a review found
 
-Each of these was reproduced in the simulator, and has a test now. All were in the choice of moves, which the model does not cover.
+Each of these was reproduced in the simulator, and has a test now. All were in the choice of moves, which the model does not cover. (The first test of a group of two relied on timing to keep the place at two
+replicas, and stopped doing so when pings changed. It now sets that up directly, and fails when the fix is undone.)
 
 - **A group of two could lose data.** Its silent node was replaced without a barrier, came back, and deleted its copy. One wiped disk then emptied the place. A pair now waits, unless the operator
   says that the node is dead.

@@ -40,9 +40,9 @@ pub enum Output {
     /// The node has a newer map.
     Map(Arc<ClusterMap>),
     /// Save this map separately from the node's disk before carrying out any later output, and give it
-    /// to the node at its next start. In older maps the node is a group's only replica. If it started
-    /// from one of those with an empty or old disk, it would have no peer to ask, and would begin a
-    /// second history.
+    /// to the node at its next start. In older maps the node is a group's only replica, or its only peer
+    /// is a node that has since been replaced. If it started from one of those with an empty or old disk,
+    /// no peer would correct it, and it would begin a second history.
     StartFrom(Arc<ClusterMap>),
     /// The node has served as a group's only replica, because both its disk and its map dated from
     /// before the group gained other replicas. The host must stop the node, and never use its disk

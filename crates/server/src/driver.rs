@@ -106,11 +106,11 @@ impl Driver {
     }
 
     /// Records the map in `cluster.json`. This is the only place where the loop waits for a disk,
-    /// and it happens only while a group grows from a single replica.
+    /// and it happens only when a group of one or two replicas changes.
     fn start_from(&mut self, map: &ClusterMap) {
         if let Err(error) = self.cluster.record_map(map.clone()) {
             process::halt(format_args!(
-                "{error}; it must note in cluster.json that it is no longer a place's only replica, \
+                "{error}; it must note in cluster.json that a place's replicas have changed, \
                  or it could not survive the loss of its data. Let it write there, and start it again"
             ));
         }

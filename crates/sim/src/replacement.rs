@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use waypoint_machine::TableOperation;
-use waypoint_node::{ClusterMap, Edit, NodeEntry, NodeId, Room, Settings, Stored};
+use waypoint_node::{ClusterMap, Edit, NodeEntry, NodeId, Request, Room, Settings, Stored};
 use waypoint_place::{Command, Once, PlaceId, Reply};
 
 use crate::check::{Checked, require};
@@ -163,12 +163,31 @@ fn run_on(
     places: u32,
     script: impl AsyncFnOnce(&Sim, &mut Client<'_>) -> Checked,
 ) {
-    let map = Arc::new(ClusterMap::new(nodes.collect(), places, ROOMY));
+    run_from(ClusterMap::new(nodes.collect(), places, ROOMY), None, script);
+}
+
+/// The place has replicas at n0 and n1 only, because n2 is short of disk until the script says otherwise.
+fn run_with_a_pair(script: impl AsyncFnOnce(&Sim, &mut Client<'_>) -> Checked) {
+    let mut map = ClusterMap::new((0..3).map(node_entry).collect(), 1, ROOMY);
+    map.places[0].replicas = vec![N0, N1];
+    run_from(map, Some(N2), async |sim, client| {
+        require!(sim.map().members(PLACE).eq([N0, N1]), "the place has grown");
+        script(sim, client).await
+    });
+}
+
+fn run_from(
+    map: ClusterMap,
+    short_of_disk: Option<NodeId>,
+    script: impl AsyncFnOnce(&Sim, &mut Client<'_>) -> Checked,
+) {
+    let map = Arc::new(map);
     let settings = Settings { replace_after: REPLACE_AFTER, ..Settings::default() };
     let calm = Scenario::calm(map.nodes.len() as u32);
     let sim = &Sim::unobserved(Scenario { map, settings, ..calm });
     let outcome = sim.drive(async {
         sim.nodes().into_iter().try_for_each(|node| sim.world().start(node))?;
+        short_of_disk.into_iter().for_each(|node| sim.world().set_room(node, Room::Short));
         sim.sleep(5 * SECOND).await;
         sim.at_most(400 * SECOND, script(sim, &mut Client::new(sim))).await.ok_or("it is stuck")?
     });
@@ -177,14 +196,12 @@ fn run_on(
 
 #[test]
 fn a_group_of_two_waits_for_its_node_and_so_survives_the_loss_of_the_other_disk() {
-    run_on((0..2).map(node_entry), 1, async |sim, client| {
+    run_with_a_pair(async |sim, client| {
         make_copies_slow(sim, client).await;
         let session = open_session(client, PLACE).await;
-        add_node(sim, client, N2).await?;
-        let is_last_move =
-            || sim.map().metadata_replicas.len() == 3 && sim.map().arrivals().count() == 1;
-        wait_until(sim, is_last_move).await;
         sim.world().stop(N1, Stop::PowerLost)?;
+        sim.sleep(2 * SECOND).await;
+        sim.world().set_room(N2, Room::Plenty);
         wait_until(sim, || sim.map().down.contains(&N1)).await;
         sim.sleep(2 * SECOND).await;
         require!(sim.map().replicas(PLACE).contains(&N1), "n1 lost its slot without a barrier");
@@ -255,6 +272,31 @@ fn a_sole_voter_commits_promptly_while_its_learner_is_being_filled() {
             open_session(client, PLACE).await;
             require!(sim.now() < began + SECOND / 10, "a write took {:?}", sim.now() - began);
         }
+        Ok(())
+    });
+}
+
+#[test]
+fn an_old_disk_does_not_bring_back_a_group_of_two_whose_other_node_was_removed() {
+    run_with_a_pair(async |sim, client| {
+        let backup = sim.world().host(N0).disk.durable.clone();
+        sim.world().stop(N1, Stop::PowerLost)?;
+        sim.world().host(N1).is_written_off = true;
+        sim.world().set_room(N2, Room::Plenty);
+        let removal = Request::ForceRemoval { node: N1, may_lose: BTreeSet::new() };
+        sim.ask(N0, removal, SECOND).await;
+        wait_until(sim, || sim.map().replicas(PLACE) == [N0, N2]).await;
+        let session = open_session(client, PLACE).await;
+
+        // Only n2 could tell the other two that their map is old.
+        sim.world().stop(N2, Stop::PowerLost)?;
+        sim.world().stop(N0, Stop::PowerLost)?;
+        sim.world().host(N0).disk.durable = backup;
+        [N0, N1].into_iter().try_for_each(|node| sim.world().start(node))?;
+        let early = sim.at_most(20 * SECOND, open_session(client, PLACE)).await;
+        require!(early.is_none(), "the old pair gave session {early:?} after {session}");
+        sim.world().start(N2)?;
+        require!(open_session(client, PLACE).await > session, "the place has lost its data");
         Ok(())
     });
 }

@@ -77,7 +77,8 @@ fn a_voter_that_does_not_ask_the_learner_can_vote_twice() {
 }
 
 /// Node 1 loses its slot in a pair and never hears of that. Once the newcomer has recovered, node 0 is
-/// rolled back, and the old pair elects a leader. No rule of the node prevents this.
+/// rolled back, and the old pair elects a leader. The node prevents this by saving the new map apart from
+/// its disk, which the model leaves out.
 #[test]
 fn a_replaced_node_of_a_pair_and_an_old_disk_make_a_second_group() {
     for flaw in [None, Some(Flaw::BadDiskBesideTheReplaced)] {

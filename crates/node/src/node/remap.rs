@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use waypoint_map::{ClusterMap, Edit, METADATA_GROUP};
+use waypoint_map::{ClusterMap, Edit, METADATA_GROUP, NodeId};
 use waypoint_place::{Command, Document, Moment, PlaceId, Reply};
 
 use super::Node;
@@ -201,13 +201,14 @@ impl Node {
 
     /// Adopts a newer map. No replica may be running.
     pub(super) fn replace_map(&mut self, map: Arc<ClusterMap>, bytes: &Bytes) {
-        let is_alone = |map: &ClusterMap, place| map.is_alone_in(place, self.me);
-        if self
-            .topology
-            .map
-            .groups()
-            .any(|place| is_alone(&self.topology.map, place) && !is_alone(&map, place))
-        {
+        let (old, me) = (&self.topology.map, self.me);
+        let has_gained_a_peer = |place| old.is_alone_in(place, me) && !map.is_alone_in(place, me);
+        let has_lost_its_only_peer = |place| {
+            let pair = old.replicas(place);
+            let is_gone = |node: &NodeId| *node != me && !map.replicas(place).contains(node);
+            pair.len() == 2 && pair.contains(&me) && pair.iter().any(is_gone)
+        };
+        if old.groups().any(|place| has_gained_a_peer(place) || has_lost_its_only_peer(place)) {
             self.outputs.push(Output::StartFrom(map.clone()));
         }
         self.writer.write(Write::PutBlob { key: BlobKey::Map, data: bytes.clone() });
