@@ -125,3 +125,10 @@ Real processes on one very busy machine, alternating with 74ffb90, which also la
 | the night's longest hop | 130, 107, 145 ms | 575, 128, 121 ms |
 
 Small moves are slower, because each takes four edits of the map instead of two. I doubled the number that run at once, to 64.
+
+## A handover that a new metadata group had never heard of
+
+Seed 5000344 of `--member-changes` got stuck. The metadata group committed the start of a place's handover, and the place froze. Two of the group's nodes were then removed by force before any other node had that map.
+The new group was founded from the map before it, so its coordinator kept telling the place to close, and a frozen place only answers that it is busy. Nothing in today's moves caused this, as far as we can see.
+
+A frozen place now answers with its successor, and the coordinator writes the handover into the map again. That waits while a loss is being recovered from, and is not done if the successor has been lost.

@@ -49,6 +49,12 @@ pub enum Edit {
     // Only the coordinator makes the remaining edits.
     Arrange(Survey),
     BeginHandover(PlaceId),
+    /// Notes a handover that the place has already begun. The map that began it may have been lost when
+    /// the metadata group was founded again.
+    ResumeHandover {
+        place: PlaceId,
+        successor: PlaceId,
+    },
     AbandonHandover {
         attempt: u64,
     },
@@ -124,6 +130,7 @@ impl ClusterMap {
             Edit::AddTable(ref name) => next.add_table(name),
             Edit::Arrange(ref survey) => next.arrange(survey),
             Edit::BeginHandover(place) => next.begin_handover(place)?,
+            Edit::ResumeHandover { place, successor } => next.resume_handover(place, successor),
             Edit::AbandonHandover { attempt } if is_current(attempt) => next.handover = None,
             Edit::FinishHandover { attempt } if is_current(attempt) => next.finish_handover(),
             Edit::FinishLossRecovery { era } => {
@@ -276,6 +283,23 @@ impl ClusterMap {
             self.handover = Some(Handover { attempt: self.version, place, successor });
         }
         Ok(())
+    }
+
+    /// If the successor has been lost meanwhile, the place's records may be lost too, and only the
+    /// operator can say so.
+    fn resume_handover(&mut self, place: PlaceId, successor: PlaceId) {
+        let successor = match self.standing(successor) {
+            Some(Standing::Open | Standing::Retiring) => successor,
+            Some(Standing::Retired { successor }) => successor,
+            Some(Standing::Lost { .. }) | None => return,
+        };
+        if self.handover.is_none()
+            && self.loss_recovery.is_none()
+            && self.standing(place) == Some(Standing::Retiring)
+            && successor != place
+        {
+            self.handover = Some(Handover { attempt: self.version, place, successor });
+        }
     }
 
     fn finish_handover(&mut self) {

@@ -135,6 +135,9 @@ impl Coordinator {
                 };
                 None
             }
+            (CoordinatorTask::Close(place), Reply::HandingOver(successor)) => {
+                Some(Edit::ResumeHandover { place, successor })
+            }
             (CoordinatorTask::PingSuccessor { place, .. }, Reply::Done) => {
                 self.ready.take(&place).map(Edit::BeginHandover)
             }

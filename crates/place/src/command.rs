@@ -116,6 +116,8 @@ pub enum Reply {
     },
     Rejected(Rejection),
     View(Box<View>),
+    /// Answers `Close` at a place that has already begun to hand over to this successor.
+    HandingOver(PlaceId),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

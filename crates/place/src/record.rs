@@ -174,12 +174,14 @@ pub enum Lifecycle {
     Frozen {
         successor: PlaceId,
     },
-    HandedOver,
+    HandedOver {
+        successor: PlaceId,
+    },
 }
 
 impl Lifecycle {
     pub fn is_frozen(self) -> bool {
-        matches!(self, Lifecycle::Frozen { .. } | Lifecycle::HandedOver)
+        matches!(self, Lifecycle::Frozen { .. } | Lifecycle::HandedOver { .. })
     }
 }
 

@@ -10,7 +10,7 @@ use crate::command::{Command, LossRecoveryOrder, Once, Rejection, Reply, Ticket}
 use crate::host::{Context, Output};
 use crate::ids::{LaunchKey, Moment, Name, PlaceId, SessionId};
 use crate::letter::Letter;
-use crate::record::Change;
+use crate::record::{Change, Lifecycle};
 use crate::state::{Recalled, State};
 use crate::tables::{Transaction, answer_bytes, is_write, too_many_answers};
 
@@ -101,6 +101,13 @@ impl Leader {
                 return self.freeze(at, attempt, successor, drops_tables);
             }
             Command::LossRecovery(order) => return self.take_loss_recovery(order),
+            Command::Close
+                if at == state.id
+                    && let Lifecycle::Frozen { successor }
+                    | Lifecycle::HandedOver { successor } = state.lifecycle =>
+            {
+                return Ok(Reply::HandingOver(successor));
+            }
             // The client will retry, and the successor will answer once it has taken over.
             _ if state.lifecycle.is_frozen() => return Err(Rejection::Busy),
             Command::Ping => return Ok(Reply::Done),

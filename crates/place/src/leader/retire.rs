@@ -47,8 +47,8 @@ impl Leader {
             _ if successor == state.id => {
                 Err(Rejection::Invalid("a place cannot succeed itself".to_owned()))
             }
-            Lifecycle::HandedOver if state.outbox.len() == 0 => Ok(Reply::Done),
-            Lifecycle::HandedOver | Lifecycle::Frozen { .. } => Err(Rejection::Busy),
+            Lifecycle::HandedOver { .. } if state.outbox.len() == 0 => Ok(Reply::Done),
+            Lifecycle::HandedOver { .. } | Lifecycle::Frozen { .. } => Err(Rejection::Busy),
             Lifecycle::Closed { declined } if attempt <= declined => Ok(self.close(attempt)),
             Lifecycle::Open | Lifecycle::Closed { .. } => {
                 if !self.occupancy().allows_freezing(drops_tables) {

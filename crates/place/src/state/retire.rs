@@ -33,7 +33,7 @@ impl State {
 
     pub(super) fn hand_over(&mut self, events: &mut Vec<Event>) {
         let Lifecycle::Frozen { successor } = self.lifecycle else { return };
-        self.lifecycle = Lifecycle::HandedOver;
+        self.lifecycle = Lifecycle::HandedOver { successor };
         let handover_state = HandoverState {
             homes: std::mem::take(&mut self.homes),
             closed: self.closed_batches(),

@@ -78,6 +78,7 @@ fn check_handover(name: &str, occupancy: &Occupancy, consequence: &str) -> Resul
 async fn occupancy(call: &Call, place: PlaceId, command: Command) -> Result<Occupancy, Problem> {
     match call.ask(place, command).await {
         Ok(Reply::Occupancy(occupancy)) => Ok(occupancy),
+        Ok(Reply::HandingOver(_)) => Err(Problem::new(Code::Busy, "the place is handing over")),
         Ok(_) => Err(unexpected()),
         // The map has moved on since it was read, and the next request will see that.
         Err(problem) if problem.code == Code::PlaceRetired => Ok(Occupancy::default()),
