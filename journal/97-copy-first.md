@@ -132,3 +132,10 @@ Seed 5000344 of `--member-changes` got stuck. The metadata group committed the s
 The new group was founded from the map before it, so its coordinator kept telling the place to close, and a frozen place only answers that it is busy. Nothing in today's moves caused this, as far as we can see.
 
 A frozen place now answers with its successor, and the coordinator writes the handover into the map again. That waits while a loss is being recovered from, and is not done if the successor has been lost.
+
+A review found, by reading, that this is incomplete. None of the following has been reproduced, and each needs a handover that was forgotten in the same way.
+
+- **Records can be lost.** `Leader::freeze` does not compare the command's successor with the one that it stored. A delayed command from the old coordinator can send the records to one place while the new map names another.
+- Loss recovery can overlap the forgotten handover, and the two can wait for each other. So can a second place's handover.
+- If the edit that began the retirement was forgotten too, the place stays frozen.
+- Declaring the successor lost does not give up the retiring place with it.
