@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use rustix::fs::{FallocateFlags, fallocate, fstatvfs};
+use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate, fstatvfs};
 use rustix::io::{ReadWriteFlags, preadv2, pwritev, retry_on_intr};
 
 /// Every write begins and ends at a multiple of this. A disk that loses power may spoil the whole
@@ -34,6 +34,8 @@ pub trait Files {
     /// Writes the parts one after another. Together they are whole blocks.
     fn write(&mut self, name: &str, offset: usize, parts: &[&[u8]]) -> io::Result<()>;
     fn sync(&mut self, name: &str) -> io::Result<()>;
+    /// Drops a synced file from the page cache, so that the next reads see what the disk holds.
+    fn drop_cache(&mut self, name: &str) -> io::Result<()>;
     /// Changes nothing, but blocks if a write or a sync would block. This reveals a hung disk.
     fn probe(&mut self, name: &str) -> io::Result<()> {
         self.sync(name)
@@ -155,6 +157,11 @@ impl Files for Directory {
     fn sync(&mut self, name: &str) -> io::Result<()> {
         let file = keep_open(&mut self.written, name, || open_to_write(&self.path.join(name)))?;
         file.sync_data().inspect(|()| self.progress.note())
+    }
+
+    fn drop_cache(&mut self, name: &str) -> io::Result<()> {
+        let file = keep_open(&mut self.read, name, || File::open(self.path.join(name)))?;
+        Ok(fadvise(file, 0, None, Advice::DontNeed)?)
     }
 
     /// A frozen file system blocks even an empty write, and a hung device blocks the sync.

@@ -42,6 +42,11 @@ pub fn recover(files: &mut impl Files) -> Result<(Replay, Stored), LogError> {
     segments.sort_by_key(|segment| segment.number);
     let (mut replay, mut bytes) = (Replay::default(), Vec::new());
     for mut segment in segments {
+        // The node must act only on what its disk holds. A killed process may have left its last
+        // frame unsynced. And after a failed sync, Linux keeps the frame in the page cache and marks
+        // it clean, so that a second sync succeeds without writing it.
+        files.sync(&segment.name).map_err(LogError::Sync)?;
+        files.drop_cache(&segment.name)?;
         segment.size_bytes = files.size_bytes(&segment.name)?;
         bytes.resize(segment.size_bytes, 0);
         files.read(&segment.name, 0, &mut bytes).map_err(LogError::of_reading)?;

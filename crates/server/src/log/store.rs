@@ -95,11 +95,6 @@ impl<F: Files> Log<F> {
         let last_number = segments.last().map_or(0, |segment| segment.number);
         let last_used = segments.iter().rposition(|segment| segment.used_bytes > 0);
         let spares = segments.split_off(last_used.map_or(0, |position| position + 1));
-        // A killed process may leave its last frame readable but not durable. The node is about to
-        // act on that frame, so it must be synced first.
-        for segment in segments.iter().chain(&spares) {
-            files.sync(&segment.name).map_err(LogError::Sync)?;
-        }
         let mut log = Log {
             files,
             segments: segments.into(),

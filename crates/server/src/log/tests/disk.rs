@@ -22,7 +22,8 @@ pub struct Contents {
     pub capacity_bytes: Option<usize>,
     /// After so many more changes, every one fails, as if the process had died.
     pub changes_left: Option<usize>,
-    /// The next sync fails in this way, and later ones succeed.
+    /// The next sync fails in this way, and later ones succeed. As on Linux, what it should have
+    /// written can still be read from the cache, but is never written.
     pub sync_failure: Option<ErrorKind>,
     synced_files: Vec<Vec<u8>>,
     synced_names: BTreeMap<String, usize>,
@@ -153,13 +154,23 @@ impl Files for Disk {
 
     fn sync(&mut self, name: &str) -> io::Result<()> {
         let disk = &mut *self.change()?;
+        let file = disk.names[name];
         if let Some(kind) = disk.sync_failure.take() {
+            disk.unsynced.retain(|(written, ..)| *written != file);
             return Err(kind.into());
         }
-        let file = disk.names[name];
         for (_, offset, bytes) in disk.unsynced.extract_if(.., |(written, ..)| *written == file) {
             put(&mut disk.synced_files[file], offset, &bytes);
         }
+        Ok(())
+    }
+
+    fn drop_cache(&mut self, name: &str) -> io::Result<()> {
+        let disk = &mut *self.contents();
+        let file = disk.names[name];
+        let size_bytes = disk.files[file].len();
+        disk.files[file] = disk.synced_files[file].clone();
+        disk.files[file].resize(size_bytes, 0);
         Ok(())
     }
 

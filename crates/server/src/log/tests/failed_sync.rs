@@ -35,6 +35,24 @@ fn a_failed_sync_stops_the_node_even_if_it_blames_a_full_disk() {
     }
 }
 
+#[test]
+fn what_is_written_after_a_failed_sync_and_a_restart_survives_a_reboot() {
+    for seed in 0..20 {
+        let (disk, mut model) = (Disk::default(), Model::new(seed));
+        let (mut log, _) = open(disk.clone(), &mut model).unwrap();
+        log.write_and_sync(&model.next_batch()).unwrap();
+        disk.contents().sync_failure = Some(ErrorKind::Other);
+        log.write_and_sync(&model.next_batch()).unwrap_err();
+
+        let (mut log, stored) = open(disk.clone(), &mut model).unwrap();
+        model.stored = stored;
+        log.write_and_sync(&model.next_batch()).unwrap();
+        disk.contents().lose_power(&mut model.random);
+        let (_, stored) = open(disk.clone(), &mut model).unwrap();
+        assert!(stored == model.stored, "seed {seed}");
+    }
+}
+
 fn write_one_batch(failure: Option<ErrorKind>) {
     crate::start_logging(crate::LogFormat::Text, None);
     let (disk, mut model) = (Disk::default(), Model::new(0));
