@@ -1,0 +1,202 @@
+#!/usr/bin/env python3
+"""Bugs that a check of the promises under load has found, each reduced to a case, and two controls.
+
+Arguments name the cases to run. The controls, which hold today, test two of the brief's failures at scale.
+"""
+
+import json
+import os
+import random
+import re
+import sys
+import time
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parent / "kit"))
+from harness import AGENTS, from_lines, last_line, main, random_route, require, require_all_done, wait_until
+from outside import Caller
+from stage import Stage, run_cases
+
+ERRAND = AGENTS / "promises" / "errand.py"
+# Three regions of three nodes. The last has only depot-6, so its nodes take no other place with them.
+REGIONS = (9, 7, "--hosts", ",".join(f"{region}=127.0.0.{index + 2}" for index, region in enumerate("aaabbbccc")))
+
+
+def arguments_in(state):
+    return [frame["variables"].get("arguments") for frame in (state or {}).get("frames", ())]
+
+
+def declare_lost(stage, place):
+    """A fix for K8 may ask for a flag, since the place still serves."""
+    done = stage.attempt("place", "declare-lost", place, timeout_s=60)
+    if done.returncode != 0:
+        stage.command("place", "declare-lost", place, *re.findall(r"--[a-z][a-z-]+", done.stderr)[-1:], timeout_s=60)
+
+
+def lose_home(stage, note):
+    """Launches end at depot-1, which is then declared lost. Returns the `PlaceLost` outcomes that they get."""
+    launches = [{"id": f"a{index}", "place": "depot-1", "args": ["depot-0", note]} for index in range(30)]
+    stage.launch(ERRAND, "night", launches)
+    require_all_done(stage.results("night"), [launch["id"] for launch in launches])
+    declare_lost(stage, "depot-1")
+    time.sleep(2)
+    return [
+        line for line in from_lines(stage.attempt("results", "night", "--wait").stdout) if line["status"] == "failed"
+    ]
+
+
+def report_without_state():
+    """A place is declared lost. Every `PlaceLost` report has to carry a state, with the launch's arguments at least."""
+    with Stage(3, 3) as stage:
+        reports = lose_home(stage, "manifest 17")
+        bare = [report["id"] for report in reports if not (report["state"] or {}).get("frames")]
+        require(not bare, f"{len(bare)} of {len(reports)} reports have no state at all: {bare[:4]}")
+        return f"all {len(reports)} reports have a state"
+
+
+def arguments_cut_short():
+    """The same, with arguments of 2 KB. They are all the state that is left, so `inspect --full` must give them all."""
+    with Stage(3, 3) as stage:
+        note = "0123456789" * 200
+        reports = [report for report in lose_home(stage, note) if (report["state"] or {}).get("frames")]
+        for report in reports[:5]:
+            state = json.loads(stage.command("inspect", "night", report["id"], "--full", "--json"))["outcome"]["state"]
+            shown = json.dumps(state["frames"])
+            require(
+                note in shown, f"the whole state of {report['id']} has {len(arguments_in(state)[0])} of 2,014 bytes"
+            )
+        return f"{len(reports[:5])} reports have all their arguments"
+
+
+def result_after_a_printed_line():
+    """An agent prints a line, and its home's nodes then die. It ends at a healthy place, which keeps its result for the home.
+
+    Once the home is declared lost, the owner must get that result, or a report that has it. CONTROL=1 prints no line.
+    """
+    with Stage(*REGIONS) as stage:
+        launch = {"id": "a", "place": "depot-6", "args": ["depot-0", not os.environ.get("CONTROL")]}
+        stage.launch(AGENTS / "promises" / "collector.py", "night", [launch])
+        wait_until(lambda: stage.place_status()["depot-0"]["agents"], "the agent has arrived")
+        time.sleep(1)
+        stage.kill(*stage.place_status()["depot-6"]["replicas"])
+        stage.load("manifests", [("depot-0", "finding", "crate 4711")], timeout_s=30)
+        wait_until(lambda: not stage.dump("manifests", "depot-0"), "the agent has taken the row")
+        declare_lost(stage, "depot-6")
+        (outcome,) = from_lines(stage.attempt("results", "night", "--wait").stdout)
+        shown = json.dumps(outcome) + stage.attempt("inspect", "night", "a", "--full", "--json").stdout
+        story = outcome.get("result") or f"{outcome['error']['type']}, with the state {outcome['state']['frames']}"
+        require("crate 4711" in shown, f"the row is gone, and the outcome is {story}")
+        return f"the outcome is {story}"
+
+
+def doubt_after_pauses():
+    """A hop is in doubt towards a place that is down, and its source's leader is paused a few times. Then every fault ends.
+
+    The hop must resolve within the 10 s that guarantees.md gives. CONTROL=1 pauses nothing.
+    """
+    with Stage(*REGIONS) as stage:
+        places = stage.place_status()
+        source, away = places["depot-0"]["leader"], places["depot-6"]["replicas"]
+        launch = {"id": "a", "place": "depot-0", "args": ["depot-6", ""]}
+        stage.kill(*away)
+        stage.launch(ERRAND, "night", [launch])
+        time.sleep(6)
+        for _ in range(0 if os.environ.get("CONTROL") else 10):
+            stage.pause(source)
+            time.sleep(0.4)  # Less than it takes to elect another leader.
+            stage.resume(source)
+            time.sleep(0.1)
+        stage.heal()
+        began = time.monotonic()
+        require_all_done(stage.results("night", timeout_s=60), ["a"])
+        figure = f"the hop resolved {time.monotonic() - began:.1f} s after the cluster was healthy"
+        require(time.monotonic() - began < 10, figure)
+        return figure
+
+
+def revoke_again():
+    """A node is down, and does not confirm a revocation. The documents say to revoke again until no node is listed."""
+    with Stage(4, 2) as stage:
+        stage.command("token", "create", "ann")
+        stage.kill("n3")
+        stage.attempt("token", "revoke", "ann")
+        stage.heal()
+        done = stage.attempt("token", "revoke", "ann")
+        require(done.returncode == 0, f"the second `token revoke` exited {done.returncode}: {last_line(done.stderr)}")
+        return last_line(done.stderr)
+
+
+def revoke_after_removal():
+    """A node has been removed, and has exited. `token revoke` must not list it for ever as unconfirmed."""
+    with Stage(4, 2) as stage:
+        stage.remove_node("n1", is_dead=False)
+        stage.command("token", "create", "ann")
+        done = stage.attempt("token", "revoke", "ann")
+        require(done.returncode == 0 and not re.search(r"\bn1\b", done.stderr), last_line(done.stderr))
+        return last_line(done.stderr)
+
+
+def launch_through(caller, source, batch, launches):
+    """Only this node is given the program, so every other has to fetch it."""
+    status, text = caller.ask("POST", "/v1/sources", {"main": "job.py", "files": {"job.py": source}})
+    require(status == 200, text)
+    program = json.loads(text)["program"]
+    while launches:
+        part, launches = launches[:10_000], launches[10_000:]
+        status, text = caller.ask("POST", f"/v1/batches/{batch}/launches", {"program": program, "launches": part})
+        require(status == 200, text)
+        launches += [part[verdict["index"]] for verdict in from_lines(text) if "error" in verdict]
+
+
+def release_to_50000():
+    """A new version goes to 50,000 agents at once, which visit every node. No node may fetch its one module twice."""
+    with Stage(8, 64) as stage:
+        rng, source = random.Random(1), (AGENTS / "promises" / "edition.py").read_text()
+        for edition, count in (("first", 1000), ("second", 50_000)):
+            before, starts = stage.status()["totals"]["code_fetches"], rng.choices(stage.places, k=count)
+            launches = [
+                {"id": f"a{index}", "place": place, "args": [random_route(rng, stage.places, place, 3)]}
+                for index, place in enumerate(starts)
+            ]
+            launch_through(Caller(stage, "n0", 60), source.replace("first", edition), edition, launches)
+            results = [outcome.get("result") for outcome in stage.results(edition, timeout_s=120).values()]
+            require(results == [edition] * count, f"not all {count} agents ran the {edition} edition")
+            fetches = stage.status()["totals"]["code_fetches"] - before
+        require(fetches <= len(stage.nodes), f"{fetches} fetches by {len(stage.nodes)} nodes")
+        return f"{fetches} fetches by {len(stage.nodes)} nodes"
+
+
+def no_chain_after_50_hops():
+    """A server and a child make 50 hops. The places between are retired or declared lost, and both are still reached."""
+    with Stage(3, 51) as stage:
+        route, row = stage.places[1:], "places/depot-0/tables/manifests/arrived"
+        stage.launch(AGENTS / "promises" / "courier.py", "night", [{"id": "a", "place": "depot-0", "args": [route]}])
+        wait_until(lambda: stage.request("n0", "GET", row) is True, "the server has arrived")
+        wait_until(lambda: not any(stage.place_status()[place]["agents"] for place in route[:-1]), "the child has too")
+        left = {name: each for name, each in stage.place_status().items() if name in route[:-1]}
+        holding = [name for name, each in left.items() if each["mailboxes"] or each["servers"] or each["in_doubt"]]
+        require(not holding, f"places that they only passed still hold something: {holding[:4]}")
+        for place in route[:-1:2]:
+            stage.command("place", "retire", place)
+        for place in route[1:-1:8]:
+            declare_lost(stage, place)
+        stage.load("manifests", [("depot-0", "go on", True)])
+        outcomes = from_lines(stage.attempt("results", "night", "--wait").stdout)  # It may exit 1 after a loss: K10.
+        results = [outcome.get("result") for outcome in outcomes]
+        require(results == [[route[-1], [route[-1], 1, 2]]], f"the outcome is {outcomes}")
+        return "both answer, with 25 of the 49 places between retired and 6 lost"
+
+
+CASES = {
+    "result-after-a-printed-line": result_after_a_printed_line,
+    "report-without-state": report_without_state,
+    "arguments-cut-short": arguments_cut_short,
+    "doubt-after-pauses": doubt_after_pauses,
+    "revoke-again": revoke_again,
+    "revoke-after-removal": revoke_after_removal,
+    "release-to-50000": release_to_50000,
+    "no-chain-after-50-hops": no_chain_after_50_hops,
+}
+
+if __name__ == "__main__":
+    main(lambda: run_cases(CASES))
