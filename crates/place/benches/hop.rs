@@ -131,6 +131,7 @@ fn main() {
         hints: &Hints::default(),
         load_percent: 0,
         is_short_of_room: false,
+        holds_starts: false,
         is_short_of_disk: false,
         is_impaired: false,
         transit: Duration::ZERO,

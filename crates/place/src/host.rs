@@ -32,6 +32,9 @@ pub struct Context<'a> {
     pub load_percent: usize,
     /// Whether the node is short of memory or disk. If so, the place accepts no new launches.
     pub is_short_of_room: bool,
+    /// Whether the node's running agents hold all the memory that they may, or it is short of disk. If
+    /// so, no launch starts. Waiting launches do not count, because only starting makes them fewer.
+    pub holds_starts: bool,
     /// Whether the node is short of disk in particular. If so, arrivals are also refused as full.
     pub is_short_of_disk: bool,
     /// Whether the node's disk or link makes it far slower than its neighbours.

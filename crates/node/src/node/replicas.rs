@@ -37,6 +37,7 @@ impl Node {
                 disk: self.room,
                 load_percent: self.load_percent(),
                 is_short_of_room: self.is_short_of_room(),
+                holds_starts: self.holds_starts(),
                 is_impaired: self.health.assessment().status == Status::Slow,
                 retains_much: retained_bytes > self.settings.retained_bytes_max / 2,
             },
@@ -53,6 +54,12 @@ impl Node {
 
     fn is_short_of_room(&self) -> bool {
         self.scheduler.load().agent_bytes > self.settings.load_bytes_max
+            || self.room != Room::Plenty
+    }
+
+    fn holds_starts(&self) -> bool {
+        let load = self.scheduler.load();
+        load.agent_bytes - load.waiting_bytes > self.settings.load_bytes_max
             || self.room != Room::Plenty
     }
 

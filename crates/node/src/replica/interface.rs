@@ -168,6 +168,8 @@ pub struct RunSummary {
 pub struct Totals {
     pub agents_under_way: usize,
     pub agent_bytes: usize,
+    /// The part of `agent_bytes` that belongs to launches which have not started.
+    pub waiting_bytes: usize,
     pub retained_bytes: usize,
 }
 
@@ -176,6 +178,7 @@ impl Totals {
     pub fn replace(&mut self, old: Totals, new: Totals) {
         self.agents_under_way = self.agents_under_way + new.agents_under_way - old.agents_under_way;
         self.agent_bytes = self.agent_bytes + new.agent_bytes - old.agent_bytes;
+        self.waiting_bytes = self.waiting_bytes + new.waiting_bytes - old.waiting_bytes;
         self.retained_bytes = self.retained_bytes + new.retained_bytes - old.retained_bytes;
     }
 }

@@ -194,6 +194,7 @@ impl Replica {
             load: Totals {
                 agents_under_way: self.place.agents_under_way(),
                 agent_bytes: self.place.state().load_bytes(),
+                waiting_bytes: self.place.state().waiting_bytes(),
                 retained_bytes: self.raft.log().size_bytes(),
             },
         }

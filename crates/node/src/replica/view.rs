@@ -45,6 +45,7 @@ pub struct Pressure {
     pub disk: Room,
     pub load_percent: usize,
     pub is_short_of_room: bool,
+    pub holds_starts: bool,
     pub is_impaired: bool,
     /// Whether log entries take much of the memory that is allowed for them.
     pub retains_much: bool,
@@ -75,6 +76,7 @@ impl View {
             hints: &self.hints,
             load_percent: self.pressure.load_percent,
             is_short_of_room: self.pressure.is_short_of_room,
+            holds_starts: self.pressure.holds_starts,
             is_short_of_disk: self.pressure.disk != Room::Plenty,
             is_impaired: self.pressure.is_impaired,
             slowdown: self.slowdown.into(),

@@ -80,7 +80,7 @@ impl Admission {
     /// The least time between two starts, or `None` if there is no room for any.
     fn gap(&self, state: &State, context: Context<'_>) -> Option<Duration> {
         let half = state.capacity.div_ceil(2);
-        let has_no_room = context.is_short_of_room
+        let has_no_room = context.holds_starts
             || state.residents.agents() >= state.capacity
             || state.residents.in_doubt() >= half
             || (is_crowded(state) && context.now < self.refused_until);

@@ -176,6 +176,10 @@ impl State {
         self.residents.size_bytes() + self.queue.size_bytes()
     }
 
+    pub fn waiting_bytes(&self) -> usize {
+        self.queue.size_bytes()
+    }
+
     pub fn document(&self) -> &Document {
         &self.document
     }

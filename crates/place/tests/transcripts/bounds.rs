@@ -163,3 +163,14 @@ def main():
     let heads = result(&World::run(Limits::default(), source)).as_u64().unwrap();
     assert!((160..240).contains(&heads), "{heads} heads in 400");
 }
+
+#[test]
+fn waiting_launches_start_although_they_fill_the_allowance_for_new_ones() {
+    let mut world = World::new();
+    world.set_capacity(A, 0);
+    launch_500_sleepers(&mut world);
+    world.set_short_of_room(Some(A));
+    world.set_capacity(A, 2000);
+    world.pass(1.0);
+    assert_eq!(world.summary(A).agents, 500);
+}

@@ -86,6 +86,7 @@ impl Surroundings {
             slowdown: 1,
             backstop: self.backstop,
             is_short_of_room: self.short_of_room == Some(at),
+            holds_starts: false,
             is_short_of_disk: false,
         }
     }
