@@ -17,7 +17,7 @@ pub struct Remove {
     /// What a forced removal may lose, as the stage `would_lose` gave it.
     pub lose: AtRisk,
     /// Whether the node was already down when the operator asked for its removal. By default it was, if
-    /// it does not answer the first request. Replicas that restart stop waiting only for such a node.
+    /// it does not answer the first request. The replicas of such a node are rebuilt without it at once.
     pub down: Option<bool>,
 }
 
@@ -25,7 +25,8 @@ pub struct Remove {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct AtRisk {
-    /// Places that would have fewer than two of their three replicas.
+    /// Places that would have fewer than two of their three replicas, not counting those that have yet to
+    /// recover.
     pub places: Vec<String>,
     /// Whether the cluster map would lose its quorum. It is then rebuilt from the newest copy that
     /// remains, which may lack the last changes.

@@ -221,7 +221,10 @@ fn removal_of(node: &str, remove: &Remove) -> Request {
 /// Gives the message and the remedy.
 fn explain_loss(node: &str, lose: &AtRisk, down: &[String]) -> (String, String) {
     let cause = match down {
-        [] => format!("{node} is down and another node has lost its data"),
+        [] => format!(
+            "{node} is down, and a node that has restarted cannot tell without it whether its own \
+             disk is up to date"
+        ),
         _ => format!("{node} and {} are down", down.join(", ")),
     };
     (

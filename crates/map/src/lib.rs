@@ -116,8 +116,8 @@ pub enum Membership {
     Leaving,
     /// The node is permanently removed. No other node listens to it.
     Removed,
-    /// The node is leaving, and was already down when the operator asked for that. Replicas that cannot
-    /// recover without its answer stop waiting for it. If it returns, it becomes `Leaving`.
+    /// The node is leaving, and was already down when the operator asked for that. Its replicas are
+    /// rebuilt from the others at once. If it returns, it becomes `Leaving`.
     PresumedDead,
 }
 

@@ -86,8 +86,8 @@ impl ClusterMap {
     }
 
     /// The groups that may be lost if the node's disk is given up now. `up` has the nodes that are up,
-    /// each with the groups whose replicas it started empty. Those replicas count as gone too, and so do
-    /// the disks of all other nodes.
+    /// each with the groups whose replicas have yet to recover. Any of those may have an old disk, so they
+    /// count as gone too, and so do the disks of all other nodes.
     pub fn groups_at_risk<'a>(
         &self,
         node: NodeId,
@@ -99,7 +99,7 @@ impl ClusterMap {
             let is_gone = |it: &NodeId| {
                 *it == node
                     || removed.contains(it)
-                    || up.get(it).is_none_or(|emptied| emptied.contains(place))
+                    || up.get(it).is_none_or(|unsettled| unsettled.contains(place))
             };
             let source = self.slot_assignment(*place).arrival.and_then(|arrival| arrival.from);
             let gone = self.members(*place).chain(source).filter(is_gone).collect();

@@ -172,7 +172,7 @@ fn each_flaw_in_growth_and_in_giving_up_a_node_is_found() {
         ),
         (FounderForgetsItsPeers, LONE, ONE_LEADER),
         (PairReplacesASilentNode, PAIR, NOTHING_LOST),
-        (BadDiskBesideTheDead, RecoveryModel { deaths: true, ..two_disks }, ONE_LEADER),
+        (StopWaitingForTheDead, RecoveryModel { deaths: true, ..two_disks }, ONE_LEADER),
         (BadDiskBesideTheRemoved, RecoveryModel { removal: true, ..two_disks }, CAN_RECOVER),
     ] {
         let report = check(RecoveryModel { flaw: Some(flaw), ..bounds }, 1);

@@ -223,10 +223,6 @@ pub enum Item {
     Report(Report),
     /// The only answer that a removed node gets.
     Removed,
-    /// Sent directly to a dead node's peers, because the metadata group may be unable to record this in
-    /// the map until its own replicas have stopped waiting for the node. See
-    /// [`Membership::PresumedDead`](crate::Membership::PresumedDead).
-    PresumedDead(NodeId),
 
     WantStatus(Call),
     Status(Call, Box<Status>),

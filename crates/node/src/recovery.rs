@@ -76,28 +76,6 @@ impl Recovery {
         self.highest(|answer| answer.term)
     }
 
-    /// The highest position that the peers other than this one have reported. `None` unless it is
-    /// among the peers, there are others, and they have all answered.
-    pub fn highest_position_without(&self, peer: NodeId) -> Option<Position> {
-        let mut others = self.clone();
-        others.peers.remove(&peer).filter(|_| !others.is_done())?;
-        others.highest(|answer| answer.position)
-    }
-
-    /// Whether any peer has reported that its log has entries.
-    pub fn has_heard_of_entries(&self) -> bool {
-        self.peers.values().filter_map(|heard| heard.answer()).any(|it| it.position.index > 0)
-    }
-
-    /// Continues without the peer's answer, which is safe only if no other disk of the group is bad.
-    /// Returns the same as [`Recovery::handle_answer`].
-    #[must_use]
-    pub fn excuse(&mut self, peer: NodeId) -> Option<u64> {
-        self.highest_position_without(peer)?;
-        self.peers.remove(&peer);
-        self.highest(|answer| answer.term)
-    }
-
     /// Marks the peer to be asked again. It may have lost the position that it reported, and then no
     /// replica could ever reach that position. Accepting a lower one is safe: only one disk is bad at a
     /// time, so if the peer's disk is bad, ours is not.

@@ -32,8 +32,7 @@ pub struct Settings {
     /// How often an unanswered recovery question, or a request for code, status or a receipt, is
     /// repeated.
     pub ask_again_after: Duration,
-    /// How long a node that the operator is removing as dead must stay silent before a restarted
-    /// replica recovers without its answer.
+    /// How long a node that is leaving must stay silent before its replicas move without its help.
     pub presumed_dead_after: Duration,
     /// How long a node may be down before its replicas are rebuilt on other nodes.
     pub replace_after: Duration,

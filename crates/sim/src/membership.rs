@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures_util::future::join;
 use waypoint_node::{
-    ClusterMap, Edit, EditError, METADATA_GROUP, Membership, NodeId, Settings, Stored,
+    ClusterMap, Edit, EditError, METADATA_GROUP, Membership, NodeId, Request, Settings, Stored,
 };
 use waypoint_place::{Command, PlaceId, Reply, Standing};
 
@@ -138,40 +138,47 @@ fn a_place_survives_the_failure_of_any_one_node_at_any_moment_of_a_move() {
     }
 }
 
+/// n1 cannot tell that its disk is sound, so only the operator's word lets it do without n0.
+async fn force_out_n0(sim: &Sim, client: &mut Client<'_>) -> Checked {
+    let removal = Request::ForceRemoval { node: N0, may_lose: BTreeSet::new() };
+    sim.world().host(N0).is_written_off = true;
+    sim.ask(N1, removal, SECOND).await;
+    wait_until_removed(sim, client, &[N0]).await;
+    let founded = sim.map().slot_assignment(METADATA_GROUP).founded;
+    require!(founded == 0, "the metadata group lost its quorum");
+    Ok(())
+}
+
 #[test]
-fn a_dead_metadata_group_is_removed_without_force_although_another_has_restarted() {
+fn a_dead_node_of_the_metadata_group_is_removed_by_force_although_another_has_restarted() {
     run(4, async |sim, client| {
         sim.world().stop(N0, Stop::PowerLost)?;
         restart(sim, N1, Stop::Killed, SECOND).await?;
-        client.edit_map(Edit::PresumeDead(N0)).await?;
-        wait_until_removed(sim, client, &[N0]).await;
-        require!(
-            sim.map().slot_assignment(METADATA_GROUP).founded == 0,
-            "the metadata group lost its quorum"
-        );
-        Ok(())
+        force_out_n0(sim, client).await
     });
 }
 
 #[test]
-fn a_node_whose_disk_has_hung_is_removed_without_force_although_another_has_restarted() {
+fn a_node_whose_disk_has_hung_is_removed_by_force_although_another_has_restarted() {
     run(4, async |sim, client| {
         sim.world().hang_disk(N0);
         sim.sleep(5 * SECOND).await;
         restart(sim, N1, Stop::Killed, SECOND).await?;
-        client.edit_map(Edit::PresumeDead(N0)).await?;
-        wait_until_removed(sim, client, &[N0]).await;
-        Ok(())
+        force_out_n0(sim, client).await
     });
 }
 
 #[test]
-fn a_node_that_is_presumed_dead_is_waited_for_by_a_replica_with_an_empty_disk() {
-    run(9, async |sim, client| {
-        let session = leave_a_write_on_n0_alone(sim, Stored::default()).await?;
-        client.edit_map(Edit::PresumeDead(N0)).await?;
-        check_that_n0_is_waited_for(sim, client, session).await
-    });
+fn a_node_that_is_presumed_dead_is_waited_for_by_a_replica_with_an_empty_or_an_old_disk() {
+    for is_emptied in [true, false] {
+        run(9, async |sim, client| {
+            let backup = sim.world().host(N1).disk.durable.clone();
+            let disk = if is_emptied { Stored::default() } else { backup };
+            let session = leave_a_write_on_n0_alone(sim, disk).await?;
+            client.edit_map(Edit::PresumeDead(N0)).await?;
+            check_that_n0_is_waited_for(sim, client, session).await
+        });
+    }
 }
 
 #[test]

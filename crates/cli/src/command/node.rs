@@ -92,7 +92,7 @@ async fn remove(
 ) -> Result<(), Error> {
     let announce = |lose: &AtRisk, down: &[String]| {
         let unless = match down {
-            [] => String::new(),
+            [] => ", unless the replicas that remain are up to date".to_owned(),
             _ => format!(", unless {} can be brought back", down.join(", ")),
         };
         note(&format!("warning: removing {node} by force loses {}{unless}", lose.describe()));

@@ -90,13 +90,16 @@ fn add_node(cluster: &Cluster, name: &str) -> Added {
 }
 
 #[test]
-fn removing_a_dead_node_frees_those_that_restarted_without_it_and_it_cannot_return() {
+fn removing_a_dead_node_by_force_frees_those_that_restarted_without_it_and_it_cannot_return() {
     let mut cluster = start_touring(4, 6);
     let (directory, first) =
         (cluster.directory(), std::fs::read(cluster.directory().join("cluster.json")));
     cluster.kill_nodes([0, 1]);
     cluster.start_nodes([1]);
-    cluster.run(&["node", "remove", "n0"], "").succeeds();
+    let unforced = Running::start(&mut cluster.command(&["node", "remove", "n0"]));
+    wait_until("it says why it waits", || unforced.stderr().contains("remove n0 --force"));
+    drop(unforced);
+    cluster.run(&["node", "remove", "n0", "--force"], "").succeeds();
     cluster.run(&["node", "remove", "n0"], "").succeeds();
     cluster.run(&["node", "remove", "n1"], "").fails(2, "too few nodes");
     cluster.run(&["node", "remove", "n9"], "").fails(2, "no node `n9`");

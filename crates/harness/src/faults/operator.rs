@@ -3,6 +3,7 @@
 //! A command runs in the background, so it overlaps with the episode's faults and with other commands.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use fastrand::Rng;
@@ -18,6 +19,8 @@ use crate::script::Scripts;
 const MEMBERS_MIN: usize = 3;
 /// How many commands of one kind are given at once.
 const REPEATS_MAX: usize = 2;
+/// A replica that has not recovered after this long is taken to be waiting for a dead node.
+const HELD_UP_AFTER: Duration = Duration::from_secs(3);
 
 pub struct Operator {
     stage: Arc<Stage>,
@@ -93,7 +96,11 @@ impl Operator {
                 Some(node) => {
                     rig.destroy(node)?;
                     self.stage.recorder.note(Event::Destroyed(node));
-                    self.remove_node(node, rng.bool(), rig);
+                    let force = rng.bool();
+                    self.remove_node(node, force, rig);
+                    if !force {
+                        self.force_if_held_up(node);
+                    }
                 }
                 None => self.add_nodes(rig),
             },
@@ -190,6 +197,26 @@ impl Operator {
         self.spawn(|stage, scripts| async move {
             let has_succeeded = scripts.run(&stage, Command::RemoveNode { node, force }).await;
             Finished::RemoveNode { node, has_succeeded }
+        });
+    }
+
+    /// A replica that has restarted may wait for the dead node until that is removed by force. The command
+    /// says so, and this operator knows that the dead node's disk is the only bad one.
+    fn force_if_held_up(&mut self, node: usize) {
+        self.spawn(|stage, scripts| async move {
+            let (name, mut calm_at) = (format!("n{node}"), Instant::now());
+            while calm_at.elapsed() < HELD_UP_AFTER {
+                crate::run::pause_ms(200).await;
+                let Ok(status) = stage.client.status().await else { continue };
+                if status.nodes.iter().all(|it| it.name != name) {
+                    return Finished::Other;
+                }
+                if status.nodes.iter().all(|it| it.recovering.is_none_or(|count| count == 0)) {
+                    calm_at = Instant::now();
+                }
+            }
+            scripts.run(&stage, Command::RemoveNode { node, force: true }).await;
+            Finished::Other
         });
     }
 

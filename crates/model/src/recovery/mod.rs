@@ -5,16 +5,14 @@
 //! |---|---|
 //! | `--epochs` | Replicas move, and a group that begins with one or two (`--replicas`) grows to three. |
 //! | `--setbacks` | A move or a growth is cancelled. |
-//! | `--deaths` | A node is presumed dead. Recovering replicas stop waiting for it, and a pair replaces it without barriers. |
+//! | `--deaths` | A node is presumed dead. A pair then replaces it without barriers. |
 //! | `--removal` | One node is removed by force, at any stage of a move. Its peers drop it from their recovery as each hears of that, its slot is refilled without barriers, and other moves may follow. |
 //!
 //! The model's coordinator is more reckless than the real one. It begins or cancels a move
 //! at any time, and goes on to the next stage as soon as the barrier is committed, whether or not the
 //! newcomer has anything. Each node learns of each map at any later time, or skips it. Moves multiply
 //! the states, so such a run begins with an elected leader, sends a whole log in one append, and rolls a
-//! disk back to any earlier epoch and any prefix of its log instead of keeping a backup. Replicas are
-//! more reckless too: any of them may stop waiting for the dead, whereas a real one that finds its disk
-//! empty usually does not.
+//! disk back to any earlier epoch and any prefix of its log instead of keeping a backup.
 //!
 //! To keep the number of states small, a message and its reply usually arrive in one action. But
 //! either may be lost, and a bounded number may be *delayed*. A delayed message can arrive at any
@@ -23,7 +21,7 @@
 //! # What counts as the one bad disk
 //!
 //! - An empty or old disk, until its replica has recovered and synced. A group's only voter has none.
-//! - A node that is presumed dead, for as long as any node presumes so.
+//! - A pair's node that is presumed dead, for as long as the coordinator presumes so.
 //! - A node that was removed by force, until the newcomer in its slot has recovered.
 //! - A pair's node that was replaced without barriers, until the newcomer has recovered **and the old
 //!   node has the new map or has stopped for good**. Otherwise the other node can be rolled back, and
@@ -143,8 +141,8 @@ pub enum Flaw {
     FounderForgetsItsPeers,
     /// A pair replaces a node without barriers although it is not presumed dead.
     PairReplacesASilentNode,
-    /// Another disk is bad while a node is presumed dead.
-    BadDiskBesideTheDead,
+    /// A restarted replica stops waiting for a node that is presumed dead.
+    StopWaitingForTheDead,
     /// Another disk is bad before a removed node's slot has been refilled and has recovered.
     BadDiskBesideTheRemoved,
     /// Another disk is bad while the replaced node of a pair still runs with its old map.
@@ -222,7 +220,7 @@ pub enum Action {
     SkipBarrier,
     Cancel,
     PresumeDead(u8),
-    /// This replica stops waiting for the node that is presumed dead.
+    /// With a flaw, this replica stops waiting for the node that is presumed dead.
     Excuse(u8),
     /// No node presumes it dead any more.
     EndPresumption,
@@ -560,8 +558,10 @@ impl RecoveryModel {
     /// What follows once a node is presumed dead or is removed.
     fn absences(&self, state: &State, actions: &mut Vec<Action>) {
         if let Some(dead) = state.dead {
-            let is_waiting =
-                |me: &u8| state.at(*me).recovery.highest_position_without(node(dead)).is_some();
+            let is_waiting = |me: &u8| {
+                self.has(Flaw::StopWaitingForTheDead)
+                    && state.at(*me).recovery.wants_answer_from(node(dead))
+            };
             actions.extend(self.nodes(state).filter(is_waiting).map(Action::Excuse));
             actions.push(Action::EndPresumption);
         }
@@ -585,7 +585,7 @@ impl RecoveryModel {
         };
         let bad = [
             counts(state.bad, Flaw::TwoBadDisks),
-            counts(state.dead, Flaw::BadDiskBesideTheDead),
+            state.dead.filter(|_| state.newest().replicas.len() < 3),
             counts(state.removed_member(), Flaw::BadDiskBesideTheRemoved),
             counts(state.refilling, refill_flaw),
             counts(state.replaced, Flaw::BadDiskBesideTheReplaced),

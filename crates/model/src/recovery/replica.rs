@@ -185,11 +185,7 @@ impl Replica {
 
     /// Goes on without the answer of a peer that is presumed dead.
     pub fn excuse(&mut self, dead: u8, context: Context<'_>) {
-        if let Some(highest) = self.recovery.excuse(node(dead)) {
-            self.take_term_as_voted(highest as u8, context.flaw);
-            self.recovery.handle_own_position(self.last());
-            self.propose_barrier(context);
-        }
+        self.recovery = context.new_recovery(self.me, Some(dead));
     }
 
     /// Votes and acknowledgements count only within one term and one epoch.

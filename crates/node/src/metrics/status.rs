@@ -13,8 +13,8 @@ pub struct Status {
     pub replicas: u64,
     /// How many of its replicas have yet to catch up and sync. Until then its disk counts as bad.
     pub recovering: u64,
-    /// The groups whose recovering replicas started empty, and so may have lost their data.
-    pub emptied: Vec<PlaceId>,
+    /// The groups of those replicas. Each may have lost data that only its peers still have.
+    pub unsettled: Vec<PlaceId>,
     /// The groups that the node leads, including the metadata group. If two nodes claim the same group,
     /// the one with the higher term is right.
     pub led: Vec<LedPlace>,

@@ -71,7 +71,7 @@ impl Node {
         deadlines.into_iter().flatten().min()
     }
 
-    /// In either case the node may be waiting in vain, because its map is old or a peer is dead.
+    /// In either case the node may be waiting in vain, because its map is old.
     fn is_recovering_or_has_no_replicas(&self) -> bool {
         let has_no_replicas = self.scheduler.is_empty() && self.topology.map.nodes.len() > 1;
         self.scheduler.recovering().len() > 0 || has_no_replicas
@@ -105,7 +105,6 @@ impl Node {
         self.scheduler.advance(now);
         if self.is_recovering_or_has_no_replicas() && self.ask_at <= now {
             self.ask_at = now + self.settings.ask_again_after;
-            self.stop_waiting_for_the_dead();
             self.contact_next_node();
         }
         self.introduce_self();

@@ -1,14 +1,10 @@
 //! Removing nodes, and the coordinator's part in moving replica slots.
 //!
 //! A removal is an edit of the map. The coordinator then moves each of the node's slots as soon as that
-//! is safe (`map::arrange`). Two more mechanisms deal with a node that is dead:
-//!
-//! - *Presuming it dead.* A replica that has restarted must hear from both its peers, so it would wait
-//!   for ever for a dead one. If the node was already down when the operator asked to remove it, the
-//!   replica stops waiting after a while. The dead node's disk then counts as the group's one bad disk.
-//!   The replica stores nothing about this, and listens to the node again if it returns.
-//! - *Forced removal.* This gives up the node's disk permanently. It needs no quorum, because every
-//!   packet carries the news and each node stores it.
+//! is safe (`map::arrange`). That needs the other replicas to serve. One that has restarted may be waiting
+//! for the node, and never stops waiting by itself, because its own disk may be an old copy. Only a *forced
+//! removal* ends that wait, by giving up the node's disk permanently. It needs no quorum, because every
+//! packet carries the news and each node stores it.
 //!
 //! While slots need to move, or a node asks for it (`outages.rs`), the coordinator runs a *survey*: it asks every node for a report, and
 //! edits the map according to the reports. If the metadata group itself has lost a quorum of its disks,
@@ -17,15 +13,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use waypoint_map::{ClusterMap, Edit, METADATA_GROUP, Membership, NodeId, Report, Survey};
+use waypoint_map::{Edit, METADATA_GROUP, NodeId, Report, Survey};
 use waypoint_place::{Moment, PlaceId};
 
 use super::Node;
 use crate::disk::{BlobKey, GroupId, Room, Write};
 use crate::interface::{Output, Response};
 use crate::packet::{Item, Packet};
-use crate::replica::Input;
-use crate::request_id::RequestId;
 
 /// A larger cluster is surveyed less often, so that the coordinator's work does not grow with it.
 const REPORTS_PER_INTERVAL_MAX: usize = 64;
@@ -51,62 +45,9 @@ pub struct Members {
     /// How many times `ask_again_after` has passed since the last of those contacts.
     intervals_since_contact: usize,
     introduce_at: Moment,
-    /// The nodes that the operator is removing as dead, and since when each has been silent.
-    presumed_dead: BTreeMap<NodeId, Moment>,
-}
-
-impl Members {
-    pub fn note_presumed_dead(&mut self, now: Moment, node: NodeId) {
-        self.presumed_dead.entry(node).or_insert(now);
-    }
-
-    pub fn note_alive(&mut self, node: NodeId) {
-        self.presumed_dead.remove(&node);
-    }
-
-    /// Only a node's neighbours hear directly that it has returned. The others learn it from the map.
-    pub fn note_new_map(&mut self, old: &ClusterMap, new: &ClusterMap) {
-        let is_dead_in = |map: &ClusterMap, node| map.membership(node) == Membership::PresumedDead;
-        self.presumed_dead.retain(|node, _| !is_dead_in(old, *node) || is_dead_in(new, *node));
-    }
 }
 
 impl Node {
-    /// Starts to remove a node that is down. Its peers are told directly, because the metadata group
-    /// may itself be waiting for that node and unable to commit the edit.
-    pub(super) fn presume_dead(&mut self, id: RequestId, node: NodeId) {
-        if let Err(error) = self.topology.map.check_removal(node, &self.topology.removed, false) {
-            return self.outputs.respond(id, Response::EditRefused(error));
-        }
-        let groups =
-            self.topology.map.groups().filter(|place| self.topology.map.depends_on(*place, node));
-        let peers: BTreeSet<NodeId> = groups.flat_map(|it| self.topology.map.members(it)).collect();
-        for peer in peers.into_iter().filter(|peer| *peer != node) {
-            self.peers.send(peer, Item::PresumedDead(node));
-        }
-        self.begin_edit(Edit::PresumeDead(node), Some(id));
-    }
-
-    pub(super) fn stop_waiting_for_the_dead(&mut self) {
-        let (map, now) = (self.topology.map.clone(), self.now.moment);
-        for node in map.node_ids().filter(|it| map.membership(*it) == Membership::PresumedDead) {
-            self.members.note_presumed_dead(now, node);
-        }
-        for (node, since) in self.members.presumed_dead.clone() {
-            if now.since(since) >= self.settings.presumed_dead_after {
-                for id in self.scheduler.recovering().collect::<Vec<_>>() {
-                    self.scheduler.post(id, Input::PresumedDead(node));
-                }
-            }
-        }
-    }
-
-    pub(super) fn emptied_replicas(&self) -> impl Iterator<Item = PlaceId> {
-        let is_emptied =
-            |id: &GroupId| self.scheduler.lock(*id).is_some_and(|it| it.may_be_emptied());
-        self.scheduler.recovering().filter(is_emptied).map(GroupId::place)
-    }
-
     pub(super) fn force_removal(&mut self, node: NodeId, may_lose: &BTreeSet<PlaceId>) -> Response {
         if let Err(error) =
             self.topology.map.check_forced_removal(node, &self.topology.removed, may_lose)

@@ -92,7 +92,7 @@ pub struct Node {
     members: Members,
     outages: Outages,
     salvage: Salvage,
-    /// When to next check for dead peers and a newer map, while the node is recovering or has no
+    /// When to next check for a newer map, while the node is recovering or has no
     /// replicas.
     ask_at: Moment,
 
@@ -322,7 +322,13 @@ impl Node {
             {
                 self.outputs.respond(id, Response::Map(self.topology.map.clone()));
             }
-            Request::EditMap(Edit::PresumeDead(node)) => self.presume_dead(id, node),
+            Request::EditMap(edit @ Edit::PresumeDead(node)) => {
+                // The metadata group may be waiting for that node, and so be unable to refuse the edit.
+                match self.topology.map.check_removal(node, &self.topology.removed, false) {
+                    Ok(()) => self.begin_edit(edit, Some(id)),
+                    Err(error) => self.outputs.respond(id, Response::EditRefused(error)),
+                }
+            }
             Request::EditMap(edit) => self.begin_edit(edit, Some(id)),
             Request::ForceRemoval { node, may_lose } => {
                 let response = self.force_removal(node, &may_lose);
@@ -395,7 +401,7 @@ impl Node {
             map_version: self.topology.map.version,
             replicas: self.scheduler.ids().count() as u64,
             recovering: self.count_recovering(),
-            emptied: self.emptied_replicas().collect(),
+            unsettled: self.scheduler.recovering().map(GroupId::place).collect(),
             led: led.filter_map(|id| self.scheduler.lock(*id)?.led_place()).collect(),
             counters: self.counters,
             programs: self.code.programs().len() as u64,

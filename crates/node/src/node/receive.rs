@@ -20,10 +20,6 @@ impl Node {
         if self.topology.map.node(from).is_none() {
             return self.handle_introduction(packet);
         }
-        // A node whose disk has hung still sends packets, but cannot answer a recovering replica.
-        if packet.envelope.is_some_and(|envelope| !envelope.is_disk_hung) {
-            self.members.note_alive(from);
-        }
         if self.room == Room::Full {
             return;
         }
@@ -181,7 +177,6 @@ impl Node {
             Item::WantReport => self.handle_want_report(from),
             Item::Report(report) => self.handle_report(from, report),
             Item::Removed => self.learn_removals(&[self.me]),
-            Item::PresumedDead(node) => self.members.note_presumed_dead(now, node),
             Item::PathPing { .. } | Item::PathPong { .. } => {}
             Item::CannotReach(node) => self.router.handle_unreachable(now, node),
             Item::WantStatus(call) => {

@@ -214,7 +214,6 @@ impl Node {
         self.writer.write(Write::PutBlob { key: BlobKey::Map, data: bytes.clone() });
         let (earlier, removed_earlier) =
             (self.topology.directory.clone(), self.topology.removed.clone());
-        self.members.note_new_map(&self.topology.map, &map);
         self.adopt(map, removed_earlier.clone());
         self.outputs.push(Output::Map(self.topology.map.clone()));
         let ended = earlier.living().map(|place| (place, self.topology.directory.resolve(place)));

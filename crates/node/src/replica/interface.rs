@@ -69,8 +69,6 @@ pub enum Input {
 
     PeerRestarted(NodeId),
     PeerRevived(NodeId),
-    /// The operator is removing this dead node, and it has stayed silent for long enough.
-    PresumedDead(NodeId),
     /// Messages to these places may have been lost.
     Rerouted(Arc<[PlaceId]>),
     /// The view has new hints.

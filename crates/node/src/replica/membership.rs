@@ -1,7 +1,7 @@
 //! What a replica does when its group's configuration changes. The module `configuration` of
 //! `waypoint_map` explains the protocol.
 
-use waypoint_map::{Barrier, ClusterMap, NodeId};
+use waypoint_map::{Barrier, ClusterMap};
 use waypoint_place::State;
 
 use super::Replica;
@@ -86,28 +86,6 @@ impl Replica {
         let newcomer = self.raft.progress(self.slots.configuration.pending()?.node);
         (barrier.index <= self.raft.commit())
             .then_some(Barrier { is_at_newcomer: newcomer.matched >= barrier.index })
-    }
-
-    /// Whether this replica is still recovering, and started empty although it may once have held data.
-    pub fn may_be_emptied(&self) -> bool {
-        self.started_empty && !self.recovery.is_done() && !self.slots.is_new
-    }
-
-    /// Lets recovery continue without the answer of a dead node. Does nothing if there is any sign that
-    /// the dead node holds the only copy of some data.
-    pub(super) fn stop_waiting_for(&mut self, dead: NodeId) {
-        let Some(highest) = self.recovery.highest_position_without(dead) else { return };
-        let is_safe = match highest.index {
-            _ if !self.started_empty => true,
-            // Nobody has anything, as in a new cluster of which one node never started.
-            0 => {
-                self.slots.configuration.arrival.is_none() && !self.recovery.has_heard_of_entries()
-            }
-            _ => !self.may_be_emptied(),
-        };
-        if is_safe && let Some(term) = self.recovery.excuse(dead) {
-            self.raft.take_term_as_voted(term);
-        }
     }
 
     /// The committed state, and the entries that come after it.

@@ -74,7 +74,6 @@ pub struct Replica {
     recovery: Recovery,
     /// When to next ask the peers whose answers recovery still needs.
     ask_at: Moment,
-    started_empty: bool,
     /// The barrier that this replica last proposed in its epoch.
     barrier: Option<Position>,
 
@@ -143,7 +142,6 @@ impl Replica {
             tenure: None,
             recovery: Recovery::new(to_ask.iter().copied()),
             ask_at: view.now,
-            started_empty: stored.term == 0,
             barrier: None,
             questions: Vec::new(),
             askers: BTreeSet::new(),

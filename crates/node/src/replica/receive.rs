@@ -65,7 +65,6 @@ impl Replica {
                 self.expect_progress(peer);
                 self.ask_at = view.now;
             }
-            Input::PresumedDead(node) => self.stop_waiting_for(node),
             Input::Rerouted(places) => {
                 places.iter().for_each(|place| self.place.handle_rerouted(view.context(), *place));
                 self.request_turn();

@@ -10,8 +10,6 @@ pub struct Slots {
     pub configuration: Configuration,
     /// See [`SlotAssignment::founded`](waypoint_map::SlotAssignment::founded).
     pub founded: u64,
-    /// Whether this replica is a newcomer whose slot has lost no disk, so that being empty is no loss.
-    pub is_new: bool,
     /// The peers that this replica must hear from before it can finish its recovery.
     ///
     /// A removed node is left out, because its disk counts as the group's one bad disk. There are two
@@ -34,8 +32,6 @@ impl Slots {
         let is_silenced = is_stopped && place == METADATA_GROUP;
         Slots {
             founded: topology.map.slot_assignment(place).founded,
-            is_new: configuration.newcomer() == Some(view.me)
-                && !configuration.lacks_a_removed_disk(view.me, &topology.removed),
             recovery_peers: peers().filter(|node| is_stopped || remains(node)).collect(),
             trusted_peers: peers().filter(|node| !is_silenced && remains(node)).collect(),
             configuration,

@@ -74,7 +74,7 @@ pub async fn remove_node(call: Call, Path(name): Path<String>, mut body: Payload
     let views = working_views(&call, &map).await;
     let is_up = views[node.0 as usize].is_some();
     let at_risk =
-        map.groups_at_risk(node, views.iter().flatten().map(|it| (it.node, &it.emptied[..])));
+        map.groups_at_risk(node, views.iter().flatten().map(|it| (it.node, &it.unsettled[..])));
     let named = name_groups(&map, at_risk.iter().copied());
     let is_accepted = lose.covers(&named);
     let would_lose = Removal::WouldLose { lose: named, down: others_down(&map, &views, node) };

@@ -127,10 +127,7 @@ async fn remove(sim: &Sim, node: NodeId) -> bool {
     while !is_replaced(&sim.map(), node) {
         let statuses = client.statuses().await;
         let is_down = statuses.iter().all(|status| status.node != node);
-        // A node that is presumed dead, and stays silent, counts as a bad disk. Outages last that long in
-        // a run with replacements, so there it is said only of a node that is the cluster's one bad disk.
-        let may_presume = !sim.scenario.has_replacements() || sim.world().host(node).is_written_off;
-        let edit = match is_down && is_first_request && may_presume {
+        let edit = match is_down && is_first_request {
             true => Edit::PresumeDead(node),
             false => Edit::DrainNode(node),
         };
@@ -159,15 +156,14 @@ async fn remove(sim: &Sim, node: NodeId) -> bool {
     true
 }
 
-/// A replica that has never held anything looks like one that was emptied, so it keeps waiting for a
-/// dead node. The command says so, and this operator knows that no other disk has been emptied.
+/// A replica that has restarted keeps waiting for a dead node. The command says so, and this operator
+/// knows that the dead node's disk is the only bad one.
 async fn force_if_told_to(sim: &Sim, client: &mut Client<'_>, node: NodeId, statuses: &[Status]) {
     let is_dead = sim.world().host(node).is_written_off;
-    let is_calm = sim.now() > sim.scenario.storm + 2 * sim.scenario.settings.presumed_dead_after;
     let at_risk =
-        sim.map().groups_at_risk(node, statuses.iter().map(|it| (it.node, &it.emptied[..])));
-    let looks_emptied = statuses.iter().flat_map(|it| &it.emptied).any(|it| at_risk.contains(it));
-    if is_dead && is_calm && looks_emptied {
+        sim.map().groups_at_risk(node, statuses.iter().map(|it| (it.node, &it.unsettled[..])));
+    let is_held_up = statuses.iter().flat_map(|it| &it.unsettled).any(|it| at_risk.contains(it));
+    if is_dead && !sim.is_stormy() && is_held_up {
         sim.tell(format_args!("{node} is to be removed by force, for the sake of {at_risk:?}"));
         sim.reach("operators: told to force the removal of a dead node");
         sim.world().host(node).is_forced_out = true;

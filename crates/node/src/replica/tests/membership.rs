@@ -2,7 +2,6 @@ use expect_test::expect;
 use waypoint_map::{Arrival, Barrier, Configuration, NodeId, Stage};
 
 use super::group::Group;
-use crate::replica::Input;
 
 const HELD_BY_THE_NEWCOMER: Option<Barrier> = Some(Barrier { is_at_newcomer: true });
 
@@ -283,25 +282,4 @@ fn a_restarted_voter_waits_for_the_learner_but_need_not_catch_up_with_it() {
         5000 ms: n3 -> n1: term 1, log ends at 0.0
         5000 ms: n1 has recovered
     "#]]);
-}
-
-/// Nodes 0 and 1 are empty, as in a new cluster, but node 2 said before it died that it has entries.
-#[test]
-fn an_emptied_replica_waits_for_a_dead_peer_that_has_reported_entries() {
-    let mut group = Group::led_by_first();
-    group.write(0);
-    group.run_for(1000);
-    for node in [0, 1] {
-        group.kill(node);
-        *group.disk(node) = Default::default();
-    }
-    group.start(1);
-    group.run_for(0);
-    group.kill(2);
-    group.start(0);
-    group.run_for(0);
-    group.skip();
-    group.give(1, Input::PresumedDead(NodeId(2)));
-    group.run_for(1000);
-    assert!(group.update(1, |replica, _| replica.may_be_emptied()));
 }
