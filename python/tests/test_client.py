@@ -11,7 +11,7 @@ import pytest
 from support import ROOT, command
 
 from waypoint import client as api
-from waypoint.client import Client, Launch, Operation, Program, errors
+from waypoint.client import Client, Launch, LeaseExpired, Operation, Program, errors
 from waypoint.testing import Cluster
 
 ECHO = Program.from_source("def main(*args):\n    return args\n")
@@ -224,4 +224,9 @@ def test_results_give_up_on_a_launcher_that_has_died(cluster, tmp_path):
         launcher.stdin.write(b'{"id": "only", "place": "depot-0", "args": []}\n')
         launcher.stdout.readline()
         launcher.kill()
+    outcomes = cluster.client.results("b")
+    assert next(outcomes).id == "only"
+    with pytest.raises(LeaseExpired):
+        next(outcomes)
+    cluster.client.launch(ECHO, "b", [])
     assert [outcome.id for outcome in cluster.client.results("b")] == ["only"]

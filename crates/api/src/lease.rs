@@ -3,6 +3,11 @@
 //! A launcher writes its lease before it reads any input, again every second, and once more when it
 //! ends. A reader polls the batch's leases, and gives one up when its number has stopped rising. The
 //! reader keeps that time itself, and leaves out outages, during which no launcher could renew.
+//!
+//! A silent launcher may be dead or only paused, so a reader that has given it up fails: it cannot know
+//! that it has every outcome. That lasts until the lease is *overtaken*, by a launcher that finishes or
+//! by a cancellation of the batch. A reader then closes the lease for good, and the launcher fails
+//! instead if it ever goes on. So the two never both succeed while the reader lacks an outcome.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,9 +16,11 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 use utoipa::ToSchema;
 
+use super::{Code, Problem};
+
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A launcher that has died is waited for this long. The promise is 10 s.
-const LEASE_TIME: Duration = Duration::from_secs(8);
+pub const LEASE_TIME: Duration = Duration::from_secs(8);
 /// However long a poll is held up, it counts as no more than this.
 const POLL_TIME_MAX: Duration = Duration::from_secs(1);
 /// A launcher that was started together with the reader gets this long to write its lease.
@@ -41,10 +48,31 @@ pub struct Lease {
 pub enum LeaseState {
     /// More launches may come.
     Sending,
-    /// The launcher failed, or a reader saw that it had stopped renewing.
+    /// A reader saw that the launcher had stopped renewing. It may be dead, or only paused.
+    Expired,
+    /// Like `sending`, but since its last renewal another launcher has finished, or the batch has been
+    /// cancelled.
+    Overtaken,
+    /// The launcher failed. With the highest `renewal`, the lease was closed after it had been overtaken.
     Abandoned,
     /// The launcher sent all of its input. The batch exists, even if that input was empty.
     Finished,
+}
+
+impl Lease {
+    /// Whether a reader still waits for its launcher.
+    pub fn is_open(&self) -> bool {
+        matches!(self.state, LeaseState::Sending | LeaseState::Overtaken)
+    }
+
+    fn given_up(&self) -> Lease {
+        let (renewal, state) = match self.state {
+            LeaseState::Overtaken => (u64::MAX, LeaseState::Abandoned),
+            // If the launcher lives, its next renewal undoes this.
+            _ => (self.renewal, LeaseState::Expired),
+        };
+        Lease { id: self.id.clone(), renewal, state }
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize, ToSchema)]
@@ -58,17 +86,17 @@ pub trait LeaseStore {
 
     fn read(&self) -> impl Future<Output = Result<Vec<Lease>, Self::Error>> + Send;
 
-    /// Starts the write, and does not wait for it.
-    fn write_in_background(&self, lease: Lease);
+    fn write(&self, lease: Lease) -> impl Future<Output = Result<(), Self::Error>> + Send;
 }
 
 /// Follows the launchers of one batch for a reader of its results.
 ///
 /// The reader calls [`until_none_sends`](Self::until_none_sends), reads until every launch has
-/// ended, and repeats both for as long as [`may_have_more`](Self::may_have_more) says so.
+/// ended, and repeats both for as long as [`may_have_more`](Self::may_have_more) says so. Last,
+/// it calls [`check_none_expired`](Self::check_none_expired).
 pub struct LeaseWatch<S> {
     store: S,
-    /// By id: the newest copy of each lease, and the value of `watched` when it was first seen.
+    /// By id: the newest copy of each lease, and the value of `watched` when its number last rose.
     leases: BTreeMap<String, (Lease, Duration)>,
     /// The time since the first poll was answered, without outages.
     watched: Duration,
@@ -93,7 +121,7 @@ impl<S: LeaseStore> LeaseWatch<S> {
     /// Returns once every launcher that has been seen has ended, or has stopped renewing its lease.
     pub async fn until_none_sends(&mut self) -> Result<(), S::Error> {
         self.poll().await?;
-        while self.leases.values().any(|(lease, _)| lease.state == LeaseState::Sending) {
+        while self.leases.values().any(|(lease, _)| lease.is_open()) {
             sleep(POLL_INTERVAL).await;
             self.poll().await?;
         }
@@ -126,6 +154,18 @@ impl<S: LeaseStore> LeaseWatch<S> {
         self.leases.values().any(|(lease, _)| lease.state != LeaseState::Abandoned)
     }
 
+    /// Fails if a launcher that may have had more to send has been given up.
+    pub fn check_none_expired(&self, batch: &str) -> Result<(), Problem> {
+        if self.leases.values().all(|(lease, _)| lease.state != LeaseState::Expired) {
+            return Ok(());
+        }
+        let message = format!(
+            "outcomes may be missing, because a launcher of `{batch}` stopped renewing its lease \
+             before it had sent everything"
+        );
+        Err(Problem::new(Code::LeaseExpired, message))
+    }
+
     pub async fn poll(&mut self) -> Result<(), S::Error> {
         let asked_at = Instant::now();
         let polled = self.store.read().await?;
@@ -135,16 +175,19 @@ impl<S: LeaseStore> LeaseWatch<S> {
             None => {}
         }
         for lease in polled {
-            if self.leases.get(&lease.id).is_none_or(|(known, _)| *known < lease) {
+            let known = self.leases.get(&lease.id);
+            if known.is_none_or(|(known, _)| *known < lease) {
+                let unrenewed = known.filter(|(known, _)| known.renewal == lease.renewal);
+                let seen_at = unrenewed.map_or(self.watched, |(_, seen_at)| *seen_at);
                 self.has_news = true;
-                self.leases.insert(lease.id.clone(), (lease, self.watched));
+                self.leases.insert(lease.id.clone(), (lease, seen_at));
             }
         }
         for (lease, seen_at) in self.leases.values_mut() {
-            if lease.state == LeaseState::Sending && self.watched - *seen_at >= LEASE_TIME {
-                // Later readers need not wait. If the launcher lives, its next renewal undoes this.
-                lease.state = LeaseState::Abandoned;
-                self.store.write_in_background(lease.clone());
+            if lease.is_open() && self.watched - *seen_at >= LEASE_TIME {
+                // Later readers need not wait, and the launcher can learn what has happened.
+                self.store.write(lease.given_up()).await?;
+                (*lease, self.has_news) = (lease.given_up(), true);
             }
         }
         Ok(())
@@ -156,7 +199,7 @@ mod tests {
     use std::convert::Infallible;
     use std::ops::Range;
 
-    use super::LeaseState::{Abandoned, Finished, Sending};
+    use super::LeaseState::{Abandoned, Expired, Finished, Overtaken, Sending};
     use super::*;
 
     /// Gives the leases for each whole second since the start. A read waits out the outage.
@@ -182,8 +225,11 @@ mod tests {
             Ok((self.leases_at)(self.second()))
         }
 
-        fn write_in_background(&self, lease: Lease) {
-            assert_eq!(lease.state, Abandoned);
+        async fn write(&self, lease: Lease) -> Result<(), Infallible> {
+            assert!(
+                lease.state == Expired || (lease.renewal, lease.state) == (u64::MAX, Abandoned)
+            );
+            Ok(())
         }
     }
 
@@ -197,7 +243,7 @@ mod tests {
         Vec::from_iter((second >= span.start).then(|| lease(id, second.min(span.end), state)))
     }
 
-    /// The second in which a reader returns, and whether the batch exists.
+    /// The second in which a reader returns, and whether it succeeds.
     async fn wait(
         has_launches: bool,
         outage: Range<u64>,
@@ -210,7 +256,8 @@ mod tests {
         loop {
             let Ok(()) = watch.until_none_sends().await;
             if watch.may_have_more().await == Ok(false) {
-                return (watch.store.second(), has_launches || watch.shows_that_batch_exists());
+                let exists = has_launches || watch.shows_that_batch_exists();
+                return (watch.store.second(), exists && watch.check_none_expired("b").is_ok());
             }
         }
     }
@@ -223,10 +270,19 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn a_launcher_that_has_died_is_waited_for_less_than_ten_seconds() {
+    async fn a_reader_fails_within_ten_seconds_if_a_launcher_falls_silent() {
         let dies_at_20 = |second: u64| vec![lease("a", second.min(20), Sending)];
-        assert_eq!(wait(true, 0..0, dies_at_20).await, (28, true));
+        assert_eq!(wait(true, 0..0, dies_at_20).await, (28, false));
         assert_eq!(wait(false, 0..0, dies_at_20).await, (28, false));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_silent_launcher_fails_no_reader_once_a_later_one_has_finished() {
+        let repeated = |second: u64| {
+            let dead = lease("a", second.min(20), if second < 25 { Sending } else { Overtaken });
+            [vec![dead], launcher("b", 22..25, second)].concat()
+        };
+        assert_eq!(wait(true, 0..0, repeated).await, (28, true));
     }
 
     #[tokio::test(start_paused = true)]

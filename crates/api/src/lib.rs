@@ -26,7 +26,7 @@ pub use inspect::{
 };
 pub use json::Json;
 pub use launch::{Launch, Launches, Limits, SourceFiles, Upload, Uploaded, Verdict};
-pub use lease::{Lease, LeaseState, LeaseStore, LeaseWatch, Leases};
+pub use lease::{LEASE_TIME, Lease, LeaseState, LeaseStore, LeaseWatch, Leases};
 pub use lost::{Loss, Losses};
 pub use members::{AtRisk, NewPlace, Removal, Remove};
 pub use outcome::{

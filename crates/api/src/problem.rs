@@ -71,6 +71,8 @@ codes! {
         "upload the program to this node, and try again";
     StillRunning, 409, "The batch cannot be forgotten yet.",
         "wait for the batch to end, or cancel it";
+    LeaseExpired, 409, "A launcher fell silent, so a reader of results may lack some outcomes.",
+        "let that `waypoint launch` finish or repeat it, or cancel the batch, and then read the results again";
     Superseded, 409, "A later write of the session has applied.",
         "number a session's writes upwards, and send one at a time";
     HoldsRows, 409, "The place cannot retire without dropping rows.",

@@ -39,8 +39,8 @@ impl Error {
     /// Whether the caller asked for something wrong, as opposed to the work having failed.
     pub fn is_bad_input(&self) -> bool {
         use Code::{
-            HoldsResults, HoldsRows, Internal, PlaceLost, SessionExpired, StillRunning, Superseded,
-            Unavailable,
+            HoldsResults, HoldsRows, Internal, LeaseExpired, PlaceLost, SessionExpired,
+            StillRunning, Superseded, Unavailable,
         };
         !matches!(
             self.code(),
@@ -48,6 +48,7 @@ impl Error {
                 StillRunning
                     | SessionExpired
                     | Superseded
+                    | LeaseExpired
                     | PlaceLost
                     | HoldsRows
                     | HoldsResults

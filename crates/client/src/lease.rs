@@ -9,11 +9,12 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use hyper::Method;
 use serde::de::{DeserializeOwned, IgnoredAny};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use waypoint_map::NodeId;
 
-use crate::api::{Lease, LeaseState, LeaseStore, Leases};
+use crate::api::{Code, LEASE_TIME, Lease, LeaseState, LeaseStore, Leases, Problem};
 use crate::request::{Request, RetryReason};
 use crate::{Client, Error, Result};
 
@@ -26,8 +27,12 @@ const READ_HEDGE_INTERVAL: Duration = Duration::from_millis(200);
 /// The timeout of one attempt, which is long enough for a very slow cluster. A long timeout delays
 /// nothing, because other nodes are asked meanwhile.
 const TIMEOUT: Duration = Duration::from_secs(16);
-/// A lease that cannot be ended in this time is left to expire.
-const END_TIMEOUT: Duration = Duration::from_secs(2);
+/// A lease that cannot be abandoned in this time is left to expire.
+const ABANDON_TIMEOUT: Duration = Duration::from_secs(2);
+/// Other calls usually say sooner, and more exactly, what is down.
+const REPORT_AFTER: Duration = Duration::from_secs(5);
+/// The pause before the next node is tried, after one that has failed at once.
+const ERROR_PAUSE: Duration = Duration::from_millis(2);
 
 /// A lease that keeps `results` waiting until the lease is ended. If it is dropped instead, it
 /// expires.
@@ -40,6 +45,16 @@ struct Writer {
     leases: BatchLeases,
     id: String,
     renewals: AtomicU64,
+    /// `None` until the first write has been answered.
+    history: watch::Sender<Option<History>>,
+}
+
+#[derive(Clone, Copy)]
+struct History {
+    /// When the last write that was answered began.
+    written_at: Instant,
+    /// Whether two writes have been so far apart that a reader may have given the lease up.
+    has_lapsed: bool,
 }
 
 #[derive(Clone)]
@@ -50,17 +65,19 @@ pub(crate) struct BatchLeases {
 
 impl Client {
     /// Tells readers of the batch that launches are on their way. It returns at once, and renews the
-    /// lease in the background, so no launch waits for it.
+    /// lease in the background. Wait for [`HeldLease::until_written`] before the first launch.
     pub fn take_lease(&self, batch: &str) -> HeldLease {
         let writer = Arc::new(Writer {
             leases: BatchLeases { client: self.clone(), batch: batch.to_owned() },
             id: format!("{:016x}", fastrand::u64(..)),
             renewals: AtomicU64::new(0),
+            history: watch::Sender::new(None),
         });
         let (mut renewing, renewer) = (JoinSet::new(), writer.clone());
         renewing.spawn(async move {
             loop {
-                renewer.write(LeaseState::Sending).await;
+                // The launches will report an error, such as a wrong token.
+                let _ = renewer.write(LeaseState::Sending).await;
                 sleep(RENEW_INTERVAL).await;
             }
         });
@@ -69,25 +86,50 @@ impl Client {
 }
 
 impl HeldLease {
-    /// Ends the lease. Call this once every launch has been acknowledged, or the launcher has
-    /// failed.
-    pub async fn end(mut self, has_sent_all: bool) {
+    /// Returns once every reader that starts from now on will see the lease.
+    pub async fn until_written(&self) {
+        let _ = self.writer.history.subscribe().wait_for(Option::is_some).await;
+    }
+
+    /// Ends the lease, once every launch has been acknowledged. It fails if a reader may have
+    /// succeeded without some of those launches.
+    pub async fn finish(mut self) -> Result<()> {
         self.renewing.shutdown().await;
-        let state = if has_sent_all { LeaseState::Finished } else { LeaseState::Abandoned };
-        let _ = timeout(END_TIMEOUT, self.writer.write(state)).await;
+        let Writer { leases, id, history, .. } = &*self.writer;
+        self.writer.write(LeaseState::Finished).await?;
+        let has_lapsed = history.borrow().is_some_and(|history| history.has_lapsed);
+        let is_closed = |lease: &Lease| lease.id == *id && lease.state == LeaseState::Abandoned;
+        if has_lapsed && leases.read().await?.iter().any(is_closed) {
+            let message = "every launch is recorded, but this launcher was silent for so long that \
+                           its lease was closed, and a reader of results may have ended early";
+            let remedy = "read the results again".to_owned();
+            return Err(Problem { remedy, ..Problem::new(Code::LeaseExpired, message) }.into());
+        }
+        Ok(())
+    }
+
+    /// Ends the lease of a launcher that has failed.
+    pub async fn abandon(mut self) {
+        self.renewing.shutdown().await;
+        let _ = timeout(ABANDON_TIMEOUT, self.writer.write(LeaseState::Abandoned)).await;
     }
 }
 
 impl Writer {
-    /// Writes the lease. Errors, such as a wrong token, are ignored because the launches will
-    /// report them.
-    async fn write(&self, state: LeaseState) {
+    async fn write(&self, state: LeaseState) -> Result<()> {
         // Each try has a new number, so that readers see progress even if no answer gets back.
         let request = || {
             let renewal = self.renewals.fetch_add(1, Ordering::Relaxed);
             self.leases.request(Method::POST).with(&Lease { id: self.id.clone(), renewal, state })
         };
-        let _ = self.leases.client.hedge::<IgnoredAny>(WRITE_HEDGE_INTERVAL, request).await;
+        let written_at = Instant::now();
+        let written = self.leases.client.hedge::<IgnoredAny>(WRITE_HEDGE_INTERVAL, request).await;
+        self.history.send_modify(|history| {
+            let last = history.unwrap_or(History { written_at, has_lapsed: false });
+            let has_lapsed = last.has_lapsed || last.written_at.elapsed() >= LEASE_TIME / 2;
+            *history = Some(History { written_at, has_lapsed });
+        });
+        written.map(drop)
     }
 }
 
@@ -105,11 +147,9 @@ impl LeaseStore for BatchLeases {
         Ok(self.client.hedge::<Leases>(READ_HEDGE_INTERVAL, request).await?.leases)
     }
 
-    fn write_in_background(&self, lease: Lease) {
-        let (client, request) = (self.client.clone(), self.request(Method::POST).with(&lease));
-        tokio::spawn(timeout(END_TIMEOUT, async move {
-            client.hedge::<IgnoredAny>(WRITE_HEDGE_INTERVAL, || request.clone()).await
-        }));
+    async fn write(&self, lease: Lease) -> Result<()> {
+        let request = || self.request(Method::POST).with(&lease);
+        self.client.hedge::<IgnoredAny>(WRITE_HEDGE_INTERVAL, request).await.map(drop)
     }
 }
 
@@ -122,30 +162,38 @@ impl Client {
         request: impl Fn() -> Request,
     ) -> Result<T> {
         let (mut tries, mut untried) = (FuturesUnordered::new(), Vec::new());
+        let (started, mut rounds) = (Instant::now(), 0);
         loop {
             if untried.is_empty() {
                 untried.extend(self.nodes.shuffled());
                 untried.sort_by_cached_key(|node| self.nodes.seems_alive(*node));
+                rounds += 1;
             }
             tries.extend(untried.pop().map(|node| self.try_at(node, request())));
             let settling = async {
                 loop {
                     match tries.next().await {
-                        Some(Ok(answer)) => return Ok(answer),
+                        Some(Ok(answer)) => return Some(Ok(answer)),
                         Some(Err(RetryReason::Refused(problem)))
                             if !problem.code.is_transient() =>
                         {
-                            return Err(problem.into());
+                            return Some(Err(problem.into()));
                         }
+                        // A dead node must cost no interval, until all have been tried.
+                        Some(Err(RetryReason::Silent(_))) if rounds == 1 => return None,
                         Some(Err(_)) => {}
                         None => std::future::pending().await,
                     }
                 }
             };
-            if let Ok(settled) = timeout(interval, settling).await {
-                return settled;
+            match timeout(interval, settling).await {
+                Ok(Some(settled)) => return settled,
+                Ok(None) => sleep(ERROR_PAUSE).await,
+                Err(_) => interval = RENEW_INTERVAL.min(2 * interval),
             }
-            interval = RENEW_INTERVAL.min(2 * interval);
+            if started.elapsed() >= REPORT_AFTER {
+                self.report_waiting("the places that keep the batch's leases");
+            }
         }
     }
 

@@ -58,7 +58,7 @@ struct PageRequest {
 impl Client {
     /// Streams a batch's outcomes. With `wait`, the stream ends once no launcher holds a lease on
     /// the batch, and every launch that was acknowledged by then has ended. It fails if there is no
-    /// such batch.
+    /// such batch, and at the end if a launcher has fallen silent.
     pub fn results(&self, batch: &str, wait: bool) -> BoxStream<'static, Result<Outcome>> {
         produce(|outlet| {
             let mut reader = Reader::new(self, batch, outlet);
@@ -115,6 +115,9 @@ impl Reader {
             }
         }
         self.report_losses()?;
+        if wait {
+            watch.check_none_expired(&self.batch)?;
+        }
         match self.has_launches || watch.shows_that_batch_exists() {
             true => Ok(()),
             false => Err(Problem::no_such_batch(&self.batch).into()),

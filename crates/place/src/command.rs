@@ -2,6 +2,7 @@
 //! repeat.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -79,6 +80,9 @@ pub enum Command {
     Cancel(LaunchKey),
     /// `Done`. Every place must be told, not only the homes.
     CancelBatch(Name),
+    /// `Done`. For this long, the place answers new launches of the batch as if it were full. A repeat
+    /// with the same `holder` replaces the time, so zero ends the hold.
+    HoldLaunches { batch: Name, holder: u64, time: Duration },
     /// `Done`. Every place must be told, not only the homes.
     Forget(Name),
 
@@ -223,10 +227,25 @@ pub struct Lease {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum LeaseState {
     Sending,
-    /// The launcher failed, or a reader saw that it had stopped renewing.
+    /// A reader saw that the launcher had stopped renewing. It may be dead, or only paused.
+    Expired,
+    /// Since its last renewal, another launcher has finished or the batch has been cancelled.
+    Overtaken,
+    /// The launcher failed. With the highest number, the lease was closed after it had been overtaken.
     Abandoned,
     /// The launcher sent all of its input.
     Finished,
+}
+
+impl Lease {
+    /// Notes that readers no longer need this launcher if it stays silent.
+    pub(crate) fn overtake(&mut self) {
+        match self.state {
+            LeaseState::Sending => self.state = LeaseState::Overtaken,
+            LeaseState::Expired => (self.renewal, self.state) = (u64::MAX, LeaseState::Abandoned),
+            LeaseState::Overtaken | LeaseState::Abandoned | LeaseState::Finished => {}
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -94,6 +94,13 @@ pub enum Change {
         launch: LaunchKey,
     },
     CancelBatch(Name),
+    /// Also removes the holds that are over by `now`.
+    HoldLaunches {
+        batch: Name,
+        holder: u64,
+        now: Timestamp,
+        until: Timestamp,
+    },
     Forget(Name),
     /// Sends the current cancellations to these places.
     Announce(Vec<PlaceId>),

@@ -16,6 +16,7 @@ from .errors import (
     Forgotten,
     Internal,
     Invalid,
+    LeaseExpired,
     NoCluster,
     NoSuchBatch,
     NoSuchLaunch,
@@ -38,8 +39,8 @@ from .tables import Operation, Row, Table
 
 __all__ = [
     "Client", "Error", "Failure", "Forbidden", "Forgotten", "Internal", "Invalid", "Launch",
-    "LaunchFailed", "Limits", "NoCluster", "NoSuchBatch", "NoSuchLaunch", "NoSuchPlace",
-    "NoSuchTable", "Operation", "Outcome", "PlaceLost", "PlaceRetired", "Problem", "Program", "Row",
-    "SessionExpired", "StillRunning", "Table", "TooLarge", "Unauthorized", "Unavailable",
-    "WrongCluster",
+    "LaunchFailed", "LeaseExpired", "Limits", "NoCluster", "NoSuchBatch", "NoSuchLaunch",
+    "NoSuchPlace", "NoSuchTable", "Operation", "Outcome", "PlaceLost", "PlaceRetired", "Problem",
+    "Program", "Row", "SessionExpired", "StillRunning", "Table", "TooLarge", "Unauthorized",
+    "Unavailable", "WrongCluster",
 ]  # fmt: skip

@@ -8,7 +8,7 @@ from . import status, tables
 from .directory import Directory
 from .errors import Unavailable
 from .launches import Launcher, LaunchLike, Limits
-from .leases import hold_lease
+from .leases import HeldLease
 from .nodes import Nodes, Request
 from .outcome import Outcome, parse_outcome
 from .program import ProgramLike, Upload, as_program
@@ -73,8 +73,9 @@ class Client:
         What it raises ends the call.
         """
         check_name("a batch's name", batch)
-        with hold_lease(self._nodes, batch):
+        with HeldLease(self._nodes, batch) as lease:
             upload = Upload(self._nodes, as_program(program))
+            lease.wait_until_written()
             return Launcher(self._nodes, upload, batch, limits, on_acknowledged).run(launches)
 
     def results(
@@ -84,7 +85,8 @@ class Client:
 
         It goes on until nobody is still launching into the batch and every launch has ended, or
         without `wait` gives only those that have. A launcher that has died holds it up for at most
-        10 s. Raises `NoSuchBatch`, or `TimeoutError` if `timeout` seconds pass first.
+        10 s, and it then ends by raising `LeaseExpired`. It also raises `NoSuchBatch`, or
+        `TimeoutError` if `timeout` seconds pass first.
         """
         return Reader(self._nodes, batch, wait, deadline_after(timeout)).read()
 

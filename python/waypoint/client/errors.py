@@ -94,6 +94,12 @@ class StillRunning(Problem):
     code = "still_running"
 
 
+class LeaseExpired(Problem):
+    """A launcher fell silent, so a reader of results may lack some outcomes."""
+
+    code = "lease_expired"
+
+
 class SessionExpired(Problem):
     """Whether the write applied cannot be known."""
 

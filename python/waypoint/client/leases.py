@@ -3,19 +3,22 @@
 A launcher writes its lease before it reads any input, again every second, and once more when it
 ends. A reader polls the batch's leases, and gives one up when its number has stopped rising. The
 reader keeps that time itself, and leaves out outages, during which no launcher could renew.
+
+A silent launcher may be dead or only paused, so a reader that has given it up fails. That lasts
+until the lease is overtaken, by a launcher that finishes or by a cancellation of the batch. A reader
+then closes the lease for good, and the launcher fails instead if it ever goes on.
 """
 
 import itertools
+import queue
 import random
 import secrets
 import threading
 import time
-from collections.abc import Iterator
-from contextlib import contextmanager
-from typing import NamedTuple
+from typing import NamedTuple, Self
 
 from .directory import Node
-from .errors import Problem, is_transient
+from .errors import LeaseExpired, Problem, Silent, is_transient
 from .nodes import Nodes, Request
 from .route import Abandoned, Route
 from .values import batch_path, dump
@@ -25,8 +28,8 @@ RENEW_SECONDS = 1.0
 # to `RENEW_SECONDS`.
 FIRST_HEDGE_SECONDS = 0.05
 TIMEOUT_SECONDS = 2.0
-# A lease that cannot be ended in this time is left to expire.
-END_SECONDS_MAX = 2.0
+# A lease that cannot be abandoned in this time is left to expire.
+ABANDON_SECONDS_MAX = 2.0
 
 POLL_SECONDS = 0.1
 # A launcher that has died is waited for this long. The promise is 10 s.
@@ -41,7 +44,9 @@ GRACE_AFTER_OUTAGE_SECONDS = 2.0
 GRACE_FOR_NEW_BATCH_SECONDS = 5.0
 
 # Of two writes with the same number, the one whose state comes later here stands.
-STATES = ("sending", "abandoned", "finished")
+STATES = ("sending", "expired", "overtaken", "abandoned", "finished")
+# The number of a lease that has been closed, which no renewal can pass.
+RENEWAL_MAX = 2**64 - 1
 
 
 class Lease(NamedTuple):
@@ -52,58 +57,119 @@ class Lease(NamedTuple):
     def rank(self) -> tuple[int, int]:
         return self.renewal, STATES.index(self.state)
 
+    def is_open(self) -> bool:
+        return self.state in ("sending", "overtaken")
 
-@contextmanager
-def hold_lease(nodes: Nodes, batch: str) -> Iterator[None]:
-    """Keeps readers waiting until the block ends. Only other threads renew, so no launch waits."""
-    id, renewals, ended = secrets.token_hex(8), itertools.count(), threading.Event()
+    def given_up(self) -> "Lease":
+        if self.state == "overtaken":
+            return Lease(self.id, RENEWAL_MAX, "abandoned")
+        # If the launcher lives, its next renewal undoes this.
+        return Lease(self.id, self.renewal, "expired")
 
-    def write(state: str, deadline: float | None = None) -> None:
-        """Tries until a write settles. A renewal also stops trying when the lease is ended."""
+    def write_request(self, batch: str) -> Request:
+        return Request("POST", batch_path(batch, "leases"), dump(self._asdict()))
+
+
+class HeldLease:
+    """Keeps readers waiting until its block ends. Another thread renews it."""
+
+    def __init__(self, nodes: Nodes, batch: str) -> None:
+        self._nodes = nodes
+        self._batch = batch
+        self._id = secrets.token_hex(8)
+        self._renewals = itertools.count()
+        self._ended = threading.Event()
+        self._is_written = False
+        # When the last write that succeeded began, and whether two have been so far apart that a
+        # reader may have given the lease up.
+        self._written_at = time.monotonic()
+        self._has_lapsed = False
+
+    def __enter__(self) -> Self:
+        threading.Thread(target=self._renew, daemon=True).start()
+        return self
+
+    def __exit__(self, failure: object, *details: object) -> None:
+        self._ended.set()
+        if failure is not None:
+            self._hedge("abandoned", time.monotonic() + ABANDON_SECONDS_MAX)
+            return
+        self._write("finished")
+        leases = _read(Route(self._nodes), self._batch) if self._has_lapsed else []
+        if any(lease.id == self._id and lease.state == "abandoned" for lease in leases):
+            raise LeaseExpired(
+                "every launch is recorded, but this launcher was silent for so long that its lease "
+                "was closed, and a reader of results may have ended early",
+                "read the results again",
+            )
+
+    def wait_until_written(self) -> None:
+        """Returns once every reader that starts from now on will see the lease."""
+        if not self._is_written:
+            self._write("sending")
+
+    def _renew(self) -> None:
+        self._hedge("sending")
+        while not self._ended.wait(RENEW_SECONDS):
+            self._hedge("sending")
+
+    def _write(self, state: str) -> None:
+        """Like any other call, it waits out failures and raises what no retry would mend."""
+        started = time.monotonic()
+        Route(self._nodes).call(self._next_request(state))
+        self._note_written(started)
+
+    def _hedge(self, state: str, deadline: float | None = None) -> None:
+        """Asks ever more nodes until a write settles. A renewal stops when the lease is ended."""
+        nodes = self._nodes
         candidates = random.sample(nodes.map_cache.nodes, len(nodes.map_cache.nodes))
         candidates.sort(key=nodes.seems_alive, reverse=True)
-        settled, interval = threading.Event(), FIRST_HEDGE_SECONDS
-        for node in itertools.cycle(candidates):
-            # Each try has a new number, so that readers see progress even if no answer gets back.
-            lease = Lease(id, next(renewals), state)
-            if ended.is_set() if deadline is None else time.monotonic() > deadline:
+        answers: queue.SimpleQueue[Problem | None] = queue.SimpleQueue()
+        interval = FIRST_HEDGE_SECONDS
+        for tried, node in enumerate(itertools.cycle(candidates), 1):
+            if self._ended.is_set() if deadline is None else time.monotonic() > deadline:
                 return
-            _write_in_background(nodes, node, batch, lease, settled)
-            if settled.wait(interval):
-                return
-            interval = min(2 * interval, RENEW_SECONDS)
+            arguments = node, self._next_request(state), answers
+            threading.Thread(target=self._try_at, args=arguments, daemon=True).start()
+            due = time.monotonic() + interval
+            try:
+                while problem := answers.get(timeout=max(0, due - time.monotonic())):
+                    # The launches will report an error such as a wrong token.
+                    if not is_transient(problem):
+                        return
+                    # A dead node must cost no interval, until all have been tried.
+                    if isinstance(problem, Silent) and tried < len(candidates):
+                        break
+                else:
+                    return
+            except queue.Empty:
+                interval = min(2 * interval, RENEW_SECONDS)
 
-    def renew() -> None:
-        write("sending")
-        while not ended.wait(RENEW_SECONDS):
-            write("sending")
-
-    threading.Thread(target=renew, daemon=True).start()
-    state = "abandoned"
-    try:
-        yield
-        state = "finished"
-    finally:
-        ended.set()
-        write(state, time.monotonic() + END_SECONDS_MAX)
-
-
-def _write_in_background(
-    nodes: Nodes, node: Node, batch: str, lease: Lease, settled: threading.Event
-) -> None:
-    """Sets `settled` if the write succeeds, or is refused for good, which launches will report."""
-
-    def write() -> None:
-        request = Request("POST", batch_path(batch, "leases"), dump(lease._asdict()))
+    def _try_at(
+        self, node: Node, request: Request, answers: "queue.SimpleQueue[Problem | None]"
+    ) -> None:
+        started = time.monotonic()
         try:
-            with nodes.send(node, request, TIMEOUT_SECONDS) as response:
+            with self._nodes.send(node, request, TIMEOUT_SECONDS) as response:
                 response.whole()
         except Problem as problem:
-            if is_transient(problem):
-                return
-        settled.set()
+            return answers.put(problem)
+        self._note_written(started)
+        answers.put(None)
 
-    threading.Thread(target=write, daemon=True).start()
+    def _next_request(self, state: str) -> Request:
+        # Each try has a new number, so that readers see progress even if no answer gets back.
+        return Lease(self._id, next(self._renewals), state).write_request(self._batch)
+
+    def _note_written(self, started: float) -> None:
+        if time.monotonic() - self._written_at >= LEASE_SECONDS / 2:
+            self._has_lapsed = True
+        self._written_at, self._is_written = started, True
+
+
+def _read(route: Route, batch: str) -> list[Lease]:
+    leases = route.call(Request("GET", batch_path(batch, "leases")))["leases"]
+    return [Lease(each["id"], each["renewal"], each["state"]) for each in leases]
 
 
 class LeaseWatch:
@@ -117,7 +183,7 @@ class LeaseWatch:
         self._closed = threading.Event()
         self._route = Route(nodes, abandoned=self._closed, deadline=deadline)
         self._batch = batch
-        # By id: the newest copy of each lease, and the value of `_watched` when it was first seen.
+        # By id: the newest copy of each lease, and the value of `_watched` when its number last rose.
         self._leases: dict[str, tuple[Lease, float]] = {}
         # The seconds since the first poll was answered, without outages.
         self._watched = 0.0
@@ -135,7 +201,7 @@ class LeaseWatch:
         def wait() -> None:
             try:
                 self.poll()
-                while any(lease.state == "sending" for lease, _ in self._leases.values()):
+                while any(lease.is_open() for lease, _ in self._leases.values()):
                     self._pause_and_poll()
                 self._has_news = False
             except BaseException as failure:
@@ -166,25 +232,36 @@ class LeaseWatch:
         """A batch can exist without a launch: its launcher's input may be slow, or empty."""
         return any(lease.state != "abandoned" for lease, _ in self._leases.values())
 
+    def check_none_expired(self) -> None:
+        """Raises if a launcher that may have had more to send has been given up."""
+        if any(lease.state == "expired" for lease, _ in self._leases.values()):
+            raise LeaseExpired(
+                f"outcomes may be missing, because a launcher of `{self._batch}` stopped renewing "
+                "its lease before it had sent everything",
+                "let that launch finish or repeat it, or cancel the batch, and then read the "
+                "results again",
+            )
+
     def poll(self) -> None:
         asked_at = time.monotonic()
-        polled = self._route.call(Request("GET", batch_path(self._batch, "leases")))["leases"]
+        polled = _read(self._route, self._batch)
         earlier, self._polled_at = self._polled_at, time.monotonic()
         if earlier is not None:
             self._watched += min(self._polled_at - earlier, POLL_SECONDS_MAX)
         elif self._polled_at - asked_at > POLL_SECONDS_MAX:
             self._grace = GRACE_AFTER_OUTAGE_SECONDS
-        for lease in (Lease(each["id"], each["renewal"], each["state"]) for each in polled):
-            if lease.id not in self._leases or self._leases[lease.id][0].rank() < lease.rank():
+        for lease in polled:
+            known, seen_at = self._leases.get(lease.id, (None, 0.0))
+            if known is None or known.rank() < lease.rank():
+                is_renewed = known is None or known.renewal < lease.renewal
                 self._has_news = True
-                self._leases[lease.id] = lease, self._watched
+                self._leases[lease.id] = lease, self._watched if is_renewed else seen_at
         for lease, seen_at in list(self._leases.values()):
-            if lease.state == "sending" and self._watched - seen_at >= LEASE_SECONDS:
-                # Later readers need not wait. If the launcher lives, its next renewal undoes this.
-                lease = lease._replace(state="abandoned")
-                self._leases[lease.id] = lease, seen_at
-                nodes, node = self._route.nodes, self._route.pick()
-                _write_in_background(nodes, node, self._batch, lease, threading.Event())
+            if lease.is_open() and self._watched - seen_at >= LEASE_SECONDS:
+                # Later readers need not wait, and the launcher can learn what has happened.
+                self._route.call(lease.given_up().write_request(self._batch))
+                self._has_news = True
+                self._leases[lease.id] = lease.given_up(), seen_at
 
     def _pause_and_poll(self) -> None:
         if self._closed.wait(POLL_SECONDS):

@@ -59,6 +59,8 @@ class Reader:
                 if not self._exists():
                     watch.poll()
         self._report_losses()
+        if self._wait:
+            self._watch.check_none_expired()
         if not self._exists():
             message = f"there is no batch `{self._batch}`"
             raise NoSuchBatch(message, "`waypoint batches` lists the batches")

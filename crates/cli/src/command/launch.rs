@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use futures_util::TryStreamExt;
-use waypoint_client::{Client, api};
+use waypoint_client::{Client, HeldLease, api};
 
 use crate::budget::BudgetOptions;
 use crate::connection::ClusterOption;
@@ -36,13 +36,15 @@ impl Launch {
         named.with_client(async |client| {
             // The lease comes first, because a program's top level can take long to run.
             let lease = client.take_lease(&self.batch);
-            let sent = self.build_and_send(&client).await;
-            lease.end(sent.is_ok()).await;
-            sent
+            if let Err(error) = self.build_and_send(&client, &lease).await {
+                lease.abandon().await;
+                return Err(error);
+            }
+            Ok(lease.finish().await?)
         })
     }
 
-    async fn build_and_send(&self, client: &Client) -> Result<(), Error> {
+    async fn build_and_send(&self, client: &Client, lease: &HeldLease) -> Result<(), Error> {
         let built = program::build(
             &self.imports.sources(&self.file)?,
             self.budget.top_level_budget(),
@@ -55,6 +57,7 @@ impl Launch {
             return Err(program::lacks_main(&self.file));
         }
         let program = client.put_program(&built.modules).await?;
+        lease.until_written().await;
         let (input, launches) = Input::read(api::Launch::parse);
         let durable = client.launch(&program, &self.batch, self.budget.limits(), launches);
         let lines = durable.map_ok(|launch| Acknowledgement { id: launch.id });

@@ -1,7 +1,9 @@
 //! `waypoint run`: builds a program, and follows one launch of it from start to end.
 //!
 //! The launch has a batch to itself, under a random name. On a named cluster the batch is forgotten
-//! afterwards, and cancelled first if the run was cut short. A throwaway cluster simply goes.
+//! only if no agent failed and everything has been printed. Otherwise the batch holds something that the
+//! user has not seen, so it is kept and named, and cancelled if the run was cut short. A throwaway
+//! cluster simply goes.
 
 use std::cell::Cell;
 use std::path::{Path, PathBuf};
@@ -104,11 +106,10 @@ impl Run {
             printer,
         };
         let shape = Shape { nodes: self.nodes, places: self.places, capacity: None };
-        let outcome = match named.directory() {
-            Some(directory) => connection::block_on(job.run_on_named(directory, named.token()?))?,
-            None => connection::block_on(job.run_on_throwaway(shape))?,
-        };
-        conclude(&outcome, &job.printer)
+        match named.directory() {
+            Some(directory) => connection::block_on(job.run_on_named(directory, named.token()?)),
+            None => conclude(&connection::block_on(job.run_on_throwaway(shape))?, &job.printer),
+        }
     }
 
     /// A script that prints is complete without a `main`. One that does nothing was meant to have one.
@@ -136,26 +137,33 @@ impl Job {
         }
     }
 
-    async fn run_on_named(&self, directory: &Path, token: Option<Token>) -> Result<Outcome, Error> {
+    async fn run_on_named(&self, directory: &Path, token: Option<Token>) -> Result<(), Error> {
         let mut interrupts = Interrupts::catch()?;
         let client = connection::connect_as(directory, token).await?;
         let outcome = tokio::select! {
             outcome = self.launch_and_follow(&client) => outcome,
             error = interrupts.next() => Err(error),
         };
-        let is_running = matches!(outcome, Err(Error::Interrupted(_) | Error::Output(_)));
-        if outcome.is_ok() || is_running {
-            let is_tidy = tokio::select! {
-                tidied = self.tidy(&client, is_running) => tidied.is_ok(),
-                () = tokio::time::sleep(TIDY_TIMEOUT) => false,
-                _ = interrupts.next() => false,
-            };
-            if !is_tidy {
-                let verb = if is_running { "cancel" } else { "forget" };
-                output::note(&format!("its batch remains: `waypoint {verb} {}`", self.batch));
+        let batch = &self.batch;
+        let concluded = match outcome {
+            Ok(outcome) => conclude(&outcome, &self.printer),
+            Err(error @ (Error::Interrupted(_) | Error::Output(_))) => {
+                if !try_briefly(self.cancel(&client), &mut interrupts).await {
+                    output::note(&format!("it may still be running: `waypoint cancel {batch}`"));
+                }
+                Err(error)
             }
+            Err(error) => return Err(error),
+        };
+        if concluded.is_err() {
+            output::note(&format!(
+                "its batch is kept: `waypoint inspect {batch} {LAUNCH_ID} --full` shows all of it, \
+                 and `waypoint forget {batch}` frees it"
+            ));
+        } else if !try_briefly(client.forget(batch), &mut interrupts).await {
+            output::note(&format!("its batch remains: `waypoint forget {batch}`"));
         }
-        outcome
+        concluded
     }
 
     async fn launch_and_follow(&self, client: &Client) -> Result<Outcome, Error> {
@@ -226,14 +234,23 @@ impl Job {
         self.printer.print(&progress.output[shown_bytes..])
     }
 
-    async fn tidy(&self, client: &Client, is_running: bool) -> waypoint_client::Result<()> {
-        if is_running {
-            // The launch may still be on its way, and only a batch that exists can be cancelled.
-            client.take_lease(&self.batch).end(true).await;
-            client.cancel(&self.batch, None).await?;
-            client.results(&self.batch, true).try_collect::<Vec<_>>().await?;
-        }
-        client.forget(&self.batch).await
+    async fn cancel(&self, client: &Client) -> waypoint_client::Result<()> {
+        // The launch may still be on its way, and only a batch that exists can be cancelled.
+        client.take_lease(&self.batch).finish().await?;
+        client.cancel(&self.batch, None).await?;
+        client.results(&self.batch, true).try_collect::<Vec<_>>().await.map(drop)
+    }
+}
+
+/// Returns whether the work succeeded in the time that tidying up may take.
+async fn try_briefly(
+    work: impl Future<Output = waypoint_client::Result<()>>,
+    interrupts: &mut Interrupts,
+) -> bool {
+    tokio::select! {
+        done = work => done.is_ok(),
+        () = tokio::time::sleep(TIDY_TIMEOUT) => false,
+        _ = interrupts.next() => false,
     }
 }
 

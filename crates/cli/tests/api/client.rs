@@ -116,6 +116,27 @@ async fn a_refusal_to_forget_frees_nothing() {
     assert_eq!(refusal.code(), Some(Code::Forgotten));
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_forget_that_races_with_a_launch_and_is_refused_has_freed_nothing() {
+    let (_cluster, client) = start(3, 8).await;
+    let program = upload(&client, "import waypoint\ndef main(n):\n    waypoint.sleep(n)\n").await;
+    for round in 0..40 {
+        let batch = format!("b{round}");
+        let send = |line| client.launch(&program, &batch, Limits::default(), stream::iter([line]));
+        send(Launch { place: "depot-1".to_owned(), ..launch("early", 0) }).count().await;
+        assert_eq!(client.results(&batch, true).take(1).count().await, 1);
+        let racing = async {
+            tokio::time::sleep(Duration::from_micros(500 * round)).await;
+            send(launch("late", 3600)).try_collect::<Vec<_>>().await
+        };
+        let (forgot, launched) = tokio::join!(client.forget(&batch), racing);
+        assert_ne!(forgot.is_ok(), launched.is_ok(), "{forgot:?} and {launched:?}");
+        if forgot.is_err() {
+            assert!(client.results(&batch, false).try_next().await.unwrap().is_some());
+        }
+    }
+}
+
 #[tokio::test]
 async fn writes_apply_once_while_their_node_freezes_and_dies() {
     const WRITERS: u64 = 8;

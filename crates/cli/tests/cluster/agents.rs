@@ -46,3 +46,31 @@ fn output_comes_while_the_agent_runs_and_ctrl_c_cancels_it() {
     running.finish().fails(130, "interrupted");
     wait_until("the agent has gone", || cluster.status()["places"][0]["agents"] == 0);
 }
+
+#[test]
+fn run_forgets_its_batch_only_when_all_of_it_has_been_shown() {
+    let cluster = Cluster::start(1, 2);
+    let kept = || {
+        let listing = cluster.run(&["batches", "--json"], "").succeeds().lines().remove(0);
+        let batches = listing["batches"].as_array().unwrap();
+        Vec::from_iter(batches.iter().map(|batch| batch["name"].as_str().unwrap().to_owned()))
+    };
+    cluster.write("job.py", "def main(n):\n    found = 'x' * 1000 + 'end'\n    return 6 // n");
+
+    let mut unprintable = cluster.command(&["run", "job.py", "2"]);
+    let full = std::fs::File::options().write(true).open("/dev/full").unwrap();
+    assert_eq!(unprintable.stdout(full).output().unwrap().status.code(), Some(1));
+    let [batch] = &kept()[..] else { panic!("the result is gone") };
+    assert_eq!(cluster.results(batch), [3]);
+    cluster.run(&["forget", batch], "").succeeds();
+
+    let failed = cluster.run(&["run", "job.py", "0"], "").fails(1, "ZeroDivisionError");
+    let [batch] = &kept()[..] else { panic!("the state is gone") };
+    assert!(failed.stderr.contains(batch));
+    let whole = cluster.run(&["inspect", batch, "main", "--full", "--json"], "").succeeds();
+    assert!(whole.stdout.contains("xend"));
+    cluster.run(&["forget", batch], "").succeeds();
+
+    let done = cluster.run(&["run", "job.py", "2"], "").succeeds();
+    assert!(kept().is_empty() || done.stderr.contains("its batch remains"));
+}

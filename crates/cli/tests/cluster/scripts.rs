@@ -106,5 +106,57 @@ fn results_waits_for_a_launcher_that_has_sent_nothing_and_not_for_one_that_has_d
     cluster.run(&["forget", "b"], "").fails(1, "still sending");
     launcher.send("only");
     launcher.running.signal("KILL");
-    assert_eq!(results.finish().succeeds().lines().len(), 1);
+    assert_eq!(results.finish().fails(1, "lease").lines().len(), 1);
+    cluster.run(&["results", "b", "--wait"], "").fails(1, "lease");
+    cluster.launch(ECHO, "b", &launches(1, "depot-0"));
+    assert_eq!(cluster.results("b"), [0, 0]);
+}
+
+#[test]
+fn a_paused_launcher_and_a_reader_that_lacks_its_launches_never_both_succeed() {
+    let cluster = Cluster::start(1, 2);
+    cluster.write("job.py", ECHO);
+    let mut launchers = ["alone", "overtaken"].map(|batch| Launcher::start(&cluster, batch));
+    for launcher in &mut launchers {
+        launcher.send("early");
+        launcher.running.signal("STOP");
+    }
+    let results = wait_for_results(&cluster, "alone");
+    wait_until("a later launcher has overtaken the other", || {
+        cluster.launch(ECHO, "overtaken", "");
+        wait_for_results(&cluster, "overtaken").finish().status == Some(0)
+    });
+    assert_eq!(results.finish().fails(1, "lease").lines().len(), 1);
+    for launcher in &mut launchers {
+        launcher.running.signal("CONT");
+        launcher.send("late");
+    }
+    let [alone, overtaken] = launchers;
+    alone.finish();
+    drop(overtaken.stdin);
+    overtaken.running.finish().fails(1, "lease");
+    assert_eq!([cluster.results("alone"), cluster.results("overtaken")], [[0, 0], [0, 0]]);
+}
+
+#[test]
+fn a_reader_that_starts_after_an_acknowledgement_waits_although_many_nodes_are_dead() {
+    let mut cluster = Cluster::stopped(24, 1);
+    let map = std::fs::read_to_string(cluster.directory().join("cluster.json")).unwrap();
+    let map: serde_json::Value = serde_json::from_str(&map).unwrap();
+    let replicas = map["map"]["places"][0]["replicas"].as_array().unwrap();
+    let keepers = map["map"]["keepers"].as_array().unwrap();
+    let is_needed = |node: &usize| replicas.iter().chain(keepers).any(|needed| needed == node);
+    cluster.start_nodes((0..24).filter(is_needed));
+    cluster.wait_until_serving();
+    cluster.write("job.py", ECHO);
+    for batch in ["a", "b", "c"] {
+        let mut launcher = Launcher::start(&cluster, batch);
+        launcher.send("first");
+        let results = wait_for_results(&cluster, batch);
+        wait_until("it has printed the first", || !results.stdout().is_empty());
+        std::thread::sleep(Duration::from_millis(500));
+        launcher.send("second");
+        launcher.finish();
+        assert_eq!(results.finish().succeeds().lines().len(), 2);
+    }
 }

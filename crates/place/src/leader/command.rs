@@ -135,9 +135,7 @@ impl Leader {
                 return Ok(Reply::Done);
             }
             Command::WriteLease { batch, lease } => Change::WriteLease { batch, lease },
-            Command::ListLeases(batch) => {
-                return Ok(Reply::Leases(state.leases.of(&batch).cloned().collect()));
-            }
+            Command::ListLeases(batch) => return Ok(Reply::Leases(state.leases_of(&batch))),
             Command::KnowsBatch(batch) => return Ok(Reply::KnowsBatch(state.knows_batch(&batch))),
             Command::OpenSession => {
                 own(state, at)?;
@@ -177,6 +175,11 @@ impl Leader {
                 return Ok(Reply::Done);
             }
             Command::CancelBatch(batch) => Change::CancelBatch(batch),
+            Command::HoldLaunches { batch, holder, time } => {
+                let now = self.clock.now();
+                let until = now.after_seconds(time.as_secs_f64());
+                Change::HoldLaunches { batch, holder, now, until }
+            }
             Command::Forget(batch) => match state.running_in(&batch) {
                 0 => Change::Forget(batch),
                 running => return Err(Rejection::StillRunning(running)),

@@ -117,9 +117,13 @@ impl Leader {
         let is_queue_full = has_its_share
             || state.queue.len() >= WAITING_LAUNCHES_MAX
             || state.queue.size_bytes() >= WAITING_BYTES_MAX;
+        let is_held = key.is_some_and(|key| {
+            let holds = (key.batch.clone(), 0)..=(key.batch.clone(), u64::MAX);
+            state.launch_holds.range(holds).any(|(_, until)| *until > self.clock.now())
+        });
         if key.is_some_and(|key| state.forgotten.contains(&key.batch)) {
             Verdict::Refused(RefusalReason::Retired)
-        } else if context.is_short_of_room || (is_queue_full && at == state.id) {
+        } else if is_held || context.is_short_of_room || (is_queue_full && at == state.id) {
             Verdict::Refused(RefusalReason::Full)
         } else {
             Verdict::Accepted

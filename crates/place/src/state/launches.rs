@@ -170,6 +170,7 @@ impl State {
         self.cancellations.forget(&batch);
         self.loss_recovery.forget(&batch);
         self.leases.forget(&batch);
+        self.launch_holds.retain(|(held, _), _| *held != batch);
         self.forgotten.insert(batch);
         if self.loss_recovery.has_losses() {
             self.wake_cancelled(events);

@@ -30,6 +30,11 @@ impl Leases {
         if self.all.get(&key).is_some_and(|(stored, _)| *stored >= lease) {
             return;
         }
+        if lease.state == LeaseState::Finished {
+            let from_first = self.all.range_mut((batch.clone(), Name::default())..);
+            let of_batch = from_first.take_while(|((name, _), _)| *name == batch);
+            of_batch.for_each(|(_, (other, _))| other.overtake());
+        }
         self.writes += 1;
         if self.all.insert(key, (lease, self.writes)).is_none() {
             self.keep_to_limit(owner_of(&batch));
@@ -61,6 +66,15 @@ fn owner_of(batch: &str) -> Option<&str> {
 }
 
 impl State {
+    /// A cancelled batch needs no more launches, so its cancellation overtakes every launcher.
+    pub(crate) fn leases_of(&self, batch: &Name) -> Vec<Lease> {
+        let mut leases: Vec<Lease> = self.leases.of(batch).cloned().collect();
+        if self.cancellations.cancelled_batches.contains(batch) {
+            leases.iter_mut().for_each(Lease::overtake);
+        }
+        leases
+    }
+
     /// Whether anything here shows that the batch exists, or did until it was forgotten.
     pub(crate) fn knows_batch(&self, batch: &Name) -> bool {
         self.forgotten.contains(batch)

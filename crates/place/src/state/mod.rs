@@ -66,6 +66,9 @@ pub struct State {
     /// The place has found that it lost committed data, and has stopped serving.
     pub(crate) is_halted: bool,
     pub(crate) forgotten: imbl::OrdSet<Name>,
+    /// By batch and holder: until when no new launch is accepted, because the batch may be about to be
+    /// forgotten.
+    pub(crate) launch_holds: BTreeMap<(Name, u64), Timestamp>,
     /// The added places below this number have been sent the names of closed batches from here.
     pub(crate) places_told: PlaceId,
     pub(crate) sessions: Sessions,
@@ -129,6 +132,7 @@ impl State {
             loss_recovery: LossRecovery::default(),
             is_halted: false,
             forgotten: imbl::OrdSet::new(),
+            launch_holds: BTreeMap::new(),
             places_told: PlaceId(0),
             sessions: Sessions::default(),
             leases: Leases::default(),
@@ -252,6 +256,10 @@ impl State {
             Change::Start => self.queue.remove_oldest(),
             Change::Cancel { home, launch } => self.cancel(home, &launch, events),
             Change::CancelBatch(batch) => self.cancel_batch(batch, events),
+            Change::HoldLaunches { batch, holder, now, until } => {
+                self.launch_holds.insert((batch, holder), until);
+                self.launch_holds.retain(|_, until| *until > now);
+            }
             Change::Forget(batch) => self.forget(batch, events),
             Change::TellAddedPlaces(places) => self.tell_added_places(&places, events),
             Change::Announce(places) => self.announce(&places, events),

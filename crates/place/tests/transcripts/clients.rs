@@ -1,10 +1,12 @@
 //! Outside clients and their sessions.
 
+use std::time::Duration;
+
 use serde_json::json;
 use waypoint_machine::{Answer, TableOperation};
 use waypoint_place::{Command, Lease, LeaseState, Limits, Once, Rejection, Reply, SessionId};
 
-use crate::world::{A, World, result};
+use crate::world::{A, HOME, World, result, the_launch};
 
 fn open_session(world: &mut World) -> SessionId {
     let Reply::Session(session) = world.ask(A, Command::OpenSession) else { panic!() };
@@ -182,4 +184,22 @@ fn an_owners_flood_of_leases_displaces_only_its_own() {
         };
         assert_eq!(leases.len(), count, "{batch}");
     }
+}
+
+#[test]
+fn a_held_batch_takes_no_launch_until_the_hold_ends() {
+    let mut world = World::new();
+    let hold = |holder, seconds| Command::HoldLaunches {
+        batch: the_launch().batch,
+        holder,
+        time: Duration::from_secs(seconds),
+    };
+    let launch = world.new_launch(Limits::default(), "def main(): pass", "[]");
+    world.ask(HOME, hold(1, 1000));
+    world.ask(HOME, hold(2, 10));
+    world.ask(HOME, hold(1, 0));
+    world.fail_over(HOME);
+    assert_eq!(world.submit(launch.clone()), Reply::Rejected(Rejection::HomeBusy(HOME)));
+    world.pass(11.0);
+    assert_eq!(world.submit(launch), Reply::Done);
 }

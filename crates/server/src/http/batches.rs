@@ -4,7 +4,10 @@
 //! Every place then stores the batch's name permanently, so both handlers first check that the
 //! batch exists.
 
+use std::time::Duration;
+
 use axum::extract::Path;
+use tokio::time::timeout;
 use waypoint_api::{Code, Problem};
 use waypoint_place::{Command, Name, Reply};
 
@@ -13,6 +16,11 @@ use super::gateway::{Call, unexpected};
 use super::guard::Answered;
 use super::leases::BatchLeases;
 use super::results::count_command;
+
+/// A hold on a batch's launches lasts for the three rounds of commands that forget the batch, each of
+/// which has the call's timeout, and for a margin.
+const HOLD_TIMEOUTS: u32 = 3;
+const HOLD_MARGIN: Duration = Duration::from_secs(5);
 
 /// Cancel a batch, at every place.
 #[utoipa::path(post, path = "/v1/batches/{batch}/cancel", operation_id = "cancel_batch",
@@ -35,27 +43,54 @@ pub async fn forget(call: Call, Path(batch): Path<String>) -> Answered {
         return Err(Problem::new(Code::StillRunning, message).into());
     }
     // A place with running launches would refuse to forget the batch, but by then the other places
-    // would have freed their outcomes. So all places are checked first.
-    let running = count_running(&call, &batch).await?;
-    if running > 0 {
-        let message = format!("the batch `{batch}` is still running ({running} of its launches)");
-        return Err(Problem::new(Code::StillRunning, message).into());
+    // would have freed their outcomes. So all places are checked first. The first check disturbs
+    // no launcher. The second is made while no place takes launches, so its answer stays true.
+    check_ended(&call, &batch).await?;
+    let holder = fastrand::u64(..);
+    let hold = |time| Command::HoldLaunches { batch: batch.clone(), holder, time };
+    let checking = async {
+        call.tell_everywhere(hold(HOLD_TIMEOUTS * call.timeout + HOLD_MARGIN)).await?;
+        check_ended(&call, &batch).await
+    };
+    let is_late = |_| Err(Problem::new(Code::Unavailable, "not every place answered in time"));
+    if let Err(problem) = timeout(2 * call.timeout, checking).await.unwrap_or_else(is_late) {
+        // A hold that cannot be ended now ends by itself.
+        let release = hold(Duration::ZERO);
+        tokio::spawn(async move { call.tell_everywhere(release).await });
+        return Err(problem.into());
     }
-    call.tell_everywhere(Command::Forget(batch)).await?;
+    call.tell_everywhere(Command::Forget(batch)).await.map_err(|problem| match problem.code {
+        Code::StillRunning => half_forgotten(),
+        _ => problem,
+    })?;
     Ok(done())
 }
 
-async fn count_running(call: &Call, batch: &Name) -> Result<u64, Problem> {
+async fn check_ended(call: &Call, batch: &Name) -> Result<(), Problem> {
     let (mut asked, mut replies) = (0, Vec::new());
     while let Some(homes) = call.homes_not_asked(&mut asked) {
         replies.extend(call.ask_each(homes.collect(), count_command(batch)).await?);
     }
-    let running = replies.into_iter().map(|reply| match reply {
-        Ok(Reply::Results(results)) => Ok(results.running),
-        Ok(_) => Err(unexpected()),
-        // An earlier attempt to forget the batch already reached this home.
-        Err(problem) if problem.code == Code::Forgotten => Ok(0),
-        Err(problem) => Err(problem),
-    });
-    running.sum()
+    let (mut running, mut has_begun) = (0, false);
+    for reply in replies {
+        match reply {
+            Ok(Reply::Results(results)) => running += results.running,
+            Ok(_) => return Err(unexpected()),
+            // An earlier attempt to forget the batch already reached this home.
+            Err(problem) if problem.code == Code::Forgotten => has_begun = true,
+            Err(problem) => return Err(problem),
+        }
+    }
+    let message = format!("the batch `{batch}` is still running ({running} of its launches)");
+    match running {
+        0 => Ok(()),
+        _ if has_begun => Err(half_forgotten()),
+        _ => Err(Problem::new(Code::StillRunning, message)),
+    }
+}
+
+/// Once some outcomes have been freed it is too late to refuse, so the client is told to try again.
+fn half_forgotten() -> Problem {
+    let message = "the batch is partly forgotten, and a launch that came meanwhile has yet to end";
+    Problem::new(Code::Unavailable, message)
 }

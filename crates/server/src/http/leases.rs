@@ -56,7 +56,7 @@ impl BatchLeases {
     pub async fn is_any_renewed(&self) -> Result<bool, Problem> {
         let sending = async || {
             let mut leases = self.read().await?;
-            leases.retain(|lease| lease.state == api::LeaseState::Sending);
+            leases.retain(api::Lease::is_open);
             Ok::<_, Problem>(leases)
         };
         let (first, deadline) = (sending().await?, Instant::now() + RENEWAL_WAIT_MAX);
@@ -64,16 +64,26 @@ impl BatchLeases {
         while !latest.is_empty() && Instant::now() < deadline {
             sleep(POLL_INTERVAL).await;
             latest = sending().await?;
-            if latest.iter().any(|lease| !first.contains(lease)) {
+            if latest.iter().any(|lease| !first.iter().any(|old| is_same_write(old, lease))) {
                 return Ok(true);
             }
         }
         Ok(false)
     }
+}
+
+fn is_same_write(one: &api::Lease, other: &api::Lease) -> bool {
+    (&one.id, one.renewal) == (&other.id, other.renewal)
+}
+
+impl LeaseStore for BatchLeases {
+    type Error = Problem;
 
     async fn write(&self, api::Lease { id, renewal, state }: api::Lease) -> Result<(), Problem> {
         let state = match state {
             api::LeaseState::Sending => LeaseState::Sending,
+            api::LeaseState::Expired => LeaseState::Expired,
+            api::LeaseState::Overtaken => LeaseState::Overtaken,
             api::LeaseState::Abandoned => LeaseState::Abandoned,
             api::LeaseState::Finished => LeaseState::Finished,
         };
@@ -95,10 +105,6 @@ impl BatchLeases {
         }
         Err(failure)
     }
-}
-
-impl LeaseStore for BatchLeases {
-    type Error = Problem;
 
     async fn read(&self) -> Result<Vec<api::Lease>, Problem> {
         let places = lease_places(&self.call, &self.batch);
@@ -112,27 +118,26 @@ impl LeaseStore for BatchLeases {
         let newest: BTreeMap<_, _> = copies.into_iter().map(|it| (it.id.clone(), it)).collect();
         Ok(newest.into_values().map(publish).collect())
     }
-
-    fn write_in_background(&self, lease: api::Lease) {
-        let leases = self.clone();
-        tokio::spawn(async move { leases.write(lease).await });
-    }
 }
 
 fn publish(Lease { id, renewal, state }: Lease) -> api::Lease {
     let state = match state {
         LeaseState::Sending => api::LeaseState::Sending,
+        LeaseState::Expired => api::LeaseState::Expired,
+        LeaseState::Overtaken => api::LeaseState::Overtaken,
         LeaseState::Abandoned => api::LeaseState::Abandoned,
         LeaseState::Finished => api::LeaseState::Finished,
     };
     api::Lease { id: id.to_string(), renewal, state }
 }
 
+/// Neighbouring places share nodes, and so fail together. These are as far apart as they can be.
 fn lease_places(call: &Call, batch: &Name) -> Vec<PlaceId> {
     let directory = call.directory();
     let first = directory.registrar_of(&LaunchKey { batch: batch.clone(), id: Name::default() });
     let count = directory.registrars().len();
-    directory.registrars().cycle().skip(first.0 as usize).take(COPIES.min(count)).collect()
+    let from_first = directory.registrars().cycle().skip(first.0 as usize);
+    from_first.step_by((count / COPIES).max(1)).take(COPIES.min(count)).collect()
 }
 
 impl Call {
