@@ -54,7 +54,9 @@ fn oracle_trials() -> Vec<Trial> {
         let name = format!("oracle::random_programs::seed_{seed}");
         trials.push(Trial::test(name, move || compare_random_programs(seed, count)));
     }
-    for (name, script) in [("order_of_sets", "set_order.py"), ("decimals", "decimals.py")] {
+    for (name, script) in
+        [("order_of_sets", "set_order.py"), ("decimals", "decimals.py"), ("objects", "objects.py")]
+    {
         trials.push(Trial::test(format!("oracle::{name}"), move || {
             (first_seed..first_seed + count).try_for_each(|seed| compare_printed(script, seed))
         }));

@@ -92,12 +92,10 @@ impl Heap {
         Ok(None)
     }
 
-    /// The `__hash__` that a class has without storing one: that of a frozen dataclass, or `None` beside an `__eq__`.
+    /// The `__hash__` that a frozen dataclass has without storing one.
     fn implied_hash(&self, class: &Class) -> Result<Option<Value>> {
-        if self.lookup_str(&class.attributes, "__hash_fields__")?.is_some() {
-            return Ok(NativeId::named("object.by_fields.__hash__").map(Value::native));
-        }
-        Ok(self.lookup_str(&class.attributes, "__eq__")?.map(|_| Value::NONE))
+        let fields = self.lookup_str(&class.attributes, "__hash_fields__")?;
+        Ok(fields.and_then(|_| NativeId::named("object.by_fields.__hash__")).map(Value::native))
     }
 
     pub fn is_subclass(&self, class: Value, wanted: Value) -> Result<bool> {

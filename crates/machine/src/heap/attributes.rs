@@ -9,7 +9,7 @@
 
 use std::cell::{Cell, OnceCell};
 
-use super::{Heap, Id, Region};
+use super::{Heap, Id, Instance, Object, Region};
 use crate::error::Result;
 use crate::program::{ModuleId, Program, Serial};
 use crate::types::Type;
@@ -43,7 +43,22 @@ struct Entry {
     /// Unbound if the class has no such attribute.
     found: Value,
     access: Access,
+    storage: Storage,
 }
+
+/// Where an instance keeps its own attribute of some name.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Storage {
+    /// The class has no slots, so the instance's table is its `__dict__`.
+    Dict,
+    /// The name is that of a slot, and the table holds the slots.
+    Slot,
+    /// The class has other slots. The `__dict__`, if there is one yet, is in the table beside them.
+    BesideSlots,
+}
+
+/// The key of an instance's `__dict__` among its slots.
+const DICT: Value = Value::name("__dict__");
 
 /// What an instance can do with an attribute of some name by its own dict alone, at no cost in fuel.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -170,10 +185,61 @@ impl Heap {
     /// The same, unless the class defines `__getattribute__` or the lookup fails.
     #[inline(always)]
     pub fn inherited_directly(&self, class: Value, name: Value) -> Option<Option<Value>> {
-        let Some(id) = class.as_object() else { return Some(None) };
+        self.inherited_and_storage(class, name).map(|(found, _)| found)
+    }
+
+    #[inline(always)]
+    pub fn inherited_and_storage(
+        &self,
+        class: Value,
+        name: Value,
+    ) -> Option<(Option<Value>, Storage)> {
+        let Some(id) = class.as_object() else { return Some((None, Storage::Dict)) };
         let entry = self.class_cache.get(id, name).or_else(|| self.remember(id, name))?;
         (entry.access != Access::Intercepted)
-            .then(|| (!entry.found.is_unbound()).then_some(entry.found))
+            .then(|| ((!entry.found.is_unbound()).then_some(entry.found), entry.storage))
+    }
+
+    pub fn storage(&self, class: Value, name: Value) -> Result<Storage> {
+        let Some(id) = class.as_object() else { return Ok(Storage::Dict) };
+        match self.class_cache.get(id, name) {
+            Some(entry) => Ok(entry.storage),
+            None => self.find_storage(class, name, self.search_and_remember(id, name)?),
+        }
+    }
+
+    /// Whether an instance keeps this attribute in its own table, and no descriptor has a say in it.
+    pub fn is_plain_field(&self, class: Value, name: Value) -> Result<bool> {
+        Ok(match self.inherited_and_storage(class, name) {
+            Some((_, Storage::Slot) | (None, Storage::Dict)) => true,
+            Some((Some(found), Storage::Dict)) => {
+                !matches!(self.object(self.plain(found)?)?, Some(Object::Property { .. }))
+                    && self.special(found, "__set__")?.is_none()
+                    && self.special(found, "__delete__")?.is_none()
+            }
+            Some((_, Storage::BesideSlots)) | None => false,
+        })
+    }
+
+    /// Whether the class or one of its bases has a slot. `_make_class` has recorded that.
+    pub fn has_slots(&self, class: Value) -> Result<bool> {
+        Ok(self.inherited(class, const { Value::name("<implicit>") })? == Some(Value::TRUE))
+    }
+
+    /// An instance's `__dict__`. One that has slots has none until it is needed.
+    pub fn instance_dict(&self, instance: &Instance) -> Result<Option<Value>> {
+        match self.has_slots(instance.class)? {
+            true => Ok(self.lookup_bits(self.dict(instance.attributes)?, DICT)),
+            false => Ok(Some(instance.attributes)),
+        }
+    }
+
+    pub fn instance_dict_or_new(&mut self, instance: &Instance) -> Result<Value> {
+        if let Some(dict) = self.instance_dict(instance)? {
+            return Ok(dict);
+        }
+        let dict = self.new_dict()?;
+        self.insert(instance.attributes, DICT, dict).map(|_| dict)
     }
 
     /// Whether a class that the program defined surely has no such attribute.
@@ -206,7 +272,8 @@ impl Heap {
         let slot = *self.program.module(module).globals.get(name.as_short_str()?)?;
         let found = Value::int(slot.into());
         let epoch_and_class = self.class_cache.key(id);
-        self.class_cache.put(id, Entry { epoch_and_class, name, found, access: Access::Special });
+        let (access, storage) = (Access::Special, Storage::Dict);
+        self.class_cache.put(id, Entry { epoch_and_class, name, found, access, storage });
         Some(self.global(slot))
     }
 
@@ -216,28 +283,54 @@ impl Heap {
         self.class_cache.get(class, name)
     }
 
-    fn find_access(&self, class: Value, name: Value, found: Option<Value>) -> Result<Access> {
+    fn find_storage(&self, class: Value, name: Value, found: Option<Value>) -> Result<Storage> {
+        if self.search_bases(class, "<implicit>")? != Some(Value::TRUE) {
+            return Ok(Storage::Dict);
+        }
+        // The descriptor of a slot may also be put in a class under another name.
+        let slot_name = || {
+            let descriptor = self.instance(found?).ok()??;
+            self.lookup_str(self.dict(descriptor.attributes).ok()?, "<slot>").ok()?
+        };
+        let is_slot = slot_name().is_some_and(|own| self.str(&own).ok() == self.str(&name).ok());
+        Ok(if is_slot { Storage::Slot } else { Storage::BesideSlots })
+    }
+
+    fn find_access(
+        &self,
+        class: Value,
+        name: Value,
+        found: Option<Value>,
+        storage: Storage,
+    ) -> Result<Access> {
         if self.search_bases(class, "__getattribute__")?.is_some() {
             return Ok(Access::Intercepted);
         }
-        if !self.is_free_key(name) || found.is_some_and(|found| !found.is_immediate_data()) {
+        let is_in_table = match storage {
+            Storage::Dict => found.is_none_or(|found| found.is_immediate_data()),
+            Storage::Slot => true,
+            Storage::BesideSlots => false,
+        };
+        if !self.is_free_key(name) || !is_in_table {
             return Ok(Access::Special);
         }
         let is_watched = self.builtin_ancestor(class)? != Type::Object
             || self.str(&name)?.starts_with("__")
             || self.search_bases(class, "__setattr__")?.is_some()
-            || self.search_bases(class, "__slots__")?.is_some();
+            || storage == Storage::Dict && self.search_bases(class, "__slots__")?.is_some();
         Ok(if is_watched { Access::Read } else { Access::Write })
     }
 
     #[cold]
     fn search_and_remember(&self, class: Id, name: Value) -> Result<Option<Value>> {
         let found = self.search_bases(Value::object(class), self.str(&name)?)?;
+        let storage = self.find_storage(Value::object(class), name, found)?;
         let entry = Entry {
             epoch_and_class: self.class_cache.key(class),
             name,
             found: found.unwrap_or(Value::UNBOUND),
-            access: self.find_access(Value::object(class), name, found)?,
+            access: self.find_access(Value::object(class), name, found, storage)?,
+            storage,
         };
         self.class_cache.put(class, entry);
         Ok(found)

@@ -12,7 +12,7 @@ use num_bigint::BigInt;
 use num_traits::{FromPrimitive, ToPrimitive};
 use smallvec::{SmallVec, smallvec};
 
-use super::{Access, BYTES_PER_FUEL, Dict, Heap, Instance, Object, View};
+use super::{BYTES_PER_FUEL, Dict, Heap, Instance, Object, View};
 use crate::error::{Cause, Interrupt, Result, raise, type_error, unsupported};
 use crate::library::NativeId;
 use crate::types::Type;
@@ -485,16 +485,16 @@ impl Heap {
     /// A plain scan, for a hashed lookup could come back here to build its index.
     fn fields(&self, instance: &Instance, names: Value) -> Result<Parts> {
         let attributes = self.dict(instance.attributes)?;
-        if self.access(instance.class, const { Value::name("__class__") }) == Access::Intercepted {
-            return Err(Cause::CustomKey.into());
-        }
         let mut fields = Parts::new();
         for name in self.items(names)? {
-            let name = self.str(name)?;
-            let own = attributes.iter().find(|(key, _)| self.str(key).is_ok_and(|key| key == name));
-            let inherited = || self.class_attribute(instance.class, name);
-            let field = own.map_or_else(inherited, |(_, field)| Ok(Some(field)))?;
-            fields.push(field.unwrap_or(Value::NONE));
+            let text = self.str(name)?;
+            let own = attributes.iter().find(|(key, _)| self.str(key).is_ok_and(|key| key == text));
+            match own {
+                Some((_, field)) if self.is_plain_field(instance.class, *name)? => {
+                    fields.push(field)
+                }
+                _ => return Err(Cause::CustomKey.into()),
+            }
         }
         Ok(fields)
     }

@@ -25,7 +25,7 @@ mod view;
 use std::sync::Arc;
 
 pub use ancestry::ANCESTORS_MAX;
-pub use attributes::Access;
+pub use attributes::{Access, Storage};
 pub use dict::{DUMMY, Dict};
 pub use fuel::{Fuel, count_as_spent, fuel_spent_on_this_thread};
 pub use hash::{Demand, hash_of_tuple, valid_hash};

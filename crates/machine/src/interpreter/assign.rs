@@ -1,9 +1,10 @@
 //! Setting and deleting attributes: by a hook, by a descriptor, in a `__dict__`, or in what is the
 //! object's own structure. Throughout, a value of `None` means deleting.
 
+use super::inheritance::is_data;
 use super::members::FUNCTION_FIELDS;
 use crate::error::{Interrupt, Result, raise, type_error, unsupported};
-use crate::heap::{Class, Instance, Object, View};
+use crate::heap::{Class, Instance, Object, Storage, View};
 use crate::library::{Args, Native};
 use crate::machine::Machine;
 use crate::types::Type;
@@ -62,6 +63,10 @@ impl Machine {
             View::Other(Object::Class(_)) if matches!(text, "__name__" | "__qualname__") => {
                 return self.rename_class(object, text == "__name__", value);
             }
+            View::Other(Object::Class(_)) if text == "__eq__" => {
+                self.detach_hash(object)?;
+                object
+            }
             View::Other(Object::Class(_)) => object,
             View::Other(Object::Function(_))
                 if matches!(text, "__defaults__" | "__kwdefaults__") =>
@@ -97,12 +102,35 @@ impl Machine {
         self.change_entry(object, table, name, value)
     }
 
+    /// The heap compares a key by its fields or by its plain value only while its class stores no
+    /// `__hash__`. So a class that is given another `__eq__` must store the one that it has.
+    fn detach_hash(&mut self, class: Value) -> Result<()> {
+        let name = const { Value::name("__hash__") };
+        let builtin = self.heap.builtin_ancestor(class)?;
+        let hash = match self.heap.class_attribute(class, "__hash__")? {
+            Some(hash)
+                if self.heap.lookup_str(self.heap.dict(class)?, "__hash_fields__")?.is_some() =>
+            {
+                hash
+            }
+            None if is_data(builtin) => self.get_attribute(Value::builtin_type(builtin), name)?,
+            _ => return Ok(()),
+        };
+        self.heap.insert(class, name, hash)?;
+        Ok(())
+    }
+
     fn change_defaults(
         &mut self,
         function: Value,
         are_positional: bool,
         defaults: Value,
     ) -> Result<()> {
+        // The `__new__` of a named tuple binds its own arguments, and keeps its defaults in its dict.
+        let (own, name) = (self.function_dict(function, "__dict__")?, Value::name("__defaults__"));
+        if are_positional && self.heap.lookup(self.heap.dict(own)?, name)?.is_some() {
+            return self.heap.insert(own, name, defaults).map(drop);
+        }
         let Some(Object::Function(old)) = self.heap.object(function)? else { return Ok(()) };
         let parameters = self.program().routine(old.routine).code.parameters.positional as usize;
         match (self.heap.view(&defaults)?, are_positional) {
@@ -135,7 +163,9 @@ impl Machine {
         value: Option<Value>,
     ) -> Result<()> {
         let text = self.heap.str(&name)?;
-        if let Some(attribute) = self.heap.class_attribute(instance.class, text)? {
+        if self.heap.storage(instance.class, self.heap.plain(name)?)? == Storage::Slot {
+            return self.change_entry(object, instance.attributes, name, value);
+        } else if let Some(attribute) = self.heap.class_attribute(instance.class, text)? {
             if let Some((function, arguments)) = self.descriptor_change(attribute, object, value)? {
                 return self.delegate("_call_for_effect", &[&[function], &arguments[..]].concat());
             }
@@ -152,10 +182,11 @@ impl Machine {
         {
             return Ok(());
         }
-        if !self.permits_attribute(instance.class, name)? {
+        if !self.has_open_attributes(instance.class)? {
             return Err(self.no_attribute(object, name));
         }
-        self.change_entry(object, instance.attributes, name, value)
+        let dict = self.heap.instance_dict_or_new(&instance)?;
+        self.change_entry(object, dict, name, value)
     }
 
     /// The call by which a descriptor takes over a change, if it does.
@@ -218,7 +249,8 @@ impl Machine {
         };
         let have_open_attributes =
             self.has_open_attributes(old)? && self.has_open_attributes(new)?;
-        if from.builtin != to.builtin || !have_open_attributes {
+        let agree_on_slots = self.heap.has_slots(old)? == self.heap.has_slots(new)?;
+        if from.builtin != to.builtin || !have_open_attributes || !agree_on_slots {
             return Err(unsupported("assigning a `__class__` with another layout"));
         }
         self.change_instance(object, |instance| instance.class = new)
@@ -231,7 +263,13 @@ impl Machine {
         if self.heap.instance(attributes)?.is_some() {
             return Err(unsupported("a subclass of `dict` as a `__dict__`"));
         }
-        self.change_instance(object, |instance| instance.attributes = attributes)
+        match self.heap.instance(object)? {
+            Some(&instance) if self.heap.has_slots(instance.class)? => {
+                let name = const { Value::name("__dict__") };
+                self.change_entry(object, instance.attributes, name, Some(attributes))
+            }
+            _ => self.change_instance(object, |instance| instance.attributes = attributes),
+        }
     }
 
     fn change_instance(&mut self, object: Value, change: impl FnOnce(&mut Instance)) -> Result<()> {

@@ -4,7 +4,7 @@ use super::inheritance::is_data;
 use super::members::{lacks_hash, native_member};
 use crate::cpython::{self, exists_in_cpython};
 use crate::error::{Interrupt, Result, raise, unsupported};
-use crate::heap::{Access, Class, Instance, Object, View};
+use crate::heap::{Access, Class, Instance, Object, Storage, View};
 use crate::library::{Args, Native, NativeKind, slot};
 use crate::machine::Machine;
 use crate::types::Type;
@@ -153,12 +153,18 @@ impl Machine {
         name: &str,
     ) -> Result<Found> {
         let inherited = self.heap.inherited(instance.class, key)?;
+        if self.heap.storage(instance.class, key)? == Storage::Slot {
+            let own = self.heap.lookup_str(self.heap.dict(instance.attributes)?, name)?;
+            return Ok(own.map_or(Found::Missing, Found::Value));
+        }
         if let Some(attribute) = inherited
             && self.is_data_descriptor(attribute)?
         {
             return self.bind(attribute, Some(object), instance.class);
         }
-        if let Some(own) = self.heap.lookup_str(self.heap.dict(instance.attributes)?, name)? {
+        if let Some(dict) = self.heap.instance_dict(&instance)?
+            && let Some(own) = self.heap.lookup_str(self.heap.dict(dict)?, name)?
+        {
             return Ok(Found::Value(own));
         }
         if !instance.payload.is_unbound()
@@ -170,7 +176,7 @@ impl Machine {
         match inherited {
             Some(attribute) => self.bind(attribute, Some(object), instance.class),
             None if name == "__dict__" && self.has_open_attributes(instance.class)? => {
-                Ok(Found::Value(instance.attributes))
+                self.heap.instance_dict_or_new(&instance).map(Found::Value)
             }
             None if name == "__weakref__" && instance.class.as_object().is_some() => {
                 Err(unsupported("the attribute `__weakref__`"))

@@ -128,6 +128,10 @@ pub const NATIVES: &[Native] = &[
         };
         machine.heap.allocate(Object::Dict(table))
     }),
+    Native::function("_slots_of", |machine, args| {
+        let instance = machine.heap.instance(args.exactly::<1>()?[0])?;
+        instance.map(|it| it.attributes).ok_or_else(|| args.error("needs an instance"))
+    }),
     Native::function("_plain", |machine, args| machine.heap.plain(args.exactly::<1>()?[0])),
     Native::function("_is_active", is_active),
     Native::function("_unsupported", |machine, args| {
@@ -152,29 +156,17 @@ impl Machine {
         Ok(order)
     }
 
-    /// The `__slots__` of a class and its bases, or `None` if its instances take any attribute.
-    fn declared_slots(&self, class: Value) -> Result<Option<Vec<Value>>> {
-        let mut names = Vec::new();
+    /// Whether the instances of a class have a `__dict__`, and so take any attribute.
+    pub(super) fn has_open_attributes(&self, class: Value) -> Result<bool> {
         for ancestor in self.heap.ancestors(class) {
             let (_, Some(defined)) = ancestor? else { continue };
-            let Some(own) = own_slots(&self.heap, defined)? else { return Ok(None) };
-            names.extend(own);
+            let is_dict = |name: &Value| name.as_short_str() == Some("__dict__");
+            if own_slots(&self.heap, defined)?.is_none_or(|names| names.iter().any(is_dict)) {
+                return Ok(true);
+            }
         }
-        let has_dict = names.iter().any(|name| name.as_short_str() == Some("__dict__"));
         let builtin = self.heap.builtin_ancestor(class)?;
-        Ok((!has_dict && !builtin.is_exception() && builtin != Type::Module).then_some(names))
-    }
-
-    pub(super) fn has_open_attributes(&self, class: Value) -> Result<bool> {
-        Ok(self.declared_slots(class)?.is_none())
-    }
-
-    pub(super) fn permits_attribute(&self, class: Value, name: Value) -> Result<bool> {
-        let Some(slots) = self.declared_slots(class)? else { return Ok(true) };
-        let name = self.heap.str(&name)?;
-        // The compiler has mangled a private name where it is used, but not in `__slots__`.
-        let matches = |slot: &str| slot == name || (slot.starts_with("__") && name.ends_with(slot));
-        Ok(slots.iter().any(|slot| self.heap.str(slot).is_ok_and(matches)))
+        Ok(builtin.is_exception() || builtin == Type::Module)
     }
 
     pub(super) fn rename_class(

@@ -20,8 +20,8 @@ def _class_entries(cls):
             entries.update(dict.fromkeys(_implicit_names(cls, table), _ImplicitEntry()))
         elif name != "__hash_fields__":
             entries[name] = value
-    if "__eq__" in table and "__hash__" not in table:
-        entries["__hash__"] = _ImplicitEntry() if "__hash_fields__" in table else None
+    if "__hash_fields__" in table:
+        entries.setdefault("__hash__", _ImplicitEntry())
     return entries
 
 
@@ -40,16 +40,14 @@ def _implicit_names(cls, table):
         if base.__module__ != "builtins":
             inherited.update(_slot_names(_class_table(base)) if "__slots__" in _class_table(base) else both)
     own = _slot_names(table) if "__slots__" in table else both
-    prefix = "_" + cls.__name__.lstrip("_")
-    slots = [prefix + name if name[:2] == "__" != name[-2:] else name for name in own if name not in both]
-    return sorted(slots) + [name for name in both if name in own and name not in inherited]
+    return [name for name in both if name in own and name not in inherited]
 
 
 class _ImplicitEntry:
-    """Stands for the descriptor of a slot, of `__dict__` or of `__weakref__`."""
+    """Stands for the descriptor of `__dict__` or of `__weakref__`."""
 
     def __repr__(self, *_):
-        _unsupported("the descriptor of a slot, of `__dict__` or of `__weakref__`")
+        _unsupported("the descriptor of `__dict__` or of `__weakref__`")
 
     def __getattr__(self, name):
         if name in ("__name__", "__qualname__", "__objclass__", "__delete__"):
@@ -59,7 +57,7 @@ class _ImplicitEntry:
     __get__ = __set__ = __repr__
 
 
-_ImplicitEntry.__name__ = _ImplicitEntry.__qualname__ = "member_descriptor"
+_ImplicitEntry.__name__ = _ImplicitEntry.__qualname__ = "getset_descriptor"
 
 
 class _ClassEntries:
@@ -72,7 +70,7 @@ class _ClassEntries:
         return _listed_entries(self.cls)
 
     def get(self, name, default=None, /):
-        if name in ("__dict__", "__weakref__", "__hash__", "__hash_fields__", "<implicit>") or _class_defines(self.cls, "__slots__"):
+        if name in ("__dict__", "__weakref__", "__hash__", "__hash_fields__", "<implicit>"):
             return _class_entries(self.cls).get(name, default)
         return _class_attribute(self.cls, name) if type(name) is str and _class_defines(self.cls, name) else default
 

@@ -89,20 +89,31 @@ def _slot_names(namespace):
     return [slots] if isinstance(slots, str) else list(slots)
 
 
+def _new_slots(class_name, namespace):
+    """The descriptors that a class gets from its `__slots__`, by name."""
+    slots, prefix = {}, class_name.lstrip("_")
+    for name in _slot_names(namespace):
+        if not (isinstance(name, str) and name.isidentifier()):
+            raise TypeError("__slots__ must be identifiers")
+        if prefix and name[:2] == "__" != name[-2:]:
+            name = f"_{prefix}{name}"
+        if name not in ("__dict__", "__weakref__"):
+            if name in namespace:
+                raise ValueError(f"{name!r} in __slots__ conflicts with class variable")
+            slots[_plain(name)] = _Slot(_plain(name))
+    return {name: slots[name] for name in sorted(slots)}
+
+
 def _check_slots(cls, namespace):
     names = _slot_names(namespace)
     base = cls.__base__
     if names and issubclass(base, (int, bytes, tuple, type)):
         raise TypeError(f"nonempty __slots__ not supported for subtype of '{base.__name__}'")
     for name in names:
-        if not (isinstance(name, str) and name.isidentifier()):
-            raise TypeError("__slots__ must be identifiers")
         if name in ("__dict__", "__weakref__"):
             inherited = [_class_table(each) for each in base.__mro__ if each.__module__ != "builtins"]
             if names.count(name) > 1 or any("__slots__" not in it or name in _slot_names(it) for it in inherited):
                 raise TypeError(f"{name} slot disallowed: we already got one")
-        elif name in namespace and (name != "__doc__" or namespace[name] is not None):
-            raise ValueError(f"{name!r} in __slots__ conflicts with class variable")
 
 
 def _make_class(metaclass, name, bases, namespace, keywords):
@@ -114,9 +125,16 @@ def _make_class(metaclass, name, bases, namespace, keywords):
         raise TypeError(f"__classcell__ must be a nonlocal cell, not {type(cell)!r}")
     if metaclass is not type and _class_attribute(metaclass, "mro") is not None:
         _unsupported("a metaclass that defines `mro`")
-    # It marks where CPython adds entries of its own. See `_class_entries`.
-    namespace["<implicit>"] = None
+    slots = _new_slots(name, namespace) if "__slots__" in namespace else {}
+    namespace.update(slots)
+    # This marks where CPython adds entries of its own (see `_class_entries`), and says whether instances have slots.
+    namespace["<implicit>"] = bool(slots)
+    for base in bases:
+        if _inherits(_class_of(base), type) and _class_attribute(base, "<implicit>"):
+            namespace["<implicit>"] = True
     namespace.setdefault("__doc__", None)
+    if "__eq__" in namespace and "__hash_fields__" not in namespace:
+        namespace.setdefault("__hash__", None)
     function = type(_make_class)
     if type(namespace.get("__new__")) is function:
         namespace["__new__"] = staticmethod(namespace["__new__"])
@@ -126,6 +144,8 @@ def _make_class(metaclass, name, bases, namespace, keywords):
     cls = _new_class(name, qualified_name, bases or (object,), namespace, cell, metaclass)
     if "__slots__" in namespace:
         _check_slots(cls, namespace)
+    for slot in slots.values():
+        slot.__objclass__ = cls
     if _classes is not None:
         _classes.append(cls)
     for key, value in namespace.items():
@@ -256,6 +276,43 @@ class _Namespace:
 
     def __setitem__(self, name, value):
         self.mapping[name] = value
+
+
+class _Slot:
+    """The descriptor of a slot. The machine knows it by its attribute `<slot>`, and seldom needs these methods."""
+
+    __module__ = "builtins"
+
+    def __init__(self, name):
+        self.__name__ = name
+        setattr(self, "<slot>", name)
+
+    def _table(self, instance, must_be_set):
+        name, cls = self.__name__, _class_of(instance)
+        if not _inherits(cls, self.__objclass__):
+            raise TypeError(f"descriptor '{name}' for '{self.__objclass__.__name__}' objects "
+                            f"doesn't apply to a '{cls.__name__}' object")
+        if must_be_set and name not in _slots_of(instance):
+            raise AttributeError(f"'{cls.__name__}' object has no attribute '{name}'")
+        return _slots_of(instance)
+
+    def __get__(self, instance, owner=None, /):
+        return self if instance is None else self._table(instance, True)[self.__name__]
+
+    def __set__(self, instance, value, /):
+        self._table(instance, False)[self.__name__] = value
+
+    def __delete__(self, instance, /):
+        del self._table(instance, True)[self.__name__]
+
+    def __repr__(self):
+        return f"<member '{self.__name__}' of '{self.__objclass__.__name__}' objects>"
+
+    def __reduce__(self):
+        return getattr, (self.__objclass__, self.__name__)
+
+
+_Slot.__name__ = _Slot.__qualname__ = "member_descriptor"
 
 
 class _Forwarded(BaseException):

@@ -1,5 +1,6 @@
 //! Operators on any values: the program's special methods first, then the built-in meaning.
 
+use super::slots::declines;
 use super::stand_in::is_same_object;
 use crate::bytecode::{BinaryOp, Comparison, UnaryOp};
 use crate::error::{Result, key_error, type_error};
@@ -132,30 +133,35 @@ impl Machine {
             Type::List | Type::Tuple | Type::Str | Type::Bytes | Type::ByteArray
         );
         let is_sequence_op = is_sequence && matches!(op, BinaryOp::Add | BinaryOp::Multiply);
+        let (plain_left, plain_right) = (self.heap.plain(left)?, self.heap.plain(right)?);
+        // But if the sequence's class has the reflected method, CPython tries them first, and they never decline.
+        let insists =
+            is_sequence_op && !has_forward && self.heap.special(left, reflected)?.is_some();
         let reflects_first =
-            reflection.is_some() && (overrides || (is_sequence_op && !has_forward));
+            reflection.is_some() && (overrides || (is_sequence_op && !has_forward && !insists));
         if reflects_first && let Some(value) = self.try_special(right, reflected, left)? {
             return Ok(Some(value));
         }
-        let (plain_left, plain_right) = (self.heap.plain(left)?, self.heap.plain(right)?);
         // `%` formats its right side as it is, by its own `__str__`.
         let is_formatting = op == BinaryOp::Modulo
             && matches!(self.heap.view(&plain_left)?, View::Str(_) | View::Bytes(_));
         let value = match has_forward {
             true => self.try_special(left, forward, right)?,
+            false if reflection.is_some() && declines(&self.heap, plain_left, plain_right)? => None,
             false => {
                 self.plain_binary(op, plain_left, if is_formatting { right } else { plain_right })?
             }
         };
         match value {
             Some(value) => Ok(Some(value)),
-            None if reflection.is_some() && !reflects_first => {
+            None if reflection.is_some() && !reflects_first && !insists => {
                 self.try_special(right, reflected, left)
             }
             None if reflection.is_none()
                 && has_forward
                 && !is_sequence
-                && left_class != right_class =>
+                && left_class != right_class
+                && !declines(&self.heap, plain_right, plain_left)? =>
             {
                 self.plain_binary(op, plain_left, plain_right)
             }
@@ -185,24 +191,24 @@ impl Machine {
     }
 
     pub(super) fn in_place(&mut self, op: BinaryOp, left: Value, right: Value) -> Result<Value> {
-        let name = SPELLINGS[op as usize].in_place;
-        let changed = match self.heap.special(left, name)? {
-            Some(_) => self.try_special(left, name, right)?,
-            None if self.adds_itself_to_list(op, left, right)? => {
-                match self.try_special(right, "__radd__", left)? {
-                    None => self.builtin_in_place(op, left, right)?,
-                    sum => sum,
-                }
-            }
-            None => self.builtin_in_place(op, left, right)?,
+        let Spelling { forward, reflected, in_place, .. } = SPELLINGS[op as usize];
+        let has = |value, name| self.heap.special(value, name).map(|found| found.is_some());
+        // CPython tries the methods for arithmetic before it extends or repeats a list in place.
+        let is_list = matches!(self.heap.builtin_type_of(left)?, Type::List | Type::ByteArray);
+        let repeats = is_list && op == BinaryOp::Multiply;
+        let extends = is_list && op == BinaryOp::Add && !self.heap.may_override(left)?;
+        let changed = if has(left, in_place)? {
+            self.try_special(left, in_place, right)?
+        } else if repeats && (has(left, forward)? || has(left, reflected)?) {
+            None
+        } else if (repeats || extends)
+            && let Some(value) = self.try_special(right, reflected, left)?
+        {
+            Some(value)
+        } else {
+            self.builtin_in_place(op, left, right)?
         };
         changed.map_or_else(|| self.binary(op, left, right), Ok)
-    }
-
-    fn adds_itself_to_list(&self, op: BinaryOp, left: Value, right: Value) -> Result<bool> {
-        Ok(op == BinaryOp::Add
-            && self.heap.special(right, "__radd__")?.is_some()
-            && matches!(self.heap.builtin_type_of(left)?, Type::List | Type::ByteArray))
     }
 
     pub(super) fn builtin_in_place(

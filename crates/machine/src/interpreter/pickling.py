@@ -3,11 +3,17 @@
 # How `copy` and `pickle` take objects apart.
 
 
+def _is_hidden(name):
+    """Whether the name is like `_state__`, as are the slots of a class that CPython writes in C."""
+    return name.startswith("_") and name.endswith("__") and not name.startswith("__")
+
+
 def _object_getstate(self):
     attributes = _native("records.namespace")(self)
-    own = [each for each in _mro(_class_of(self)) if each.__module__ != "builtins"]
-    names = [name for each in own if _class_defines(each, "__slots__") for name in _implicit_names(each, _class_table(each))]
-    slots = {name: attributes.pop(name) for name in names if name in attributes}
+    members = [it for each in _mro(_class_of(self)) for it in _class_table(each).values()]
+    names = [it.__name__ for it in members if _class_of(it) is _Slot]
+    slots = {name: value for name in names
+             if not _is_hidden(name) and (value := getattr(self, name, _EXHAUSTED)) is not _EXHAUSTED}
     return (attributes or None, slots) if slots else attributes or None
 
 

@@ -92,6 +92,13 @@ pub(super) fn accepts(heap: &Heap, receiver: Value, other: Value) -> Result<bool
     })
 }
 
+/// Whether the plain `receiver` is a number whose methods give `NotImplemented` for the plain `other`.
+pub(super) fn declines(heap: &Heap, receiver: Value, other: Value) -> Result<bool> {
+    use crate::types::Type::*;
+    let is_number = matches!(heap.builtin_type_of(receiver)?, Int | Bool | Float | Complex);
+    Ok(is_number && !accepts(heap, receiver, other)?)
+}
+
 fn own_name(args: Args<'_>) -> &'static str {
     args.name.rsplit('.').next().unwrap_or(args.name)
 }

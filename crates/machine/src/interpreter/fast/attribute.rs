@@ -2,7 +2,7 @@
 
 use super::call::Entry;
 use super::{Sprint, bound, require};
-use crate::heap::{Access, BYTES_PER_FUEL, Dict, Heap, Instance, Object};
+use crate::heap::{Access, BYTES_PER_FUEL, Dict, Heap, Instance, Object, Storage};
 use crate::library;
 use crate::program::Program;
 use crate::stack::Role;
@@ -51,12 +51,20 @@ fn of_instance(
     instance: &Instance,
     name: Value,
 ) -> Option<Attribute> {
-    let Object::Dict(attributes) = heap.peek(instance.attributes)? else { return None };
-    let own = match name.is_short_str() {
-        true => heap.lookup_bits(attributes, name),
-        false => by_long_name(heap, attributes, name)?,
+    let own_in = |table| {
+        let Object::Dict(attributes) = heap.peek(table)? else { return None };
+        match name.is_short_str() {
+            true => Some(heap.lookup_bits(attributes, name)),
+            false => by_long_name(heap, attributes, name),
+        }
     };
-    let Some(inherited) = heap.inherited_directly(instance.class, name)? else {
+    let (inherited, storage) = heap.inherited_and_storage(instance.class, name)?;
+    let own = match storage {
+        Storage::Dict => own_in(instance.attributes)?,
+        Storage::Slot => return own_in(instance.attributes)?.map(Attribute::Value),
+        Storage::BesideSlots => heap.instance_dict(instance).ok()?.map_or(Some(None), own_in)?,
+    };
+    let Some(inherited) = inherited else {
         return match own {
             Some(own) => Some(Attribute::Value(own)),
             None => of_payload(heap, instance, name).map(Attribute::Method),

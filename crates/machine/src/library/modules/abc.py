@@ -97,8 +97,8 @@ def check_methods(cls, *names):
 
 def _has_method(cls, name):
     for each in _mro(cls):
-        if name == "__hash__" and _class_defines(each, "__eq__") and not _class_defines(each, name):
-            return _class_defines(each, "__hash_fields__")
+        if name == "__hash__" and _class_defines(each, "__hash_fields__") and not _class_defines(each, name):
+            return True
         if _class_defines(each, name):
             return _class_table(each).get(name, name != "__hash__" or each.__hash__) is not None
     return False

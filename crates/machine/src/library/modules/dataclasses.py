@@ -29,7 +29,7 @@ class _KW_ONLY_TYPE:
 MISSING = _MISSING_TYPE()
 KW_ONLY = _KW_ONLY_TYPE()
 # Stands for the value of a field whose factory has yet to be called.
-_FROM_FACTORY = object()
+_FROM_FACTORY = type("_HAS_DEFAULT_FACTORY_CLASS", (), {"__repr__": lambda self: "<factory>"})()
 
 
 class InitVar:
@@ -102,7 +102,7 @@ def dataclass(cls=None, /, *, init=True, repr=True, eq=True, order=False, unsafe
         if weakref_slot and not slots:
             raise TypeError("weakref_slot is True but slots is False")
         _complete(cls, options, match_args, kw_only, slots)
-        return _with_slots(cls) if slots else cls
+        return _with_slots(cls, frozen, weakref_slot) if slots else cls
 
     return decorate if cls is None else decorate(cls)
 
@@ -130,6 +130,8 @@ def _kind_of(annotation):
 
 def _declare(cls, name, kind, kw_only):
     default = getattr(cls, name, MISSING)
+    if isinstance(default, _Slot):
+        default = MISSING
     declared = default if isinstance(default, Field) else field(default=default)
     declared.name = name
     declared._kind = kind
@@ -193,6 +195,7 @@ def _complete(cls, options, match_args, kw_only, slots):
     optional, exclusive = {}, {}
     if options.init:
         optional["__init__"] = _initializer(cls, entries, bool(options.frozen), slots)
+        optional["__init__"]._parameters__ = lambda: _parameters(entries)
     if options.repr:
         optional["__repr__"] = _printer(tuple([each.name for each in stored if each.repr]))
     if options.eq:
@@ -210,6 +213,9 @@ def _complete(cls, options, match_args, kw_only, slots):
         else:
             own.pop("__hash__", None)
             optional["__hash__"] = _hasher(hashed)
+    elif options.eq and not has_own_hash:
+        own.pop("__hash__", None)
+        optional["__hash__"] = None
     if options.order:
         exclusive.update({name: _ordering(compared, test) for name, test in _ORDERINGS.items()})
     if options.frozen:
@@ -237,6 +243,16 @@ def _signature(cls, entries):
             keywords[entry.name] = index
         defaults.append(None if default is MISSING and not entry.init else default)
     return f"{cls.__qualname__}.__init__", tuple(positional), keywords, tuple(defaults), MISSING
+
+
+def _parameters(entries):
+    """What `inspect.signature` shows of `__init__`: each parameter's name and options, and the options of the whole."""
+    listed = [("__dataclass_self__" if any([it.name == "self" for it in entries]) else "self", {})]
+    for entry in sorted([it for it in entries if it.init], key=lambda it: bool(it.kw_only)):
+        default = entry.default if entry.default_factory is MISSING else _FROM_FACTORY
+        options = {"annotation": entry.type} | ({} if default is MISSING else {"default": default})
+        listed.append((entry.name, options | ({"kind": 3} if entry.kw_only else {})))
+    return listed, {"return_annotation": None}
 
 
 def _initializer(cls, entries, is_frozen, has_slots):
@@ -333,14 +349,25 @@ def _freezing(cls, names):
     return {"__setattr__": __setattr__, "__delattr__": __delattr__}
 
 
-def _with_slots(cls):
+def _get_fields(self):
+    return [getattr(self, each.name) for each in fields(self)]
+
+
+def _set_fields(self, state):
+    for each, value in zip(fields(self), state):
+        object.__setattr__(self, each.name, value)
+
+
+def _with_slots(cls, is_frozen, has_weakref_slot):
     namespace = _namespace(cls)
     if "__slots__" in namespace:
         raise TypeError(f"{cls.__name__} already specifies __slots__")
     inherited = [name for ancestor in cls.__mro__[1:] for name in _slot_names(_namespace(ancestor))]
     names = [each.name for each in fields(cls)]
     namespace = {name: value for name, value in namespace.items() if name not in names}
-    namespace["__slots__"] = tuple([name for name in names if name not in inherited])
+    namespace["__slots__"] = tuple([name for name in names + ["__weakref__"] * bool(has_weakref_slot) if name not in inherited])
+    if is_frozen:
+        namespace = namespace | {"__getstate__": _get_fields, "__setstate__": _set_fields} | namespace
     slotted = type(cls)(cls.__name__, cls.__bases__, namespace)
     slotted.__qualname__ = cls.__qualname__
     return slotted

@@ -14,40 +14,40 @@ def reduce(function, iterable, result=_ABSENT, /):
 
 
 class partial:
+    __slots__ = ("_parts__", "__dict__", "__weakref__")
     __class_getitem__ = classmethod(_GenericAlias)
 
     def __new__(cls, function, /, *args, **keywords):
         if not callable(function):
             raise TypeError("the first argument must be callable")
-        if type(function) is partial and cls is partial and len(function.__dict__) == 1:
-            function, earlier, earlier_keywords = function._parts
+        if type(function) is partial and cls is partial and not function.__dict__:
+            function, earlier, earlier_keywords = function._parts__
             args, keywords = earlier + args, earlier_keywords | keywords
         self = object.__new__(cls)
-        self._parts = (function, args, keywords)
+        object.__setattr__(self, "_parts__", (function, args, keywords))
         return self
 
-    func = property(lambda self: self._parts[0])
-    args = property(lambda self: self._parts[1])
-    keywords = property(lambda self: self._parts[2])
+    func = property(lambda self: self._parts__[0])
+    args = property(lambda self: self._parts__[1])
+    keywords = property(lambda self: self._parts__[2])
 
     def __reduce__(self):
-        attributes = {name: value for name, value in self.__dict__.items() if name != "_parts"}
-        return type(self), (self.func,), (*self._parts, attributes or None)
+        return type(self), (self.func,), (*self._parts__, self.__dict__ or None)
 
     def __setstate__(self, state):
         if not (isinstance(state, tuple) and len(state) == 4 and callable(state[0]) and isinstance(state[1], tuple)
                 and isinstance(state[2], dict | None)):
             raise TypeError("invalid partial state")
-        self.__dict__ = {**(state[3] or {}), "_parts": (state[0], tuple(state[1]), dict(state[2] or {}))}
+        self._parts__, self.__dict__ = (state[0], tuple(state[1]), dict(state[2] or {})), dict(state[3] or {})
 
     def __call__(self, /, *args, **keywords):
-        function, earlier, earlier_keywords = self._parts
+        function, earlier, earlier_keywords = self._parts__
         return function(*earlier, *args, **(earlier_keywords | keywords))
 
     def __repr__(self):
         if _is_active(partial.__repr__, self):
             return "..."
-        function, args, keywords = self._parts
+        function, args, keywords = self._parts__
         shown = [*map(repr, (function, *args)), *[f"{name}={value!r}" for name, value in keywords.items()]]
         return f"{'functools.partial' if type(self) is partial else type(self).__name__}({', '.join(shown)})"
 
@@ -85,14 +85,15 @@ def cmp_to_key(mycmp):
 class _lru_cache_wrapper:
     # `cache_hit` in shortcuts.rs answers most calls without running `__call__`.
     __is_cache__ = True
+    __slots__ = ("_parts__", "_info_class__", "__dict__", "__weakref__")
 
     def __init__(self, function, maxsize, typed, info_class):
-        self._info_class = info_class
+        self._info_class__ = info_class
         # The entries, with the least recently used first; and the numbers of hits and misses.
-        self._parts = (function, maxsize, typed, {}, [0, 0])
+        self._parts__ = (function, maxsize, typed, {}, [0, 0])
 
     def __call__(self, /, *args, **keywords):
-        function, maxsize, typed, entries, counts = self._parts
+        function, maxsize, typed, entries, counts = self._parts__
         if maxsize == 0:
             counts[1] += 1
             return function(*args, **keywords)
@@ -126,12 +127,12 @@ class _lru_cache_wrapper:
         return self
 
     def cache_info(self):
-        _, maxsize, _, entries, counts = self._parts
-        return self._info_class(*counts, maxsize, len(entries))
+        _, maxsize, _, entries, counts = self._parts__
+        return self._info_class__(*counts, maxsize, len(entries))
 
     def cache_clear(self):
-        self._parts[3].clear()
-        self._parts[4][:] = [0, 0]
+        self._parts__[3].clear()
+        self._parts__[4][:] = [0, 0]
 
     def __reduce__(self):
         return self.__qualname__

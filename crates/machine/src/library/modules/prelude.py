@@ -139,3 +139,18 @@ def _union(left, right):
             if member not in members:
                 members.append(member)
     return members[0] if len(members) == 1 else _UnionType(tuple(members))
+
+
+def _json_data(value, outer=()):
+    """A copy in which each subclass of a container has given up its items, as it would to `json.dumps`."""
+    if not _inherits(_class_of(value), dict) and not _inherits(_class_of(value), list) and not _inherits(_class_of(value), tuple):
+        return value
+    if any([each is value for each in outer]):
+        raise ValueError("Circular reference detected")
+    if len(outer := (*outer, value)) > 1000:
+        raise RecursionError("maximum recursion depth exceeded in JSON")
+    if not _inherits(_class_of(value), dict):
+        return [_json_data(item, outer) for item in list(value)]
+    return {key: _json_data(item, outer) for key, item in list(value.items())} if _plain(value) else {}
+
+

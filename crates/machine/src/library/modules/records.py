@@ -42,19 +42,34 @@ def namedtuple(typename, field_names, *, rename=False, defaults=None, module=Non
     typename = str(typename)
     names = _field_names(field_names, rename)
     _check_name(typename)
-    defaults = () if defaults is None else tuple(defaults)
-    required = len(names) - len(defaults)
+    defaults = None if defaults is None else tuple(defaults)
+    required = len(names) - len(defaults or ())
     if required < 0:
         raise TypeError("Got more default values than field names")
     positions = tuple(range(len(names)))
-    signature = (f"{typename}.__new__", positions, dict(zip(names, positions)),
-                 (_REQUIRED,) * required + defaults, _REQUIRED)
+
+    def signature_with(given):
+        given = tuple(given or ())[-len(names):] if names else ()
+        return (f"{typename}.__new__", positions, dict(zip(names, positions)),
+                (_REQUIRED,) * (len(names) - len(given)) + given, _REQUIRED)
+
+    signature = signature_with(defaults)
 
     def __new__(cls, /, *args, **kwargs):
-        return tuple.__new__(cls, _bind(signature, args, kwargs))
+        # A program may have assigned other defaults.
+        given = own["__defaults__"]
+        return tuple.__new__(cls, _bind(signature if given is defaults else signature_with(given), args, kwargs))
 
-    if defaults:
-        vars(__new__)["__defaults__"] = defaults
+    def parameters():
+        """What `inspect.signature` shows."""
+        listed, types = [("_cls", {})], __new__.__annotations__
+        for name, default in zip(names, signature_with(own["__defaults__"])[3]):
+            options = {"annotation": types[name]} if name in types else {}
+            listed.append((name, options | ({} if default is _REQUIRED else {"default": default})))
+        return listed, {}
+
+    own = vars(__new__)
+    own.update(__defaults__=defaults, _parameters__=parameters)
 
     def _make(cls, iterable):
         record = tuple.__new__(cls, iterable)
@@ -81,7 +96,7 @@ def namedtuple(typename, field_names, *, rename=False, defaults=None, module=Non
         "__slots__": (),
         "__match_args__": names,
         "_fields": names,
-        "_field_defaults": dict(zip(names[required:], defaults)),
+        "_field_defaults": dict(zip(names[required:], defaults or ())),
         "__new__": (new := staticmethod(__new__)),
         # `named_tuple` in shortcuts.rs does the work of this `__new__`, unless a subclass has its own.
         "__plain_new__": (new, len(names)),

@@ -88,7 +88,7 @@ fn fill(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let names = Values::from_slice(heap.items(names)?);
     heap.charge(names.len() * FUEL_PER_FIELD)?;
     for (name, value) in names.iter().zip(&values) {
-        if name.is_none() || *value == marker || has_descriptor(heap, instance.class, *name)? {
+        if name.is_none() || *value == marker || !heap.is_plain_field(instance.class, *name)? {
             return Ok(Value::FALSE);
         }
     }
@@ -98,7 +98,7 @@ fn fill(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     Ok(Value::TRUE)
 }
 
-/// `instance(class, attributes)`: a new instance that takes the dict as its own. Setting slots one at a time is slow.
+/// `instance(class, attributes)`: a new instance that takes the dict for its slots. Setting them one at a time is slow.
 fn instance(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let [class, attributes] = args.exactly()?;
     let is_plain = machine.heap.builtin_ancestor(class)? == Type::Object;
@@ -132,7 +132,7 @@ fn store(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
         let (name, value) = (heap.items(names)?[field], heap.items(values)?[field]);
         match instance {
             _ if name.is_none() => {}
-            Some(instance) if value != marker && !has_descriptor(heap, instance.class, name)? => {
+            Some(instance) if value != marker && heap.is_plain_field(instance.class, name)? => {
                 heap.insert(instance.attributes, name, value)?;
             }
             _ => return Ok(Value::count(field)),
@@ -151,20 +151,11 @@ fn values(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let mut values = Vec::with_capacity(names.len());
     for name in names {
         match heap.lookup(attributes, *name)? {
-            Some(value) if !has_descriptor(heap, instance.class, *name)? => values.push(value),
+            Some(value) if heap.is_plain_field(instance.class, *name)? => values.push(value),
             _ => return Ok(Value::NONE),
         }
     }
     machine.heap.new_tuple(values)
-}
-
-/// Whether the class may take charge of this attribute of its instances.
-fn has_descriptor(heap: &Heap, class: Value, name: Value) -> Result<bool> {
-    let Some(inherited) = heap.inherited_directly(class, name) else { return Ok(true) };
-    let Some(found) = inherited else { return Ok(false) };
-    Ok(matches!(heap.object(heap.plain(found)?)?, Some(Object::Property { .. }))
-        || heap.special(found, "__set__")?.is_some()
-        || heap.special(found, "__delete__")?.is_some())
 }
 
 /// `namespace(value)`: a new dict of the attributes that a class, instance or function itself holds.
@@ -173,7 +164,10 @@ fn namespace(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
     let heap = &mut machine.heap;
     let attributes = match heap.object(value)? {
         Some(Object::Class(class)) => class.attributes.clone(),
-        Some(Object::Instance(instance)) => heap.dict(instance.attributes)?.clone(),
+        Some(Object::Instance(instance)) => {
+            let own = heap.instance_dict(instance)?;
+            own.map(|own| heap.dict(own).cloned()).transpose()?.unwrap_or_default()
+        }
         Some(Object::Function(function)) if !function.attributes.is_none() => {
             let own = heap.lookup_str(heap.dict(function.attributes)?, "__dict__")?;
             own.map(|own| heap.dict(own).cloned()).transpose()?.unwrap_or_default()

@@ -17,7 +17,7 @@ pub fn cache_hit(heap: &mut Heap, wrapper: Value, arguments: &[Value]) -> Result
             const { Value::name("__is_cache__") },
         )?;
         let parts = heap
-            .lookup_bits(heap.dict(instance.attributes).ok()?, const { Value::name("_parts") })?;
+            .lookup_bits(heap.dict(instance.attributes).ok()?, const { Value::name("_parts__") })?;
         let [_, size_max, Value::FALSE, entries, counts] = *heap.items(parts).ok()? else {
             return None;
         };

@@ -38,15 +38,15 @@ def _ssize(number):
 
 
 class deque:
-    __slots__ = ("_ring",)
+    __slots__ = ("_ring__",)
 
     def __new__(cls, /, *args, **kwargs):
         self = object.__new__(cls)
-        object.__setattr__(self, "_ring", [0, 0, None, 0])
+        object.__setattr__(self, "_ring__", [0, 0, None, 0])
         return self
 
     def __init__(self, iterable=(), maxlen=None):
-        ring = self._ring
+        ring = self._ring__
         if maxlen is not None:
             if not isinstance(maxlen, int):
                 raise TypeError("an integer is required")
@@ -62,7 +62,7 @@ class deque:
 
     @property
     def maxlen(self):
-        return self._ring[_MAXLEN]
+        return self._ring__[_MAXLEN]
 
     append = _push
     appendleft = _push_left
@@ -78,34 +78,36 @@ class deque:
             _push_left(self, item)
 
     def clear(self):
-        if self._ring[_LENGTH]:
-            _refill(self._ring, ())
+        if self._ring__[_LENGTH]:
+            _refill(self._ring__, ())
 
     def __copy__(self):
-        maxlen = self._ring[_MAXLEN]
+        maxlen = self._ring__[_MAXLEN]
         return type(self)(self) if maxlen is None else type(self)(self, maxlen)
 
     def __reduce__(self):
-        state = object.__getstate__(self)
-        state = {name: value for name, value in (state if type(state) is dict else state[0] or {}).items() if name != "_ring"}
-        return type(self), () if self.maxlen is None else ((), self.maxlen), state or None, iter(self)
+        return type(self), () if self.maxlen is None else ((), self.maxlen), self.__getstate__(), iter(self)
 
     def copy(self):
         return deque.__copy__(self)
 
     def rotate(self, steps=1, /):
-        _rotate(self._ring, steps)
+        _rotate(self._ring__, steps)
 
     def reverse(self):
-        _refill(self._ring, _items(self._ring)[::-1])
+        ring = self._ring__
+        version = ring[_VERSION]
+        _refill(ring, _items(ring)[::-1])
+        # As in CPython, an iteration that is running goes on.
+        ring[_VERSION] = version
 
     def count(self, value, /):
-        return sum([1 for item in _each(self._ring) if item is value or item == value])
+        return sum([1 for item in _each(self._ring__) if item is value or item == value])
 
     def index(self, value, start=0, stop=2**62, /):
         if start is None or stop is None:
             raise TypeError("slice indices must be integers or have an __index__ method")
-        ring = self._ring
+        ring = self._ring__
         span = range(ring[_LENGTH])[start:stop]
         for index, item in enumerate(_forwards(ring, ring[_VERSION], span.start, span.stop), span.start):
             if item is value or item == value:
@@ -113,7 +115,7 @@ class deque:
         raise ValueError(f"{value!r} is not in deque")
 
     def insert(self, index, item, /):
-        ring = self._ring
+        ring = self._ring__
         index, length = _ssize(index), ring[_LENGTH]
         if length == ring[_MAXLEN]:
             raise IndexError("deque already at its maximum size")
@@ -125,7 +127,7 @@ class deque:
         _rotate(ring, index)
 
     def remove(self, value, /):
-        ring = self._ring
+        ring = self._ring__
         version = ring[_VERSION]
         for index, item in enumerate(_each(ring)):
             is_equal = item is value or bool(item == value)
@@ -138,27 +140,27 @@ class deque:
     __len__ = _native("object._deque_length")
 
     def __iter__(self):
-        return _iterator(self._ring)
+        return _iterator(self._ring__)
 
     def __reversed__(self):
-        return _reverse_iterator(self._ring)
+        return _reverse_iterator(self._ring__)
 
     def __contains__(self, value):
-        for item in _each(self._ring):
+        for item in _each(self._ring__):
             if item is value or item == value:
                 return True
         return False
 
     def __getitem__(self, index):
-        ring = self._ring
+        ring = self._ring__
         return ring[_slot(ring, index)]
 
     def __setitem__(self, index, item):
-        ring = self._ring
+        ring = self._ring__
         ring[_slot(ring, index)] = item
 
     def __delitem__(self, index):
-        ring = self._ring
+        ring = self._ring__
         index = range(ring[_LENGTH])[range(index).stop]
         _rotate(ring, -index)
         _pop_left(self)
@@ -183,7 +185,7 @@ class deque:
     __rmul__ = __mul__
 
     def __imul__(self, times):
-        ring = self._ring
+        ring = self._ring__
         times, maxlen = _ssize(times), ring[_MAXLEN]
         items = _items(ring) * (times if maxlen is None else min(times, maxlen))
         _refill(ring, items[-maxlen:] if maxlen else items)
@@ -192,27 +194,27 @@ class deque:
     def __eq__(self, other):
         if not isinstance(other, deque):
             return NotImplemented
-        return self._ring[_LENGTH] == other._ring[_LENGTH] and _items(self._ring) == _items(other._ring)
+        return self._ring__[_LENGTH] == other._ring__[_LENGTH] and _items(self._ring__) == _items(other._ring__)
 
     def __ne__(self, other):
         return not deque.__eq__(self, other) if isinstance(other, deque) else NotImplemented
 
     def __lt__(self, other):
-        return _items(self._ring) < _items(other._ring) if isinstance(other, deque) else NotImplemented
+        return _items(self._ring__) < _items(other._ring__) if isinstance(other, deque) else NotImplemented
 
     def __le__(self, other):
-        return _items(self._ring) <= _items(other._ring) if isinstance(other, deque) else NotImplemented
+        return _items(self._ring__) <= _items(other._ring__) if isinstance(other, deque) else NotImplemented
 
     def __gt__(self, other):
-        return _items(self._ring) > _items(other._ring) if isinstance(other, deque) else NotImplemented
+        return _items(self._ring__) > _items(other._ring__) if isinstance(other, deque) else NotImplemented
 
     def __ge__(self, other):
-        return _items(self._ring) >= _items(other._ring) if isinstance(other, deque) else NotImplemented
+        return _items(self._ring__) >= _items(other._ring__) if isinstance(other, deque) else NotImplemented
 
     def __repr__(self):
         if _is_active(deque.__repr__, self):
             return "[...]"
-        maxlen = self._ring[_MAXLEN]
+        maxlen = self._ring__[_MAXLEN]
         bound = "" if maxlen is None else f", maxlen={maxlen}"
         return f"{type(self).__name__}({list(self)!r}{bound})"
 

@@ -6,12 +6,20 @@ _tally = _native("collections.tally")
 
 
 class defaultdict(dict):
-    default_factory = None
+    __slots__ = ("_factory__",)
+
+    @property
+    def default_factory(self):
+        return getattr(self, "_factory__", None)
+
+    @default_factory.setter
+    def default_factory(self, factory):
+        object.__setattr__(self, "_factory__", factory)
 
     def __init__(self, factory=None, /, *args, **kwargs):
         if factory is not None and not callable(factory):
             raise TypeError("first argument must be callable or None")
-        object.__setattr__(self, "default_factory", factory)
+        object.__setattr__(self, "_factory__", factory)
         if args or kwargs:
             dict.__init__(self, *args, **kwargs)
 
@@ -23,7 +31,7 @@ class defaultdict(dict):
         return self
 
     def __missing__(self, key):
-        factory = self.default_factory
+        factory = getattr(self, "_factory__", None)
         if factory is None:
             raise KeyError(key)
         self[key] = value = factory()

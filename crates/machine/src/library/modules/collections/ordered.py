@@ -49,6 +49,9 @@ _Values = _view_class("odict_values", ())
 
 
 class OrderedDict(dict):
+    # With an `__iter__` of its own, as in CPython, `dict` and `**` read it through `keys` and `__getitem__`.
+    __iter__ = dict.__iter__
+
     def __init__(self, other=(), /, **kwargs):
         OrderedDict.update(self, other, **kwargs)
 

@@ -90,7 +90,7 @@ fn pop(machine: &mut Machine, args: Args<'_>, end: End) -> Result<Value> {
 fn list_of(heap: &Heap, deque: Value) -> Result<Value> {
     let list = match heap.instance(deque)? {
         Some(instance) => {
-            heap.lookup_bits(heap.dict(instance.attributes)?, const { Value::name("_ring") })
+            heap.lookup_bits(heap.dict(instance.attributes)?, const { Value::name("_ring__") })
         }
         None => None,
     };

@@ -21,6 +21,9 @@ class JSONDecodeError(ValueError):
         self.lineno = line
         self.colno = column
 
+    def __reduce__(self):
+        return self.__class__, (self.msg, self.doc, self.pos)
+
 
 def _style(indent, item_separator, key_separator, *flags):
     if indent is not None and not isinstance(indent, str):

@@ -15,7 +15,7 @@ use crate::types::Type;
 use crate::value::Value;
 use read::Reader;
 use scan::{Problem, Scanner};
-use write::{Style, Subclasses, Writer};
+use write::{Style, Writer};
 
 /// CPython's default recursion limit, which is what stops it.
 const NESTING_MAX: usize = 1000;
@@ -23,11 +23,17 @@ const NESTING_MAX: usize = 1000;
 pub const NATIVES: &[Native] =
     &[Native::function("json.write", write), Native::function("json.read", read)];
 
-/// `json.dumps(value, separators=(",", ":"), ensure_ascii=False, allow_nan=False)`, with an
-/// instance of a subclass taken as its plain value. Never asks.
+/// `json.dumps(value, separators=(",", ":"), ensure_ascii=False, allow_nan=False)`. May ask.
 pub fn encode(machine: &mut Machine, value: Value) -> Result<String> {
-    let text = Writer::new(machine, Style::COMPACT, 0).write(value)?;
-    text.ok_or_else(|| fault("compact JSON needed the program's help"))
+    let plain = match machine.earlier_answer("_json_data") {
+        Some(plain) => plain,
+        None => match Writer::new(machine, Style::COMPACT, 0).write(value)? {
+            Some(text) => return Ok(text),
+            None => machine.ask("_json_data", &[value])?,
+        },
+    };
+    let text = Writer::new(machine, Style::COMPACT, 0).write(plain)?;
+    text.ok_or_else(|| fault("plain data needed the program's help to be written as JSON"))
 }
 
 /// `json.loads(text)`, except that a syntax error is a plain `ValueError`. Never asks.
@@ -58,7 +64,6 @@ fn write(machine: &mut Machine, args: Args<'_>) -> Result<Value> {
         allow_nan,
         sort_keys,
         has_default,
-        subclasses: Subclasses::MayOverride,
     };
     let depth = depth.as_int().map_or(0, |depth| depth.clamp(0, NESTING_MAX as i64) as usize);
     match Writer::new(machine, style, depth).write(value)? {

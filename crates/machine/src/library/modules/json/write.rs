@@ -28,14 +28,6 @@ pub struct Style<'a> {
     pub sort_keys: bool,
     /// Whether the program may know what to do with a value that JSON lacks.
     pub has_default: bool,
-    pub subclasses: Subclasses,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Subclasses {
-    ByPlainValue,
-    /// A container's class may say for itself what its items are.
-    MayOverride,
 }
 
 impl Style<'static> {
@@ -49,7 +41,6 @@ impl Style<'static> {
         allow_nan: false,
         sort_keys: false,
         has_default: false,
-        subclasses: Subclasses::ByPlainValue,
     };
 }
 
@@ -180,12 +171,11 @@ impl<'a> Writer<'a> {
         Ok(Progress::Written)
     }
 
+    /// A container's class may say for itself what its items are.
     fn overrides_items(&self, container: Value) -> Result<bool> {
-        if self.style.subclasses == Subclasses::MayOverride {
-            for name in ["items", "__iter__", "__len__", "__bool__"] {
-                if self.heap.special(container, name)?.is_some() {
-                    return Ok(true);
-                }
+        for name in ["items", "__iter__", "__len__", "__bool__"] {
+            if self.heap.special(container, name)?.is_some() {
+                return Ok(true);
             }
         }
         Ok(false)
