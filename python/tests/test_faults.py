@@ -18,6 +18,7 @@ import pytest
 from support import command
 
 from waypoint.client import Client, Launch, PlaceLost, Program, Unavailable, launches, route
+from waypoint.client.directory import checksum
 
 VISIT = Program.from_source("""
 from waypoint import rebind, travel
@@ -167,6 +168,7 @@ def client_that_loses_answers(cluster, directory):
             node["http_address"] = f"127.0.0.1:{relay.server_address[1]}"
         # Or the client would learn the nodes' own addresses.
         description["map"]["version"] = 1 << 60
+        description["checksum"] = checksum(description)
         (directory / "cluster.json").write_text(json.dumps(description))
         shutil.copytree(cluster.directory / "credentials", directory / "credentials")
         relay.daemon_threads = True

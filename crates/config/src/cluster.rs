@@ -13,7 +13,7 @@ use waypoint_map::{ClusterMap, NodeEntry, NodeId};
 use crate::files::{self, Layout, PUBLIC, SECRET_DIRECTORY};
 use crate::{Error, InitOptions, Token, address, credentials};
 
-const FORMAT: u32 = 1;
+const FORMAT: u32 = 2;
 
 /// A random number that `init` draws. It distinguishes this cluster's peers and data from any
 /// other's.
@@ -26,6 +26,9 @@ pub struct ClusterId(pub u128);
 struct Description {
     format: u32,
     id: ClusterId,
+    /// See [`Description::compute_checksum`]. It has a default so that an old format is named as such.
+    #[serde(default)]
+    checksum: u32,
     map: ClusterMap,
 }
 
@@ -41,7 +44,7 @@ impl Cluster {
         let map = options.to_map()?;
         let id = ClusterId(credentials::random_bits()?);
         let layout = Layout { root: dir.to_owned() };
-        let cluster = Cluster { layout, description: Description { format: FORMAT, id, map } };
+        let cluster = Cluster { layout, description: Description::new(id, map) };
         cluster.claim_directory()?;
         cluster.write().inspect_err(|_| {
             // Leaves the directory empty, so that `init` can be tried again.
@@ -77,7 +80,8 @@ impl Cluster {
         self.description.id
     }
 
-    /// The map as `init` made it, or as it was last recorded here.
+    /// The map as `init` made it, or as it was last recorded here. It has no tokens, so a node uses a
+    /// later map than the first only to find its peers.
     pub fn map(&self) -> &ClusterMap {
         &self.description.map
     }
@@ -90,7 +94,7 @@ impl Cluster {
         if map.version <= self.map().version {
             return Ok(());
         }
-        self.description.map = map;
+        self.description = Description::new(self.id(), map);
         let path = self.layout.description();
         let draft = path.with_extension("json.new");
         // The lock is ours, so any draft was left by a writer that died.
@@ -167,6 +171,25 @@ impl Cluster {
 }
 
 impl Description {
+    /// The tokens are left out, because every owner has a copy of the file.
+    fn new(id: ClusterId, map: ClusterMap) -> Description {
+        let map = ClusterMap { access: Default::default(), ..map };
+        let description = Description { format: FORMAT, id, checksum: 0, map };
+        Description { checksum: description.compute_checksum(), ..description }
+    }
+
+    /// The CRC-32 of the id and the map, as compact JSON with sorted keys. It leaves out the hosts and
+    /// addresses, because a machine may need its own way to reach a node. The Python client does the same.
+    fn compute_checksum(&self) -> u32 {
+        let mut map = self.map.clone();
+        for node in &mut map.nodes {
+            (node.host, node.peer_address, node.http_address) = Default::default();
+        }
+        let mut covered = serde_json::json!([self.id, map]);
+        covered.sort_all_objects();
+        crc32fast::hash(covered.to_string().as_bytes())
+    }
+
     fn to_json(&self) -> String {
         serde_json::to_string_pretty(self).expect("a map is plain data") + "\n"
     }
@@ -177,6 +200,9 @@ impl Description {
         let map = &self.map;
         if self.format != FORMAT {
             return Err(format!("it has format {}, and this version reads {FORMAT}", self.format));
+        }
+        if self.checksum != self.compute_checksum() {
+            return Err("its checksum is wrong, and only its addresses may be edited".to_owned());
         }
         if map.nodes.is_empty() || !(1..=map.places.len()).contains(&(map.registrars as usize)) {
             return Err("it lacks nodes or places".to_owned());

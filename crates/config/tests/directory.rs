@@ -114,3 +114,20 @@ fn a_map_is_recorded_although_an_earlier_writer_died_half_way() {
     cluster.record_map(map.clone()).unwrap();
     assert_eq!(Cluster::open(dir.path()).unwrap().map(), &map);
 }
+
+#[test]
+fn any_edit_but_that_of_an_address_is_noticed() {
+    let dir = TempDir::new().unwrap();
+    Cluster::init(dir.path(), &InitOptions::new(3, 4)).unwrap();
+    let path = dir.path().join("cluster.json");
+    let sound = fs::read_to_string(&path).unwrap();
+    let open_with = |old: &str, new: &str| {
+        assert!(sound.contains(old));
+        fs::write(&path, sound.replace(old, new)).unwrap();
+        Cluster::open(dir.path())
+    };
+    for (old, new) in [(r#""version": 1"#, r#""version": 9"#), ("depot-3", "depot-2")] {
+        assert!(open_with(old, new).unwrap_err().to_string().contains("checksum"));
+    }
+    open_with("127.0.0.1", "127.0.0.2").unwrap();
+}

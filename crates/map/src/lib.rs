@@ -181,6 +181,11 @@ impl ClusterMap {
         }
     }
 
+    /// Whether this only tells a node whom to ask for a real map. Real versions begin at 1.
+    pub fn is_placeholder(&self) -> bool {
+        self.version == 0
+    }
+
     pub fn encode(&self) -> Bytes {
         postcard::to_stdvec(self).expect("writing to a vector cannot fail").into()
     }

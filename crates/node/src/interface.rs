@@ -39,6 +39,9 @@ pub enum Output {
     Job(Job),
     /// The node has a newer map.
     Map(Arc<ClusterMap>),
+    /// The node's map has been confirmed, for the first time since it started. Until now it may have
+    /// listed a token that was revoked, or a place that was lost.
+    MapConfirmed,
     /// Save this map separately from the node's disk before carrying out any later output, and give it
     /// to the node at its next start. In older maps the node is a group's only replica, or its only peer
     /// is a node that has since been replaced. If it started from one of those with an empty or old disk,

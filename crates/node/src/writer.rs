@@ -2,8 +2,9 @@
 //! on a batch until it is synced.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
-use waypoint_map::NodeId;
+use waypoint_map::{ClusterMap, NodeId};
 
 use crate::disk::{GroupId, Write, WriteNumber};
 use crate::packet::Item;
@@ -12,6 +13,8 @@ use crate::packet::Item;
 /// first.
 pub enum Held {
     Send(NodeId, Box<Item>),
+    /// Having the host save this map, after which the node will not start on an older one.
+    StartFrom(Arc<ClusterMap>),
     /// Telling Raft that the `Ready` with this number is on disk.
     Persisted {
         group: GroupId,

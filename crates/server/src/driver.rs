@@ -93,6 +93,7 @@ pub struct Driver {
     pub pace: Pace,
     pub event_log: EventLog,
     pub maps: watch::Sender<Arc<ClusterMap>>,
+    pub is_map_confirmed: watch::Sender<bool>,
     /// Notified when the node learns that it has been removed from the cluster.
     pub removed: Arc<Notify>,
     pub responders: HashMap<RequestId, oneshot::Sender<Response>>,
@@ -100,7 +101,9 @@ pub struct Driver {
 
 impl Driver {
     fn adopt(&self, map: Arc<ClusterMap>) {
-        let addresses = map.nodes.iter().map(|node| node.peer_address.clone());
+        // Until the map first changes, the operator may correct addresses in `cluster.json`.
+        let listed = if map.version == 1 { self.cluster.map() } else { &map };
+        let addresses = listed.nodes.iter().map(|node| node.peer_address.clone());
         self.transport.set_peers(map.node_ids().zip(addresses));
         self.maps.send_replace(map);
     }
@@ -209,6 +212,7 @@ impl Driver {
                 Output::Send { to, lane, packet } => packets.push((to, lane, Encoded::of(packet))),
                 Output::Store { number, writes } => self.log.store(number, writes),
                 Output::Map(map) => self.adopt(map),
+                Output::MapConfirmed => drop(self.is_map_confirmed.send_replace(true)),
                 Output::StartFrom(map) => self.start_from(&map),
                 Output::Forked => process::halt_for_good(
                     "it was started as a place's only replica, but the cluster has grown since its \

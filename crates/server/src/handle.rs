@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use tokio::sync::{Semaphore, oneshot, watch};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
 use waypoint_node::{ClusterMap, Histogram, NodeId, NodeMetrics, Request, RequestId, Response};
 
 use crate::inbox::{Inbox, Input};
@@ -19,6 +19,8 @@ use crate::usage::{Meters, Usage, bytes_in_use};
 const OPEN_REQUESTS_MAX: usize = 1 << 16;
 /// How long to wait for the node's own metrics, which it should be able to report at once.
 const INSPECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// For this long after the start, requests wait for the map to be confirmed.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(2500);
 
 /// A handle for sending requests to this process's node. It is cheap to clone.
 #[derive(Clone)]
@@ -30,6 +32,7 @@ pub struct NodeHandle {
 pub struct Parts {
     pub id: NodeId,
     pub map: watch::Receiver<Arc<ClusterMap>>,
+    pub is_map_confirmed: watch::Receiver<bool>,
     pub inbox: Arc<Inbox>,
     pub meters: Arc<Meters>,
     pub transport: Arc<Transport>,
@@ -40,6 +43,7 @@ pub struct Parts {
 
 struct Shared {
     parts: Parts,
+    started: Instant,
     permits: Semaphore,
     next_request: AtomicU64,
 }
@@ -54,7 +58,9 @@ struct OpenRequest<'a> {
 impl NodeHandle {
     pub fn new(parts: Parts) -> NodeHandle {
         let (permits, next_request) = (Semaphore::new(OPEN_REQUESTS_MAX), AtomicU64::new(1));
-        NodeHandle { shared: Arc::new(Shared { parts, permits, next_request }) }
+        NodeHandle {
+            shared: Arc::new(Shared { parts, started: Instant::now(), permits, next_request }),
+        }
     }
 
     pub fn id(&self) -> NodeId {
@@ -63,6 +69,16 @@ impl NodeHandle {
 
     pub fn map(&self) -> Arc<ClusterMap> {
         Arc::clone(&self.shared.parts.map.borrow())
+    }
+
+    /// Whether the map has been confirmed since the node started. Just after the start, it waits for that.
+    pub async fn is_map_confirmed(&self) -> bool {
+        let is_confirmed = &self.shared.parts.is_map_confirmed;
+        if !*is_confirmed.borrow() {
+            let deadline = self.shared.started + CONFIRMATION_TIMEOUT;
+            let _ = timeout_at(deadline, is_confirmed.clone().wait_for(|it| *it)).await;
+        }
+        *is_confirmed.borrow()
     }
 
     pub fn usage(&self) -> Usage {

@@ -117,6 +117,7 @@ fn assemble(
     let supervisor = Supervisor::start()?;
     let node = node.with_release(release).with_backstop(supervisor);
     let (maps, map) = watch::channel(Arc::clone(node.map()));
+    let (confirmation, is_map_confirmed) = watch::channel(false);
 
     // The ports open only now, so that peers and clients turn elsewhere while a long log is read.
     let (inbox, meters) = (Arc::new(Inbox::default()), Arc::new(Meters::default()));
@@ -127,6 +128,7 @@ fn assemble(
     let handle = NodeHandle::new(Parts {
         id,
         map,
+        is_map_confirmed,
         inbox: Arc::clone(&inbox),
         meters: Arc::clone(&meters),
         transport: Arc::clone(&transport),
@@ -137,6 +139,7 @@ fn assemble(
     let driver = Driver {
         removed: Arc::default(),
         maps,
+        is_map_confirmed: confirmation,
         node,
         cluster: cluster.clone(),
         event_log: EventLog::new(clock.now().moment),

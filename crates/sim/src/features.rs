@@ -53,6 +53,9 @@ pub struct Features {
     /// Disks hang. In some seeds nothing else goes wrong, and places must then fail over in time.
     #[arg(long)]
     pub hung_disks: bool,
+    /// Nodes start from a `cluster.json` of another time.
+    #[arg(long)]
+    pub other_descriptions: bool,
     /// Some links fail for good.
     #[arg(long, conflicts_with_all = ["regions", "retirements", "losses", "member_changes"])]
     pub lasting_cuts: bool,
@@ -126,6 +129,10 @@ impl Features {
         }
         if self.replacements {
             scenario.add_replacements(random);
+        }
+        if self.other_descriptions {
+            let copies = scenario.faults.len().div_ceil(2);
+            scenario.faults.extend(faults::OTHER_DESCRIPTIONS.repeat(copies));
         }
         if self.hung_disks {
             scenario.add_hung_disks(random);

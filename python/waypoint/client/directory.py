@@ -4,6 +4,7 @@ import ipaddress
 import json
 import os
 import ssl
+import zlib
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
@@ -11,7 +12,16 @@ from typing import Any
 
 from .errors import NoCluster
 
-FORMAT = 1
+FORMAT = 2
+
+
+def checksum(description: dict[str, Any]) -> int:
+    """The checksum that `cluster.json` must have. It covers all but the hosts and addresses."""
+    blank = {"host": "", "peer_address": "", "http_address": ""}
+    map = description["map"] | {"nodes": [node | blank for node in description["map"]["nodes"]]}
+    covered = [description["id"], map]
+    text = json.dumps(covered, ensure_ascii=False, separators=(",", ":"), sort_keys=True)
+    return zlib.crc32(text.encode())
 
 
 @dataclass(frozen=True)
@@ -73,6 +83,8 @@ class Directory:
             description = json.loads(self._read("cluster.json"))
             if description["format"] != FORMAT:
                 raise ValueError(f"this package reads only format {FORMAT}")
+            if description["checksum"] != checksum(description):
+                raise ValueError("its checksum is wrong, and only its addresses may be edited")
             return description["id"], MapCache(description["map"])
         except (ValueError, LookupError, TypeError) as error:
             raise NoCluster(f"{self.path}/cluster.json cannot be used: {error!r}") from None

@@ -15,6 +15,7 @@ from pathlib import Path
 from typing import Any, Self
 
 from waypoint.client import Client, Error, Limits, Outcome
+from waypoint.client.directory import checksum
 from waypoint.client.program import ProgramLike
 
 from .binary import find_binary
@@ -216,4 +217,5 @@ def _give_each_place_a_node(file: Path) -> None:
         # The cluster would soon give the place more replicas, but it never looks outside a region.
         place["region"] = node["region"] = place["listing"]["name"]
     map["homes"] = 1
+    description["checksum"] = checksum(description)
     file.write_text(json.dumps(description, indent=2))

@@ -29,7 +29,17 @@ fn start(nodes: usize, places: usize) -> Cluster {
 /// Sends a request to this very node, which need not be awake yet.
 fn send(cluster: &Cluster, node: usize, request: &str, timeout_seconds: u32) -> TcpStream {
     let config = waypoint_config::Cluster::open(&cluster.directory()).unwrap();
-    let token = config.token().unwrap().expose().to_owned();
+    send_as(config.token().unwrap().expose(), cluster, node, request, timeout_seconds)
+}
+
+fn send_as(
+    token: &str,
+    cluster: &Cluster,
+    node: usize,
+    request: &str,
+    timeout_seconds: u32,
+) -> TcpStream {
+    let config = waypoint_config::Cluster::open(&cluster.directory()).unwrap();
     let mut socket = TcpStream::connect(&config.map().nodes[node].http_address).unwrap();
     let headers = format!("Authorization: Bearer {token}\r\nWaypoint-Timeout: {timeout_seconds}");
     write!(socket, "{request} HTTP/1.0\r\n{headers}\r\n\r\n").unwrap();
@@ -117,4 +127,14 @@ fn final_answers_need_no_metadata_group_while_every_place_answers() {
     cluster.launch(SETTLER, "settlers", &launches(2, "depot-0"));
     cluster.run(&["cancel", "settlers"], "").succeeds();
     assert_eq!(cluster.outcomes("settlers").len(), 2);
+}
+
+#[test]
+fn a_node_that_has_just_started_admits_no_owner_before_its_map_is_confirmed() {
+    let (copy, mut cluster) = (tempfile::tempdir().unwrap(), start(4, 4));
+    let token = cluster.run(&["token", "create", "ann"], "").succeeds().stdout.trim().to_owned();
+    cluster.kill_nodes([3]);
+    cluster.run(&["token", "revoke", "ann"], "").succeeds();
+    restart_cut_off(&mut cluster, 3, copy.path());
+    expect_status(send_as(&token, &cluster, 3, "GET /v1/health", 1), "503");
 }

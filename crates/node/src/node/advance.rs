@@ -65,7 +65,7 @@ impl Node {
             self.replica_sender.next_deadline(),
             self.router.next_deadline(now),
             self.code.next_fetch_retry(),
-            self.code.next_sweep(),
+            self.next_sweep(),
             Some(self.health.disk.next_check(&self.settings, &self.writer)),
         ];
         deadlines.into_iter().flatten().min()
@@ -158,9 +158,14 @@ impl Node {
         }
     }
 
+    /// The replicas that wait for a real map may name any program.
+    fn next_sweep(&self) -> Option<Moment> {
+        self.code.next_sweep().filter(|_| self.awaited_map.is_none())
+    }
+
     /// Frees unused programs. This has to visit every replica, so it runs only a few times a minute.
     fn free_code(&mut self) {
-        if self.code.next_sweep().is_none_or(|due| self.now.moment < due) {
+        if self.next_sweep().is_none_or(|due| self.now.moment < due) {
             return;
         }
         // A running replica could start to use any program that is in its view.

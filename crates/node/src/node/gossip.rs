@@ -10,9 +10,9 @@
 //! ask it for the map. So a node asks a sender other than its parent or a neighbour only after the tree
 //! has had time to deliver the map.
 //!
-//! Neighbours are in the same region, except for the metadata group's replicas. An idle region without
-//! such a replica would never hear of a map that the tree failed to deliver, so its nodes take turns to
-//! poll those replicas.
+//! A notification may be lost, and a set of nodes may share groups only with each other, as a region does.
+//! So in each set of living nodes that hear from each other, at least one polls the metadata group's
+//! replicas: any node that has neither such a replica nor a lower number among its living neighbours.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -27,17 +27,16 @@ use crate::packet::Item;
 /// every node itself.
 const BRANCHES: u32 = 16;
 const ROOTS: Range<u32> = 0..BRANCHES;
-/// The interval between polls, for a region as a whole.
-const CALL_INTERVAL: Duration = Duration::from_secs(2);
+const POLL_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Gossip {
     /// When this node first heard of a map newer than its own.
     heard_at: Option<Moment>,
     next_ask_at: Moment,
-    next_turn_at: Moment,
-    turns: usize,
-    called: Option<NodeId>,
+    next_poll_at: Moment,
+    polls: usize,
+    polled: Option<NodeId>,
 }
 
 fn children_of(node: NodeId) -> Range<u32> {
@@ -58,36 +57,33 @@ impl Node {
         }
     }
 
-    /// Polls a replica of the metadata group if it is this node's turn. The replica answers only if its
-    /// map is newer. This needs no timer, because the node wakes regularly to ping.
+    /// Polls the next replica of the metadata group, which answers only if its map is newer. This needs no
+    /// timer, because the node wakes regularly to ping.
     pub(super) fn poll_metadata_group(&mut self) {
-        let gossip = &mut self.gossip;
-        if self.now.moment < gossip.next_turn_at {
+        if self.now.moment < self.gossip.next_poll_at {
             return;
         }
-        gossip.next_turn_at = self.now.moment + CALL_INTERVAL;
-        let map = &self.topology.map;
-        let is_near = |node: &NodeId| map.region_of_node(*node) == map.region_of_node(self.me);
-        if map.metadata_replicas.iter().any(is_near) {
+        self.gossip.next_poll_at = self.now.moment + POLL_INTERVAL;
+        let (map, peers) = (&self.topology.map, &self.peers);
+        let is_replica = |node| map.metadata_replicas.contains(&node);
+        let relies_on = |node| is_replica(node) || (node < self.me && !is_replica(self.me));
+        if peers.neighbours().any(|node| peers.is_alive(node) && relies_on(node)) {
             return;
         }
-        let region: Vec<NodeId> = map
-            .node_ids()
-            .filter(|it| is_near(it) && !self.topology.removed.contains(it))
-            .collect();
-        let Some(position) = region.iter().position(|node| *node == self.me) else { return };
-        gossip.turns += 1;
-        if gossip.turns % region.len() == position {
-            // A node always polls the same replica, so that each replica has a third of the
-            // connections.
-            gossip.called = map.metadata_replicas.iter().copied().cycle().nth(position);
-            gossip.called.into_iter().for_each(|metadata_group| self.peers.greet(metadata_group));
-        }
+        // The replicas may all have moved since this node's map, so each round ends with another node.
+        self.gossip.polls += 1;
+        let (turn, turns) =
+            (self.me.0 as usize + self.gossip.polls, map.metadata_replicas.len() + 1);
+        let another = NodeId((turn / turns % map.nodes.len()) as u32);
+        let polled = map.metadata_replicas.get(turn % turns).copied().unwrap_or(another);
+        self.gossip.polled = Some(polled);
+        self.peers.greet(polled);
     }
 
     /// Handles the map version in a packet: asks for the map if it is newer, and notifies the sender if
     /// older.
     pub(super) fn compare_maps(&mut self, from: NodeId, version: u64) {
+        self.freshness.note_version(version);
         if version > self.topology.map.version {
             self.ask_for_map(from);
         } else if version < self.topology.map.version {
@@ -101,7 +97,7 @@ impl Node {
         let (now, interval) = (self.now.moment, self.settings.search_interval);
         let is_overdue = now.since(*self.gossip.heard_at.get_or_insert(now)) >= interval;
         let is_usual_source = ROOTS.contains(&self.me.0)
-            || self.gossip.called == Some(from)
+            || self.gossip.polled == Some(from)
             || children_of(from).contains(&self.me.0)
             || self.peers.neighbours().any(|neighbour| neighbour == from);
         if (is_usual_source || is_overdue) && self.gossip.next_ask_at <= now {

@@ -106,6 +106,7 @@ impl Node {
     /// ask for their map.
     pub(super) fn introduce_self(&mut self) {
         if self.topology.map.slot_assignments.is_empty()
+            || self.topology.map.is_placeholder()
             || self.now.moment < self.members.introduce_at
         {
             return;
@@ -166,7 +167,7 @@ impl Node {
                     && self.scheduler.led().contains(&METADATA_GROUP.into())
             }
         };
-        is_surveyor.then_some(self.members.survey_at)
+        (is_surveyor && !self.topology.map.is_placeholder()).then_some(self.members.survey_at)
     }
 
     pub(super) fn survey(&mut self) {

@@ -38,7 +38,9 @@ impl Node {
         }
     }
 
+    /// Until its map is confirmed, the node may have replicas to recover that it does not know of.
     pub(super) fn count_recovering(&self) -> u64 {
-        self.scheduler.recovering().len() as u64
+        let at_least = u64::from(!self.freshness.is_confirmed_since_start());
+        at_least.max(self.scheduler.recovering().len() as u64)
     }
 }

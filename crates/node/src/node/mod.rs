@@ -6,6 +6,7 @@
 
 mod advance;
 mod early;
+mod first_map;
 mod gossip;
 mod members;
 mod metrics;
@@ -26,6 +27,7 @@ use waypoint_map::{ClusterMap, Edit, NodeId};
 use waypoint_place::{Backstop, Command, Hints, Moment, PlaceId, Rejection, Reply, State};
 
 use self::early::EarlyPackets;
+use self::first_map::AwaitedMap;
 use self::gossip::Gossip;
 use self::members::Members;
 use self::outages::Outages;
@@ -35,7 +37,7 @@ use self::stop::Stopping;
 use crate::balance::Balancer;
 use crate::code::Code;
 use crate::coordinator::Coordinator;
-use crate::disk::{BlobKey, GroupId, Room, Stored, Write, WriteNumber};
+use crate::disk::{BlobKey, GroupId, Room, Stored, WriteNumber};
 use crate::freshness::Freshness;
 use crate::health::Health;
 use crate::interface::{Output, Request, Response, StartError};
@@ -86,6 +88,8 @@ pub struct Node {
 
     // The cluster.
     topology: Arc<Topology>,
+    /// Set while the map is a placeholder.
+    awaited_map: Option<AwaitedMap>,
     freshness: Freshness,
     gossip: Gossip,
     tasks: Tasks,
@@ -104,7 +108,8 @@ pub struct Node {
 }
 
 impl Node {
-    /// Starts a node from what its disk holds. The seed must be different at each start.
+    /// Starts a node from what its disk holds. `map` is the one in `cluster.json` (see `first_map.rs`).
+    /// The seed must be different at each start.
     pub fn new(
         settings: Settings,
         me: NodeId,
@@ -115,17 +120,13 @@ impl Node {
     ) -> Result<Node, StartError> {
         let given: Arc<ClusterMap> = map.into();
         let seen = stored.blobs.get(&BlobKey::Map).and_then(|bytes| ClusterMap::decode(bytes));
-        let mut writer = Writer::default();
-        if seen.is_none() && given.version > 1 {
-            writer.write(Write::PutBlob { key: BlobKey::Map, data: given.encode() });
-        }
-        // The stored replicas match the stored map, so start from that and adopt a newer map
-        // afterwards.
-        let map = seen.map_or(given.clone(), Arc::new);
+        let (seen, mut writer) = (seen.map(Arc::new), Writer::default());
+        let map = first_map::choose(seen.as_ref(), &given, me);
         map.node(me).ok_or(StartError::UnknownNode(me))?;
         let removed = stored.blobs.get(&BlobKey::Removed);
-        let removed = removed.and_then(|it| postcard::from_bytes(it).ok()).unwrap_or_default();
-        let topology = Arc::new(Topology::new(map, removed));
+        let removed: BTreeSet<NodeId> =
+            removed.and_then(|it| postcard::from_bytes(it).ok()).unwrap_or_default();
+        let topology = Arc::new(Topology::new(map, removed.clone()));
         if topology.removed.contains(&me) || given.removed().contains(&me) {
             return Err(StartError::Removed(me));
         }
@@ -158,7 +159,8 @@ impl Node {
             writer,
             room: Room::Plenty,
             topology,
-            freshness: Freshness::default(),
+            awaited_map: None,
+            freshness: Freshness::new(now.moment),
             gossip: Gossip::default(),
             tasks: Tasks::default(),
             members: Members::default(),
@@ -172,16 +174,8 @@ impl Node {
             settings,
         };
         node.spread_topology();
-        node.freshness.suspect(now.moment);
         node.outputs.push(Output::Map(node.topology.map.clone()));
-        for (group, stored) in stored.groups {
-            node.recover_group(group, stored)?;
-        }
-        node.regroup();
-        // No replica may run before this. One that is alone in the stored map would elect itself.
-        if given.version > node.topology.map.version {
-            node.replace_map(given.clone(), &given.encode());
-        }
+        node.open_replicas(given, seen, stored.groups, removed)?;
         Ok(node)
     }
 
@@ -251,6 +245,7 @@ impl Node {
         for held in self.writer.handle_synced(number) {
             match held {
                 Held::Send(to, item) => self.peers.send(to, *item),
+                Held::StartFrom(map) => self.outputs.push(Output::StartFrom(map)),
                 Held::Persisted { group, ready } => {
                     self.scheduler.post(group, Input::Synced(ready))
                 }

@@ -165,6 +165,9 @@ impl Node {
                     self.counters.code_bytes += size_bytes;
                 }
             }
+            // The node cannot yet tell which replicas it lacks, so it counts as down.
+            Item::WantMap | Item::WantReport | Item::WantStatus(_)
+                if self.topology.map.is_placeholder() => {}
             Item::WantMap => self.peers.send(from, Item::Map(self.topology.map.encode())),
             Item::Map(bytes) => self.handle_map_from_peer(&bytes),
             Item::WantReceipt { group, number } => self.handle_want_receipt(from, group, number),

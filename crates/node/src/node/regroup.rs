@@ -34,6 +34,9 @@ impl Node {
     /// Brings the node's replicas into line with the map. Call it after any change to the map or the
     /// removals.
     pub(super) fn regroup(&mut self) {
+        if self.topology.map.is_placeholder() {
+            return;
+        }
         let view = self.view();
         for id in self.scheduler.ids().collect::<Vec<_>>() {
             let Some(mut replica) = self.scheduler.lock(id) else { continue };

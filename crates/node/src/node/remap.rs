@@ -10,15 +10,17 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use waypoint_map::{ClusterMap, Edit, METADATA_GROUP, NodeId};
+use waypoint_map::{ClusterMap, Edit, METADATA_GROUP};
 use waypoint_place::{Command, Document, Moment, PlaceId, Reply};
 
 use super::Node;
+use super::first_map::outgrown_groups;
 use crate::coordinator::{Coordinator, CoordinatorTask};
 use crate::disk::{BlobKey, Write};
 use crate::interface::{Output, Response};
 use crate::replica::Input;
 use crate::request_id::RequestId;
+use crate::writer::Held;
 
 /// The commands that the node has sent on its own behalf, and that have no reply yet.
 #[derive(Default)]
@@ -37,6 +39,8 @@ pub(super) enum Task {
     },
     Coordinator(CoordinatorTask),
     ConfirmMap,
+    /// Gives a newly founded metadata group its first document.
+    PublishFirstMap,
     /// A report of a lost place's launches to this registrar. See `salvage.rs`.
     Salvage(PlaceId),
 }
@@ -72,13 +76,11 @@ impl Node {
     /// Adopts a map that this node's replica of the metadata group has committed, handles the replies to
     /// the node's own commands, and starts the tasks that are due.
     pub(super) fn advance_map_and_tasks(&mut self) {
-        let committed = self.with_replica(METADATA_GROUP, |_, state| {
-            Some(state.document()).filter(|it| it.version > self.topology.map.version).cloned()
-        });
-        if let Some(document) =
-            committed.flatten().filter(|_| !self.topology.is_metadata_group_lost)
-        {
-            self.handle_map(&document.bytes);
+        let committed = self.with_replica(METADATA_GROUP, |_, state| state.document().clone());
+        match committed.filter(|_| !self.topology.is_metadata_group_lost) {
+            Some(it) if it.version > self.topology.map.version => self.handle_map(&it.bytes),
+            Some(it) if it.version == 0 => self.publish_first_map(),
+            _ => {}
         }
         while let Some((id, response)) = self.outputs.own_responses.pop_front() {
             let reply = if let Response::Reply(reply) = response { Some(reply) } else { None };
@@ -104,6 +106,7 @@ impl Node {
                 _ => {}
             }
         }
+        self.confirm_map_after_start();
         if self.freshness.poll_ping(self.now.moment) {
             self.start_task(Task::ConfirmMap, METADATA_GROUP, Command::Ping);
         }
@@ -113,6 +116,27 @@ impl Node {
         }
         if self.survey_deadline().is_some_and(|due| due <= self.now.moment) {
             self.survey();
+        }
+    }
+
+    /// From then on no edit depends on which node makes it, or on that node's `cluster.json`.
+    fn publish_first_map(&mut self) {
+        if self.scheduler.led().contains(&METADATA_GROUP.into())
+            && !self.tasks.pending.values().any(|task| *task == Task::PublishFirstMap)
+        {
+            let map = &self.topology.map;
+            let document = Document { version: map.version, bytes: map.encode() };
+            self.start_task(Task::PublishFirstMap, METADATA_GROUP, Command::Publish(document));
+        }
+    }
+
+    /// See [`Freshness::poll_first_confirmation`](crate::freshness::Freshness::poll_first_confirmation).
+    fn confirm_map_after_start(&mut self) {
+        let have_peers_answered =
+            !self.scheduler.is_empty() && self.scheduler.recovering().len() == 0;
+        let (now, version) = (self.now.moment, self.topology.map.version);
+        if self.freshness.poll_first_confirmation(now, version, have_peers_answered) {
+            self.outputs.push(Output::MapConfirmed);
         }
     }
 
@@ -145,9 +169,12 @@ impl Node {
 
     fn continue_edit(&mut self, edit: Edit, client: Option<RequestId>, reply: Option<Reply>) {
         let response = match reply {
-            Some(Reply::Published(current)) => {
-                self.handle_map(&current.bytes);
-                match self.topology.map.edited(&edit) {
+            Some(Reply::Published(current)) if self.handle_document(&current) => {
+                // This node's own map is newer only if the group is new, or has moved on meanwhile.
+                let own = self.topology.map.clone();
+                let published = ClusterMap::decode(&current.bytes).map(Arc::new);
+                let base = published.filter(|it| it.version >= own.version).unwrap_or(own);
+                match base.edited(&edit) {
                     Ok(Some(next)) => {
                         let document = Document { version: next.version, bytes: next.encode() };
                         return self.start_task(
@@ -156,7 +183,7 @@ impl Node {
                             Command::Publish(document),
                         );
                     }
-                    Ok(None) => Response::Map(self.topology.map.clone()),
+                    Ok(None) => Response::Map(base),
                     Err(error) => Response::EditRefused(error),
                 }
             }
@@ -165,6 +192,12 @@ impl Node {
         if let Some(client) = client {
             self.outputs.respond(client, response);
         }
+    }
+
+    /// Adopts the document's map if it is newer, and returns whether the node now has a real map.
+    fn handle_document(&mut self, document: &Document) -> bool {
+        self.handle_map(&document.bytes);
+        !self.topology.map.is_placeholder()
     }
 
     /// Adopts a peer's map, unless the map shows that this node has *forked* a group.
@@ -183,7 +216,7 @@ impl Node {
                 && own.slot_assignment(place).founded == map.slot_assignment(place).founded
                 && map.has_needed(me, place)
         };
-        if own.groups().any(has_forked) {
+        if !own.is_placeholder() && own.groups().any(has_forked) {
             return self.outputs.push(Output::Forked);
         }
         self.handle_map(bytes);
@@ -196,22 +229,18 @@ impl Node {
             return;
         };
         self.drain_replicas();
-        self.replace_map(Arc::new(map), bytes);
+        if self.leave_placeholder_for(&map) {
+            self.replace_map(Arc::new(map), bytes);
+        }
     }
 
     /// Adopts a newer map. No replica may be running.
-    pub(super) fn replace_map(&mut self, map: Arc<ClusterMap>, bytes: &Bytes) {
-        let (old, me) = (&self.topology.map, self.me);
-        let has_gained_a_peer = |place| old.is_alone_in(place, me) && !map.is_alone_in(place, me);
-        let has_lost_its_only_peer = |place| {
-            let pair = old.replicas(place);
-            let is_gone = |node: &NodeId| *node != me && !map.replicas(place).contains(node);
-            pair.len() == 2 && pair.contains(&me) && pair.iter().any(is_gone)
-        };
-        if old.groups().any(|place| has_gained_a_peer(place) || has_lost_its_only_peer(place)) {
-            self.outputs.push(Output::StartFrom(map.clone()));
+    fn replace_map(&mut self, map: Arc<ClusterMap>, bytes: &Bytes) {
+        let number = self.writer.write(Write::PutBlob { key: BlobKey::Map, data: bytes.clone() });
+        let old = &self.topology.map;
+        if !old.is_placeholder() && outgrown_groups(old, &map, self.me).next().is_some() {
+            self.writer.hold(number, Held::StartFrom(map.clone()));
         }
-        self.writer.write(Write::PutBlob { key: BlobKey::Map, data: bytes.clone() });
         let (earlier, removed_earlier) =
             (self.topology.directory.clone(), self.topology.removed.clone());
         self.adopt(map, removed_earlier.clone());

@@ -63,12 +63,28 @@ pub enum Caller {
 }
 
 impl Caller {
-    pub fn identify(gateway: &Gateway, offered: &str) -> Result<Caller, Problem> {
+    /// A node that has just started may have an old map, so it admits no owner until that is confirmed.
+    /// It admits the operator, who may have to repair the cluster first, once it has any real map.
+    pub async fn identify(gateway: &Gateway, offered: &str) -> Result<Caller, Problem> {
+        let node = &gateway.node;
+        let unconfirmed = || {
+            let message =
+                format!("{} waits for other nodes to confirm the cluster map", gateway.me);
+            Problem::new(Code::Unavailable, message)
+        };
         if gateway.token.matches(offered) {
-            return Ok(Caller::Operator);
+            if node.map().is_placeholder() {
+                node.is_map_confirmed().await;
+            }
+            let has_map = !node.map().is_placeholder();
+            return has_map.then_some(Caller::Operator).ok_or_else(unconfirmed);
         }
         let wrong = || Problem::new(Code::Unauthorized, "the token is wrong");
-        let (token, map) = (Token::parse(offered).ok_or_else(wrong)?, gateway.node.map());
+        let token = Token::parse(offered).ok_or_else(wrong)?;
+        if !node.is_map_confirmed().await {
+            return Err(unconfirmed());
+        }
+        let map = node.map();
         match map.access.find(token.hash()) {
             Some(grant) => {
                 let owner = Arc::new(grant.owner.clone().ok_or_else(revoked)?);

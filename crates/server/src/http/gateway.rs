@@ -190,6 +190,8 @@ impl Call {
 
     /// Gives the place's reply, even if it is a rejection.
     pub async fn request(&self, place: PlaceId, command: Command) -> Result<Reply, Problem> {
+        // Otherwise the replicas of a lost place could confirm a write in the moment after they restart.
+        self.gateway.node.is_map_confirmed().await;
         let directory = self.directory();
         let name = directory.name(place);
         self.caller.check_not_revoked(&self.gateway.node.map())?;

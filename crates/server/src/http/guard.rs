@@ -46,7 +46,7 @@ pub async fn guard(
     mut request: Request,
     next: Next,
 ) -> Answered {
-    let caller = admit(&gateway, request.headers())?;
+    let caller = admit(&gateway, request.headers()).await?;
     request.extensions_mut().insert(caller);
     let (method, uri) = (request.method().clone(), request.uri().clone());
     let mut response = in_our_shape(next.run(request).await, method, uri).await.into_response();
@@ -91,11 +91,11 @@ async fn in_our_shape(response: Response, method: Method, uri: Uri) -> Answered 
 
 /// Checks the cluster before the token. Another cluster's token is wrong too, but "wrong cluster"
 /// is the more useful error.
-fn admit(gateway: &Gateway, headers: &HeaderMap) -> Result<Caller, Problem> {
+async fn admit(gateway: &Gateway, headers: &HeaderMap) -> Result<Caller, Problem> {
     if headers.get(CLUSTER_HEADER).is_some_and(|meant| meant != &gateway.cluster) {
         return Err(Problem::new(Code::WrongCluster, "this node belongs to another cluster"));
     }
-    let caller = Caller::identify(gateway, bearer_token(headers)?)?;
+    let caller = Caller::identify(gateway, bearer_token(headers)?).await?;
     // The version is checked after the token, so that an unauthenticated client does not learn it.
     if headers.get(PROTOCOL_HEADER).is_some_and(|theirs| *theirs != PROTOCOL_VERSION.to_string()) {
         // The error is one that clients retry, because this node may be the only one with another

@@ -131,3 +131,9 @@ fn is_within_the_fault_model(strike: &Strike<'_>) -> bool {
         others.filter(|node| !strike.sim.world().host(**node).disk.is_bad).count() >= 2
     })
 }
+
+/// The victim is given an older or a newer `cluster.json`, and starts with its disk or an empty one.
+pub async fn replace_description(mut strike: Strike<'_>) -> Checked {
+    strike.sim.world().replace_description(strike.victim, &mut strike.random);
+    if strike.random.percent(50) { wipe(strike).await } else { super::process::crash(strike).await }
+}

@@ -65,6 +65,8 @@ pub const FULL_DISKS: &[Fault] = faults![disk::fill_disk];
 
 pub const LONG_OUTAGES: &[Fault] = faults![disk::stay_down_until_replaced];
 
+pub const OTHER_DESCRIPTIONS: &[Fault] = faults![disk::replace_description];
+
 pub const HUNG_DISKS: &[Fault] = faults![disk::hang_disk];
 /// This fault checks that places fail over in time, so no other fault may run at the same time.
 pub const TIMED_HUNG_DISKS: &[Fault] = faults![disk::hang_disk_until_failover];

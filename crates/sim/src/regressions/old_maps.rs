@@ -1,6 +1,6 @@
 //! A node misses changes to the cluster map, or cannot ask for them directly.
 
-use waypoint_node::METADATA_GROUP;
+use waypoint_node::{AccessEdit, METADATA_GROUP, Owner, Request, Stored, TokenHash};
 
 use super::*;
 use crate::check::replicas::Replicas;
@@ -75,4 +75,116 @@ fn a_node_whose_link_to_the_metadata_groups_leader_is_cut_confirms_its_map_throu
         require!(has_kept_leaders, "the cut link is not between the two leaders");
         Ok(())
     });
+}
+
+fn map_at(sim: &Sim, node: NodeId) -> Arc<ClusterMap> {
+    sim.world().host(node).node().expect("the node is running").map().clone()
+}
+
+async fn grant_token(sim: &Sim) -> Result<Arc<ClusterMap>, String> {
+    let owner = Owner { name: "ann".into(), tables: None, ceilings: Limits::default() };
+    edit(sim, Edit::Access(AccessEdit::Grant(TokenHash([1; 32]), owner))).await
+}
+
+#[test]
+fn the_tokens_survive_an_edit_at_a_node_that_started_from_the_latest_description() {
+    for is_emptied in [false, true] {
+        run(
+            || cluster(4, 4),
+            async |sim| {
+                sim.world().stop(N3, Stop::Killed)?;
+                let granted = grant_token(sim).await?;
+                sim.world().host(N3).first_map = Some(granted.clone());
+                if is_emptied {
+                    sim.world().host(N3).disk.durable = Stored::default();
+                }
+                sim.world().start(N3)?;
+                wait_until(sim, "n3 recovers", || status(sim, N3).recovering == 0).await?;
+                sim.ask(N3, Request::EditMap(Edit::AddTable("notes".into())), 5 * SECOND).await;
+                let map = sim.map();
+                require!(map.version > granted.version, "the edit has not been made");
+                require!(map.access == granted.access, "the tokens are now {:?}", map.access);
+                Ok(())
+            },
+        );
+    }
+}
+
+#[test]
+fn a_node_whose_old_map_gives_it_no_replicas_counts_as_recovering() {
+    run(
+        || cluster(6, 1),
+        async |sim| {
+            let (spare, first) = (NodeId(5), sim.map());
+            require!(first.groups_at(spare).next().is_none(), "n5 has replicas");
+            grant_token(sim).await?;
+            sim.world().stop(spare, Stop::Killed)?;
+            sim.world().host(spare).disk.durable = Stored::default();
+            isolate(sim, &[spare]);
+            sim.world().start(spare)?;
+            sim.sleep(10 * SECOND).await;
+            require!(status(sim, spare).recovering > 0, "n5 trusts its old map");
+            heal(sim);
+            wait_until(sim, "n5 recovers", || status(sim, spare).recovering == 0).await?;
+            require!(map_at(sim, spare) == sim.map(), "n5 has recovered with an old map");
+            Ok(())
+        },
+    );
+}
+
+#[test]
+fn nodes_that_share_places_only_with_each_other_catch_up_after_a_partition() {
+    run(
+        || cluster(36, 31),
+        async |sim| {
+            let add = Edit::AddPlace { name: "north".into(), region: None, up: Default::default() };
+            let map = edit(sim, add).await?;
+            let island = map.replicas(PlaceId(31));
+            require!(island.iter().all(|it| map.neighbours_of(*it).len() == 2), "it is no island");
+            sim.sleep(5 * SECOND).await;
+            isolate(sim, island);
+            let granted = grant_token(sim).await?;
+            sim.sleep(10 * SECOND).await;
+            heal(sim);
+            let have_it = || island.iter().all(|node| map_at(sim, *node) == granted);
+            wait_until(sim, "the island has the new map", have_it).await
+        },
+    );
+}
+
+#[test]
+fn a_disk_from_before_any_edit_brings_no_replica_into_a_metadata_group_that_was_founded_again() {
+    run(
+        || cluster(5, 1),
+        async |sim| {
+            // The old group's log must be longer than the new one's will be.
+            for _ in 0..50 {
+                write(sim, METADATA_GROUP).await;
+            }
+            let copy = sim.world().host(N1).disk.durable.clone();
+            for node in [N0, N3] {
+                sim.world().stop(node, Stop::Killed)?;
+                let mut world = sim.world();
+                (world.host(node).is_written_off, world.host(node).is_forced_out) = (true, true);
+            }
+            for node in [N0, N3] {
+                let may_lose = [METADATA_GROUP].into();
+                sim.ask(N2, Request::ForceRemoval { node, may_lose }, SECOND).await;
+            }
+            let is_founded = || sim.map().slot_assignment(METADATA_GROUP).founded > 0;
+            wait_until(sim, "the metadata group is founded again", is_founded).await?;
+            wait_until_arranged(sim).await?;
+            sim.world().stop(N1, Stop::Killed)?;
+            let latest = sim.map();
+            sim.world().host(N1).first_map = Some(latest);
+            sim.world().host(N1).disk.durable = copy;
+            sim.world().host(N1).disk.is_bad = true;
+            sim.world().start(N1)?;
+            wait_until(sim, "n1 recovers", || status(sim, N1).recovering == 0).await?;
+            let sessions = write(sim, METADATA_GROUP).await;
+            let last = sim.world().host(N1).disk.last_index(METADATA_GROUP.into());
+            require!(sessions < 50 && last < 50, "the old group's log has come back");
+            Ok(())
+        },
+    );
 }

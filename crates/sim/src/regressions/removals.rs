@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use waypoint_node::{METADATA_GROUP, Request};
+use waypoint_node::{BlobKey, METADATA_GROUP, Request};
 
 use super::*;
 use crate::world::{Stop, Weather};
@@ -99,7 +99,8 @@ fn a_new_metadata_group_is_founded_without_a_drained_node_that_the_lost_one_told
             let survivors: Vec<NodeId> =
                 sim.nodes().into_iter().filter(|it| !informed.contains(it)).collect();
             isolate(sim, &survivors);
-            let leaving = sim.map().edited(&Edit::DrainNode(drained)).ok().flatten().map(Arc::new);
+            let leaving = sim.map().edited(&Edit::DrainNode(drained)).ok().flatten();
+            let leaving = leaving.ok_or("n8 cannot leave")?.encode();
             sim.ask(lost[0], Request::EditMap(Edit::DrainNode(drained)), 5 * SECOND).await;
             wait_until(sim, "the node exits", || sim.world().host(drained).life().is_none())
                 .await?;
@@ -109,7 +110,7 @@ fn a_new_metadata_group_is_founded_without_a_drained_node_that_the_lost_one_told
             heal(sim);
             for node in &survivors {
                 sim.world().stop(*node, Stop::Killed)?;
-                sim.world().host(*node).first_map = leaving.clone();
+                sim.world().host(*node).disk.durable.blobs.insert(BlobKey::Map, leaving.clone());
                 sim.world().start(*node)?;
                 let is_drained =
                     sim.world().host(*node).node().is_some_and(|it| it.map().is_drained(drained));

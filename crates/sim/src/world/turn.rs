@@ -113,8 +113,15 @@ impl World {
                 self.note_elision(node, &writes);
                 self.host(node).disk.write(number, writes);
             }
+            Output::Map(map) if map.is_placeholder() => {
+                self.log.count("node: started with no map", 1)
+            }
+            Output::MapConfirmed => {}
             Output::Map(map) => self.note_map(node, map)?,
-            Output::StartFrom(map) => self.host(node).first_map = Some(map),
+            Output::StartFrom(map) => {
+                self.host(node).recorded_version = map.version;
+                self.host(node).first_map = Some(map);
+            }
             Output::Forked => return Err(format!("{node} takes itself to have forked")),
             Output::Removed => self.check_is_removed(node)?,
             Output::OutOfReach { detoured, silent } => {
@@ -226,11 +233,8 @@ impl World {
         let host = &mut self.hosts[node.0 as usize];
         let Some(process) = &mut host.process else { return Ok(()) };
         self.elision.note_leads(node, &process.node, &mut self.log);
-        // The node's report that it has recovered is trusted, as an operator would trust it. But a
-        // node with an old map may not know all the replicas that it has to recover.
-        let knows_its_slots =
-            process.node.map().slot_assignments == self.newest_map.slot_assignments;
-        let may_recover = host.disk.is_bad && !host.is_written_off && knows_its_slots;
+        // The node's report that it has recovered is trusted, as an operator would trust it.
+        let may_recover = host.disk.is_bad && !host.is_written_off;
         if may_recover && process.node.status().recovering == 0 {
             host.disk.is_bad = false;
             for (place, index) in std::mem::take(&mut host.disk.owed) {
